@@ -2,16 +2,11 @@
 
 #![no_main]
 
-#[allow(dead_code)]
-#[path = "../../crates/node/src/block.rs"]
-mod block;
-
-use block::{Block, Chain, Head};
 use commonware_codec::{Decode, Encode};
 use std::sync::LazyLock;
 use troth_fuzz::{SOLO, WRITES, seed, signed};
 use troth_model::SignedTransaction;
-use troth_node::{Error, PeerKey, peer_keys};
+use troth_node::block::{Block, Chain, Head};
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(&SOLO.network.founding).unwrap());
 

@@ -2,22 +2,12 @@
 
 #![no_main]
 
-#[allow(dead_code)]
-#[path = "../../crates/cli/src"]
-mod cli {
-    pub mod csv;
-    pub mod files;
-    #[path = "cluster/load.rs"]
-    pub mod load;
-}
-
-use cli::{csv, files, load::Load};
 use std::{
     fs,
     sync::{Arc, LazyLock},
 };
 use tempfile::TempDir;
-use troth_cli::Interrupt;
+use troth_cli::{Interrupt, cluster::load::Load};
 use troth_database::Genesis;
 use troth_fuzz::{SOLO, seed};
 use troth_trie::MemoryStore;

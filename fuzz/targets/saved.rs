@@ -2,19 +2,10 @@
 
 #![no_main]
 
-#[allow(dead_code, unused_imports)]
-#[path = "../../crates/cli/src"]
-mod cli {
-    pub mod connect;
-    pub mod files;
-    pub mod show;
-    pub mod verify;
-}
-
 use clap::Parser;
-use cli::{connect, files, show, verify};
 use std::{fs, sync::LazyLock};
 use tempfile::TempDir;
+use troth_cli::verify;
 use troth_fuzz::{QUERIES, SOLO, seed};
 use troth_model::Reply;
 use troth_testkit::forgery::specimen::{QUESTIONS, spelt_out};

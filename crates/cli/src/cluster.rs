@@ -1,17 +1,15 @@
 //! `troth cluster`: founding a network, and running one on this machine.
 
 mod exposure;
-mod load;
+pub mod load;
 pub mod local;
 mod parties;
 mod quotas;
 
-pub use troth_lab::commands::cluster_liars::help as liar_help;
-
-use crate::{Interrupt, files, show};
+use crate::{Interrupt, files, lab, show};
 use anyhow::{Context, Result, anyhow, ensure};
 use load::Load;
-use local::{self, Cluster, PEER_PORT_OFFSET};
+use local::{Cluster, PEER_PORT_OFFSET};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
@@ -20,13 +18,22 @@ use std::{
     time::Duration,
 };
 use troth_database::Genesis;
-use troth_lab::{commands::cluster_liars::Troupe, liar::Role, openhand};
 use troth_model::{Catalogue, Network};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
 
 const SERVERS: usize = 12;
 const PORT: u16 = 7400;
+/// A trial network has Openhand's members, and its tables unless `--schema` gives others.
+const MEMBERS: u16 = 40;
+const MEMBER_NAME: &str = "charity";
+const DEFAULT_SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+/// A test in `troth-lab` keeps this list true.
+pub const LIAR_KINDS: &str =
+    "omitting, altering, stale, another, faking, swallowing, refusing, silent, trickling, endless, slow";
+
+/// Starts the liars of `--liar`. They run until the result is dropped, and its path is the network file that leads to them.
+pub type StartLiars = fn(dir: &Path, network: &Network, roles: &[String]) -> Result<Box<dyn AsRef<Path>>>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,8 +72,8 @@ struct Up {
     /// Serve over TLS, with certificates from a private authority that network.json names
     #[arg(long)]
     tls: bool,
-    #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = troth_lab::commands::cluster_liars::help() + ". Phones meet the liars by using DIR/liars.json in place of network.json")]
-    liars: Vec<Role>,
+    #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = liar_help() + ". Phones meet the liars by using DIR/liars.json in place of network.json")]
+    liars: Vec<String>,
     #[command(flatten)]
     contents: Contents,
 }
@@ -106,10 +113,18 @@ struct Contents {
     quotas: quotas::Quotas,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn liar_help() -> String {
+    format!("Put a liar in front of a server, as in 3=silent. The kinds are {LIAR_KINDS}")
+}
+
+/// Only `troth-lab` can give `start_liars`.
+pub fn run(args: Args, start_liars: Option<StartLiars>) -> Result<ExitCode> {
+    if start_liars.is_none() && matches!(&args.command, Command::Up(up) if !up.liars.is_empty()) {
+        return lab::launch();
+    }
     let interrupt = Interrupt::watch()?;
     match args.command {
-        Command::Up(args) => up(&args, &interrupt),
+        Command::Up(args) => up(&args, start_liars, &interrupt),
         Command::Init(args) => init(args, &interrupt),
         Command::Join(args) => parties::join(args, &interrupt),
         Command::Check(args) => parties::check(args, &interrupt),
@@ -117,7 +132,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
+fn up(
+    Up { dir, servers, mirrors, port, tls, liars, contents }: &Up,
+    start_liars: Option<StartLiars>,
+    interrupt: &Interrupt,
+) -> Result<()> {
     let network_file = dir.join("network.json");
     if !network_file.exists() {
         let (voters, mirrors) =
@@ -133,15 +152,17 @@ fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: 
         show::note(&format!("Resuming {} as it was founded: the options only shape a new network.", dir.display()));
     }
 
-    let mut cluster = Cluster::start(&std::env::current_exe()?, dir)?;
+    let binary = if start_liars.is_some() { lab::troth_binary()? } else { std::env::current_exe()? };
+    let mut cluster = Cluster::start(&binary, dir)?;
     let (listed, voters) = (cluster.network().servers.len(), cluster.network().founding.committee.0.len());
     let mut servers = show::count(voters as u64, "server");
     if listed > voters {
         servers += &format!(" and {}", show::count((listed - voters) as u64, "mirror"));
     }
     show::note(&format!("Starting {servers}, with logs in {}/server-N/log. Ctrl-C stops them.", dir.display()));
-    let troupe = (!liars.is_empty()).then(|| Troupe::start(dir, cluster.network(), liars)).transpose()?;
-    let network_file = troupe.as_ref().map_or(&*network_file, Troupe::network_file);
+    let liars =
+        start_liars.filter(|_| !liars.is_empty()).map(|start| start(dir, cluster.network(), liars)).transpose()?;
+    let network_file = liars.as_deref().map_or(&*network_file, AsRef::as_ref);
     cluster.wait_until_ready(interrupt)?;
     writeln!(io::stdout(), "ready: {servers}; try `troth sql --network {}`", network_file.display())?;
 
@@ -192,7 +213,7 @@ fn found(
     interrupt: &Interrupt,
 ) -> Result<Network> {
     let catalogue = contents.catalogue()?;
-    let (members, member_name) = (openhand::MEMBERS, openhand::MEMBER_NAME.into());
+    let (members, member_name) = (MEMBERS, MEMBER_NAME.into());
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
     troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
 }
@@ -236,10 +257,10 @@ impl Contents {
 }
 
 pub fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
-    if schema_files.is_empty() {
-        return Ok(openhand::catalogue(openhand::Rules::Plain));
-    }
     let mut schema = Schema::new();
+    if schema_files.is_empty() {
+        schema.read(DEFAULT_SCHEMA)?;
+    }
     for path in schema_files {
         schema.read(&files::text(path)?).with_context(|| path.display().to_string())?;
     }

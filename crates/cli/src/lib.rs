@@ -1,28 +1,28 @@
-//! `troth`. Data goes to stdout; notes, progress and errors go to stderr.
+//! The commands of `troth`. Data goes to stdout; notes, progress and errors go to stderr.
 
-pub(crate) mod interrupt;
-mod cluster;
+pub mod cluster;
 mod connect;
 mod csv;
 mod disk;
-mod files;
+pub mod files;
 mod header;
 mod import;
+mod interrupt;
 mod key;
+pub mod lab;
 mod mirror;
 mod outcome;
 mod proxy;
 mod serve;
-mod show;
+pub mod show;
 mod sql;
 mod status;
-mod verify;
+pub mod verify;
+
+pub use interrupt::Interrupt;
 
 use clap::Parser;
 use std::{io, process::ExitCode};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// What a shell reports for a process that SIGPIPE ended.
 const BROKEN_PIPE: u8 = 141;
@@ -32,7 +32,7 @@ const BROKEN_PIPE: u8 = 141;
 #[command(name = "troth", version)]
 enum Command {
     /// Start 12 servers with sample data, and watch a phone prove an answer and catch liars
-    Demo(troth_lab::commands::demo::Args),
+    Demo,
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
     /// Let psql and PostgreSQL's drivers ask, and pass on only what is proven
@@ -58,20 +58,25 @@ enum Command {
     /// Run a mirror: a server without a vote, which needs nobody's permission
     Mirror(mirror::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
-    Bench(Box<troth_lab::commands::bench::Args>),
+    Bench,
     /// Make one server seem slow or lying, by a proxy in front of it
-    Liar(troth_lab::commands::liar::Args),
+    Liar,
     /// Harm a cluster under load, and hold what its clients were told to the five promises
-    Chaos(troth_lab::commands::chaos::Args),
+    Chaos,
     /// Measure one server's database alone: its load, disk, blocks and replies
-    Measure(troth_lab::commands::measure::Args),
+    Measure,
     /// Measure the queries that one core answers, beside PostgreSQL on the same rows
-    Compare(troth_lab::commands::compare::Args),
+    Compare,
 }
 
-fn main() -> ExitCode {
-    let result = match Command::parse() {
-        Command::Demo(args) => troth_lab::commands::demo::run(args),
+pub fn main() -> ExitCode {
+    if lab::is_wanted() {
+        return exit_code(lab::launch());
+    }
+    exit_code(match Command::parse() {
+        Command::Demo | Command::Bench | Command::Liar | Command::Chaos | Command::Measure | Command::Compare => {
+            lab::launch()
+        }
         Command::Sql(args) => sql::run(args),
         Command::Proxy(args) => proxy::run(args),
         Command::Outcome(args) => outcome::run(args),
@@ -80,16 +85,15 @@ fn main() -> ExitCode {
         Command::Import(args) => import::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
-        Command::Cluster(args) => cluster::run(args),
+        Command::Cluster(args) => cluster::run(args, None),
         Command::Serve(args) => serve::run(args),
         Command::Disk(args) => disk::run(args),
         Command::Mirror(args) => mirror::run(args),
-        Command::Bench(args) => troth_lab::commands::bench::run(*args),
-        Command::Liar(args) => troth_lab::commands::liar::run(args),
-        Command::Chaos(args) => troth_lab::commands::chaos::run(args),
-        Command::Measure(args) => troth_lab::commands::measure::run(args),
-        Command::Compare(args) => troth_lab::commands::compare::run(args),
-    };
+    })
+}
+
+/// Reports an error on stderr, unless it is only that the reader of stdout has gone.
+pub fn exit_code(result: anyhow::Result<ExitCode>) -> ExitCode {
     result.unwrap_or_else(|error| {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
             return BROKEN_PIPE.into();

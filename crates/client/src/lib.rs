@@ -2,7 +2,7 @@
 //!
 //! The core does no I/O. The time and randomness come in as arguments, and what to send goes out as a value.
 //! - A [`Client`] decides whether a reply is acceptable, and holds the [`Memory`] that must outlive it.
-//! - An [`Errand`] takes one [`Question`] from server to server until a reply is accepted or time runs out.
+//! - A [`Errand`] takes one [`Question`] from server to server until a reply is accepted or time runs out.
 //! - A [`Reading`] puts an answer together from its replies, and a [`Draft`] a transaction from its statements.
 //!   A [`Session`] takes both as text, and a [`Backoff`] says when to try an aborted transaction again.
 //!

@@ -11,7 +11,7 @@
 //!
 //! All attempts share one budget of memory. Past it, the largest are dropped, except for the leading one.
 //!
-//! [`shares`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`allowance`]
+//! [`byte_budget`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`time_budget`]
 //! says how long the whole answer may take.
 
 mod byte_budget;

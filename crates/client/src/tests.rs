@@ -1,6 +1,5 @@
 //! The client against scripted servers. Their signatures and proofs are real; their time is not.
 
-mod platform;
 mod accepting;
 mod asking;
 mod backlog;
@@ -11,5 +10,6 @@ mod late_writes;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
+mod platform;
 pub(crate) mod stage;
 mod waits;

@@ -1,9 +1,9 @@
 //! From an intent to a signed transaction, and from that to its proven outcome.
 
-pub(crate) mod session;
-pub(crate) mod builder;
-pub(crate) mod backoff;
 pub(crate) mod backlog;
+pub(crate) mod backoff;
+pub(crate) mod builder;
+pub(crate) mod session;
 
 use crate::{Client, Device, Error, Intent, Outcome, PhoneOn, TooLarge, Unsent};
 use std::time::Duration;

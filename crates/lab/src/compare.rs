@@ -10,8 +10,6 @@ mod work;
 
 pub use work::{Shape, Work};
 
-pub use postgres::command as postgres_command;
-
 use crate::openhand::OpenhandError;
 use cores::{Cores, cpu_seconds};
 use futures_util::future::try_join_all;
@@ -57,8 +55,6 @@ pub struct Turn {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CompareError {
-    #[error("PostgreSQL is not installed; run `apt-get install postgresql`, or put the folder of its `initdb` on PATH")]
-    NoPostgres,
     #[error("PostgreSQL did not start: {0}")]
     PostgresStopped(String),
     #[error("the servers need one core, and their clients at least one more")]
@@ -93,7 +89,7 @@ trait Client: Send + Sync + 'static {
 impl Comparison {
     /// Says what is missing, before any time is spent on rows.
     pub fn check_machine() -> Result<(), CompareError> {
-        postgres::programs()?;
+        troth_testkit::postgres::programs()?;
         Cores::divide().map(drop)
     }
 

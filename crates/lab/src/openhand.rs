@@ -1,5 +1,7 @@
 //! Openhand, the example: its tables and members, founded from a [`Ledger`], and asked and written to in SQL.
 
+pub use troth_testkit::openhand::{ID_STEP, MEMBER_NAME, MEMBERS, Rules, SAFEGUARDS, SCHEMA, SOLVENCY, catalogue};
+
 use rayon::prelude::*;
 use std::{
     fs, io,
@@ -9,33 +11,13 @@ use std::{
 use troth_cli::{Interrupt, cluster::local::ClusterError};
 use troth_client::{Outcome, Phone, Selected, Unsent};
 use troth_database::{Genesis, GenesisError, Quota};
-use troth_model::{Catalogue, Height, Network, SecretKey, Version};
+use troth_model::{Height, Network, SecretKey, Version};
 use troth_server::{Addresses, Extras, Plan};
-use troth_sql::{Command, Schema, SqlError};
+use troth_sql::{Command, SqlError};
 use troth_testkit::workload::Ledger;
-
-pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
-pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
-pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
-/// Under [`SAFEGUARDS`], an id divided by this leaves its charity's number.
-pub const ID_STEP: i64 = 100;
-pub const MEMBERS: u16 = 40;
-/// What Openhand calls a member.
-pub const MEMBER_NAME: &str = "charity";
 
 /// How many rows a block holds at the peak.
 pub const PEAK_BLOCK_ROWS: u64 = 1_250;
-
-/// Which of the example's files a network is founded with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rules {
-    /// [`SCHEMA`] alone.
-    Plain,
-    /// [`SOLVENCY`] as well.
-    Solvent,
-    /// [`SOLVENCY`] and [`SAFEGUARDS`]. A ledger must be made [`Ledger::with_own_ids`].
-    Safeguarded,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenhandError {
@@ -61,18 +43,6 @@ pub enum OpenhandError {
     Unanswered(#[from] troth_client::Error),
     #[error("interrupted")]
     Interrupted,
-}
-
-pub fn catalogue(rules: Rules) -> Catalogue {
-    let mut schema = Schema::new();
-    schema.read(SCHEMA).expect("the example is valid");
-    if rules != Rules::Plain {
-        schema.read(SOLVENCY).expect("the example is valid");
-    }
-    if rules == Rules::Safeguarded {
-        schema.read(SAFEGUARDS).expect("the example is valid");
-    }
-    schema.finish()
 }
 
 /// Writes the folders of a network whose first state is `ledger`.

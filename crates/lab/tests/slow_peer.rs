@@ -1,5 +1,12 @@
 //! One slow peer does not set the pace of a state sync.
 
+#[path = "../../testkit/tests/spoilers/network.rs"]
+#[allow(dead_code, reason = "only its table and constants are used here")]
+mod network;
+#[path = "../../testkit/tests/spoilers/scripted.rs"]
+#[allow(dead_code, reason = "only part of the stage is used here")]
+mod scripted;
+
 use crate::{
     network::{PAGE_WIRE_BYTES, ROUND_TRIP, table},
     scripted::{Response, Stage},

@@ -1,8 +1,8 @@
 //! What validators agree on and sign: the genesis, headers, certificates and time readings.
 
-pub mod version;
-pub mod network;
-pub mod header;
-pub mod freshness;
-pub mod certificate;
 pub mod backlog;
+pub mod certificate;
+pub mod freshness;
+pub mod header;
+pub mod network;
+pub mod version;

@@ -1,8 +1,8 @@
 //! Values and rows.
 
-pub mod value;
-pub mod time;
-pub mod row;
-pub mod like;
-pub mod decimal;
 pub mod datum;
+pub mod decimal;
+pub mod like;
+pub mod row;
+pub mod time;
+pub mod value;

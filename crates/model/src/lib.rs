@@ -32,12 +32,14 @@ pub use chain::{
 pub use data::{
     datum::Datum,
     decimal::Decimal,
+    like, row, time,
     value::{Cell, Type, Value},
 };
 pub use hash::{Domain, Hash, digest};
 pub use message::{FORMAT, Reply, Request, Submission};
 pub use proof::{
     requirement::{Demand, Need, Place},
+    seal, state,
     summary::{Bounds, Layout, Slot, Summary},
     tree::Tree,
     truth_set::Match,
@@ -54,6 +56,7 @@ pub use schema::{
     catalogue::{Catalogue, Era, TableId, TrieId},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
     paging::PAGE_ENDS_BYTES_MAX,
+    system,
     table::{Column, ColumnId, Index, Rule, RuleKind, Table},
 };
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};
@@ -64,6 +67,7 @@ pub use transaction::{
     consent::Consent,
     id::TransactionId,
     read_set::{Range, Reads},
+    reason,
     receipt::{Ending, Receipt},
     signer::Signer,
 };

@@ -4,11 +4,11 @@
 //! that cursor to the scan's `after` and asks again, as of the same height. Each server cuts pieces along whichever
 //! order its index suits, so pieces from different servers still fit together without gap or overlap.
 
-pub(crate) mod totals;
-pub(crate) mod strict;
-pub(crate) mod order;
-pub(crate) mod expression;
 pub(crate) mod condition;
+pub(crate) mod expression;
+pub(crate) mod order;
+pub(crate) mod strict;
+pub(crate) mod totals;
 
 use crate::{
     Catalogue, ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, Table, TableId, Timestamp, Totals, Value,

@@ -1,13 +1,13 @@
 //! What a member signs to change the tables.
 
-pub(crate) mod id;
-pub(crate) mod signer;
-pub(crate) mod receipt;
-pub mod reason;
-pub(crate) mod read_set;
-pub(crate) mod possession;
-pub(crate) mod consent;
 pub(crate) mod claim;
+pub(crate) mod consent;
+pub(crate) mod id;
+pub(crate) mod possession;
+pub(crate) mod read_set;
+pub mod reason;
+pub(crate) mod receipt;
+pub(crate) mod signer;
 
 use crate::{
     ColumnId, Condition, Consent, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature,

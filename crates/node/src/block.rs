@@ -154,7 +154,7 @@ pub fn write_transactions(transactions: &[SignedTransaction], out: &mut impl Buf
     }
 }
 
-/// Their statements are checked along with their signatures, by [`crate::signatures`].
+/// Their statements are checked along with their signatures, by `crate::signatures`.
 pub fn read_transactions(network: Hash, mut bytes: &[u8]) -> Option<Vec<SignedTransaction>> {
     let mut transactions = Vec::new();
     while !bytes.is_empty() {

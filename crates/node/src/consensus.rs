@@ -7,9 +7,6 @@ mod double_sign;
 mod log;
 mod pacemaker;
 
-pub use crate::block::{
-    ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX, Block, Chain, Head, Slot, encoded_len, read_transactions, write_transactions,
-};
 pub use anchor::Anchor;
 pub use double_sign::{
     takeovers::takeover_at,
@@ -18,9 +15,11 @@ pub use double_sign::{
 };
 #[cfg(test)]
 pub use log::deliveries::Deliveries;
-#[cfg(test)]
-pub use log::deliveries::UNACKNOWLEDGED_BLOCKS_MAX;
-pub use log::{Log, UNSAVED_BLOCKS_MAX, archives::Archives, deliveries::has_room_for_batch};
+pub use log::{
+    Log, UNSAVED_BLOCKS_MAX,
+    archives::Archives,
+    deliveries::{UNACKNOWLEDGED_BLOCKS_MAX, has_room_for_batch},
+};
 
 use double_sign::vote_tracker::Signed;
 
@@ -50,6 +49,7 @@ use troth_trie::StoreError;
 
 use crate::{
     Context, Engine, Error, Limits, Machine, PeerKey, Service, Timing,
+    block::{Block, Chain, Head},
     clock_check::ClockCheck,
     ordering::Orderer,
     runtime::{Stretch, WallClock},

@@ -109,16 +109,16 @@ pub enum Error {
 impl Error {
     /// Only final blocks are executed. So if a header that was computed here names another block than a `certified` one of
     /// the same height, that is no damage, and the peers cannot give back what a state sync would remove.
-    pub(crate) fn unless_same_block(own: &Header, certified: Hash) -> Result<(), Self> {
+    pub fn unless_same_block(own: &Header, certified: Hash) -> Result<(), Self> {
         FinalBlock::of(own).map_or(Ok(()), |own| Self::unless_same_hash(own, certified))
     }
 
-    pub(crate) fn unless_same_hash(own: FinalBlock, certified: Hash) -> Result<(), Self> {
+    pub fn unless_same_hash(own: FinalBlock, certified: Hash) -> Result<(), Self> {
         if own.hash == certified { Ok(()) } else { Err(Self::Fork { height: own.height, own: own.hash, certified }) }
     }
 
     /// Whether the trouble lies in this server's data alone, which its peers can replace.
-    pub(crate) fn calls_for_snapshot(&self) -> bool {
+    pub fn calls_for_snapshot(&self) -> bool {
         matches!(
             self,
             Self::Store(StoreError::Damaged(_))

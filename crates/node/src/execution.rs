@@ -3,11 +3,13 @@
 //! Consensus never waits for this. Nothing is executed before it is final, so there is only ever one newest state.
 
 mod checkpointer;
+mod headroom;
 mod history;
 mod priority;
 mod replica;
 
 pub use checkpointer::{Savable, Saving, saver};
+pub use headroom::{give_back_at_once, make_headroom};
 pub use history::{ExecutedBlocks, FinalBlock};
 pub use priority::Priority;
 pub use replica::{Outcome, Replica};

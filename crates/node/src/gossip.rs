@@ -4,7 +4,7 @@
 //! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
 //! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
 //!
-//! It is sent no faster than the links carry it, so that no member can make votes wait behind it: see [`pace`].
+//! It is sent no faster than the links carry it, so that no member can make votes wait behind it: see `pace`.
 
 mod frames;
 mod outbox;

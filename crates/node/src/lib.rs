@@ -1,7 +1,7 @@
-//! A server: agrees on blocks with its peers, takes transactions, and answers queries with proofs.
+//! The deterministic core of a validator. It agrees on blocks with its peers, takes transactions, and answers queries with proofs.
 //!
 //! ```text
-//! phones ─▶ Service ─▶ gossip ─▶ pending ─▶ ordering ◀─▶ consensus ─▶ block log
+//! client ─▶ Service ─▶ gossip ─▶ mempool ─▶ ordering ◀─▶ consensus ─▶ block log
 //!              ▲                               ▲                          │
 //!              │                        window │                          ▼
 //!              └─── certified state ─── certification ◀── headers ── execution ─▶ store
@@ -11,29 +11,30 @@
 //! A clock check compares the wall clock with the peers' clocks.
 //!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
-//! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
-//! writes the folders of a new network, and [`run`] runs the server of one folder. A [`Mirror`] offers the same
-//! [`Service`] without a vote.
+//! [`Links`] and a store, so the same code runs in a deterministic simulation. `troth-server` gives it real ones,
+//! and `troth-sim` simulated ones.
 
-pub(crate) mod block;
-mod certification;
-mod clock_check;
-mod consensus;
+pub mod block;
+pub mod certification;
+pub mod clock_check;
+pub mod consensus;
 mod error;
-mod execution;
-mod feed;
-mod gossip;
-mod mempool;
-mod ordering;
+pub mod execution;
+pub mod feed;
+#[doc(hidden)]
+pub mod fixtures;
+pub mod gossip;
+pub mod mempool;
+pub mod ordering;
 mod p2p;
-mod relay;
-mod runtime;
-mod scheduling;
-mod server;
-mod service;
-mod settings;
+pub mod relay;
+pub mod runtime;
+pub mod scheduling;
+pub mod server;
+pub mod service;
+pub mod settings;
 mod signatures;
-mod timekeeper;
+pub mod timekeeper;
 
 pub use block::{Head, write_transactions};
 pub use certification::HeaderMessage;
@@ -46,8 +47,3 @@ pub use server::Server;
 pub use service::{Newest, Position, Refusal, Service};
 pub use settings::{BadSetting, CacheBytes, Limits, Timing};
 pub use timekeeper::TimeMessage;
-pub use troth_server::{
-    Addresses, Agreement, Extras, Mirror, Parties, Plan, Rebuilt, Status, TimeShares, Turn, Usage, Validator,
-    bound_liars, cors, cpu_time, declare_restored, disk_bytes, fit_to_memory, found_with, genesis,
-    make_room_for_sockets, rebuild_from_backup, rebuild_genesis, run, tls, vouch,
-};

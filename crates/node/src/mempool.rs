@@ -2,10 +2,10 @@
 //!
 //! Each member has two lanes, one for its own key and one for its staff's, and what one lane may take is bounded so
 //! that the others always find room. A thief with a staff key therefore cannot shut out its revocation.
-//! See `journal/fair-shares.md`, and [`backlog`] for when a lane is backed up.
+//! See `journal/fair-shares.md`, and `backlog` for when a lane is backed up.
 
-pub(crate) mod backlog_notes;
 mod backlog;
+pub(crate) mod backlog_notes;
 pub mod overflow;
 
 use backlog::{Backlog, Pace};
@@ -93,7 +93,7 @@ impl Pending {
         Self(Arc::new(Mutex::new(queue)))
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.0.lock().places.len()
     }
 

@@ -15,7 +15,9 @@ mod slow_asks;
 
 pub use assembly::{Assembly, Step};
 pub use gathering::Stock;
+pub(crate) use messages::Salt;
 pub use messages::{ASK_BYTES_MAX, NAMES_BYTES_MAX, whole_proposal};
+pub(crate) use own_proposal::Turn;
 pub use proposal_buffer::Shelf;
 pub use slow_asks::SlowAsks;
 
@@ -27,7 +29,6 @@ use tokio::sync::mpsc;
 
 use crate::{PeerKey, Runtime, Service, block::Block, consensus::Witness, mempool::Pending, ordering::Orderer};
 use messages::Ask;
-use own_proposal::Turn;
 use proposal_buffer::Own;
 
 /// In one round a voter asks once for what it lacks, and once for all if the block does not come out right.

@@ -9,7 +9,7 @@ mod dilation;
 mod disk;
 mod log_failure;
 
-pub use context::{Context, Engine, Machine};
+pub use context::{Context, Engine, Machine, PeerSockets};
 pub(crate) use dilation::Stretch;
 pub use log_failure::{DiskError, LogFailure, panic_message};
 

@@ -120,7 +120,7 @@ impl Server {
     }
 
     /// The state that it starts from.
-    pub(crate) fn saved(&self) -> (&Database, &State) {
+    pub fn saved(&self) -> (&Database, &State) {
         (&self.database, &self.saved)
     }
 
@@ -226,8 +226,7 @@ impl Server {
         let [simplex, rejoin, noting] =
             seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
 
-        let (saving, savable, saver) =
-            execution::checkpointer(database.clone(), millis(timing.save_interval_ms), limits);
+        let (saving, savable, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
@@ -310,7 +309,7 @@ impl Server {
 }
 
 /// Fails if the saved state is another network's. A first state has no header, but the founding names its root.
-pub(crate) fn check_network(founding: &Founding, database: &Database, saved: &State) -> Result<(), Error> {
+pub fn check_network(founding: &Founding, database: &Database, saved: &State) -> Result<(), Error> {
     let first = founding.header();
     let is_own = database.header().map_or(saved.root() == first.state, |header| header.network == first.network);
     if is_own { Ok(()) } else { Err(Error::OtherNetwork) }

@@ -1,6 +1,6 @@
 //! What a server offers phones, whatever the transport. Nothing here waits for a block's execution.
 
-pub(crate) mod proof_cache;
+pub mod proof_cache;
 pub(crate) mod receipt_waiters;
 
 use arc_swap::ArcSwapOption;
@@ -36,7 +36,7 @@ use receipt_waiters::Settling;
 /// How many transactions may wait for gossip to take them.
 const NEWS_MAX: usize = 16_384;
 /// A server whose [`Service::lag`] is greater is behind.
-pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
+pub const LAG_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Service(Arc<Shared>);
@@ -79,7 +79,7 @@ struct Shared {
 }
 
 /// The other ends of a service's queues.
-pub(crate) struct Inbox {
+pub struct Inbox {
     pub news: mpsc::Receiver<SignedTransaction>,
     pub wishes: mpsc::Receiver<Wish>,
     pub failures: mpsc::Receiver<StoreError>,
@@ -88,9 +88,9 @@ pub(crate) struct Inbox {
 /// What answers come from: the newest state for whose header this server has a certificate.
 pub struct Newest {
     pub header: Header,
-    pub(crate) state: State,
+    pub state: State,
     /// By the real clock, also in a simulation, so it serves only for the status.
-    pub(crate) published: Instant,
+    pub published: Instant,
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
     proofs: SharedProofs,
@@ -144,7 +144,7 @@ pub enum Refusal {
 }
 
 impl Service {
-    pub(crate) fn new(network: Hash, pending: Pending, feed: Feed, proofs: SharedProofs) -> (Self, Inbox) {
+    pub fn new(network: Hash, pending: Pending, feed: Feed, proofs: SharedProofs) -> (Self, Inbox) {
         let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
         let (wishes, wished) = mpsc::channel(WISHES_MAX);
         let shared = Shared {
@@ -201,12 +201,12 @@ impl Service {
         Some(self.certified_time().since(self.0.newest.load().as_ref()?.header.time))
     }
 
-    pub(crate) fn certified_time(&self) -> Timestamp {
+    pub fn certified_time(&self) -> Timestamp {
         Timestamp(self.0.certified_time.load(Ordering::Relaxed))
     }
 
     /// The peers that claim to have executed a block of this date or later.
-    pub(crate) fn peers_at(&self, time: Timestamp) -> Vec<usize> {
+    pub fn peers_at(&self, time: Timestamp) -> Vec<usize> {
         self.0.peers_signed.lock().iter().filter(|(_, signed)| **signed >= time).map(|(&peer, _)| peer).collect()
     }
 
@@ -236,7 +236,7 @@ impl Service {
     }
 
     /// Whether this validator has for some time neither executed a block nor heard of a new certificate.
-    pub(crate) fn is_stuck(&self) -> bool {
+    pub fn is_stuck(&self) -> bool {
         self.0.is_stuck.load(Ordering::Relaxed)
     }
 
@@ -288,7 +288,7 @@ impl Service {
 
     /// The same under the newest header that this server has computed, and with an empty certificate. It proves nothing.
     /// While the first state is on offer, a query as of that is answered under the first header.
-    pub(crate) fn answer_uncertified(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
+    pub fn answer_uncertified(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
         let (header, state) = match self.0.first.load().as_deref() {
             Some((first, state)) if request.query.as_of == Moment::Height(Height(0)) => {
                 (first.header.clone(), state.clone())
@@ -330,11 +330,7 @@ impl Service {
     }
 
     /// The same for any leaf of a batch, such as the root of a mirror's.
-    pub(crate) fn stamp(
-        &self,
-        leaf: Hash,
-        is_strict: bool,
-    ) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
+    pub fn stamp(&self, leaf: Hash, is_strict: bool) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
         let (reading, read) = oneshot::channel();
         drop(self.0.wishes.try_send(Wish { leaf, is_strict, reading })); // If there is no room, `read` says so.
         async { read.await.map_err(|_| Refusal::NoReading) }
@@ -380,7 +376,7 @@ impl Service {
 
     /// For a client that still waits for another server's reply to the same transaction. If the transaction is only
     /// late because it stands in its member's backlog, the proof of that keeps the client from asking yet more servers.
-    pub(crate) fn refuse_if_in_backlog(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
+    pub fn refuse_if_in_backlog(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
         let signer = self.0.pending.signer_of(transaction.id());
         let proof = signer.and_then(|signer| self.prove_backlog(signer, transaction.signer()));
         proof.map_or(Ok(()), |proof| Err(Refusal::Overloaded { proof }))
@@ -392,7 +388,7 @@ impl Service {
         Some(wire::encode(&BacklogProof { notes, key_reply: self.answer(&request).ok()? }))
     }
 
-    pub(crate) fn is_pending(&self, transaction: &SignedTransaction) -> bool {
+    pub fn is_pending(&self, transaction: &SignedTransaction) -> bool {
         self.0.pending.holds(transaction)
     }
 
@@ -469,7 +465,7 @@ impl Service {
     }
 
     /// Tells those who wait for a transaction's receipt that they had better ask elsewhere.
-    pub(crate) fn turn_away(&self, id: TransactionId) {
+    pub fn turn_away(&self, id: TransactionId) {
         self.0.settling.turn_away(id);
     }
 
@@ -477,11 +473,11 @@ impl Service {
         &self.0.backlog_notes
     }
 
-    pub(crate) fn feed(&self) -> &Feed {
+    pub fn feed(&self) -> &Feed {
         &self.0.feed
     }
 
-    pub(crate) fn executed_blocks(&self) -> ExecutedBlocks {
+    pub fn executed_blocks(&self) -> ExecutedBlocks {
         self.0.executed_blocks.clone()
     }
 
@@ -490,7 +486,7 @@ impl Service {
         self.0.executed.store(Some(Arc::new((header.clone(), state.clone()))));
     }
 
-    pub(crate) fn note_certified(&self, time: Timestamp) {
+    pub fn note_certified(&self, time: Timestamp) {
         if self.0.certified_time.fetch_max(time.0, Ordering::Relaxed) == 0 {
             self.0.first.store(None);
         }
@@ -504,7 +500,7 @@ impl Service {
         self.0.restore.store(restore.map(Arc::new));
     }
 
-    pub(crate) fn note_stuck(&self, is_stuck: bool) {
+    pub fn note_stuck(&self, is_stuck: bool) {
         self.0.is_stuck.store(is_stuck, Ordering::Relaxed);
     }
 
@@ -529,7 +525,7 @@ impl Service {
         anchor.into_iter().for_each(|anchor| self.0.anchor.store(Some(Arc::new(anchor))));
     }
 
-    pub(crate) fn stop_answering(&self) {
+    pub fn stop_answering(&self) {
         self.0.newest.store(None);
         self.0.stale.store(None);
         self.0.anchor.store(None);
@@ -544,7 +540,7 @@ impl Service {
     }
 
     /// Whether nearly all peers' stamps have been late at some moment since the last call.
-    pub(crate) fn take_full_link(&self) -> bool {
+    pub fn take_full_link(&self) -> bool {
         self.0.was_link_full.swap(false, Ordering::Relaxed)
     }
 
@@ -557,14 +553,14 @@ impl Service {
     }
 
     /// The next state to be published has the receipts of `transactions`.
-    pub(crate) fn note_included(&self, transactions: Vec<TransactionId>) {
+    pub fn note_included(&self, transactions: Vec<TransactionId>) {
         // Nobody waits on a server that is still catching up.
         if self.newest().is_ok() {
             self.0.settling.note_included(transactions.into_iter());
         }
     }
 
-    pub(crate) fn publish(&self, header: Header, certificate: &[u8], state: State) {
+    pub fn publish(&self, header: Header, certificate: &[u8], state: State) {
         let (height, time, head) = (header.height, header.time, Reply::head(&header, certificate));
         let newest = Newest { header, state, published: Instant::now(), head, proofs: self.0.proofs.next() };
         if self.0.newest.swap(Some(Arc::new(newest))).is_none() {

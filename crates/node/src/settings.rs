@@ -67,7 +67,7 @@ impl Default for Timing {
     }
 }
 
-/// How much may be held and done. A server lowers each limit on memory to its share: see [`troth_server::fit_to_memory`].
+/// How much may be held and done. A server lowers each limit on memory to its share: see `troth_server::fit_to_memory`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -158,7 +158,7 @@ pub enum BadSetting {
 }
 
 impl Timing {
-    pub(crate) fn check(&self) -> Result<(), BadSetting> {
+    pub fn check(&self) -> Result<(), BadSetting> {
         let zero = ("0", 0);
         let interval = ("timing.block_interval_ms", self.block_interval_ms);
         let leader = ("timing.leader_timeout_ms", self.leader_timeout_ms);
@@ -188,7 +188,7 @@ impl Limits {
         MemoryBudget { cache_bytes: self.cache_size(), server_bytes: self.memory_bytes }
     }
 
-    pub(crate) fn check(&self) -> Result<(), BadSetting> {
+    pub fn check(&self) -> Result<(), BadSetting> {
         if self.block_bytes > BLOCK_BYTES_MAX {
             return Err(BadSetting::BlockTooLarge);
         }
@@ -203,7 +203,7 @@ impl Limits {
     }
 }
 
-pub(crate) fn millis(setting_ms: u32) -> Duration {
+pub fn millis(setting_ms: u32) -> Duration {
     Duration::from_millis(setting_ms.into())
 }
 

@@ -1,6 +1,6 @@
 //! Searches for the requests and peer messages that cost a server the most CPU time and memory for each byte.
 //!
-//!     SECONDS_TO_SEARCH=300 SEED=1 cargo test --release -p troth-server --lib costliest::search -- --ignored --nocapture
+//!     SECONDS_TO_SEARCH=300 SEED=1 cargo test --release -p troth-server --lib cost_search::search -- --ignored --nocapture
 //!
 //! It keeps the worst input for each [`Target`], score and order of size, and mutates those (the MAP-Elites method). It is
 //! a test, not an example, because it drives the server's private parts with no consensus running, which would add noise.
@@ -123,7 +123,7 @@ fn search() {
 #[test]
 fn what_waits_is_held_at_about_its_size_on_the_wire() {
     if std::env::var_os("IS_ALONE").is_none() {
-        let name = "costliest::what_waits_is_held";
+        let name = "cost_search::what_waits_is_held";
         let status =
             std::process::Command::new(std::env::current_exe().unwrap()).arg(name).env("IS_ALONE", "1").status();
         return assert!(status.unwrap().success());

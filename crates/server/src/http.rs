@@ -44,6 +44,7 @@ use admission::{
 use connections::Admission;
 use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
+use problem::Refused;
 use threads::Handles;
 use troth_node::{Limits, Refusal, Service, Timing, service::LAG_MAX, settings::millis};
 use worker_pools::{Lane, Lanes};
@@ -176,7 +177,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
     request_body(description = "A `Request`: section 5 of docs/protocol.md", content = Binary, content_type = BINARY),
     responses(
         (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
-        Refusal
+        Refused
     )
 )]
 async fn query(
@@ -184,13 +185,13 @@ async fn query(
     admission: Extension<Admission>,
     RawQuery(flags): RawQuery,
     body: Body,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Vec<u8>, Refused> {
     api.refuse_if_behind(flags.as_deref())?;
     let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
     if let Some(reply) = api.forward(flags.as_deref(), &admission, &request, None).await {
         return Ok(reply);
     }
-    api.dated(request.freshness, api.answer(request, &admission)).await
+    Ok(api.dated(request.freshness, api.answer(request, &admission)).await?)
 }
 
 /// Take a signed transaction
@@ -205,7 +206,7 @@ async fn query(
     request_body(description = "A `Submission`: section 9 of docs/protocol.md", content = Binary, content_type = BINARY),
     responses(
         (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
-        Refusal
+        Refused
     )
 )]
 async fn submit(
@@ -213,7 +214,7 @@ async fn submit(
     admission: Extension<Admission>,
     RawQuery(flags): RawQuery,
     body: Body,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Vec<u8>, Refused> {
     let body = read(body, Submission::BYTES_MAX).await?;
     let (transaction, request) = decode_submission(api.service.network(), &body)?;
     let freshness = request.freshness;
@@ -248,7 +249,7 @@ async fn submit(
         timeout_at(began + api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
         api.answer(request, &admission).await
     };
-    api.dated(freshness, answer).await
+    Ok(api.dated(freshness, answer).await?)
 }
 
 fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
@@ -271,14 +272,14 @@ fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, E
     request_body(description = "A `Request`: section 5 of docs/protocol.md", content = Binary, content_type = BINARY),
     responses(
         (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
-        Refusal
+        Refused
     )
 )]
-async fn repair(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refusal> {
+async fn repair(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refused> {
     let validator = admission.validator.ok_or(Malformed("request: it needs a validator's credential"))?;
     let (request, service) = (EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?, api.service.clone());
     let work = move || service.answer_uncertified(&request.decode()?);
-    api.state_sync.run(Source::numbered(validator), Class::Query, work).await?
+    Ok(api.state_sync.run(Source::numbered(validator), Class::Query, work).await??)
 }
 
 /// Say how this server is doing

@@ -1,4 +1,7 @@
-//! The edge of the server: its folder, its sockets, its threads and its signals.
+//! The process around a `troth_node::Server`: its folder, sockets, threads and signals, the HTTP API, state sync and mirrors.
+//!
+//! [`found`] writes the folders of a new network, and [`run()`] runs the validator of one folder. A [`Mirror`] serves the
+//! same API without a vote.
 
 mod address;
 mod capacity;
@@ -22,7 +25,7 @@ mod vote_record;
 
 pub use genesis::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
 pub use http::{Status, cors};
-pub use memory::{fit_to_memory, make_headroom};
+pub use memory::fit_to_memory;
 pub use mirror::Mirror;
 pub use run::run;
 pub use sockets::make_room_for_sockets;

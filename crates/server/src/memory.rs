@@ -2,13 +2,13 @@
 //! What the worst blocks and the validators can make it hold is reserved first, and the rest is divided into shares.
 //! `docs/storage.md` has the same division as a table.
 
-use std::{fs, thread};
+use std::thread;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-use troth_database::{Database, MemoryBudget};
+use troth_database::MemoryBudget;
 use troth_trie::Ration;
 
 use super::http::{CHEAP_PAGES, COLD_THREADS};
-use troth_node::{CacheBytes, Error, Limits};
+use troth_node::{CacheBytes, Error, Limits, execution::give_back_at_once};
 
 /// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
 const DIVIDED_BYTES_MIN: u64 = 512_000_000;
@@ -48,9 +48,6 @@ const LOG_RESERVE_BYTES: u64 = 12_000_000;
 const SLACK_PARTS: u64 = 6;
 /// A server that really has less than this left beside its reserve, or less than its slack, moves tails to the disk.
 const HEADROOM_BYTES_MIN: u64 = 160_000_000;
-/// Each save then moves one part in so many, since each tail takes a read and a write. That share of the memory stays for
-/// the busiest tails.
-const PARKED_PARTS: u64 = 64;
 /// With less, a server gives up some speed to stay small.
 const AMPLE_BYTES: u64 = 2 << 30;
 /// With less, its slack cannot hold the memory that the allocator keeps for reuse.
@@ -88,30 +85,6 @@ fn validators_reserve_bytes(validators: usize) -> u64 {
 /// Even in a network that tolerates none, one peer may be slow.
 fn faulty(validators: usize) -> u64 {
     (validators.saturating_sub(1) / 3).max(1) as u64
-}
-
-/// Call it before each save. Tails grow through every size, so the allocator wastes more on them than any share expects.
-/// They are also the one large part that can be given up at any time.
-pub fn make_headroom(database: &Database, limits: &Limits) {
-    let is_short = limits.process_bytes.is_some_and(|most| anonymous_bytes().is_some_and(|bytes| bytes > most));
-    if is_short {
-        give_back_at_once();
-    }
-    let tails_bytes = database.usage().resident_bytes;
-    let fewer = (tails_bytes - tails_bytes / PARKED_PARTS).max(limits.memory_bytes / PARKED_PARTS);
-    database.limit_resident_bytes(if is_short { fewer } else { u64::MAX });
-}
-
-/// The allocator of the `troth` binary otherwise keeps freed memory for a while, which under load came to about 200 MB.
-fn give_back_at_once() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
-}
-
-/// The memory of this process that the system cannot take back. Only Linux tells.
-fn anonymous_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
-    kibibytes.trim().parse::<u64>().ok().map(|kibibytes| kibibytes << 10)
 }
 
 /// How many cores one of so many servers should use. An idle thread spins for a while before it sleeps, so servers that
@@ -334,7 +307,9 @@ mod tests {
     #[test]
     #[cfg(target_os = "linux")]
     fn saves_park_tails_only_while_the_process_really_holds_too_much() {
+        use troth_database::Database;
         use troth_model::{Height, TableId, Version};
+        use troth_node::execution::make_headroom;
         let mut schema = troth_sql::Schema::new();
         schema.read("CREATE TABLE t (id BIGINT PRIMARY KEY, memo TEXT)").unwrap();
         let (store, scratch) = (std::sync::Arc::new(troth_trie::MemoryStore::default()), tempfile::tempdir().unwrap());

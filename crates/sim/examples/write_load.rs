@@ -1,7 +1,7 @@
 //! Offers writes to 12 simulated servers, and reports what clients would have seen.
 //!
 //! ```sh
-//! cargo run -p troth-lab --example write_load -- --rows-per-second 5000 --row-us 100 --faulty dead
+//! cargo run -p troth-sim --example write_load -- --rows-per-second 5000 --row-us 100 --faulty dead
 //! ```
 
 use clap::{Parser, ValueEnum};

@@ -5,7 +5,7 @@
 //! down to the words of a refusal. So no forgery is written twice, and a new one is tried on wasm without more ado.
 //!
 //! ```text
-//! scripts/build-wasm && TROTH_TWIN=1 cargo test -p troth-lab --test forgeries
+//! scripts/build-wasm && TROTH_TWIN=1 cargo test -p troth-testkit --test forgeries
 //! ```
 
 mod node;

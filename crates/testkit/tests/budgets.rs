@@ -1,9 +1,11 @@
 //! What a transaction's budget allows. These tests count units, and `crates/database/examples/costliest` times them.
 
 use troth_database::work;
-use troth_lab::openhand::{SCHEMA, SOLVENCY};
 use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Reason, Statement, TableId, Value};
-use troth_testkit::Solo;
+use troth_testkit::{
+    Solo,
+    openhand::{SCHEMA, SOLVENCY},
+};
 
 const FIRST_TABLE: TableId = TableId(3);
 

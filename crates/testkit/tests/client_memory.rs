@@ -13,10 +13,10 @@ use std::{
 };
 use troth_client::{Error, Fault, Limits, Reading};
 use troth_database::{Budget, GenesisError};
-use troth_lab::{openhand, openhand::Rules};
 use troth_model::{TableId, Value, proof::NODES_MAX};
 use troth_testkit::{
-    Solo,
+    Solo, openhand,
+    openhand::Rules,
     workload::{Ledger, Scale},
 };
 use troth_trie::MemoryStore;

@@ -1,7 +1,7 @@
 //! docs/vectors.json pins the format. After a deliberate change, mend docs/protocol.md, and write the file anew:
 //!
 //! ```text
-//! TROTH_WRITE_VECTORS=1 cargo test -p troth-lab --test vectors
+//! TROTH_WRITE_VECTORS=1 cargo test -p troth-testkit --test vectors
 //! ```
 
 use serde_json::{Value as Json, json};

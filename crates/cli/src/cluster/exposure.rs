@@ -209,6 +209,6 @@ mod tests {
 
     #[test]
     fn the_demos_schema_leaves_nothing_open() {
-        assert_eq!(warnings(&troth_lab::openhand::catalogue(troth_lab::openhand::Rules::Safeguarded)), [""; 0]);
+        assert_eq!(warnings(&troth_testkit::openhand::catalogue(troth_testkit::openhand::Rules::Safeguarded)), [""; 0]);
     }
 }

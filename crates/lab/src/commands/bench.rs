@@ -279,7 +279,7 @@ impl Args {
         };
         let Adversity { phones, distance, visits, think, linger, no_hedging, ref liars, ref dead, bad_after } =
             self.adversity;
-        let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
+        let (liars, dead, binary) = (liars.clone(), dead.clone(), troth_cli::lab::troth_binary()?);
         let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
         anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");
         let setting = Setting {

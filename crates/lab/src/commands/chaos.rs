@@ -77,7 +77,7 @@ fn storm(args: &Args, load: Load) -> Result<bool> {
     let path = args.record.clone().unwrap_or(dir.path().join("record.jsonl"));
     let hold = Duration::from_secs(args.hold);
     let storm = Storm { servers: args.servers.into(), mirrors: args.mirrors, rounds: args.rounds, hold };
-    let (binary, net) = (std::env::current_exe()?, dir.path().join("net"));
+    let (binary, net) = (troth_cli::lab::troth_binary()?, dir.path().join("net"));
     chaos::storm(&binary, &net, storm, load, &recorder(&path)?, &interrupt, show::note)?;
 
     let is_kept = judge(&[path], args.json)?;

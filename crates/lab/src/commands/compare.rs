@@ -40,7 +40,7 @@ pub fn run(Args { rows, queries, rounds, seconds, format }: Args) -> Result<Exit
     Comparison::check_machine()?;
     show::note(&format!("Loading {} into PostgreSQL and Troth", show::count(rows, "row")));
     let work = Work::new(rows, queries as usize);
-    let comparison = Comparison::start(&std::env::current_exe()?, &work, &Interrupt::watch()?)?;
+    let comparison = Comparison::start(&troth_cli::lab::troth_binary()?, &work, &Interrupt::watch()?)?;
 
     let mut turns = Shape::ALL.map(|_| Vec::new());
     for round in 1..=rounds {

@@ -50,7 +50,7 @@ fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
     let ledger =
         Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_fund_names(&funds::NAMES).with_own_ids();
     story::open(&ledger, SERVERS);
-    let binary = std::env::current_exe()?;
+    let binary = troth_cli::lab::troth_binary()?;
     let sandbox = Sandbox::start(&binary, &ledger, Rules::Safeguarded, SERVERS, interrupt)?;
     let (story, phone) =
         (Story::new(&sandbox, now()), Phone::new(&Servers::new(sandbox.network())?, Limits::default()));

@@ -8,20 +8,18 @@ use super::{
     work::{Answer, Query, Row, Work, month_of},
 };
 use futures_util::SinkExt;
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use std::{
-    env,
     fs::{self, File},
     io::Cursor,
-    os::unix::{fs::chown, process::CommandExt},
-    path::{Path, PathBuf},
     pin::pin,
-    process::{Child, Command},
+    process::Child,
     time::Duration,
 };
 use tempfile::TempDir;
 use tokio_postgres::{NoTls, Statement};
 use troth_cli::Interrupt;
+use troth_testkit::postgres::command;
 
 const SETTINGS: &str = "listen_addresses=127.0.0.1 unix_socket_directories= maintenance_work_mem=1GB \
     wal_level=minimal max_wal_senders=0 autovacuum=off max_parallel_workers=0 max_parallel_workers_per_gather=0 \
@@ -41,9 +39,6 @@ const INDEXES: &str = "ALTER TABLE entries ADD PRIMARY KEY (id);
 
 const ROWS: &str = "SELECT id, charity, fund, kind, amount, at, party, category, country, memo FROM entries";
 
-/// PostgreSQL refuses to run as root.
-const NOBODY: u32 = 65_534;
-
 pub struct Postgres {
     process: Child,
     port: u16,
@@ -56,14 +51,6 @@ pub struct Connection {
     days: Statement,
     total: Statement,
     row: Statement,
-}
-
-/// The folder of its programs. Debian keeps them off the path.
-pub fn programs() -> Result<PathBuf, CompareError> {
-    let debian = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
-    let newest = debian.map(|version| version.path().join("bin")).filter(|bin| bin.join("initdb").exists()).max();
-    let path = env::var_os("PATH").unwrap_or_default();
-    env::split_paths(&path).find(|bin| bin.join("initdb").exists()).or(newest).ok_or(CompareError::NoPostgres)
 }
 
 impl Postgres {
@@ -98,17 +85,6 @@ impl Postgres {
         tokio::spawn(connection);
         Ok(client)
     }
-}
-
-/// One of PostgreSQL's programs, for a database in `dir`. It runs as another user if this one is root.
-pub fn command(program: &str, dir: &Path) -> Result<Command, CompareError> {
-    let mut command = Command::new(programs()?.join(program));
-    command.current_dir(dir).args(["-D", "data"]);
-    if geteuid().is_root() {
-        chown(dir, Some(NOBODY), Some(NOBODY))?;
-        command.uid(NOBODY).gid(NOBODY);
-    }
-    Ok(command)
 }
 
 async fn fill(client: &tokio_postgres::Client, work: &Work, interrupt: &Interrupt) -> Result<(), CompareError> {

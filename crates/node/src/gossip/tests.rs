@@ -76,7 +76,7 @@ impl CheckedSender for Recorder {
 }
 
 /// A mempool that has taken these from phones, each for the member with that number.
-fn mempool(transactions: impl IntoIterator<Item = (i64, SignedTransaction)>) -> Pending {
+fn mempool_of(transactions: impl IntoIterator<Item = (i64, SignedTransaction)>) -> Pending {
     let pending = Pending::new(1 << 30, 4 << 20);
     for (number, one) in transactions {
         pending.add(member(number), &one);
@@ -113,13 +113,13 @@ fn received(messages: impl IntoIterator<Item = Vec<u8>>) -> Option<Vec<u64>> {
 fn lanes_keep_their_order_and_take_turns_and_small_writes_pass_another_lanes_large_ones() {
     let all = [(1, large(11)), (1, transaction(12)), (1, large(13)), (2, large(21)), (3, transaction(31))];
     for room in [8 << 10, 100_000] {
-        assert_eq!(received(gossip_of(&mempool(all.clone()), room)).unwrap(), [31, 11, 12, 21, 13]);
+        assert_eq!(received(gossip_of(&mempool_of(all.clone()), room)).unwrap(), [31, 11, 12, 21, 13]);
     }
 }
 
 #[test]
 fn a_transaction_that_has_lost_pieces_is_lost_and_spoils_no_other() {
-    let messages = gossip_of(&mempool([1, 2, 3].map(|expiry| (1, large(expiry)))), 100_000);
+    let messages = gossip_of(&mempool_of([1, 2, 3].map(|expiry| (1, large(expiry)))), 100_000);
     assert_eq!(messages.len(), 18);
     // The first piece of one would fit the second of the next.
     for (lost, expected) in [(0..1, &[2, 3][..]), (5..6, &[2, 3]), (1..7, &[3])] {
@@ -131,7 +131,7 @@ fn a_transaction_that_has_lost_pieces_is_lost_and_spoils_no_other() {
 
 #[test]
 fn a_transaction_that_leaves_the_mempool_is_sent_no_further() {
-    let pending = mempool([(1, large(1)), (1, large(2))]);
+    let pending = mempool_of([(1, large(1)), (1, large(2))]);
     let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
     let first = outbox.next(&pending, &pace, 100_000).unwrap();
     pending.evict(large(1).id());
@@ -142,7 +142,7 @@ fn a_transaction_that_leaves_the_mempool_is_sent_no_further() {
 /// Peers may have no room for the lane, and keep only so much of this server's gossip besides.
 #[test]
 fn on_a_slow_link_a_lane_is_gossiped_no_further_ahead_of_its_blocks_than_peers_keep() {
-    let pending = mempool([(1, large(1)), (1, large(2)), (1, large(3)), (2, large(4))]);
+    let pending = mempool_of([(1, large(1)), (1, large(2)), (1, large(3)), (2, large(4))]);
     pending.limit_untold(32 << 10);
     let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
     let mut gossip = || received(std::iter::from_fn(|| outbox.next(&pending, &pace, 100_000))).unwrap();
@@ -153,7 +153,7 @@ fn on_a_slow_link_a_lane_is_gossiped_no_further_ahead_of_its_blocks_than_peers_k
 
 #[test]
 fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
-    let good = gossip_of(&mempool([(1, large(1))]), 100).swap_remove(0);
+    let good = gossip_of(&mempool_of([(1, large(1))]), 100).swap_remove(0);
     assert!((1..good.len()).all(|len| received([good[..len].to_vec()]).is_none()));
     // The length of the whole, and then where the piece starts.
     for place in [45, 49] {
@@ -167,7 +167,7 @@ fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
 /// Y5 in `docs/bugs.md`. A peer's budget for useless gossip rests on this.
 #[test]
 fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow() {
-    let pending = mempool((0..80).map(|number| (number, large(number as u64))));
+    let pending = mempool_of((0..80).map(|number| (number, large(number as u64))));
     let (service, inbox) = Service::new(Hash::default(), pending.clone(), Feed::new(0), SharedProofs::new(0));
     let (gossip, peers) = (Gossip { service, pending, interval: Duration::from_millis(20) }, Recorder::default());
     deterministic::Runner::default().start(async |clock| {

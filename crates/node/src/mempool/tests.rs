@@ -1,12 +1,6 @@
 use super::*;
+use crate::fixtures::transaction;
 use troth_model::{Condition, Hash, SecretKey, Statement, TableId, Transaction};
-
-/// Here a transaction goes by its expiry.
-pub fn transaction(expiry: u64) -> SignedTransaction {
-    let (key, expiry) = (SecretKey::from_seed([7; 32]), Timestamp(expiry));
-    Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: Vec::new() }
-        .sign(Hash::default(), &key)
-}
 
 /// It is well signed, but nests deeper than any server will decode.
 pub fn malformed() -> SignedTransaction {

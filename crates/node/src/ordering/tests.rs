@@ -279,8 +279,7 @@ fn the_executor_knows_when_the_log_waits_for_a_save() {
         let (store, folder) = (Arc::new(troth_trie::MemoryStore::default()), tempfile::tempdir().unwrap());
         Genesis::new(store.clone(), troth_sql::Schema::new().finish(), folder.path()).unwrap().finish().unwrap();
         let (database, _) = Database::open(store, MemoryBudget::of_cache(1 << 24)).unwrap();
-        let (saving, _, _saver) =
-            crate::execution::checkpointer(database, std::time::Duration::ZERO, Limits::default());
+        let (saving, _, _saver) = crate::execution::saver(database, std::time::Duration::ZERO, Limits::default());
         let (pending, back_pressure) = (Pending::new(1 << 26, usize::MAX), BackPressure::new(0, 4, 1));
         let (orderer, mut queue) =
             Orderer::new(0, &Limits::default(), pending, Watermark::default(), back_pressure, Height(0));

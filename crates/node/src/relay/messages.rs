@@ -11,7 +11,7 @@ use crate::block::{Head, read_transactions, write_transactions};
 
 /// More than fit in a block.
 const NAMES_MAX: usize = 1 << 16;
-/// What a [`List`] may take beyond the transactions that it carries.
+/// What a `List` may take beyond the transactions that it carries.
 pub const NAMES_BYTES_MAX: usize = 16 * NAMES_MAX;
 /// A view, and one bit for each name.
 pub const ASK_BYTES_MAX: usize = size_of::<u64>() + NAMES_MAX / 8;

@@ -1,58 +1,23 @@
 use futures::FutureExt;
-use std::{collections::VecDeque, io, num::NonZeroUsize, sync::Arc};
+use std::sync::Arc;
 use tokio::sync::Semaphore;
-use troth_model::{Committee, Founding, Hash, SecretKey, SignedTransaction, Statement, Timestamp, Transaction};
+use troth_model::{Hash, SecretKey, SignedTransaction, Statement, Transaction};
 
 use super::{messages::*, *};
 use crate::{
-    block::{Block, Chain, Head},
-    fixtures::transaction,
+    block::Chain,
+    fixtures::{Waiting, founding, transaction, turn, whole_list},
     gossip::Unchecked,
     mempool::tests::{forged, member},
 };
 
 const VIEW: u64 = 5;
-const SALT: Salt = [3; 16];
-
-/// Of four servers.
-pub fn founding() -> Founding {
-    let mut keys = Vec::from_iter((1..=4).map(|seed| SecretKey::from_seed([seed; 32]).public()));
-    keys.sort();
-    Founding { time: Timestamp(0), committee: Committee(keys), catalogue: Hash::default(), tries: Hash::default() }
-}
-
-fn turn(view: u64, body: &[SignedTransaction]) -> Turn {
-    let head = Head { view, time: Timestamp(1), body: SignedTransaction::body_hash(body), ..Head::first(&founding()) };
-    Turn::new(Block::new(head, body.into(), Chain::new(&founding()).unwrap().servers[0].clone()), SALT)
-}
-
-/// The bytes of a list that carries all its transactions.
-pub fn whole_list(view: u64, body: &[SignedTransaction]) -> Vec<u8> {
-    turn(view, body).list(|_, _| true).encode()
-}
 
 /// Eight fit in a block.
 pub fn large(expiry: u64) -> SignedTransaction {
     let key = SecretKey::from_seed([8; 32]);
     let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(500_000), proof: key.sign(b"") }];
     Transaction { statements, ..transaction(expiry).transaction() }.sign(Hash::default(), &key)
-}
-
-/// A channel on which these messages wait, and which then closes.
-#[derive(Debug)]
-pub struct Waiting(pub VecDeque<(PeerKey, Vec<u8>)>);
-
-impl Receiver for Waiting {
-    type Error = io::Error;
-    type PublicKey = PeerKey;
-
-    async fn recv(&mut self) -> io::Result<Message<PeerKey>> {
-        self.0.pop_front().map(|(peer, bytes)| (peer, bytes.into())).ok_or(io::ErrorKind::BrokenPipe.into())
-    }
-
-    fn capacity(&self) -> NonZeroUsize {
-        NonZeroUsize::MAX
-    }
 }
 
 /// One of four servers, in a round that is open.

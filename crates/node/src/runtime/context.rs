@@ -4,7 +4,7 @@
 //! let no message out until the clock shows the old time again, which silences a validator for as long as the step was.
 
 use commonware_runtime::{
-    Clock, Error, Handle, Metrics, Name, Resolver, Spawner, Storage, Supervisor,
+    Clock, Error, Handle, Listener, Metrics, Name, Network, Resolver, Spawner, Storage, Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
@@ -14,7 +14,7 @@ use std::{
     convert::Infallible,
     fmt::Display,
     io,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -99,11 +99,7 @@ impl<E: Engine, M: Machine> Context<E, M> {
         Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, stretch: None }
     }
 
-    pub(crate) fn engine(&self) -> &E {
-        &self.engine
-    }
-
-    pub(crate) fn machine(&self) -> &M {
+    pub fn machine(&self) -> &M {
         &self.machine
     }
 
@@ -268,6 +264,32 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
 
     fn stopped(&self) -> Signal {
         self.engine.stopped()
+    }
+}
+
+/// How a [`Machine`] opens its connections to peers, on the engine's sockets. A simulated machine has none.
+pub trait PeerSockets<E>: Machine {
+    type Listener: Listener;
+
+    fn bind(&self, engine: &E, socket: SocketAddr) -> impl Future<Output = Result<Self::Listener, Error>> + Send;
+    fn dial(
+        &self,
+        engine: &E,
+        socket: SocketAddr,
+    ) -> impl Future<Output = Result<Halves<Self::Listener>, Error>> + Send;
+}
+
+type Halves<L> = (<L as Listener>::Sink, <L as Listener>::Stream);
+
+impl<E: Engine, M: PeerSockets<E>> Network for Context<E, M> {
+    type Listener = M::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<M::Listener, Error> {
+        self.machine.bind(&self.engine, socket).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<Halves<M::Listener>, Error> {
+        self.machine.dial(&self.engine, socket).await
     }
 }
 

@@ -101,7 +101,7 @@ impl LogFailure {
 
 impl DiskError {
     /// For an operation other than a sync.
-    pub(crate) fn of(cause: Arc<io::Error>) -> Self {
+    pub fn of(cause: Arc<io::Error>) -> Self {
         if is_full(&cause) { Self::Full(cause) } else { Self::Io(cause) }
     }
 }

@@ -37,7 +37,10 @@ pub fn all() -> Vec<Input> {
 
     let one_name = [2, 0, 0, 0, 0, 0, 0u8];
     let mut list = Vec::new();
-    wire::put_bytes(&mut list, &wire::encode(&troth_node::Head { view: VIEW, ..troth_node::Head::first(&victim::founding()) }));
+    wire::put_bytes(
+        &mut list,
+        &wire::encode(&troth_node::Head { view: VIEW, ..troth_node::Head::first(&victim::founding()) }),
+    );
     wire::put(&mut list, &([0u8; 16], 0u64, 1u32, one_name));
     inputs.push(input(Target::List, list));
     let http = [

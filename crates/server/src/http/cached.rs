@@ -10,7 +10,7 @@ use std::sync::Arc;
 use troth_model::{Freshness, Hash, Header, Height, Malformed, Request};
 
 use super::{
-    Admission, Api, EncodedRequest,
+    Admission, Api, EncodedRequest, Refused,
     openapi::{BINARY, Binary},
 };
 use troth_node::Refusal;
@@ -38,7 +38,7 @@ const NEVER: &str = "no-store";
             content_type = BINARY,
             headers(("Cache-Control" = String, description = "`public, max-age=1`, or `no-store` if the request has a nonce"))
         ),
-        Refusal
+        Refused
     )
 )]
 pub async fn cacheable_query(
@@ -48,7 +48,7 @@ pub async fn cacheable_query(
 ) -> Response {
     match answer(&api, &admission, query).await {
         Ok((keeping, reply)) => ([(CACHE_CONTROL, keeping)], reply).into_response(),
-        Err(refusal) => ([(CACHE_CONTROL, NEVER)], refusal).into_response(),
+        Err(refusal) => ([(CACHE_CONTROL, NEVER)], Refused(refusal)).into_response(),
     }
 }
 

@@ -17,7 +17,7 @@ use troth_model::{Hash, Height, Malformed, wire};
 use utoipa::ToSchema;
 
 use super::{
-    Admission, Api,
+    Admission, Api, Refused,
     admission::policy::CHEAP_PAGES,
     has_flag,
     openapi::{BINARY, Binary},
@@ -45,14 +45,14 @@ struct Root(());
     params(("from" = u64, Query, description = "The height of the first block", format = "uint64")),
     responses(
         (status = OK, description = "A `Run`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
-        Refusal
+        Refused
     )
 )]
 pub async fn blocks(
     State(api): State<Arc<Api>>,
     admission: Extension<Admission>,
     RawQuery(query): RawQuery,
-) -> Result<impl IntoResponse, Refusal> {
+) -> Result<impl IntoResponse, Refused> {
     let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
     let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
     let (known, feed) = (api.service.newest()?.header.height, api.service.feed());
@@ -81,10 +81,10 @@ pub async fn blocks(
     request_body(description = "The root of the batch", content = Root, content_type = BINARY),
     responses(
         (status = OK, description = "A `TimeReading`: section 8 of docs/protocol.md", body = Binary, content_type = BINARY),
-        Refusal
+        Refused
     )
 )]
-pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: Body) -> Result<Vec<u8>, Refusal> {
+pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: Body) -> Result<Vec<u8>, Refused> {
     let bytes_max = size_of::<Hash>();
     let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
     api.service.newest()?;
@@ -100,13 +100,13 @@ pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: 
     path = "/v1/anchor",
     responses(
         (status = OK, description = "An `Anchor`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
-        Refusal
+        Refused
     )
 )]
 pub async fn anchor(
     State(api): State<Arc<Api>>,
     admission: Extension<Admission>,
-) -> Result<impl IntoResponse, Refusal> {
+) -> Result<impl IntoResponse, Refused> {
     let anchor = if admission.validator.is_some() { api.service.anchor_for_validator() } else { api.service.anchor() };
     Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*anchor?)))
 }

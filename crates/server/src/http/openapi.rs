@@ -15,8 +15,10 @@ use utoipa::{
     openapi::{Ref, RefOr, Response},
 };
 
-use super::problem::{self, Code, Problem};
-use troth_node::Refusal;
+use super::{
+    Refused,
+    problem::{self, Code, Problem},
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -82,7 +84,7 @@ impl IntoResponses for Busy {
     }
 }
 
-impl IntoResponses for Refusal {
+impl IntoResponses for Refused {
     fn responses() -> BTreeMap<String, RefOr<Response>> {
         problems(Code::VARIANTS.iter().copied().filter(|code| !matches!(code, Code::NoSuchPath | Code::WrongMethod)))
     }

@@ -83,22 +83,32 @@ impl Code {
     }
 }
 
-impl IntoResponse for Refusal {
+/// A [`Refusal`] as the error of a route.
+#[derive(Debug)]
+pub struct Refused(pub Refusal);
+
+impl<E: Into<Refusal>> From<E> for Refused {
+    fn from(cause: E) -> Self {
+        Self(cause.into())
+    }
+}
+
+impl IntoResponse for Refused {
     fn into_response(self) -> Response {
-        let code = match self {
-            Self::Malformed(_) => Code::Malformed,
-            Self::TooLarge(_) => Code::TooLarge,
-            Self::BadSignature => Code::BadSignature,
-            Self::Inadmissible(_) => Code::Inadmissible,
-            Self::Unanswerable(_) => Code::Unanswerable,
-            Self::Busy | Self::NotTaken | Self::Overloaded { .. } => Code::Busy,
-            Self::CatchingUp => Code::CatchingUp,
-            Self::Behind(_) | Self::Lagging(_) => Code::Behind,
-            Self::NoReading => Code::NoReading,
-            Self::Stopping => Code::Stopping,
+        let code = match self.0 {
+            Refusal::Malformed(_) => Code::Malformed,
+            Refusal::TooLarge(_) => Code::TooLarge,
+            Refusal::BadSignature => Code::BadSignature,
+            Refusal::Inadmissible(_) => Code::Inadmissible,
+            Refusal::Unanswerable(_) => Code::Unanswerable,
+            Refusal::Busy | Refusal::NotTaken | Refusal::Overloaded { .. } => Code::Busy,
+            Refusal::CatchingUp => Code::CatchingUp,
+            Refusal::Behind(_) | Refusal::Lagging(_) => Code::Behind,
+            Refusal::NoReading => Code::NoReading,
+            Refusal::Stopping => Code::Stopping,
         };
-        let backlog = if let Self::Overloaded { proof } = &self { &proof[..] } else { &[] };
-        respond(code.status(), code.body(&self.to_string(), backlog))
+        let backlog = if let Refusal::Overloaded { proof } = &self.0 { &proof[..] } else { &[] };
+        respond(code.status(), code.body(&self.0.to_string(), backlog))
     }
 }
 

@@ -96,7 +96,7 @@ fn a_validator_that_fills_the_state_sync_lane_holds_up_no_stranger_and_no_other_
         let _newest = block();
 
         assert!(ask(None).await.is_ok());
-        tokio::time::sleep(2 * policy::BURST).await;
+        tokio::time::sleep(2 * admission::policy::BURST).await;
         assert!(modest.as_mut().now_or_never().is_none(), "validators have a lane of their own");
         drop(running);
         assert!(timeout(Duration::from_secs(60), modest).await.unwrap().is_ok());
@@ -116,8 +116,8 @@ fn a_server_that_is_behind_takes_writes_but_answers_only_those_who_come_back() {
         assert!(ask(None).await.is_ok() && status(State(api.clone())).await.ready);
 
         api.service.note_certified(NOW.after(Duration::from_millis(1001)));
-        assert!(matches!(ask(None).await, Err(Refusal::Lagging(_))));
-        assert!(matches!(ask(Some("spare")).await, Err(Refusal::Lagging(_))));
+        assert!(matches!(ask(None).await, Err(Refused(Refusal::Lagging(_)))));
+        assert!(matches!(ask(Some("spare")).await, Err(Refused(Refusal::Lagging(_)))));
         assert!(ask(Some("again")).await.is_ok() && ask(Some("again&spare")).await.is_ok());
         let Json(status) = status(State(api.clone())).await;
         assert_eq!((status.ready, status.lag_ms), (false, Some(1001)));
@@ -126,7 +126,7 @@ fn a_server_that_is_behind_takes_writes_but_answers_only_those_who_come_back() {
         let request = Request::new(Height(0), Hash::default(), Receipt::query(write.id()));
         let body = Submission { transaction: write.bytes().into(), request }.encode();
         let reply = submit(State(api.clone()), admission(), RawQuery(None), body.into()).await;
-        assert!(matches!(reply, Err(Refusal::Lagging(_))));
+        assert!(matches!(reply, Err(Refused(Refusal::Lagging(_)))));
         assert_eq!(api.service.pending(), 1);
     });
 }

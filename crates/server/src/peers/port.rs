@@ -16,7 +16,12 @@ use std::{
 };
 
 use super::dials::Attempt;
-use crate::{address::Address, machine::RealContext, sockets};
+use crate::{
+    address::Address,
+    machine::{RealContext, RealMachine},
+    sockets,
+};
+use troth_node::runtime::PeerSockets;
 
 pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
@@ -74,20 +79,23 @@ impl PeerAddresses {
     }
 }
 
-impl Network for RealContext {
+impl PeerSockets<engine::Context> for RealMachine {
     type Listener = Port;
 
-    async fn bind(&self, socket: SocketAddr) -> Result<Port, Error> {
-        let places = Places::new(self.machine().peer_addresses.clone(), sockets::handshakes_max().get() as usize);
-        Ok(Port { listener: self.engine().bind(socket).await?, places })
+    async fn bind(&self, engine: &engine::Context, socket: SocketAddr) -> Result<Port, Error> {
+        let places = Places::new(self.peer_addresses.clone(), sockets::handshakes_max().get() as usize);
+        Ok(Port { listener: engine.bind(socket).await?, places })
     }
 
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, PlacedStream), Error> {
-        let machine = self.machine();
-        let attempt = machine.dials.begin(socket, &machine.peer_addresses.0.lock(), Instant::now())?;
-        let Ok(connected) = tokio::time::timeout(CONNECT_TIME_MAX, self.engine().dial(socket)).await else {
+    async fn dial(
+        &self,
+        engine: &engine::Context,
+        socket: SocketAddr,
+    ) -> Result<(SinkOf<engine::Context>, PlacedStream), Error> {
+        let attempt = self.dials.begin(socket, &self.peer_addresses.0.lock(), Instant::now())?;
+        let Ok(connected) = tokio::time::timeout(CONNECT_TIME_MAX, engine.dial(socket)).await else {
             if let Some(attempt) = attempt {
-                attempt.wait_for_port(machine.peer_addresses.clone());
+                attempt.wait_for_port(self.peer_addresses.clone());
             }
             return Err(Error::Timeout);
         };

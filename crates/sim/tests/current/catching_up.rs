@@ -1,13 +1,13 @@
 //! Coming back after any absence. To see the figures of a week's:
 //!
 //! ```text
-//! RAYON_NUM_THREADS=4 TROTH_HEADERS=600000 cargo test --release -p troth-lab --test current a_long_absence -- --nocapture
+//! RAYON_NUM_THREADS=4 TROTH_HEADERS=600000 cargo test --release -p troth-sim --test current a_long_absence -- --nocapture
 //! ```
 
 use crate::*;
 use std::time::Instant;
-use troth_lab::openhand;
 use troth_model::Height;
+use troth_testkit::openhand;
 
 #[test]
 fn a_long_absence_takes_one_round_trip_and_under_two_kilobytes() {

@@ -34,7 +34,7 @@ fn awake(solo: &Solo) -> Handset {
     phone
 }
 
-/// Whether each request of the phone's latest errand carried a nonce.
+/// Whether each call of the phone's latest errand carried a nonce.
 fn nonces(phone: &Handset) -> Vec<bool> {
     phone.requests.iter().map(|request| request.freshness != Freshness::Known).collect()
 }

@@ -8,7 +8,7 @@ use troth_sim::{Load, Simulation, Treachery};
 /// The leaders that the servers name in warnings with these `words`, while `story` runs.
 fn leaders_named(words: &str, story: impl FnOnce()) -> BTreeSet<usize> {
     let log = tempfile::NamedTempFile::new().unwrap();
-    let subscriber = tracing_subscriber::fmt().with_env_filter("troth_server=warn").with_ansi(false);
+    let subscriber = tracing_subscriber::fmt().with_env_filter("troth_node=warn").with_ansi(false);
     tracing::subscriber::with_default(subscriber.with_writer(Arc::new(log.reopen().unwrap())).finish(), story);
     let leader = |line: &str| line.split_once("leader=").unwrap().1.split(' ').next().unwrap().parse().unwrap();
     fs::read_to_string(log).unwrap().lines().filter(|line| line.contains(words)).map(leader).collect()

@@ -82,7 +82,7 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
     let seeds = Mutex::new(first..first + count);
     let run = |seed| {
         let replay =
-            format!("TROTH_SEED={seed} TROTH_SEEDS=1 cargo test -p troth-lab --test simulation storms::{test}\n");
+            format!("TROTH_SEED={seed} TROTH_SEEDS=1 cargo test -p troth-sim --test simulation storms::{test}\n");
         panic::catch_unwind(|| storm(seed)).map_err(|_| replay).inspect_err(|replay| print!("{replay}"))
     };
     let work = || iter::from_fn(|| seeds.lock().unwrap().next()).map(run).collect::<Vec<_>>();

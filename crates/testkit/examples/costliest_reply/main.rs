@@ -1,7 +1,7 @@
 //! Searches for the replies that cost a client the most CPU time and memory for each of their bytes.
 //!
-//!     cargo run --release -p troth-lab --example costliest_reply -- SECONDS [SEED]
-//!     cargo run --release -p troth-lab --example costliest_reply -- rows=20000 columns=120 query=1 ...
+//!     cargo run --release -p troth-testkit --example costliest_reply -- SECONDS [SEED]
+//!     cargo run --release -p troth-testkit --example costliest_reply -- rows=20000 columns=120 query=1 ...
 //!
 //! The first form searches. The second measures one case, as the first prints it.
 //!

@@ -1,7 +1,7 @@
 //! The real client with clocks that a test sets, and servers that are plain functions.
 
 use super::Solo;
-use crate::{wasm_twin, wasm_twin::Phone};
+use crate::wasm_twin::{self, Phone};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use troth_client::{
     Accepted, Action, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Memory, Now, Page,

@@ -7,7 +7,7 @@ use std::{f64::consts::TAU, ops::Range};
 
 /// What the numbers are for. Each purpose has its own, so drawing more for one disturbs no other.
 #[derive(Clone, Copy)]
-pub(crate) enum Stream {
+pub enum Stream {
     Role = 1,
     Entry = 2,
     Question = 3,
@@ -20,7 +20,7 @@ pub(crate) enum Stream {
     CompanyArrival = 22,
 }
 
-pub(crate) struct Dice(u64);
+pub struct Dice(u64);
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -34,6 +34,7 @@ impl Dice {
         Self(state)
     }
 
+    #[expect(clippy::should_implement_trait, reason = "it never ends, so it returns no `Option`")]
     pub fn next(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(GOLDEN);
         let mixed = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -71,7 +72,7 @@ impl Dice {
 
 /// Zipf(1): the item numbered `k`, from 0, is drawn in proportion to `1 / (k + 1)`.
 #[derive(Debug)]
-pub(crate) struct Zipf {
+pub struct Zipf {
     running_totals: Vec<f64>,
 }
 

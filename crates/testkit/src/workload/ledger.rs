@@ -7,9 +7,9 @@ use super::{
     calendar::{Calendar, DAY},
     dice::Zipf,
 };
+use crate::openhand::{ID_STEP, MEMBERS};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use troth_lab::openhand::{ID_STEP, MEMBERS};
 
 const ROWS_PER_DONOR: u64 = 250;
 const CATEGORIES: u64 = 12;

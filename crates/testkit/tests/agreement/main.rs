@@ -37,8 +37,9 @@ fn answers_and_rejections_agree_with_sqlite() {
 
     let coverage: Coverage = cases.iter().flatten().sum();
     println!("{coverage}");
-    let replay =
-        |seed| format!("TROTH_SEED={seed} TROTH_QUERIES={} cargo test -p troth-lab --test agreement\n", case::QUERIES);
+    let replay = |seed| {
+        format!("TROTH_SEED={seed} TROTH_QUERIES={} cargo test -p troth-testkit --test agreement\n", case::QUERIES)
+    };
     let failures: String = cases.iter().filter_map(|case| case.as_ref().err()).map(replay).collect();
     assert!(failures.is_empty(), "some cases disagree. To replay them:\n{failures}");
     if queries >= QUERIES_IN_CI {

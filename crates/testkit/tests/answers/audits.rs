@@ -1,8 +1,7 @@
 //! Openhand's schema answers audit questions beyond the six classes without sending the rows that they cover.
 
-use troth_lab::openhand;
 use troth_testkit::{
-    Solo,
+    Solo, openhand,
     workload::{Ledger, Scale},
 };
 

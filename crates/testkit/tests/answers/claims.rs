@@ -1,8 +1,7 @@
 //! ASSERT and rules over sums, from text to receipts.
 
-use troth_lab::openhand;
 use troth_model::Ending;
-use troth_testkit::Solo;
+use troth_testkit::{Solo, openhand};
 
 use crate::{commit, expect};
 

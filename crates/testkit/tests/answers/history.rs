@@ -1,8 +1,7 @@
 //! The past, proven under the newest header.
 
-use troth_lab::openhand;
 use troth_model::Height;
-use troth_testkit::Solo;
+use troth_testkit::{Solo, openhand};
 
 use crate::{begin, commit, expect, shown};
 

@@ -1,9 +1,8 @@
 //! Answers that take many replies, and what answers cost.
 
 use troth_database::Budget;
-use troth_lab::openhand;
 use troth_model::{Datum, Request, Value, time, wire};
-use troth_testkit::Solo;
+use troth_testkit::{Solo, openhand};
 use troth_verify::{AnswerBudget, AnswerError};
 
 use crate::{begin, commit, shown};

@@ -1,8 +1,10 @@
 //! What one member's rows can cost the others, on the schema of the demo.
 
-use troth_lab::openhand::{SAFEGUARDS, SCHEMA, SOLVENCY};
 use troth_model::{ColumnId, Condition, Ending, Expression, Statement, TableId, Value};
-use troth_testkit::Solo;
+use troth_testkit::{
+    Solo,
+    openhand::{SAFEGUARDS, SCHEMA, SOLVENCY},
+};
 
 const FUNDS: TableId = TableId(3);
 const ENTRIES: TableId = TableId(4);

@@ -2,12 +2,14 @@
 
 use crate::{dice::Dice, setting};
 use troth_client::Intent;
-use troth_lab::openhand::{SCHEMA, SOLVENCY};
 use troth_model::{
     Claim, ColumnId, Comparison, Condition, Cursor, Ending, Expression, Figure, Guard, Height, Measure, Operator,
     Order, Period, PublicKey, Range, Reads, Signature, SignedTransaction, Sort, Statement, TableId, Value,
 };
-use troth_testkit::Solo;
+use troth_testkit::{
+    Solo,
+    openhand::{SCHEMA, SOLVENCY},
+};
 
 const BROKEN_RULES: [&str; 3] = [
     "SELECT fund FROM entries GROUP BY fund HAVING sum(CASE WHEN kind = 'payment' THEN amount ELSE -amount END) > 0",

@@ -1,7 +1,7 @@
 //! Attempts to get around Openhand's rules: no fund pays out more than it received, and a charity writes only its own.
 
 use crate::story;
-use troth_lab::openhand::{SCHEMA, SOLVENCY};
+use troth_testkit::openhand::{SCHEMA, SOLVENCY};
 
 const MOST: i64 = i64::MAX;
 

@@ -6,7 +6,6 @@ use std::{
 };
 use troth_client::{Error, Fault, Limits, Reading};
 use troth_database::{Budget, GenesisError};
-use troth_lab::{openhand, openhand::Rules};
 use troth_model::{
     ColumnId, Comparison, Condition, Cursor, Datum, Order, Reply, Request, Scan, Sort, TableId, Timestamp, Value,
 };
@@ -14,6 +13,8 @@ use troth_sql::Command;
 use troth_testkit::{
     Handset, Solo,
     forgery::Forgery,
+    openhand,
+    openhand::Rules,
     workload::{Ledger, Scale},
 };
 use troth_trie::MemoryStore;

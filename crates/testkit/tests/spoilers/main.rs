@@ -12,4 +12,3 @@ mod round_trips;
 mod scripted;
 mod second_opinions;
 mod slow_cursors;
-mod slow_peer;

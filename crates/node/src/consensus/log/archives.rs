@@ -9,7 +9,6 @@ use commonware_storage::{
 };
 use troth_model::Height;
 
-use super::archive;
 use crate::{
     Error,
     block::Block,
@@ -32,9 +31,9 @@ impl<E: Context> Archives<E> {
 
     /// This cuts off whatever is torn.
     pub async fn open(runtime: &E, seat: &Seat) -> Result<Self, Error> {
-        let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
+        let config = super::archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(failed)?;
-        let config = archive(seat, "blocks", seat.chain.clone());
+        let config = super::archive(seat, "blocks", seat.chain.clone());
         let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(failed)?;
         Ok(Self { certificates, blocks })
     }

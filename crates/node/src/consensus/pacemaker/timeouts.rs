@@ -30,7 +30,7 @@ const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
 /// A leader that proposes late and withholds its block can draw its round out to a timeout and a quarter, but not to this many.
 const TIMEOUTS_PER_OVERRUN: u32 = 2;
 /// With the default settings a round may then take ten minutes.
-pub(super) const PERCENT_MAX: u32 = 60_000;
+pub const PERCENT_MAX: u32 = 60_000;
 
 #[derive(Clone)]
 pub struct Timeouts {

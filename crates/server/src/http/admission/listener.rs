@@ -79,12 +79,12 @@ impl Listener {
         Self { acceptor, ..self }
     }
 
-    pub(super) fn with_throttle(self, throttle: Throttle) -> Self {
+    pub fn with_throttle(self, throttle: Throttle) -> Self {
         Self { throttle, ..self }
     }
 
     /// Returns what turns each accepted socket into a stream of HTTP.
-    pub(super) fn acceptor(&self) -> Acceptor {
+    pub fn acceptor(&self) -> Acceptor {
         self.acceptor.clone()
     }
 
@@ -94,7 +94,7 @@ impl Listener {
     }
 
     /// Returns a connection that belongs to no runtime yet, once the server wants another.
-    pub(super) async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, Subscriber) {
+    pub async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, Subscriber) {
         let mut due = Instant::now();
         loop {
             // Turning a connection away changes nothing that the verdict depends on, and must stay cheap.

@@ -60,7 +60,7 @@ fn concurrent_transactions_agree_with_sqlite() {
     assert!(
         failed.is_empty(),
         "{} cases failed: {failed:?}. Replay one with \
-         TROTH_SEED={} TROTH_CASES=1 cargo test -p troth-lab --test isolation random",
+         TROTH_SEED={} TROTH_CASES=1 cargo test -p troth-testkit --test isolation random",
         failed.len(),
         failed[0]
     );

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use troth_testkit::postgres_command;
+use troth_testkit::postgres;
 
 const SETTINGS: &str =
     "listen_addresses= port=5432 fsync=off jit=off timezone=UTC log_min_messages=fatal log_min_error_statement=fatal";
@@ -27,7 +27,7 @@ impl Server {
     pub fn start() -> Self {
         // A socket's path must be short, and the user that runs the server must be able to reach it.
         let folder = TempDir::with_prefix_in("troth-oracle-", "/tmp").unwrap();
-        let command = |program| postgres_command(program, folder.path()).unwrap_or_else(|error| panic!("{error}"));
+        let command = |program| postgres::command(program, folder.path()).unwrap_or_else(|error| panic!("{error}"));
         let options = ["-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"];
         let made = command("initdb").args(options).output().unwrap();
         assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));

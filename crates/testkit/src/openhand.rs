@@ -1,0 +1,36 @@
+//! Openhand, the example: its tables and members.
+
+use troth_model::Catalogue;
+use troth_sql::Schema;
+
+pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
+pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
+/// Under [`SAFEGUARDS`], an id divided by this leaves its charity's number.
+pub const ID_STEP: i64 = 100;
+pub const MEMBERS: u16 = 40;
+/// What Openhand calls a member.
+pub const MEMBER_NAME: &str = "charity";
+
+/// Which of the example's files a network is founded with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rules {
+    /// [`SCHEMA`] alone.
+    Plain,
+    /// [`SOLVENCY`] as well.
+    Solvent,
+    /// [`SOLVENCY`] and [`SAFEGUARDS`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
+    Safeguarded,
+}
+
+pub fn catalogue(rules: Rules) -> Catalogue {
+    let mut schema = Schema::new();
+    schema.read(SCHEMA).expect("the example is valid");
+    if rules != Rules::Plain {
+        schema.read(SOLVENCY).expect("the example is valid");
+    }
+    if rules == Rules::Safeguarded {
+        schema.read(SAFEGUARDS).expect("the example is valid");
+    }
+    schema.finish()
+}
