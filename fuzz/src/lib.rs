@@ -3,14 +3,14 @@
 use std::{fs, path::Path, sync::LazyLock};
 use troth_model::{Height, Query, Range, Reads, SignedTransaction, Statement, Transaction};
 use troth_testkit::{
-    Solo,
+    TestChain,
     forgery::{Insider, specimen},
 };
 
-pub static SOLO: LazyLock<Solo> = LazyLock::new(specimen::database);
-pub static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&SOLO));
+pub static TEST_CHAIN: LazyLock<TestChain> = LazyLock::new(specimen::database);
+pub static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&TEST_CHAIN));
 pub static QUERIES: LazyLock<Vec<Query>> =
-    LazyLock::new(|| specimen::QUESTIONS.iter().map(|sql| specimen::query(&SOLO, sql)).collect());
+    LazyLock::new(|| specimen::QUESTIONS.iter().map(|sql| specimen::query(&TEST_CHAIN, sql)).collect());
 
 pub const WRITES: [&str; 6] = [
     "INSERT INTO entries VALUES (20, 7, -5, '2026-03-01', 'new'), (21, NULL, NULL, 0, NULL)",
@@ -31,10 +31,10 @@ pub fn seed(target: &str, inputs: impl IntoIterator<Item = impl AsRef<[u8]>>) {
     inputs.into_iter().enumerate().for_each(|(n, input)| fs::write(corpus.join(format!("seed-{n}")), input).unwrap());
 }
 
-/// The bytes of one field of each test vector of one kind. They are of the same network as [`SOLO`].
+/// The bytes of one field of each test vector of one kind. They are of the same network as [`TEST_CHAIN`].
 pub fn vectors(kind: &str, field: &str) -> Vec<Vec<u8>> {
     let file: serde_json::Value = serde_json::from_str(include_str!("../../docs/vectors.json")).unwrap();
-    assert_eq!(file["network"]["id"], SOLO.network.id.to_string(), "write the vectors anew");
+    assert_eq!(file["network"]["id"], TEST_CHAIN.network.id.to_string(), "write the vectors anew");
     file[kind].as_array().unwrap().iter().map(|case| hex::decode(case[field].as_str().unwrap()).unwrap()).collect()
 }
 
@@ -45,15 +45,15 @@ pub fn choices() -> impl Iterator<Item = Vec<u8>> {
 
 /// It claims to have read one range, which nothing has touched since.
 pub fn signed(statements: Vec<Statement>) -> SignedTransaction {
-    let (key, expiry) = (Solo::key(0), SOLO.header().time.after(Transaction::LIFE_MAX));
+    let (key, expiry) = (TestChain::key(0), TEST_CHAIN.header().time.after(Transaction::LIFE_MAX));
     let scan = &QUERIES[0].scans[0];
     let ranges = vec![Range { table: scan.table, condition: scan.condition.clone(), last: None }];
     let reads = Some(Reads { height: Height(5), ranges });
-    Transaction { signer: key.public(), salt: [0; 16], expiry, reads, statements }.sign(SOLO.network.id, &key)
+    Transaction { signer: key.public(), salt: [0; 16], expiry, reads, statements }.sign(TEST_CHAIN.network.id, &key)
 }
 
 /// A transaction may be rejected or left out. It may not make a server think that its store is damaged.
 pub fn execute(transaction: SignedTransaction) {
-    let time = SOLO.header().time.after(Solo::BLOCK_INTERVAL);
-    SOLO.database.execute(SOLO.state(), SOLO.header(), time, &[transaction]).unwrap();
+    let time = TEST_CHAIN.header().time.after(TestChain::BLOCK_INTERVAL);
+    TEST_CHAIN.database.execute(TEST_CHAIN.state(), TEST_CHAIN.header(), time, &[transaction]).unwrap();
 }

@@ -3,8 +3,8 @@
 #![no_main]
 
 use troth_fuzz::{INSIDER, choices, seed};
-use troth_testkit::forgery::Whim;
+use troth_testkit::forgery::FuzzInput;
 
 libfuzzer_sys::fuzz_target!(init: seed("answer", choices()), |bytes: &[u8]| {
-    Whim::new(&INSIDER, bytes).try_an_answer();
+    FuzzInput::new(&INSIDER, bytes).try_an_answer();
 });

@@ -4,15 +4,15 @@
 
 use commonware_codec::{Decode, Encode};
 use std::sync::LazyLock;
-use troth_fuzz::{SOLO, WRITES, seed, signed};
+use troth_fuzz::{TEST_CHAIN, WRITES, seed, signed};
 use troth_model::SignedTransaction;
 use troth_node::block::{Block, Chain, Head};
 
-static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(&SOLO.network.founding).unwrap());
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(&TEST_CHAIN.network.founding).unwrap());
 
 fn honest(writes: usize) -> Vec<u8> {
-    let transactions: Vec<_> = WRITES[..writes].iter().map(|sql| signed(SOLO.statements(sql))).collect();
-    let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&SOLO.network.founding) };
+    let transactions: Vec<_> = WRITES[..writes].iter().map(|sql| signed(TEST_CHAIN.statements(sql))).collect();
+    let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&TEST_CHAIN.network.founding) };
     Block::new(head, transactions, CHAIN.servers[0].clone()).inner().encode().to_vec()
 }
 

@@ -2,17 +2,17 @@
 
 #![no_main]
 
-use troth_fuzz::{QUERIES, SOLO, WRITES, seed};
+use troth_fuzz::{QUERIES, TEST_CHAIN, WRITES, seed};
 use troth_model::{Catalogue, Reply};
 use troth_sql::Command;
 use troth_testkit::forgery::specimen::QUESTIONS;
 use troth_verify::{Answer, AnswerBudget};
 
 static REPLIES: std::sync::LazyLock<Vec<Vec<u8>>> =
-    std::sync::LazyLock::new(|| QUERIES.iter().map(|query| SOLO.reply(query).unwrap()).collect());
+    std::sync::LazyLock::new(|| QUERIES.iter().map(|query| TEST_CHAIN.reply(query).unwrap()).collect());
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    (0..QUESTIONS.len() as u8).map(|question| [&[question], SOLO.catalogue().bytes()].concat())
+    (0..QUESTIONS.len() as u8).map(|question| [&[question], TEST_CHAIN.catalogue().bytes()].concat())
 }
 
 libfuzzer_sys::fuzz_target!(init: seed("catalogue", seeds()), |bytes: &[u8]| {
@@ -22,6 +22,6 @@ libfuzzer_sys::fuzz_target!(init: seed("catalogue", seeds()), |bytes: &[u8]| {
     if let Ok(Command::Select(plan)) = troth_sql::parse(QUESTIONS[question], &[], &catalogue) {
         Answer::explaining(plan, AnswerBudget::default(), &catalogue);
     }
-    let reply = Reply { catalogue: &catalogue.with_proof(SOLO.state().tries()), ..Reply::decode(&REPLIES[question]).unwrap() }.encode();
-    assert_eq!(SOLO.check(&QUERIES[question], &reply).is_ok(), catalogue == *SOLO.catalogue());
+    let reply = Reply { catalogue: &catalogue.with_proof(TEST_CHAIN.state().tries()), ..Reply::decode(&REPLIES[question]).unwrap() }.encode();
+    assert_eq!(TEST_CHAIN.check(&QUERIES[question], &reply).is_ok(), catalogue == *TEST_CHAIN.catalogue());
 });

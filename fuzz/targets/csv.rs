@@ -8,8 +8,8 @@ use std::{
 };
 use tempfile::TempDir;
 use troth_cli::{Interrupt, cluster::load::Load};
-use troth_database::Genesis;
-use troth_fuzz::{SOLO, seed};
+use troth_database::StateBuilder;
+use troth_fuzz::{TEST_CHAIN, seed};
 use troth_trie::MemoryStore;
 
 const SEEDS: [&str; 2] = [
@@ -23,10 +23,10 @@ static INTERRUPT: LazyLock<Interrupt> = LazyLock::new(|| Interrupt::watch().unwr
 libfuzzer_sys::fuzz_target!(init: seed("csv", SEEDS), |bytes: &[u8]| {
     let file = DIR.path().join("rows.csv");
     fs::write(&file, bytes).unwrap();
-    let mut genesis = Genesis::new(Arc::new(MemoryStore::default()), SOLO.catalogue().clone(), DIR.path()).unwrap();
+    let mut genesis = StateBuilder::new(Arc::new(MemoryStore::default()), TEST_CHAIN.catalogue().clone(), DIR.path()).unwrap();
     for table in ["entries", "funds"] {
         let load: Load = format!("{table}={}", file.display()).parse().unwrap();
-        if load.open(SOLO.catalogue()).unwrap().pour(&mut genesis, &indicatif::ProgressBar::hidden(), &INTERRUPT).is_ok() {
+        if load.open(TEST_CHAIN.catalogue()).unwrap().pour(&mut genesis, &indicatif::ProgressBar::hidden(), &INTERRUPT).is_ok() {
             return drop(genesis.finish());
         }
     }

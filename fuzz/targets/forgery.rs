@@ -3,8 +3,8 @@
 #![no_main]
 
 use troth_fuzz::{INSIDER, choices, seed};
-use troth_testkit::forgery::Whim;
+use troth_testkit::forgery::FuzzInput;
 
 libfuzzer_sys::fuzz_target!(init: seed("forgery", choices()), |bytes: &[u8]| {
-    Whim::new(&INSIDER, bytes).try_a_reply();
+    FuzzInput::new(&INSIDER, bytes).try_a_reply();
 });

@@ -3,22 +3,22 @@
 #![no_main]
 
 use std::sync::LazyLock;
-use troth_client::{Certifier, Memory};
-use troth_fuzz::{INSIDER, QUERIES, SOLO, seed};
+use troth_client::{Certifier, TrustedState};
+use troth_fuzz::{INSIDER, QUERIES, TEST_CHAIN, seed};
 use troth_model::{FORMAT, Height, wire};
 
-static CERTIFIER: LazyLock<Certifier> = LazyLock::new(|| Certifier::new(&SOLO.network).unwrap());
+static CERTIFIER: LazyLock<Certifier> = LazyLock::new(|| Certifier::new(&TEST_CHAIN.network).unwrap());
 
 fn stored() -> Vec<u8> {
     let reply = INSIDER.honest(&QUERIES[0]);
     let signed = (reply.header, reply.certificate);
-    let bytes = wire::encode(&(FORMAT, Some(&signed), Some(SOLO.catalogue().bytes()), None::<Vec<u8>>));
-    Memory::decode(&bytes, &CERTIFIER).expect("this is how a phone stores it");
+    let bytes = wire::encode(&(FORMAT, Some(&signed), Some(TEST_CHAIN.catalogue().bytes()), None::<Vec<u8>>));
+    TrustedState::decode(&bytes, &CERTIFIER).expect("this is how a phone stores it");
     bytes
 }
 
 libfuzzer_sys::fuzz_target!(init: seed("memory", [stored()]), |bytes: &[u8]| {
-    if let Ok(memory) = Memory::decode(bytes, &CERTIFIER) {
-        assert!([Height(0), SOLO.header().height].contains(&memory.floor()));
+    if let Ok(memory) = TrustedState::decode(bytes, &CERTIFIER) {
+        assert!([Height(0), TEST_CHAIN.header().height].contains(&memory.floor()));
     }
 });

@@ -2,14 +2,14 @@
 
 #![no_main]
 
-use troth_fuzz::{SOLO, seed};
+use troth_fuzz::{TEST_CHAIN, seed};
 use troth_model::Network;
-use troth_verify::Trust;
+use troth_verify::TrustAnchor;
 
-libfuzzer_sys::fuzz_target!(init: seed("network", serde_json::to_vec(&SOLO.network)), |bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: seed("network", serde_json::to_vec(&TEST_CHAIN.network)), |bytes: &[u8]| {
     let Ok(network) = serde_json::from_slice::<Network>(bytes) else { return };
-    if Trust::new(&network).is_ok() {
-        assert_eq!((&network.founding, &network.catalogue), (&SOLO.network.founding, &SOLO.network.catalogue));
+    if TrustAnchor::new(&network).is_ok() {
+        assert_eq!((&network.founding, &network.catalogue), (&TEST_CHAIN.network.founding, &TEST_CHAIN.network.catalogue));
     }
-    drop(Trust::new(&Network { id: network.founding.id(), ..network }));
+    drop(TrustAnchor::new(&Network { id: network.founding.id(), ..network }));
 });

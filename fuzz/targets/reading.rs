@@ -2,14 +2,14 @@
 
 #![no_main]
 
-use troth_fuzz::{SOLO, seed, vectors};
+use troth_fuzz::{TEST_CHAIN, seed, vectors};
 use troth_model::{Nonce, TimeReading, wire};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 libfuzzer_sys::fuzz_target!(init: seed("reading", vectors("readings", "reading")), |bytes: &[u8]| {
     let Ok(reading) = wire::decode::<TimeReading>(bytes, bytes.len(), "reading") else { return };
-    assert!(SOLO.trust.check_time(Nonce([9; 32]), &reading).is_err());
-    if SOLO.trust.check_time(Nonce([7; 32]), &reading).is_ok() {
-        assert!(reading.latest().0 - Solo::FOUNDED.0 <= 1001);
+    assert!(TEST_CHAIN.trust.check_time(Nonce([9; 32]), &reading).is_err());
+    if TEST_CHAIN.trust.check_time(Nonce([7; 32]), &reading).is_ok() {
+        assert!(reading.latest().0 - TestChain::FOUNDED.0 <= 1001);
     }
 });

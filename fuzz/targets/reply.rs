@@ -2,11 +2,11 @@
 
 #![no_main]
 
-use troth_fuzz::{INSIDER, QUERIES, SOLO, seed};
+use troth_fuzz::{INSIDER, QUERIES, TEST_CHAIN, seed};
 use troth_model::{ColumnId, Cursor, Order, Reply, Sort, proof::PieceHead};
 
 static HEAD: std::sync::LazyLock<Vec<u8>> = std::sync::LazyLock::new(|| {
-    Reply { proofs: &[], ..Reply::decode(&SOLO.reply(&QUERIES[0]).unwrap()).unwrap() }.encode()
+    Reply { proofs: &[], ..Reply::decode(&TEST_CHAIN.reply(&QUERIES[0]).unwrap()).unwrap() }.encode()
 });
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {

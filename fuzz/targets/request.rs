@@ -3,7 +3,7 @@
 #![no_main]
 
 use troth_database::{Budget, ProveError};
-use troth_fuzz::{INSIDER, QUERIES, SOLO, seed};
+use troth_fuzz::{INSIDER, QUERIES, TEST_CHAIN, seed};
 use troth_model::{Hash, Height, Reply, Request};
 
 static HEAD: std::sync::LazyLock<Vec<u8>> = std::sync::LazyLock::new(|| {
@@ -20,7 +20,7 @@ libfuzzer_sys::fuzz_target!(init: seed("request", seeds()), |bytes: &[u8]| {
     let Some((&nodes, Ok(request))) = bytes.split_first().map(|(first, rest)| (first, Request::decode(rest))) else { return };
     let budget = if nodes == 0 { Budget::DEFAULT } else { Budget { nodes: nodes.into(), ..Budget::DEFAULT } };
     let mut reply = Vec::new();
-    match SOLO.state().prove_within(budget, &request, &HEAD, &mut reply) {
+    match TEST_CHAIN.state().prove_within(budget, &request, &HEAD, &mut reply) {
         Ok(()) if request.query.scans.iter().all(is_decided) => drop(INSIDER.check(&request.query, &reply).unwrap()),
         Err(ProveError::Store(error)) => panic!("a request would stop the server: {error}"),
         _ => {}
@@ -29,6 +29,6 @@ libfuzzer_sys::fuzz_target!(init: seed("request", seeds()), |bytes: &[u8]| {
 
 /// With ties in its order, more than one page is true. No phone asks so.
 fn is_decided(scan: &troth_model::Scan) -> bool {
-    let table = SOLO.catalogue().table(scan.table).unwrap();
+    let table = TEST_CHAIN.catalogue().table(scan.table).unwrap();
     scan.rows.iter().all(|rows| troth_model::Order::total(rows.order.0.clone(), table, scan.versions) == rows.order)
 }

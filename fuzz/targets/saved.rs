@@ -6,7 +6,7 @@ use clap::Parser;
 use std::{fs, sync::LazyLock};
 use tempfile::TempDir;
 use troth_cli::verify;
-use troth_fuzz::{QUERIES, SOLO, seed};
+use troth_fuzz::{QUERIES, TEST_CHAIN, seed};
 use troth_model::Reply;
 use troth_testkit::forgery::specimen::{QUESTIONS, spelt_out};
 
@@ -18,13 +18,13 @@ struct Command {
 
 static DIR: LazyLock<TempDir> = LazyLock::new(|| {
     let dir = TempDir::new().unwrap();
-    fs::write(dir.path().join("network"), serde_json::to_vec(&SOLO.network).unwrap()).unwrap();
+    fs::write(dir.path().join("network"), serde_json::to_vec(&TEST_CHAIN.network).unwrap()).unwrap();
     dir
 });
 
 fn honest(n: usize) -> String {
     let (reply, catalogue) =
-        (SOLO.reply(&QUERIES[n]).unwrap(), if n % 2 == 0 { SOLO.catalogue().bytes() } else { &[] });
+        (TEST_CHAIN.reply(&QUERIES[n]).unwrap(), if n % 2 == 0 { TEST_CHAIN.catalogue().bytes() } else { &[] });
     let reply = hex::encode(Reply { catalogue, ..Reply::decode(&reply).unwrap() }.encode());
     let query = serde_json::json!({ "query": { "sql": spelt_out(QUESTIONS[n]), "parameters": [] } });
     format!("{query}\n{}\n", serde_json::json!({ "reply": reply }))

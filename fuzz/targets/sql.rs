@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use troth_fuzz::{INSIDER, SOLO, WRITES, execute, seed, signed};
+use troth_fuzz::{INSIDER, TEST_CHAIN, WRITES, execute, seed, signed};
 use troth_model::{Datum, SignedTransaction};
 use troth_sql::{Command, Splitter};
 use troth_testkit::forgery::specimen::QUESTIONS;
@@ -16,7 +16,7 @@ const MORE: [&str; 3] = [
 
 fn complete(mut answer: Answer) {
     while let Some(query) = answer.next_query() {
-        let Ok(reply) = SOLO.reply(query) else { return };
+        let Ok(reply) = TEST_CHAIN.reply(query) else { return };
         if answer.accept(INSIDER.check(query, &reply).unwrap()).is_err() {
             return;
         }
@@ -30,11 +30,11 @@ libfuzzer_sys::fuzz_target!(init: seed("sql", QUESTIONS.iter().chain(&WRITES).ch
     splitter.finish();
     while let Some(text) = splitter.next_statement() {
         let (budget, parameters) = (AnswerBudget::default(), [Datum::Integer(7), Datum::Text("r%".into())]);
-        match troth_sql::parse(&text, &parameters[..text.matches('$').count().min(2)], SOLO.catalogue()) {
+        match troth_sql::parse(&text, &parameters[..text.matches('$').count().min(2)], TEST_CHAIN.catalogue()) {
             Ok(Command::Select(plan)) => complete(Answer::new(plan, budget)),
-            Ok(Command::Explain(plan)) => complete(Answer::explaining(plan, budget, SOLO.catalogue())),
+            Ok(Command::Explain(plan)) => complete(Answer::explaining(plan, budget, TEST_CHAIN.catalogue())),
             // Servers must be able to read whatever a phone can sign.
-            Ok(Command::Write(write)) => execute(SignedTransaction::decode(SOLO.network.id, signed(write).bytes()).unwrap()),
+            Ok(Command::Write(write)) => execute(SignedTransaction::decode(TEST_CHAIN.network.id, signed(write).bytes()).unwrap()),
             Ok(_) => {}
             Err(error) => drop(error.to_string()),
         }

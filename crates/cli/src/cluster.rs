@@ -17,7 +17,7 @@ use std::{
     thread,
     time::Duration,
 };
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{Catalogue, Network};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
@@ -243,10 +243,10 @@ impl Contents {
         catalogue: &'a Catalogue,
         members: usize,
         interrupt: &'a Interrupt,
-    ) -> Result<impl FnOnce(&mut Genesis) -> Result<()>> {
+    ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
         show::note(&self.quotas.describe(members)?);
         let sources = self.load.iter().map(|load| load.open(catalogue)).collect::<Result<Vec<_>>>()?;
-        Ok(move |genesis: &mut Genesis| {
+        Ok(move |genesis: &mut StateBuilder| {
             genesis.add_quotas(|member| self.quotas.of(member))?;
             let progress = load::progress_bar(&sources);
             sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;

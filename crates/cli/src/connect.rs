@@ -3,7 +3,7 @@
 use crate::files;
 use anyhow::{Context, Result};
 use std::{env, path::PathBuf, time::Duration};
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_model::{Network, ServerAddress};
 
 #[derive(clap::Args)]
@@ -54,10 +54,10 @@ impl Args {
     }
 
     /// `usual` has the limits that these options do not set.
-    pub fn phone(&self, usual: Limits) -> Result<Phone> {
+    pub fn light_client(&self, usual: Limits) -> Result<LightClient> {
         let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
         let limits = Limits { timeout, max_age, max_answer_age: self.max_answer_age, cached: self.cached, ..usual };
-        Ok(Phone::new(&Servers::new(&self.network()?)?, limits).with_home(&self.home()?)?)
+        Ok(LightClient::new(&Servers::new(&self.network()?)?, limits).with_home(&self.home()?)?)
     }
 }
 

@@ -23,9 +23,11 @@ pub struct Args {
 const COLUMNS: [&str; 9] = ["height", "hash", "time", "time_ms", "epoch", "leader", "parent", "block", "state"];
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (runtime, phone) =
-        (tokio::runtime::Builder::new_current_thread().enable_all().build()?, args.connect.phone(Limits::default())?);
-    let report = match runtime.block_on(phone.header(Height(args.height))) {
+    let (runtime, light_client) = (
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+        args.connect.light_client(Limits::default())?,
+    );
+    let report = match runtime.block_on(light_client.header(Height(args.height))) {
         Err(error) => error.into(),
         Ok(Accepted { value, warrant, .. }) => match &*value {
             None => Report::invalid(format!("there is no block {} yet; the newest is {}", args.height, warrant.as_of)),

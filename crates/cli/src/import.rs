@@ -29,7 +29,7 @@ use std::{
     process::ExitCode,
     time::Instant,
 };
-use troth_client::{Limits, Outcome, Phone};
+use troth_client::{LightClient, Limits, Outcome};
 use troth_model::{Ending, Hash, Height, Reason, SecretKey, SignedTransaction, Statement, TableId};
 use unchanged::Unchanged;
 use window::Window;
@@ -58,7 +58,7 @@ pub struct Args {
 }
 
 struct Import {
-    phone: Phone,
+    light_client: LightClient,
     network: Hash,
     key: SecretKey,
     table: TableId,
@@ -70,8 +70,8 @@ struct Import {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (network, key) = (args.connect.network()?, files::key(&args.key)?);
-    let phone = args.connect.phone(Limits { write_patience: Window::TIME, ..Limits::default() })?;
-    let (catalogue, name) = (phone.catalogue(), args.file.display());
+    let light_client = args.connect.light_client(Limits { write_patience: Window::TIME, ..Limits::default() })?;
+    let (catalogue, name) = (light_client.catalogue(), args.file.display());
     let (id, table) = csv::table(&catalogue, &args.table)?;
 
     // An import goes by what the file holds, so that a moved file is resumed and a changed one is not.
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let runtime = tokio::runtime::Runtime::new()?;
     if progress.last_line > 0 {
         // The record counts rows of the history that this home has seen. Only a current header shows that it still stands.
-        runtime.block_on(phone.header(Height(0))).context("cannot confirm what an earlier run imported")?;
+        runtime.block_on(light_client.header(Height(0))).context("cannot confirm what an earlier run imported")?;
         let (rows, record) = (show::count(progress.imported, "row"), record.path().display());
         show::note(&format!("Resuming after {rows}. To import this file afresh, delete {record}"));
     }
@@ -99,7 +99,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (had_ended, last_line) = (progress.has_ended(), progress.last_line);
     // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
     if had_ended && progress.bad == 0 {
-        let missing = runtime.block_on(recheck::first_missing_line(&phone, table, &mut rows, last_line));
+        let missing = runtime.block_on(recheck::first_missing_line(&light_client, table, &mut rows, last_line));
         if let Some(line) = missing.with_context(|| name.to_string())? {
             bail!(
                 "{name}: an earlier run imported this file, but the row of line {line} has since been deleted or changed. \
@@ -109,7 +109,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let mut import =
-        Import { phone, network: network.id, key, table: id, record, progress, bar, window: Window::default() };
+        Import { light_client, network: network.id, key, table: id, record, progress, bar, window: Window::default() };
     let ended = runtime.block_on(import.all(&mut rows));
     import.bar.finish_and_clear();
 
@@ -172,7 +172,7 @@ impl Import {
             let transaction = match signed {
                 Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
                 None => {
-                    self.phone
+                    self.light_client
                         .sign(&self.key, vec![Statement::Insert { table: self.table, rows: rows.clone() }])
                         .await?
                 }
@@ -186,7 +186,7 @@ impl Import {
     /// Also returns the last rejection for being over the quota, which is no fault of any line's.
     async fn send(&mut self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
         let over_quota = Cell::new(None);
-        let fate = async |transaction| match self.phone.submit(transaction).await {
+        let fate = async |transaction| match self.light_client.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
                 Ending::Rejected(reason @ Reason::OverQuota { .. }) => {

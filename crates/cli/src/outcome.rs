@@ -23,13 +23,13 @@ pub struct Args {
 }
 
 pub fn run(Args { id, connect, format }: Args) -> Result<ExitCode> {
-    let phone = connect.phone(Limits::default())?;
-    let id = id.map(|text| TransactionId::parse(phone.network(), &text)).transpose()?;
-    let ids = id.map_or_else(|| phone.outstanding(), |id| Ok(vec![id]))?;
+    let light_client = connect.light_client(Limits::default())?;
+    let id = id.map(|text| TransactionId::parse(light_client.network(), &text)).transpose()?;
+    let ids = id.map_or_else(|| light_client.outstanding(), |id| Ok(vec![id]))?;
     if ids.is_empty() {
         show::note("No transaction is outstanding.");
     }
-    let (runner, mut exit_code) = (Runner::new(phone, format)?, 0);
+    let (runner, mut exit_code) = (Runner::new(light_client, format)?, 0);
     for id in ids {
         if format != Format::Json {
             show::note(&format!("Transaction {id}:"));

@@ -35,7 +35,7 @@ use std::{
     time::Duration,
 };
 use tokio::runtime::Runtime;
-use troth_client::{Limits, Phone};
+use troth_client::{LightClient, Limits};
 use troth_model::SecretKey;
 
 /// `local` walks a query by recursion, and this is ample for the longest that it takes.
@@ -64,14 +64,14 @@ pub struct Args {
 
 /// What all connections share. They are one phone, so none is shown an older state than another has seen.
 struct Proxy {
-    phone: Phone,
+    light_client: LightClient,
     key: Option<SecretKey>,
     runtime: Runtime,
     clients: opening::Clients,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let phone = args.connect.phone(Limits { strict: args.strict, ..Limits::default() })?;
+    let light_client = args.connect.light_client(Limits { strict: args.strict, ..Limits::default() })?;
     let key = args.key.as_deref().map(files::key).transpose()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let listener = TcpListener::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
@@ -81,7 +81,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     writeln!(io::stdout(), "ready: psql postgresql://{}/troth", listener.local_addr()?)?;
 
-    let proxy = Arc::new(Proxy { phone, key, runtime, clients: Default::default() });
+    let proxy = Arc::new(Proxy { light_client, key, runtime, clients: Default::default() });
     loop {
         let served = listener.accept().and_then(|(socket, _)| {
             // Each thread holds one count, also while its client has said nothing.

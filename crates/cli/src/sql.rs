@@ -62,9 +62,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (network, home) = (args.connect.network()?, args.connect.home()?);
-    let phone = args.connect.phone(Limits { life: args.expire, strict: args.strict, ..Limits::default() })?;
+    let light_client =
+        args.connect.light_client(Limits { life: args.expire, strict: args.strict, ..Limits::default() })?;
 
-    let mut runner = Runner::new(phone, args.format)?;
+    let mut runner = Runner::new(light_client, args.format)?;
     runner.key = args.key.as_deref().map(files::key).transpose()?;
     runner.parameters = args.parameters;
     runner.archive = args.save.map(|path| Archive::new(path, &network));

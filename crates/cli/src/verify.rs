@@ -20,10 +20,10 @@ use std::{
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, Action, Limits, Phone, Reading, Servers, Session, Warrant};
+use troth_client::{Accepted, Action, LightClient, Limits, PagedQuery, Servers, Session, Warrant};
 use troth_model::{Catalogue, Datum, Network, Query, Reply, ServerAddress, Timestamp};
 use troth_sql::Splitter;
-use troth_verify::{Findings, Fork, Trust, Verified};
+use troth_verify::{Fork, ScanResults, TrustAnchor, Verified};
 
 #[derive(clap::Args)]
 #[command(after_help = "The exit code is 0 if all that the file claims is proven, and 5 if anything is refused.")]
@@ -53,7 +53,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let trust = Trust::new(&files::network(&args.network)?)?;
+    let trust = TrustAnchor::new(&files::network(&args.network)?)?;
     let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
     let mut expected = Splitter::new();
     expected.push(args.expect.as_deref().unwrap_or_default());
@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
-fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) -> Result<Report> {
+fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&str>) -> Result<Report> {
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at) = match lines.next()? {
         Some(Line::Query { sql, parameters, pinned_at }) => (sql, parameters, pinned_at),
@@ -96,7 +96,7 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
     let Action::Read(reading) = Session::default().read(&sql, &parameters, &catalogue)? else {
         bail!("the query is not a SELECT")
     };
-    let mut reading = pinned_at.into_iter().fold(*reading, Reading::pinned_at);
+    let mut reading = pinned_at.into_iter().fold(*reading, PagedQuery::pinned_at);
 
     let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
     while !reading.is_complete() {
@@ -136,7 +136,7 @@ fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Du
     let servers = network.servers.iter().map(alone).collect::<Result<Vec<_>, _>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let ask = async |server| Phone::new(server, Limits::default()).age_of(date).await;
+        let ask = async |server| LightClient::new(server, Limits::default()).age_of(date).await;
         let mut replies = FuturesUnordered::from_iter(servers.iter().map(ask));
         let (mut ages, mut failure) = (Vec::new(), None);
         while ages.len() <= network.founding.committee.faults()
@@ -157,7 +157,7 @@ fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Du
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.
-fn date(answer: &Warrant, lines: &mut Lines, trust: &Trust) -> Result<Timestamp> {
+fn date(answer: &Warrant, lines: &mut Lines, trust: &TrustAnchor) -> Result<Timestamp> {
     if answer.as_of == answer.header.header().height {
         return Ok(answer.header.header().time);
     }
@@ -170,7 +170,7 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &Trust) -> Result<Timestamp>
     Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
 
-fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verified<Findings>>> {
+fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<Verified<ScanResults>>> {
     let reply = Reply::decode(&bytes)?;
     let header = trust.certify(reply.header.clone(), reply.certificate)?;
     let value = troth_verify::verify(query, &header, &catalogue(&reply, trust)?, reply.proofs)?;
@@ -189,7 +189,7 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verifie
     Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into(), wasted_bytes: 0, call: Default::default() })
 }
 
-fn catalogue(reply: &Reply, trust: &Trust) -> Result<Catalogue> {
+fn catalogue(reply: &Reply, trust: &TrustAnchor) -> Result<Catalogue> {
     Ok(if reply.catalogue.is_empty() {
         Catalogue::clone(trust.catalogue())
     } else {

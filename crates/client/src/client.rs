@@ -1,6 +1,8 @@
 //! All that one phone knows. `current` says which replies it accepts.
 
-use crate::{Certifier, Intent, Memory, Now, TooLarge, request::selector::Choice, trust::clock::Clock};
+use crate::{
+    Certifier, Now, TooLarge, TransactionBody, TrustedState, request::selector::ServerSelector, trust::clock::Clock,
+};
 use std::{sync::Arc, time::Duration};
 use troth_model::{PublicKey, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
 
@@ -9,14 +11,14 @@ const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
 /// But it is long enough to outlast a few faulty leaders.
 const USUAL_LIFE_MIN: Duration = Duration::from_secs(10);
 
-/// The state of one phone. Any number of [`crate::Errand`]s may be under way on it.
+/// The state of one phone. Any number of [`crate::RequestTask`]s may be under way on it.
 #[derive(Debug)]
 pub struct Client {
     pub(crate) certifier: Arc<Certifier>,
-    pub(crate) memory: Memory,
+    pub(crate) memory: TrustedState,
     pub(crate) clock: Clock,
     pub(crate) limits: Limits,
-    pub(crate) choice: Choice,
+    pub(crate) selector: ServerSelector,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -95,19 +97,19 @@ impl Client {
     pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
         let limits = Limits { max_age: limits.max_age.min(limits.max_answer_age.unwrap_or(Duration::MAX)), ..limits };
         let mut clock = Clock::new(seed);
-        let mut choice = Choice::new(servers, u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0])));
+        let mut selector = ServerSelector::new(servers, u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0])));
         if limits.undated {
-            choice.leave_the_crowd();
+            selector.leave_the_crowd();
         }
-        Self { memory: Memory::blank(&certifier), certifier, clock, limits, choice }
+        Self { memory: TrustedState::blank(&certifier), certifier, clock, limits, selector }
     }
 
-    pub fn memory(&self) -> &Memory {
+    pub fn memory(&self) -> &TrustedState {
         &self.memory
     }
 
     /// Takes in what an earlier run stored, or another process with the same home. Nothing is forgotten by this.
-    pub fn recall(&mut self, stored: Memory) {
+    pub fn recall(&mut self, stored: TrustedState) {
         self.memory.fork = self.memory.fork.take().or(stored.fork);
         self.memory.turns.turn = stored.turns.turn;
         let Some(newest) = stored.newest else { return };
@@ -118,17 +120,17 @@ impl Client {
 
     /// Asks this server first, for as long as it serves well.
     pub fn prefer(&mut self, server: usize) {
-        self.choice.prefer(server);
+        self.selector.prefer(server);
     }
 
-    /// What this client has learnt of the servers. Unlike its [`Memory`], losing it costs only time.
+    /// What this client has learnt of the servers. Unlike its [`TrustedState`], losing it costs only time.
     pub fn experience(&self, now: Now) -> Vec<u8> {
-        self.choice.encode(now)
+        self.selector.encode(now)
     }
 
     /// Takes in an earlier run's [`Self::experience`] of the same servers, unless it is damaged.
     pub fn recall_experience(&mut self, stored: &[u8], now: Now) {
-        self.choice.restore(stored, now);
+        self.selector.restore(stored, now);
     }
 
     /// Say this whenever the device wakes, if it tells you. Otherwise only its wall clock shows that it slept.
@@ -145,7 +147,7 @@ impl Client {
     pub fn sign(
         &self,
         key: &SecretKey,
-        intent: impl Into<Intent>,
+        intent: impl Into<TransactionBody>,
         time: Timestamp,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
@@ -155,11 +157,11 @@ impl Client {
 
     pub(crate) fn unsigned(
         signer: PublicKey,
-        intent: impl Into<Intent>,
+        intent: impl Into<TransactionBody>,
         expiry: Timestamp,
         salt: [u8; 16],
     ) -> Result<Transaction, TooLarge> {
-        let Intent { reads, statements } = intent.into();
+        let TransactionBody { reads, statements } = intent.into();
         let transaction = Transaction { signer, salt, expiry, reads, statements };
         match wire::encode(&transaction).len() + size_of::<Signature>() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),

@@ -1,9 +1,9 @@
-//! A client at work on a [`Device`]: the loop that carries errands, and the pages of an answer.
+//! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
 use crate::{
-    Accepted, Backoff, Call, Certifier, Client, Delivery, Device, Errand, Error, Event, Fault, Limits, Now, Page,
-    PageRequest, Question, Reading, SharedClient, Step, Warrant, question::Reached, request::buffers::Buffers,
-    trust::clock::Fix,
+    Accepted, Backoff, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest,
+    PagedQuery, Platform, Question, RequestTask, SharedClient, Step, Warrant, question::Reached,
+    request::buffers::Buffers, trust::clock::TimeBound,
 };
 use futures_util::future::{Either, select};
 use std::{
@@ -19,7 +19,7 @@ use std::{
 };
 use troth_model::{Catalogue, Datum, Hash, Header, Height, Query, Timestamp};
 use troth_sql::{Heading, Plan};
-use troth_verify::{Findings, Verified};
+use troth_verify::{ScanResults, Verified};
 
 /// So that two phones do not pass one reading back and forth, and round its time down at each turn.
 const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
@@ -28,8 +28,8 @@ const HOME_WAIT_MIN: Duration = Duration::from_secs(1);
 
 /// One light client. It is cheap to make, and its requests may overlap.
 #[derive(Debug)]
-pub struct PhoneOn<D> {
-    pub(crate) device: Arc<D>,
+pub struct LightClientOn<D> {
+    pub(crate) platform: Arc<D>,
     client: Arc<SharedClient>,
     backoff: Arc<Mutex<Backoff>>,
     /// When the write began, if this is [`Self::for_one_write`].
@@ -44,13 +44,13 @@ pub struct Selected {
     pub warrant: Warrant,
 }
 
-impl<D: Device> PhoneOn<D> {
+impl<D: Platform> LightClientOn<D> {
     /// A phone that has seen nothing, and can ask `servers` servers.
-    pub fn on(device: D, certifier: Arc<Certifier>, servers: usize, limits: Limits) -> Self {
-        let client = SharedClient(Client::new(certifier, servers, limits, device.random()).into());
-        let [a, b, c, d, e, f, g, h, ..] = device.random();
+    pub fn on(platform: D, certifier: Arc<Certifier>, servers: usize, limits: Limits) -> Self {
+        let client = SharedClient(Client::new(certifier, servers, limits, platform.random()).into());
+        let [a, b, c, d, e, f, g, h, ..] = platform.random();
         let backoff = Mutex::new(Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])));
-        Self { client: client.into(), backoff: backoff.into(), device: device.into(), write_began: None }
+        Self { client: client.into(), backoff: backoff.into(), platform: platform.into(), write_began: None }
     }
 
     /// The same phone, except that all its requests share one timeout, which starts now unless it has started already.
@@ -60,11 +60,11 @@ impl<D: Device> PhoneOn<D> {
         self.for_write_since(self.write_began.unwrap_or(self.now().steady))
     }
 
-    /// The same, for a write that `began` then by the device's steady clock.
+    /// The same, for a write that `began` then by the device's monotonic clock.
     #[must_use]
     pub fn for_write_since(&self, began: Duration) -> Self {
-        let Self { device, client, backoff, .. } = self;
-        Self { device: device.clone(), client: client.clone(), backoff: backoff.clone(), write_began: Some(began) }
+        let Self { platform, client, backoff, .. } = self;
+        Self { platform: platform.clone(), client: client.clone(), backoff: backoff.clone(), write_began: Some(began) }
     }
 
     /// The client's limits, with as much of the timeout as is left.
@@ -92,7 +92,7 @@ impl<D: Device> PhoneOn<D> {
 
     /// Asks this server first, unless it has lied, failed or hung an earlier run.
     pub fn suggest(&self, server: usize) {
-        self.client().choice.suggest(server);
+        self.client().selector.suggest(server);
     }
 
     /// See [`Client::resume`].
@@ -107,7 +107,7 @@ impl<D: Device> PhoneOn<D> {
         let Some(theirs) = other.client().clock.fix.and_then(|fix| fix.advanced(other.now())) else { return };
         let ours = &mut self.client().clock.fix;
         if ours.and_then(|fix| fix.advanced(now)).is_none_or(|ours| ours.life + SHARING_GAIN_MIN < theirs.life) {
-            *ours = Some(Fix { at: now, ..theirs });
+            *ours = Some(TimeBound { at: now, ..theirs });
         }
     }
 
@@ -116,15 +116,15 @@ impl<D: Device> PhoneOn<D> {
         self.client().memory().catalogue().clone()
     }
 
-    /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::next_page`].
+    /// Holds every row in memory. For an answer of any size, use a [`PagedQuery`] and [`Self::next_page`].
     pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
-        let mut reading = Reading::new(plan);
+        let mut reading = PagedQuery::new(plan);
         let (rows, columns) = (self.complete(&mut reading).await?, reading.columns().to_vec());
         Ok(Selected { columns, rows, warrant: reading.finish() })
     }
 
     /// Asks for all the pages that `reading` still needs, and returns their rows.
-    pub async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
+    pub async fn complete(&self, reading: &mut PagedQuery) -> Result<Vec<Vec<Datum>>, Error> {
         let mut rows = Vec::new();
         while !reading.is_complete() {
             rows.append(&mut self.next_page(reading).await?.rows);
@@ -133,29 +133,29 @@ impl<D: Device> PhoneOn<D> {
     }
 
     /// Asks for at least one more reply towards `reading`, which must not be complete.
-    pub async fn next_page(&self, reading: &mut Reading) -> Result<Page, Error> {
-        reading.forget_errands();
+    pub async fn next_page(&self, reading: &mut PagedQuery) -> Result<Page, Error> {
+        reading.forget_tasks();
         let buffers = &Buffers::default();
-        let mut errands = Vec::new();
+        let mut tasks = Vec::new();
         loop {
-            while let Some((request, errand)) = self.next_errand(reading)? {
-                errands.push(Box::pin(async move {
-                    let mut called = Called { phone: self, servers: Vec::new() };
-                    let result = self.carry(errand, &mut called, &request.heard, buffers).await;
+            while let Some((request, task)) = self.next_task(reading)? {
+                tasks.push(Box::pin(async move {
+                    let mut called = Called { light_client: self, servers: Vec::new() };
+                    let result = self.carry(task, &mut called, &request.heard, buffers).await;
                     (request, result, called)
                 }));
             }
             // The server stays on record while the query is evaluated on its reply, too.
-            let (request, result, _called) = first_to_finish(&mut errands).await;
-            if let Some(page) = reading.end_errand(request, result, &self.catalogue(), self.now().steady)? {
+            let (request, result, _called) = first_to_finish(&mut tasks).await;
+            if let Some(page) = reading.end_task(request, result, &self.catalogue(), self.now().steady)? {
                 return Ok(page);
             }
         }
     }
 
-    fn next_errand(&self, reading: &mut Reading) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+    fn next_task(&self, reading: &mut PagedQuery) -> Result<Option<(PageRequest, RequestTask<Query>)>, Error> {
         let timeout = self.limits().timeout;
-        reading.next_errand(timeout, &mut self.client(), self.now())
+        reading.next_task(timeout, &mut self.client(), self.now())
     }
 
     /// For saved evidence: a reply that proves the date of the state that an answer shows. None is needed if that is the
@@ -169,12 +169,12 @@ impl<D: Device> PhoneOn<D> {
 
     /// The header at `height`, or the proof that there is no such block yet.
     pub async fn header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
-        self.run(self.errand(height)).await
+        self.run(self.task(height)).await
     }
 
     /// The same, but it is never `None`. It goes on asking until a server has that block, or the time is up.
     pub async fn reached_header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
-        self.run(self.errand(Reached(height))).await
+        self.run(self.task(Reached(height))).await
     }
 
     /// The latest that the network's time can be. It takes a round trip unless this phone holds a reading.
@@ -193,30 +193,35 @@ impl<D: Device> PhoneOn<D> {
     }
 
     /// One reply's worth of `query`.
-    pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
-        self.run(self.errand(query.clone())).await
+    pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<ScanResults>>, Error> {
+        self.run(self.task(query.clone())).await
     }
 
     /// The same, but the reply is to be smaller than usual. See [`troth_model::Request::page_halvings`].
-    pub async fn ask_halved(&self, query: &Query, page_halvings: u8) -> Result<Accepted<Verified<Findings>>, Error> {
-        let mut errand = self.errand(query.clone());
-        errand.page_halvings = page_halvings;
-        self.run(errand).await
+    pub async fn ask_halved(&self, query: &Query, page_halvings: u8) -> Result<Accepted<Verified<ScanResults>>, Error> {
+        let mut task = self.task(query.clone());
+        task.page_halvings = page_halvings;
+        self.run(task).await
     }
 
-    pub(crate) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {
+    pub(crate) fn task<Q: Question>(&self, question: Q) -> RequestTask<Q> {
         let timeout = self.limits().timeout;
-        Errand::within(timeout, question, &self.client(), self.now())
+        RequestTask::within(timeout, question, &self.client(), self.now())
     }
 
-    pub(crate) async fn run<Q: Question>(&self, errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }, &AtomicUsize::new(0), &Buffers::default())
-            .await
+    pub(crate) async fn run<Q: Question>(&self, task: RequestTask<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        self.carry(
+            task,
+            &mut Called { light_client: self, servers: Vec::new() },
+            &AtomicUsize::new(0),
+            &Buffers::default(),
+        )
+        .await
     }
 
     async fn carry<Q: Question>(
         &self,
-        mut errand: Errand<Q>,
+        mut task: RequestTask<Q>,
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
         buffers: &Buffers,
@@ -226,12 +231,12 @@ impl<D: Device> PhoneOn<D> {
         let mut event = Event::Wake;
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
-            errand.hear(heard_now - mem::replace(&mut heard_before, heard_now));
-            let deadline = errand.deadline();
+            task.hear(heard_now - mem::replace(&mut heard_before, heard_now));
+            let deadline = task.deadline();
             let step = |client: &mut Client| {
                 let now = self.now();
-                client.clock.reseed(self.device.random());
-                (errand.step(client, now, event), now)
+                client.clock.reseed(self.platform.random());
+                (task.step(client, now, event), now)
             };
             let (call, until) = match self.at_home(deadline, step).await? {
                 (Step::Done(mut result), then) => {
@@ -247,7 +252,7 @@ impl<D: Device> PhoneOn<D> {
                     Event::Returned { server: call.server, result: self.call(call, heard, buffers).await }
                 }));
             }
-            let sleep = pin!(self.device.sleep_until(until));
+            let sleep = pin!(self.platform.sleep_until(until));
             event = match select(first_to_finish(&mut calls), sleep).await {
                 Either::Left((returned, _)) => returned,
                 Either::Right(_) => Event::Wake,
@@ -258,10 +263,10 @@ impl<D: Device> PhoneOn<D> {
     /// Makes a call, and ends it early if it is a probe, or its reply is too slow or must make room for others.
     async fn call(&self, call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
         let (buffer, arrived) = (buffers.open(call.server), AtomicUsize::new(0));
-        let mut cut_off = pin!(call.until.map(|until| self.device.sleep_until(until)));
+        let mut cut_off = pin!(call.until.map(|until| self.platform.sleep_until(until)));
         let (is_probe, arrival_max, promised) = (call.until.is_some(), call.arrival_max, call.promised.clone());
         let mut progress = None;
-        let mut reply = pin!(self.device.call(call, &arrived));
+        let mut reply = pin!(self.platform.call(call, &arrived));
         poll_fn(|context| {
             if buffer.is_evicted() {
                 return Poll::Ready(Err(Fault::OverShare));
@@ -300,7 +305,7 @@ impl<D: Device> PhoneOn<D> {
     /// Gives up at `deadline`, since another process or tab may keep the home locked for good.
     async fn at_home<T>(&self, deadline: Duration, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
         let has_acted = AtomicBool::new(false);
-        let visit = self.device.at_home(&self.client, |client| {
+        let visit = self.platform.at_home(&self.client, |client| {
             has_acted.store(true, Ordering::Relaxed);
             act(client)
         });
@@ -316,10 +321,10 @@ impl<D: Device> PhoneOn<D> {
     async fn wait_for_home(&self, deadline: Duration, has_acted: &AtomicBool) {
         // The step that ends a request at its deadline needs the home too, and a busy device is slow to give it.
         let least = HOME_WAIT_MIN.max(self.client().limits.timeout / 4);
-        self.device.sleep_until(deadline.max(self.now().steady + least)).await;
+        self.platform.sleep_until(deadline.max(self.now().steady + least)).await;
         // The time went on checking a reply, and what was learnt has yet to be stored.
         if has_acted.load(Ordering::Relaxed) {
-            self.device.sleep_until(self.now().steady + least).await;
+            self.platform.sleep_until(self.now().steady + least).await;
         }
     }
 
@@ -332,11 +337,11 @@ impl<D: Device> PhoneOn<D> {
     }
 
     fn keep_experience(&self) {
-        self.device.keep_experience(|| self.client().experience(self.now()));
+        self.platform.keep_experience(|| self.client().experience(self.now()));
     }
 
     fn now(&self) -> Now {
-        self.device.now()
+        self.platform.now()
     }
 }
 
@@ -354,26 +359,26 @@ fn first_to_finish<F: Future>(futures: &mut Vec<Pin<Box<F>>>) -> impl Future<Out
     })
 }
 
-/// The servers that one errand has called. They are on record from before any reply is checked until the errand ends or
+/// The servers that one request has called. They are on record from before any reply is checked until the request ends or
 /// is dropped. So if a reply hangs or crashes this client, the next run starts with another server.
-struct Called<'a, D: Device> {
-    phone: &'a PhoneOn<D>,
+struct Called<'a, D: Platform> {
+    light_client: &'a LightClientOn<D>,
     servers: Vec<usize>,
 }
 
-impl<D: Device> Called<'_, D> {
+impl<D: Platform> Called<'_, D> {
     fn add(&mut self, server: usize) {
         self.servers.push(server);
-        self.phone.client().choice.errand_called(server);
-        self.phone.keep_experience();
+        self.light_client.client().selector.task_called(server);
+        self.light_client.keep_experience();
     }
 }
 
-impl<D: Device> Drop for Called<'_, D> {
+impl<D: Platform> Drop for Called<'_, D> {
     fn drop(&mut self) {
-        if !self.phone.client.0.is_poisoned() {
-            self.servers.iter().for_each(|&server| self.phone.client().choice.errand_ended(server));
-            self.phone.keep_experience();
+        if !self.light_client.client.0.is_poisoned() {
+            self.servers.iter().for_each(|&server| self.light_client.client().selector.task_ended(server));
+            self.light_client.keep_experience();
         }
     }
 }

@@ -11,6 +11,6 @@ mod sockets;
 mod transaction;
 
 pub use http::{HttpClient, tls_provider};
-pub use light_client::{Native, Phone};
+pub use light_client::{LightClient, Native};
 pub use servers::{Arriving, Restore, ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};

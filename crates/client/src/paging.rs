@@ -19,13 +19,13 @@ mod requests;
 mod time_budget;
 
 use crate::{Accepted, Failure, Fault, Warrant};
-use byte_budget::Shares;
+use byte_budget::ByteBudget;
 pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
-use time_budget::TimeAllowance;
+use time_budget::TimeBudget;
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Heading, Plan};
-use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
+use troth_verify::{Answer, AnswerBudget, AnswerError, Handover, ScanResults, Verified};
 
 /// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
 const ATTEMPTS_BYTES_MAX: usize = 20 << 20;
@@ -35,14 +35,14 @@ const SMALL_ATTEMPT_BYTES: usize = 256 << 10;
 /// its cursors have this many sorts, counting one more for each cursor.
 const CURSOR_SORTS_MAX: usize = 128;
 
-/// A `SELECT` in progress. Give it to [`crate::PhoneOn::next_page`] until it is complete.
+/// A `SELECT` in progress. Give it to [`crate::LightClientOn::next_page`] until it is complete.
 #[derive(Debug)]
-pub struct Reading {
+pub struct PagedQuery {
     shared: Arc<Attempt>,
     /// Each server's own, if it has gone beyond the shared state or an earlier one.
     attempts: Vec<(usize, Arc<Attempt>)>,
-    shares: Shares,
-    time: TimeAllowance,
+    shares: ByteBudget,
+    time: TimeBudget,
     /// Those that are under way.
     requests: Vec<PageRequest>,
     /// What has yet to be handed over.
@@ -62,7 +62,7 @@ pub struct Reading {
     is_too_old: bool,
 }
 
-/// See [`Reading::spool_replies`].
+/// See [`PagedQuery::spool_replies`].
 struct Spool(Box<dyn Fn(Vec<u8>) -> Vec<u8> + Send + Sync>);
 
 impl fmt::Debug for Spool {
@@ -98,7 +98,7 @@ impl Attempt {
 pub struct Page {
     /// The rows that have become final. They are not the whole answer until that is complete.
     pub rows: Vec<Vec<Datum>>,
-    /// The replies that have become part of the answer, if it is keeping them. See [`Reading::keep_replies`].
+    /// The replies that have become part of the answer, if it is keeping them. See [`PagedQuery::keep_replies`].
     pub replies: Vec<KeptReply>,
     /// The servers that lied or failed on the way to this page.
     pub failures: Vec<Failure>,
@@ -107,11 +107,11 @@ pub struct Page {
 #[derive(Clone, Debug)]
 pub struct KeptReply {
     pub warrant: Warrant,
-    /// See [`Accepted::to_reply`] and [`Reading::spool_replies`].
+    /// See [`Accepted::to_reply`] and [`PagedQuery::spool_replies`].
     pub bytes: Vec<u8>,
 }
 
-impl Reading {
+impl PagedQuery {
     pub fn new(plan: Plan) -> Self {
         // DISTINCT hands rows over as it goes, so those that it has met are in the shared state and in each copy of that.
         let memory_bytes = AnswerBudget::default().memory_bytes / if plan.distinct { 2 } else { 1 };
@@ -127,8 +127,8 @@ impl Reading {
         Self {
             shared: Attempt { answer, dated: None, replies: Vec::new(), bytes: 0 }.into(),
             attempts: Vec::new(),
-            shares: Shares::default(),
-            time: TimeAllowance::default(),
+            shares: ByteBudget::default(),
+            time: TimeBudget::default(),
             requests: Vec::new(),
             page: Page::default(),
             page_bytes: 0,
@@ -197,8 +197,12 @@ impl Reading {
         Ok(self.attempt_of(server).unwrap_or(&self.shared).answer.next_query().expect("the answer is not complete"))
     }
 
-    /// Takes a reply to [`Self::next_query`] for its server that came by no errand of this reading, such as a saved one.
-    pub fn accept(&mut self, reply: Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<Page, AnswerError> {
+    /// Takes a reply to [`Self::next_query`] for its server that came by no request of this reading, such as a saved one.
+    pub fn accept(
+        &mut self,
+        reply: Accepted<Verified<ScanResults>>,
+        catalogue: &Catalogue,
+    ) -> Result<Page, AnswerError> {
         if self.is_complete() || *self.next_query(reply.warrant.server)? != reply.value.asked {
             return Err(AnswerError::NotAsked);
         }
@@ -209,7 +213,7 @@ impl Reading {
     /// Adds a reply that was awaited `during` that time.
     fn add(
         &mut self,
-        mut reply: Accepted<Verified<Findings>>,
+        mut reply: Accepted<Verified<ScanResults>>,
         catalogue: &Catalogue,
         during: Range<Duration>,
     ) -> Result<(), AnswerError> {

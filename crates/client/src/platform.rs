@@ -5,7 +5,7 @@ use std::{sync::atomic::AtomicUsize, time::Duration};
 
 /// Clocks, connections and a home. There is one for tokio and files, and one for JavaScript.
 #[expect(async_fn_in_trait, reason = "JavaScript's futures cannot be sent to another thread, and tokio's still can")]
-pub trait Device {
+pub trait Platform {
     fn now(&self) -> Now;
 
     /// Secret, and never the same twice, even in a copy of this process. So it must come from the operating system

@@ -5,9 +5,9 @@ use troth_model::{
     Catalogue, Ending, Header, Height, Moment, PublicKey, Query, Receipt, Request, SignedTransaction, Submission,
     TransactionId,
 };
-use troth_verify::{Certified, Findings, Rejection, Verified};
+use troth_verify::{CertifiedHeader, Rejection, ScanResults, Verified};
 
-/// What an [`crate::Errand`] carries.
+/// What an [`crate::RequestTask`] carries.
 pub trait Question {
     type Answer;
 
@@ -40,7 +40,7 @@ pub trait Question {
 
     fn check(
         &self,
-        header: &Certified,
+        header: &CertifiedHeader,
         catalogue: &Catalogue,
         proofs: &[u8],
     ) -> Result<Verified<Self::Answer>, Rejection>;
@@ -80,7 +80,7 @@ impl Outcome {
 }
 
 impl Question for Query {
-    type Answer = Findings;
+    type Answer = ScanResults;
 
     const PATH: &str = "/v1/query";
 
@@ -96,15 +96,20 @@ impl Question for Query {
         Expected::of(self, catalogue)
     }
 
-    fn check(&self, header: &Certified, catalogue: &Catalogue, proofs: &[u8]) -> Result<Verified<Findings>, Rejection> {
+    fn check(
+        &self,
+        header: &CertifiedHeader,
+        catalogue: &Catalogue,
+        proofs: &[u8],
+    ) -> Result<Verified<ScanResults>, Rejection> {
         troth_verify::verify(self, header, catalogue, proofs)
     }
 
-    fn settle(&self, findings: &Verified<Findings>) -> Result<Height, Fault> {
+    fn settle(&self, findings: &Verified<ScanResults>) -> Result<Height, Fault> {
         Ok(findings.as_of)
     }
 
-    fn is_cut_short(findings: &Findings) -> bool {
+    fn is_cut_short(findings: &ScanResults) -> bool {
         findings.pieces.iter().any(|piece| piece.end.is_some())
     }
 }
@@ -124,7 +129,7 @@ impl Question for TransactionId {
 
     fn check(
         &self,
-        header: &Certified,
+        header: &CertifiedHeader,
         catalogue: &Catalogue,
         proofs: &[u8],
     ) -> Result<Verified<Option<Receipt>>, Rejection> {
@@ -166,7 +171,7 @@ impl Question for SignedTransaction {
 
     fn check(
         &self,
-        header: &Certified,
+        header: &CertifiedHeader,
         catalogue: &Catalogue,
         proofs: &[u8],
     ) -> Result<Verified<Option<Receipt>>, Rejection> {
@@ -202,7 +207,7 @@ impl Question for Height {
 
     fn check(
         &self,
-        header: &Certified,
+        header: &CertifiedHeader,
         catalogue: &Catalogue,
         proofs: &[u8],
     ) -> Result<Verified<Self::Answer>, Rejection> {
@@ -236,7 +241,7 @@ impl Question for Reached {
 
     fn check(
         &self,
-        header: &Certified,
+        header: &CertifiedHeader,
         catalogue: &Catalogue,
         proofs: &[u8],
     ) -> Result<Verified<Self::Answer>, Rejection> {

@@ -1,13 +1,13 @@
 //! One question, taken from server to server until a reply is accepted or time runs out.
 //!
 //! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
-//! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`selector`] whom.
+//! well. The first acceptable reply wins. [`CallSchedule`] says when to call, and [`selector`] whom.
 //!
 //! A long reply is not late while it keeps arriving, since a second one would only halve a slow link. But a liar could
 //! hold a small answer that way. So another server is *probed* in each turn: it is asked too, and cut off after that turn,
 //! or as soon as its own reply is plainly too long to arrive in it.
 //!
-//! A page that arrives too slowly to be of use is cut off, and the errand then asks for small pages.
+//! A page that arrives too slowly to be of use is cut off, and the request then asks for small pages.
 
 pub(crate) mod buffers;
 pub(crate) mod expected;
@@ -24,7 +24,7 @@ use crate::{
 use bytes::Bytes;
 pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
 pub(crate) use schedule::TURN;
-use schedule::{BACKOFF_MIN, Tempo};
+use schedule::{BACKOFF_MIN, CallSchedule};
 use std::{
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
@@ -48,11 +48,11 @@ const SMALL_UPLOAD_BYTES: usize = 16 << 10;
 const TOGETHER: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
-pub struct Errand<Q> {
+pub struct RequestTask<Q> {
     question: Q,
     /// One for each server, or none if all are alike.
     routes: Vec<Route<Q>>,
-    /// Whether other errands for the same answer may run alongside it.
+    /// Whether other requests for the same answer may run alongside it.
     may_overlap: bool,
     began: Duration,
     /// By the wall clock.
@@ -60,7 +60,7 @@ pub struct Errand<Q> {
     /// How many of its calls have been overtaken.
     overtaken: u32,
     bytes_heard: u64,
-    tempo: Tempo,
+    schedule: CallSchedule,
     /// Whether the last call that ended proved that the member's writes are backed up.
     is_backlogged: bool,
     /// Whether a reply has shown that the client's time reading will not do.
@@ -82,7 +82,7 @@ pub struct Errand<Q> {
 
 #[derive(Debug)]
 pub enum Event {
-    /// The errand is new, or the time that it was waiting for has come.
+    /// The request is new, or the time that it was waiting for has come.
     Wake,
     /// A call has ended. Report each exactly once.
     Returned { server: usize, result: Result<Delivery, Fault> },
@@ -100,7 +100,7 @@ pub struct Delivery {
 pub enum Step<T> {
     /// Start the call, if there is one. Step again when any call ends, or else at `until`, which may be at once.
     Wait { call: Option<Call>, until: Duration },
-    /// Drop the calls that remain, and store the client's [`crate::Memory`] before handing this over.
+    /// Drop the calls that remain, and store the client's [`crate::TrustedState`] before handing this over.
     Done(Result<Accepted<Verified<T>>, Error>),
 }
 
@@ -113,7 +113,7 @@ pub struct Call {
     pub target: String,
     pub body: Vec<u8>,
     pub bytes_max: usize,
-    /// When to end it as silent, if it is a probe. [`crate::PhoneOn`] does that, so a device need not.
+    /// When to end it as silent, if it is a probe. [`crate::LightClientOn`] does that, so a device need not.
     pub until: Option<Duration>,
     /// The longest that its reply may take to arrive, if a smaller one could be asked for. That is not for the device either.
     pub arrival_max: Option<Duration>,
@@ -131,7 +131,7 @@ struct Attempt {
     is_probe: bool,
     is_first: bool,
     page_halvings: u8,
-    /// This and all other times are by the steady clock.
+    /// This and all other times are by the monotonic clock.
     called_at: Duration,
     state: State,
     /// How its last call ended, if one has.
@@ -187,17 +187,17 @@ impl Call {
     }
 }
 
-impl<Q: Question> Errand<Q> {
+impl<Q: Question> RequestTask<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
         Self::within(client.limits.timeout, question, client, now)
     }
 
-    /// An errand that has only `timeout` left of the time for a whole answer or a whole write.
+    /// A request that has only `timeout` left of the time for a whole answer or a whole write.
     pub(crate) fn within(timeout: Duration, question: Q, client: &Client, now: Now) -> Self {
         let limits = Limits { timeout, ..client.limits };
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
-        let tempo = Tempo::new(expected, &client.choice, &limits, now.steady);
+        let schedule = CallSchedule::new(expected, &client.selector, &limits, now.steady);
         Self {
             question,
             routes: Vec::new(),
@@ -206,13 +206,13 @@ impl<Q: Question> Errand<Q> {
             began_at: now.wall,
             overtaken: 0,
             bytes_heard: 0,
-            tempo,
+            schedule,
             is_backlogged: false,
             needs_reading: false,
             unlinked: None,
             lagging: Vec::new(),
             attempts: Vec::new(),
-            refusals_max: client.choice.servers(),
+            refusals_max: client.selector.servers(),
             failed_probes: 0,
             is_link_slow: false,
             page_halvings: 0,
@@ -226,14 +226,14 @@ impl<Q: Question> Errand<Q> {
 
     /// From now on a reply is not late while it keeps arriving, whatever the question, and each call has a whole turn.
     pub(crate) fn expect_slow_link(&mut self, client: &Client, now: Now) {
-        let limits = Limits { timeout: self.tempo.deadline.saturating_sub(now.steady), ..client.limits };
-        self.tempo = Tempo::new(Expected::Long, &client.choice, &limits, now.steady);
+        let limits = Limits { timeout: self.schedule.deadline.saturating_sub(now.steady), ..client.limits };
+        self.schedule = CallSchedule::new(Expected::Long, &client.selector, &limits, now.steady);
         self.is_link_slow = true;
         self.expect_later_page();
     }
 
     pub(crate) fn expect_later_page(&mut self) {
-        self.tempo.is_bulk = true;
+        self.schedule.is_bulk = true;
     }
 
     fn question_for(&self, server: usize) -> &Q {
@@ -244,15 +244,15 @@ impl<Q: Question> Errand<Q> {
         self.routes.get(server).map_or(Turn::USUAL, |route| route.turn)
     }
 
-    /// When it times out, by the steady clock.
+    /// When it times out, by the monotonic clock.
     pub(crate) fn deadline(&self) -> Duration {
-        self.tempo.deadline
+        self.schedule.deadline
     }
 
     /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
     pub fn hear(&mut self, bytes: usize) {
         self.bytes_heard += bytes as u64;
-        self.tempo.hear(bytes);
+        self.schedule.hear(bytes);
     }
 
     /// Ends it with [`Error::Refused`] once so many servers have refused, though one of the others might not.
@@ -269,9 +269,9 @@ impl<Q: Question> Errand<Q> {
         step
     }
 
-    /// Whether it may still wait for another errand's turn. It keeps half of its timeout for itself.
+    /// Whether it may still wait for another request's turn. It keeps half of its timeout for itself.
     fn may_wait(&self, now: Now) -> bool {
-        now.steady - self.began < (self.tempo.deadline - self.began) / 2
+        now.steady - self.began < (self.schedule.deadline - self.began) / 2
     }
 
     fn advance(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
@@ -306,16 +306,16 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(Error::Fork(fork.clone())))
         } else if given_up >= self.refusals_max {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
-        } else if now.steady >= self.tempo.deadline {
+        } else if now.steady >= self.schedule.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
         } else if self.is_backlogged && !self.is_waiting() {
             Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
         } else if client.memory.turns.holds_back(self.began_at, now) && self.may_wait(now) {
             Step::Wait { call: None, until: now.steady + turns::GLANCE }
         } else {
-            let is_due = self.tempo.is_due(&client.choice, now.steady);
+            let is_due = self.schedule.is_due(&client.selector, now.steady);
             let call = if is_due { self.call(client, now) } else { self.probe(client, now) };
-            Step::Wait { call, until: self.tempo.next() }
+            Step::Wait { call, until: self.schedule.next() }
         }
     }
 
@@ -323,7 +323,7 @@ impl<Q: Question> Errand<Q> {
     fn unasked(&self, client: &Client) -> usize {
         let is_asked = |server| self.attempts.iter().any(|attempt| attempt.server == server && attempt.tries > 0);
         let is_unasked = |&server: &usize| self.turn_of(server).rank(false).is_some() && !is_asked(server);
-        (0..client.choice.servers()).filter(is_unasked).count()
+        (0..client.selector.servers()).filter(is_unasked).count()
     }
 
     fn is_waiting(&self) -> bool {
@@ -344,21 +344,23 @@ impl<Q: Question> Errand<Q> {
             matches!(attempt.state, State::Called(_)) && (attempt.is_probe || now.steady < attempt.called_at + TURN)
         };
         // Once f + 1 servers have been slow, an honest one has, and so the link is.
-        if !self.tempo.is_arriving || self.failed_probes >= faults(client).max(1) || self.attempts.iter().any(has_turn)
+        if !self.schedule.is_arriving
+            || self.failed_probes >= faults(client).max(1)
+            || self.attempts.iter().any(has_turn)
         {
             return None;
         }
         let place = |server| {
             Some((self.tries(server, now)?, 0)).filter(|_| self.routes.get(server).is_some_and(|route| route.may_probe))
         };
-        let server = client.choice.pick(now.steady, &place)?;
+        let server = client.selector.pick(now.steady, &place)?;
         self.routes[server].may_probe = false;
         Some(self.call_server(client, now, server, true))
     }
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
         let tries = |server| self.tries(server, now);
-        let is_spare = self.tempo.is_spare(now.steady);
+        let is_spare = self.schedule.is_spare(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
         let was_busy = |server| {
             let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
@@ -375,22 +377,22 @@ impl<Q: Question> Errand<Q> {
             let round = 2 * tries(server)? + u32::from(was_slow(server));
             Some((round, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))))
         };
-        let Some(server) = client.choice.pick(now.steady, &place) else {
+        let Some(server) = client.selector.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
-            let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.tempo.owed_at);
+            let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.schedule.owed_at);
             let pauses = self.attempts.iter().filter_map(Attempt::paused_until);
-            self.tempo.rest(owed_at.or_else(|| pauses.min()));
+            self.schedule.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
         Some(self.call_server(client, now, server, false))
     }
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
-        let is_spare = !is_probe && self.tempo.is_spare(now.steady);
+        let is_spare = !is_probe && self.schedule.is_spare(now.steady);
         let (request, mut terms) =
             client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
-        let passes_max = faults(client).min(client.choice.servers() - 1);
+        let passes_max = faults(client).min(client.selector.servers() - 1);
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
@@ -424,12 +426,12 @@ impl<Q: Question> Errand<Q> {
 
         let body = if shared.is_some() { Vec::new() } else { self.question_for(server).encode(request) };
         let least_patience = client.limits.patience.max(if self.is_link_slow { TURN } else { Duration::ZERO });
-        let patience = match self.tempo.expected {
+        let patience = match self.schedule.expected {
             Expected::Short | Expected::Long => {
-                client.choice.patience(Some(server), least_patience, now.steady) + detour
+                client.selector.patience(Some(server), least_patience, now.steady) + detour
             }
             Expected::Held if body.len() > SMALL_UPLOAD_BYTES => {
-                self.tempo.expect_upload(upload_time(&body));
+                self.schedule.expect_upload(upload_time(&body));
                 client.limits.write_patience.saturating_add(upload_time(&body))
             }
             Expected::Held => client.limits.write_patience,
@@ -443,10 +445,10 @@ impl<Q: Question> Errand<Q> {
             (true, true) => "?again&hedge",
         };
         if !is_probe {
-            self.tempo.called(&mut client.choice, patience, unasked, now.steady);
+            self.schedule.called(&mut client.selector, patience, unasked, now.steady);
         }
         let target = shared.unwrap_or_else(|| [Q::PATH, mark].concat());
-        // Only the errands of an answer have routes, and go on after a small page.
+        // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
         Call { bytes_max, until: is_probe.then(|| now.steady + TURN), arrival_max, ..Call::new(server, target, body) }
@@ -469,26 +471,26 @@ impl<Q: Question> Errand<Q> {
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
         let Attempt { called_at, page_halvings, .. } = self.attempts[place];
-        if self.attempts.iter().any(|attempt| attempt.is_spare) && self.tempo.is_late(now.steady - called_at) {
-            client.choice.spared_in_vain(now.steady);
+        if self.attempts.iter().any(|attempt| attempt.is_spare) && self.schedule.is_late(now.steady - called_at) {
+            client.selector.spared_in_vain(now.steady);
         }
         // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
         self.attempts[place].fault.take_if(|fault| fault.is_blameless());
         self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
         let failures = self.failures(client, now);
-        if self.tempo.expected == Expected::Short {
-            client.choice.timed(
+        if self.schedule.expected == Expected::Short {
+            client.selector.timed(
                 server,
                 called_at,
                 (now.steady - called_at).saturating_sub(detour),
-                self.tempo.is_trial,
+                self.schedule.is_trial,
             );
         }
-        client.choice.answered(server, now.steady);
+        client.selector.answered(server, now.steady);
         if Q::is_cut_short(&value) {
             // The smallest page is all that was asked of it, and must not put it behind the liars.
             let bytes = if page_halvings == Request::PAGE_HALVINGS_MAX { usize::MAX } else { proofs.len() };
-            client.choice.cut_short(server, bytes, now.steady);
+            client.selector.cut_short(server, bytes, now.steady);
         }
 
         let header = value.header().clone();
@@ -513,7 +515,7 @@ impl<Q: Question> Errand<Q> {
 
     fn was_idle(&self, client: &mut Client, now: Now, server: usize) -> bool {
         let Attempt { is_first, called_at, .. } = self.attempts[self.called(server).0];
-        is_first && client.choice.was_idle(server, now.steady - called_at, client.limits.patience, now.steady)
+        is_first && client.selector.was_idle(server, now.steady - called_at, client.limits.patience, now.steady)
     }
 
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
@@ -546,7 +548,7 @@ impl<Q: Question> Errand<Q> {
         attempt.state = if fault.is_blameless() || self.is_backlogged {
             State::Paused { until: now.steady }
         } else {
-            client.choice.failed(server, &fault, now.steady);
+            client.selector.failed(server, &fault, now.steady);
             let pause = if is_passed_over || attempt.is_first && was_cut_off { Duration::ZERO } else { BACKOFF_MIN };
             if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp }
         };
@@ -571,12 +573,12 @@ impl<Q: Question> Errand<Q> {
         }
         // An earlier call that runs out of time must not cut short the turn of a later upload.
         let is_superseded = place + 1 < self.attempts.len() && self.unasked(client) > 0;
-        if fault == Fault::Silent && is_superseded && !self.tempo.upload.is_zero() {
+        if fault == Fault::Silent && is_superseded && !self.schedule.upload.is_zero() {
             return;
         }
-        self.tempo.failed(&fault, self.unasked(client), now.steady);
+        self.schedule.failed(&fault, self.unasked(client), now.steady);
         if self.is_backlogged {
-            self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));
+            self.schedule.rest(Some(now.steady + BACKLOG_PAUSE));
         }
     }
 
@@ -584,7 +586,7 @@ impl<Q: Question> Errand<Q> {
     fn failures(&mut self, client: &mut Client, now: Now) -> Vec<Failure> {
         let end = |Attempt { server, fault, .. }| {
             let fault = fault.unwrap_or_else(|| {
-                client.choice.failed(server, &Fault::Silent, now.steady);
+                client.selector.failed(server, &Fault::Silent, now.steady);
                 Fault::Silent
             });
             Failure { server, fault }

@@ -5,27 +5,31 @@ pub(crate) mod backoff;
 pub(crate) mod builder;
 pub(crate) mod session;
 
-use crate::{Client, Device, Error, Intent, Outcome, PhoneOn, TooLarge, Unsent};
+use crate::{Client, Error, LightClientOn, Outcome, Platform, TooLarge, TransactionBody, Unsent};
 use std::time::Duration;
 use troth_model::{
     Datum, Ending, Hash, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
 };
 use troth_sql::Command;
 
-impl<D: Device> PhoneOn<D> {
+impl<D: Platform> LightClientOn<D> {
     /// The expiry counts from [`Self::time`]. By a fast wall clock it could let a liar keep the write for a day.
-    pub async fn sign(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, Unsent> {
+    pub async fn sign(&self, key: &SecretKey, intent: impl Into<TransactionBody>) -> Result<SignedTransaction, Unsent> {
         Ok(self.unsigned(key.public(), intent).await?.sign(self.network(), key))
     }
 
     /// The same, for a key that is held elsewhere.
-    pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<Intent>) -> Result<Transaction, Unsent> {
+    pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<TransactionBody>) -> Result<Transaction, Unsent> {
         let time = self.time().await?;
         Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
     }
 
     /// For when no server tells the time. The expiry counts from the newest header seen, so it may be past already.
-    pub fn sign_offline(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, TooLarge> {
+    pub fn sign_offline(
+        &self,
+        key: &SecretKey,
+        intent: impl Into<TransactionBody>,
+    ) -> Result<SignedTransaction, TooLarge> {
         let client = self.client();
         let time = client.memory.newest.as_ref().map_or(Timestamp(0), |newest| newest.header().time);
         client.sign(key, intent, time, self.salt())
@@ -33,7 +37,7 @@ impl<D: Device> PhoneOn<D> {
 
     /// Only asks how a transaction ended.
     pub async fn outcome(&self, id: TransactionId) -> Outcome {
-        self.run(self.errand(id)).await.into()
+        self.run(self.task(id)).await.into()
     }
 
     /// Tells [`crate::Backoff`] how a transaction that read has ended. If it is worth trying again, says after how long.
@@ -54,7 +58,7 @@ impl<D: Device> PhoneOn<D> {
     }
 
     fn salt(&self) -> [u8; 16] {
-        let random = self.device.random();
+        let random = self.platform.random();
         std::array::from_fn(|n| random[n])
     }
 
@@ -68,7 +72,7 @@ impl<D: Device> PhoneOn<D> {
 
     async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
         let quorum = self.client().certifier.trust().committee().quorum();
-        let refusals = match self.run(self.errand(transaction.clone()).until_refused_by(quorum)).await {
+        let refusals = match self.run(self.task(transaction.clone()).until_refused_by(quorum)).await {
             Err(refusals @ Error::Refused(_)) => refusals,
             ended => return ended.into(),
         };
@@ -79,7 +83,7 @@ impl<D: Device> PhoneOn<D> {
         }
         // A revocation is taken even then, so the others are still asked.
         let over_quota = self.prove_over_quota(transaction.signer()).await;
-        let mut ended = self.run(self.errand(transaction.clone())).await.map_err(|error| match error {
+        let mut ended = self.run(self.task(transaction.clone())).await.map_err(|error| match error {
             Error::Refused(_) | Error::Timeout(_) => over_quota.unwrap_or(error),
             other => other,
         });

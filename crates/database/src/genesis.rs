@@ -23,7 +23,7 @@ use troth_model::{
 };
 use troth_trie::{Storage, Store, StoreError};
 
-pub struct Genesis {
+pub struct StateBuilder {
     store: Arc<dyn Store>,
     schema: Arc<Schema>,
     sizes: Sizes,
@@ -38,7 +38,7 @@ pub struct Genesis {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum GenesisError {
+pub enum StateBuilderError {
     #[error("{0}")]
     Rule(String),
     #[error("could not sort the rows on disk: {0}; check the free space")]
@@ -47,21 +47,21 @@ pub enum GenesisError {
     Store(#[from] StoreError),
 }
 
-impl From<Reason> for GenesisError {
+impl From<Reason> for StateBuilderError {
     fn from(reason: Reason) -> Self {
         Self::Rule(reason.to_string())
     }
 }
 
-impl GenesisError {
+impl StateBuilderError {
     fn misfit() -> Self {
         Self::Rule("a row does not fit its table".into())
     }
 }
 
-impl Genesis {
+impl StateBuilder {
     /// `store` is empty. Large loads put nameless files in the folder `scratch`, which shrink as the store grows.
-    pub fn new(store: Arc<dyn Store>, catalogue: Catalogue, scratch: &Path) -> Result<Self, GenesisError> {
+    pub fn new(store: Arc<dyn Store>, catalogue: Catalogue, scratch: &Path) -> Result<Self, StateBuilderError> {
         let schema = Arc::new(Schema::new(catalogue)?);
         let intake = Intake::new(schema.clone(), scratch);
         let sizes = Sizes::within(u64::MAX);
@@ -84,20 +84,22 @@ impl Genesis {
         self.report = Box::new(report);
     }
 
-    pub fn add_key(&mut self, member: i64, key: PublicKey) -> Result<(), GenesisError> {
+    pub fn add_key(&mut self, member: i64, key: PublicKey) -> Result<(), StateBuilderError> {
         if key.is_weak() {
-            return Err(GenesisError::Rule(format!("the key of member {member} is one that anyone could sign for")));
+            return Err(StateBuilderError::Rule(format!(
+                "the key of member {member} is one that anyone could sign for"
+            )));
         }
         self.members.insert(member);
         self.add_new(keys::TABLE, &[Cell::Int(0), Cell::Null, Cell::Bytes(&key.0), Cell::Int(member)])
     }
 
     /// Gives a quota to each member that has a key. The catalogue must be [`Catalogue::with_quotas`].
-    pub fn add_quotas(&mut self, quota_of: impl Fn(i64) -> Quota) -> Result<(), GenesisError> {
-        let table = self.schema.quotas.ok_or_else(GenesisError::misfit)?;
+    pub fn add_quotas(&mut self, quota_of: impl Fn(i64) -> Quota) -> Result<(), StateBuilderError> {
+        let table = self.schema.quotas.ok_or_else(StateBuilderError::misfit)?;
         for member in std::mem::take(&mut self.members) {
             let numbers = quota_of(member).first_row(member).ok_or_else(|| {
-                GenesisError::Rule(format!("the quota of member {member}, and its daily renewal, must be above 0"))
+                StateBuilderError::Rule(format!("the quota of member {member}, and its daily renewal, must be above 0"))
             })?;
             self.add_new(
                 table,
@@ -108,14 +110,14 @@ impl Genesis {
     }
 
     /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].
-    pub fn insert(&mut self, id: TableId, values: impl AsRef<[Value]>) -> Result<(), GenesisError> {
+    pub fn insert(&mut self, id: TableId, values: impl AsRef<[Value]>) -> Result<(), StateBuilderError> {
         self.insert_at(id, Version::default(), values.as_ref())
     }
 
     /// Inserts a row as if a block had written it at `since`. The state then has the height of its newest row.
     /// This is for benchmarks, because rows with real versions cost more. A network can only start at height 0,
     /// so a benchmark of a whole network gives its rows negative versions, which lie before that height.
-    pub fn insert_at(&mut self, id: TableId, since: Version, values: &[Value]) -> Result<(), GenesisError> {
+    pub fn insert_at(&mut self, id: TableId, since: Version, values: &[Value]) -> Result<(), StateBuilderError> {
         self.height = self.height.max(since.height());
         let table = self.catalogue().table(id).expect("the caller found the table");
         let row: Cells = [Cell::Int(since.0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
@@ -125,30 +127,31 @@ impl Genesis {
     }
 
     /// Adds a version of a row, hidden columns and all. Nothing is checked until [`Self::finish_as`].
-    pub fn restore(&mut self, id: TableId, bytes: &[u8]) -> Result<(), GenesisError> {
-        let table = self.schema.catalogue.table(id).ok_or_else(GenesisError::misfit)?;
+    pub fn restore(&mut self, id: TableId, bytes: &[u8]) -> Result<(), StateBuilderError> {
+        let table = self.schema.catalogue.table(id).ok_or_else(StateBuilderError::misfit)?;
         let mut versions = Cells::new();
         let hidden_columns = &table.columns[..=ColumnId::UNTIL.index()];
-        row::read_columns(hidden_columns, &mut Reader(bytes), &mut versions).map_err(|_| GenesisError::misfit())?;
+        row::read_columns(hidden_columns, &mut Reader(bytes), &mut versions)
+            .map_err(|_| StateBuilderError::misfit())?;
         let era = if row::cell(&versions, ColumnId::UNTIL) == Cell::Null { Era::Live } else { Era::History };
         self.add(id, era, bytes)
     }
 
-    fn add_new(&mut self, table: TableId, row: &[Cell]) -> Result<(), GenesisError> {
+    fn add_new(&mut self, table: TableId, row: &[Cell]) -> Result<(), StateBuilderError> {
         self.intake.require_checks();
         self.add(table, Era::Live, &row::encode(row))
     }
 
-    fn add(&mut self, table: TableId, era: Era, row: &[u8]) -> Result<(), GenesisError> {
+    fn add(&mut self, table: TableId, era: Era, row: &[u8]) -> Result<(), StateBuilderError> {
         self.entries += self.schema.indexes(table, era).count() as u64;
         self.intake.add(table, era, row, &self.sizes)
     }
 
     /// Builds and saves the state. The store holds no state unless this succeeds.
     /// It waits for rayon's threads, so it must not be called from one.
-    pub fn finish(self) -> Result<State, GenesisError> {
+    pub fn finish(self) -> Result<State, StateBuilderError> {
         if let Some(member) = self.members.first().filter(|_| self.schema.quotas.is_some()) {
-            return Err(GenesisError::Rule(format!("member {member} has no quota")));
+            return Err(StateBuilderError::Rule(format!("member {member} has no quota")));
         }
         let chunk_bytes = self.sizes.chunk_bytes;
         let (state, samples) = self.build()?;
@@ -159,7 +162,7 @@ impl Genesis {
 
     /// The same for restored rows, which must make the very state of `header`. That vouches for every rule.
     /// The header and the proof that its block is final are saved with it: see [`crate::Database::anchor`].
-    pub fn finish_as(self, header: &Header, finalization: &[u8]) -> Result<State, GenesisError> {
+    pub fn finish_as(self, header: &Header, finalization: &[u8]) -> Result<State, StateBuilderError> {
         self.finish_with_certificate(header, finalization, &[])
     }
 
@@ -169,17 +172,17 @@ impl Genesis {
         header: &Header,
         finalization: &[u8],
         certificate: &[u8],
-    ) -> Result<State, GenesisError> {
+    ) -> Result<State, StateBuilderError> {
         self.height = header.height;
         let (state, _) = self.build()?;
         if state.root() != header.state {
-            return Err(GenesisError::Rule(format!("the rows are not the state at height {}", header.height)));
+            return Err(StateBuilderError::Rule(format!("the rows are not the state at height {}", header.height)));
         }
         saved::create(&state, Some((header.clone(), finalization.to_vec())), certificate)?;
         Ok(state)
     }
 
-    fn build(self) -> Result<(State, Vec<Sample>), GenesisError> {
+    fn build(self) -> Result<(State, Vec<Sample>), StateBuilderError> {
         let Self { store, schema, sizes, intake, entries, height, report, .. } = self;
         let Runs { by_trie, samples } = intake.finish(&sizes)?;
         let storage = Storage::new(store, sizes.budget);

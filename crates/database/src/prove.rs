@@ -8,13 +8,13 @@ mod search;
 use crate::State;
 use piece::{Gathered, Piece};
 use troth_model::{
-    Condition, Demand, Header, Height, Moment, PAGE_ENDS_BYTES_MAX, Query, Reply, Request, Scan, Timestamp, Value,
+    Condition, Header, Height, Moment, PAGE_ENDS_BYTES_MAX, Query, Reply, Request, Requirement, Scan, Timestamp, Value,
     proof::NODES_MAX,
     row,
     system::headers,
     wire::{self, Reader},
 };
-use troth_trie::{Ration, StoreError};
+use troth_trie::{ReadBudget, StoreError};
 
 /// Each link copies a column of an earlier piece. A piece that more links draw on is made smaller in proportion.
 const COPIES_MAX: usize = 4;
@@ -28,7 +28,7 @@ pub struct Budget {
 
 impl Budget {
     pub const DEFAULT: Self = Self { nodes: 50_000, bytes: 2 << 20 };
-    /// What a phone will read, less room for the header and a catalogue.
+    /// What a client will read, less room for the header and a catalogue.
     const UTMOST: Self = Self { nodes: NODES_MAX, bytes: Reply::BYTES_MAX - (2 << 20) };
 
     /// The budget for a client that has asked for smaller pages.
@@ -71,7 +71,7 @@ impl State {
         self.prove_query(budget.for_request(request), &request.query, head, out)
     }
 
-    /// Appends the part of the reply that depends on what the phone has seen.
+    /// Appends the part of the reply that depends on what the client has seen.
     pub fn begin_reply(&self, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
         out.extend_from_slice(head);
         let is_known = request.catalogue == self.catalogue().hash();
@@ -80,7 +80,7 @@ impl State {
         Ok(())
     }
 
-    /// Appends the rest, which is the same for every phone.
+    /// Appends the rest, which is the same for every client.
     pub fn prove_query(&self, budget: Budget, query: &Query, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
         let Query { as_of, scans } = query;
         query.check_bounds().map_err(ProveError::Unanswerable)?;
@@ -106,15 +106,17 @@ impl State {
             let copied = scan.links.iter().flat_map(|link| {
                 rows_of(link.source.into()).iter().filter_map(|row| row.get(link.source_column.index()))
             });
-            Ration::hold(copied.map(|value| size_of::<Value>() + value.cell().bytes().map_or(0, <[u8]>::len)).sum())?;
+            ReadBudget::hold(
+                copied.map(|value| size_of::<Value>() + value.cell().bytes().map_or(0, <[u8]>::len)).sum(),
+            )?;
             let linked = scan.linked(rows_of);
-            let demand = Demand::new(scan, linked, (as_of < self.height()).then_some(as_of));
+            let requirement = Requirement::new(scan, linked, (as_of < self.height()).then_some(as_of));
             let links_from_here =
                 |later: &Scan| later.links.iter().filter(|link| usize::from(link.source) == n).count();
             let copies = scans[n + 1..].iter().map(links_from_here).max().unwrap_or(0);
             let gathers = copies > 0;
             let budget = Budget { bytes: budget.bytes * COPIES_MAX / copies.max(COPIES_MAX), ..budget };
-            gathered.push(Piece { state: self, demand, gathers, nodes_max }.prove(budget, utmost, out)?);
+            gathered.push(Piece { state: self, requirement, gathers, nodes_max }.prove(budget, utmost, out)?);
         }
         Ok(())
     }
@@ -122,8 +124,8 @@ impl State {
     fn prove_lineage(&self, floor: Height, head: &[u8]) -> Result<Vec<u8>, ProveError> {
         let (query, mut lineage) = (Header::query(floor), Vec::new());
         if header_in(head)?.needs_lineage_to(floor) {
-            let demand = Demand::new(&query.scans[0], Condition::TRUE, None);
-            Piece { state: self, demand, gathers: false, nodes_max: NODES_MAX }.prove(
+            let requirement = Requirement::new(&query.scans[0], Condition::TRUE, None);
+            Piece { state: self, requirement, gathers: false, nodes_max: NODES_MAX }.prove(
                 Budget::DEFAULT,
                 Budget::DEFAULT,
                 &mut lineage,
@@ -141,7 +143,7 @@ impl State {
         let scan = Scan::last_header_by(time);
         let piece = Piece {
             state: self,
-            demand: Demand::new(&scan, Condition::TRUE, None),
+            requirement: Requirement::new(&scan, Condition::TRUE, None),
             gathers: true,
             nodes_max: NODES_MAX,
         };

@@ -1,7 +1,7 @@
 //! A load gives the same state, and finds the same faults, however little memory it has.
 
 use std::sync::Arc;
-use troth_database::{Database, Genesis, GenesisError, MemoryBudget, StoreError};
+use troth_database::{Database, MemoryBudget, StateBuilder, StateBuilderError, StoreError};
 use troth_model::{Cell, Committee, Founding, Hash, Header, Timestamp, Value, row};
 use troth_trie::MemoryStore;
 
@@ -18,14 +18,14 @@ fn child(id: i64, parent: i64, name: i64) -> [Value; 4] {
 }
 
 /// `odd_row` comes in the middle of the load.
-fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, GenesisError> {
+fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, StateBuilderError> {
     let mut schema = troth_sql::Schema::new();
     schema.read(SCHEMA).unwrap();
     let catalogue = schema.finish();
     let [parents, children] = ["parents", "children"].map(|name| catalogue.find(name).unwrap().0);
     let store = Arc::new(MemoryStore::default());
     let scratch = tempfile::tempdir().unwrap();
-    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path())?;
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, scratch.path())?;
     genesis.limit_memory(memory_bytes);
     for n in 0..ROWS {
         genesis.insert(children, child(n * 7919 % 1_000_003, n % 50, n))?;
@@ -52,13 +52,13 @@ fn rules_are_checked_across_runs() {
         ("a repeated name", child(-1, 1, 0)),
     ] {
         let outcome = load(TIGHT, Some(row));
-        assert!(matches!(outcome, Err(GenesisError::Rule(_))), "{fault}: {outcome:?}");
+        assert!(matches!(outcome, Err(StateBuilderError::Rule(_))), "{fault}: {outcome:?}");
     }
 }
 
 #[test]
 fn a_state_that_would_not_fit_is_refused_with_about_the_memory_that_it_needs() {
-    let Err(GenesisError::Store(StoreError::TooLittleMemory { needed_bytes, .. })) = load(100_000, None) else {
+    let Err(StateBuilderError::Store(StoreError::TooLittleMemory { needed_bytes, .. })) = load(100_000, None) else {
         panic!("the load was not refused");
     };
     assert!(needed_bytes > 200_000, "{needed_bytes}");
@@ -72,7 +72,7 @@ fn restored_rows_are_saved_only_if_they_are_the_state_of_the_header() {
     let (catalogue, scratch) = (schema.finish(), tempfile::tempdir().unwrap());
     let restore = |ids: &[i64]| {
         let store = Arc::new(MemoryStore::default());
-        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
+        let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
         for &id in ids {
             let row = row::encode(&[Cell::Int(0), Cell::Null, Cell::Int(id)]);
             genesis.restore(catalogue.find("parents").unwrap().0, &row).unwrap();
@@ -95,7 +95,7 @@ fn restored_rows_are_saved_only_if_they_are_the_state_of_the_header() {
 #[test]
 fn a_certificate_of_any_size_is_saved_with_the_state() {
     let (store, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
-    Genesis::new(store.clone(), troth_sql::Schema::new().finish(), scratch.path()).unwrap().finish().unwrap();
+    StateBuilder::new(store.clone(), troth_sql::Schema::new().finish(), scratch.path()).unwrap().finish().unwrap();
     let open = |store| Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().0;
     let (mut store, mut last) = (store, Vec::new());
     for (n, bytes) in (1..).zip([600, 3600, 40_000, 40_000, 0, 3000, 3600]) {

@@ -3,7 +3,7 @@
 
 use peak_alloc::PeakAlloc;
 use std::sync::Arc;
-use troth_database::{Database, Genesis, MemoryBudget, Quota};
+use troth_database::{Database, MemoryBudget, Quota, StateBuilder};
 use troth_model::{Committee, Founding, Header, SecretKey, Statement, Timestamp, Transaction, Value};
 use troth_trie::DiskStore;
 
@@ -47,7 +47,7 @@ fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
     let folder = tempfile::tempdir().unwrap();
     let store = Arc::new(DiskStore::open(&folder.path().join("state")).unwrap());
     let key = SecretKey::from_seed([1; 32]);
-    let mut genesis = Genesis::new(store.clone(), catalogue, folder.path()).unwrap();
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, folder.path()).unwrap();
     genesis.add_key(0, key.public()).unwrap();
     genesis.add_quotas(|_| Quota::UNREACHABLE).unwrap();
     genesis.insert(funds, [0.into(), 0.into(), "".into(), 0.into()]).unwrap();

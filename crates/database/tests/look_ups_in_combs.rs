@@ -2,11 +2,11 @@
 //! paid for. These tests have no cache, and count the openings by their reads.
 
 use std::sync::Arc;
-use troth_database::{Database, Genesis, MemoryBudget};
+use troth_database::{Database, MemoryBudget, StateBuilder};
 use troth_model::{
     ColumnId, Committee, Comparison, Condition, Founding, SecretKey, Statement, TableId, Timestamp, Transaction, Value,
 };
-use troth_trie::{MemoryStore, Ration};
+use troth_trie::{MemoryStore, ReadBudget};
 
 const ID_BYTES: usize = 40;
 const LINKS: usize = 250;
@@ -36,7 +36,7 @@ fn execute(statements: impl FnOnce(TableId) -> Vec<Statement>) -> (u64, u64) {
     let table = catalogue.find("t").unwrap().0;
     let store = Arc::new(MemoryStore::default());
     let key = SecretKey::from_seed([1; 32]);
-    let mut genesis = Genesis::new(store.clone(), catalogue, &std::env::temp_dir()).unwrap();
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, &std::env::temp_dir()).unwrap();
     genesis.add_key(0, key.public()).unwrap();
     for comb in 0..COMBS {
         for bit in 8..8 + LINKS {
@@ -58,9 +58,9 @@ fn execute(statements: impl FnOnce(TableId) -> Vec<Statement>) -> (u64, u64) {
         Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(9), reads: None, statements };
     let block = [transaction.sign(parent.network, &key)];
     let execute = || database.execute(&state, &parent, Timestamp(1), &block).unwrap();
-    // A ration counts the reads of one thread.
+    // A read budget counts the reads of one thread.
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    let (executed, spent) = one_thread.install(|| Ration { pages: usize::MAX, may_wait: true }.run(execute));
+    let (executed, spent) = one_thread.install(|| ReadBudget { pages: usize::MAX, may_wait: true }.run(execute));
     (executed.total_work(), spent.reads.into())
 }
 

@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
-use troth_database::{Allowance, Database, Genesis, MemoryBudget};
+use troth_database::{Allowance, Database, MemoryBudget, StateBuilder};
 use troth_model::{
     ColumnId, Committee, Condition, Founding, Hash, SecretKey, Statement, Timestamp, Transaction, Value,
 };
@@ -45,7 +45,7 @@ fn nothing_is_read_ahead_for_transactions_that_plainly_will_not_run() {
     let table = catalogue.find("notes").unwrap().0;
     let store = Arc::new(CountingStore::default());
     let scratch = tempfile::tempdir().unwrap();
-    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path()).unwrap();
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, scratch.path()).unwrap();
     genesis.add_key(0, member.public()).unwrap();
     (0..ROWS).for_each(|id| genesis.insert(table, [id.into()]).unwrap());
     genesis.finish().unwrap();
@@ -89,7 +89,7 @@ fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
         Value::Bytes(key)
     };
     let (store, scratch) = (Arc::new(CountingStore::default()), tempfile::tempdir().unwrap());
-    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path()).unwrap();
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, scratch.path()).unwrap();
     genesis.add_key(0, member.public()).unwrap();
     for level in 0..DEPTH {
         (0..if level < DEPTH / 2 { 100 } else { 1 }).for_each(|n| genesis.insert(table, [key(level, n)]).unwrap());
@@ -131,7 +131,7 @@ fn reading_ahead_gives_up_on_a_deep_path() {
     let table = catalogue.find("notes").unwrap().0;
     let key = |level: usize| Value::Bytes([vec![1; level / 7], vec![0x80 >> (level % 7)]].concat());
     let (store, scratch) = (Arc::new(CountingStore::default()), tempfile::tempdir().unwrap());
-    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path()).unwrap();
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, scratch.path()).unwrap();
     genesis.add_key(0, member.public()).unwrap();
     // Each row is too heavy for a comb.
     (0..300).for_each(|level| genesis.insert(table, [key(level), "a".repeat(33_000).as_str().into()]).unwrap());

@@ -15,7 +15,7 @@ const WAITS: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::fro
 /// One light client. Its calls may overlap, and may come from any thread.
 #[derive(uniffi::Object)]
 pub struct Phone {
-    pub(crate) core: troth_client::Phone,
+    pub(crate) core: troth_client::LightClient,
     servers: Vec<String>,
 }
 
@@ -55,7 +55,7 @@ pub async fn connect(network: String, home: String, options: Options) -> Result<
         }
         let limits = options.limits()?;
         let servers = Servers::new(&read_network(&network, options.servers)?).map_err(invalid)?;
-        let core = troth_client::Phone::new(&servers, limits).with_home(home.as_ref())?;
+        let core = troth_client::LightClient::new(&servers, limits).with_home(home.as_ref())?;
         Ok(Phone { core, servers: servers.urls().map(String::from).collect() })
     })
     .await
@@ -112,7 +112,7 @@ fn read_network(text: &str, urls: Option<Vec<String>>) -> Result<Network> {
 }
 
 impl Phone {
-    /// See [`troth_client::PhoneOn::for_one_write`].
+    /// See [`troth_client::LightClientOn::for_one_write`].
     pub(crate) fn for_one_write(&self) -> Arc<Self> {
         Arc::new(Self { core: self.core.for_one_write(), servers: self.servers.clone() })
     }

@@ -9,7 +9,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tokio::sync::Mutex;
-use troth_client::{Action, Reading, Session};
+use troth_client::{Action, PagedQuery, Session};
 
 /// Every row is proven, and so is that none is missing.
 #[derive(uniffi::Record)]
@@ -35,7 +35,7 @@ pub struct Page {
 #[derive(uniffi::Object)]
 pub struct Rest {
     phone: Arc<Phone>,
-    reading: Mutex<Option<Reading>>,
+    reading: Mutex<Option<PagedQuery>>,
 }
 
 #[uniffi::export]
@@ -73,7 +73,7 @@ impl Phone {
         Ok(Session::default().read(sql, &value::parameters(sql, parameters)?, &self.core.catalogue())?)
     }
 
-    fn reading(&self, sql: &str, parameters: Vec<Cell>) -> Result<Reading> {
+    fn reading(&self, sql: &str, parameters: Vec<Cell>) -> Result<PagedQuery> {
         match self.action(sql, parameters)? {
             Action::Read(reading) => Ok(*reading),
             _ => Err(invalid("this is not a query; use `write`, or `begin` a transaction")),
@@ -81,7 +81,7 @@ impl Phone {
     }
 }
 
-async fn page(mut reading: Reading, phone: Arc<Phone>) -> Result<Page> {
+async fn page(mut reading: PagedQuery, phone: Arc<Phone>) -> Result<Page> {
     let mut rows = Vec::new();
     while rows.is_empty() && !reading.is_complete() {
         rows = value::rows(phone.core.next_page(&mut reading).await?.rows);
@@ -94,6 +94,6 @@ async fn page(mut reading: Reading, phone: Arc<Phone>) -> Result<Page> {
     Ok(Page { columns, rows, rest, warrant })
 }
 
-fn columns(reading: &Reading) -> Vec<Column> {
+fn columns(reading: &PagedQuery) -> Vec<Column> {
     reading.columns().iter().map(Column::from).collect()
 }

@@ -13,7 +13,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 use tokio::sync::Mutex;
-use troth_client::Draft;
+use troth_client::TransactionBuilder;
 
 const ENDED: &str =
     "this transaction has ended: it was signed, or a statement failed, was cancelled or was not awaited; begin again";
@@ -24,7 +24,7 @@ const ENDED: &str =
 pub struct Transaction {
     phone: Arc<Phone>,
     /// Each call takes the draft out, and only a statement that succeeds puts it back.
-    draft: Mutex<Option<Draft>>,
+    draft: Mutex<Option<TransactionBuilder>>,
     /// Statements that have begun and not succeeded. One may be cancelled while it still waits for the draft.
     unfinished: AtomicUsize,
 }
@@ -32,7 +32,7 @@ pub struct Transaction {
 #[uniffi::export]
 impl Phone {
     pub fn begin(self: Arc<Self>) -> Transaction {
-        Transaction { phone: self, draft: Some(Draft::default()).into(), unfinished: 0.into() }
+        Transaction { phone: self, draft: Some(TransactionBuilder::default()).into(), unfinished: 0.into() }
     }
 }
 
@@ -87,10 +87,10 @@ impl Transaction {
 
 async fn statement(
     phone: Arc<Phone>,
-    mut draft: Draft,
+    mut draft: TransactionBuilder,
     sql: String,
     parameters: Vec<Cell>,
-) -> Result<(Draft, Vec<Vec<Cell>>)> {
+) -> Result<(TransactionBuilder, Vec<Vec<Cell>>)> {
     let catalogue = phone.core.catalogue();
     let command = troth_sql::parse(&sql, &value::parameters(&sql, parameters)?, &catalogue).map_err(invalid)?;
     let Some(mut reading) = draft.run(command, &catalogue)? else { return Ok((draft, Vec::new())) };

@@ -9,7 +9,7 @@ use crate::{
     warrant::Warrant,
 };
 use std::{sync::Arc, time::Duration};
-use troth_client::{Action, Intent};
+use troth_client::{Action, TransactionBody};
 use troth_model::{Ending, SignedTransaction, TransactionId};
 
 /// A signed transaction, as plain data. However often it is submitted, it applies at most once.
@@ -94,7 +94,7 @@ impl Phone {
 }
 
 impl Phone {
-    pub(crate) async fn signed(&self, key: &Key, intent: Intent) -> Result<Signed> {
+    pub(crate) async fn signed(&self, key: &Key, intent: TransactionBody) -> Result<Signed> {
         let transaction = self.core.sign(&key.0, intent).await?;
         Ok(Signed { id: transaction.id().to_string(), bytes: transaction.bytes().to_vec() })
     }

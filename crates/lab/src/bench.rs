@@ -64,7 +64,7 @@ use std::{
 };
 use tokio::runtime::Runtime;
 use troth_cli::Interrupt;
-use troth_client::{Limits, Outcome, Phone, Servers, SetupError};
+use troth_client::{LightClient, Limits, Outcome, Servers, SetupError};
 use troth_model::{Datum, Ending, Network, Receipt, SecretKey};
 use troth_testkit::workload::{Class, Ledger, Question};
 use watch::Watcher;
@@ -175,7 +175,8 @@ pub fn remote(
     progress: impl Fn(Progress),
 ) -> Result<Run, BenchError> {
     load.setting.start()?;
-    Runtime::new()?.block_on(check_untouched(&Phone::new(&Servers::new(network)?, Limits::default()), &ledger))?;
+    Runtime::new()?
+        .block_on(check_untouched(&LightClient::new(&Servers::new(network)?, Limits::default()), &ledger))?;
     let mut run = run(network, keys, ledger, load, &[], interrupt, progress)?;
     // A flood and a hot fund make transactions that the record lacks.
     if load.setting.stress == Stress::None {
@@ -186,13 +187,13 @@ pub fn remote(
 
 /// A failure here must not lose the run.
 fn count_receipts(network: &Network) -> Option<u64> {
-    let phone = Phone::new(&Servers::new(network).ok()?, Limits { strict: true, ..Limits::default() });
+    let phone = LightClient::new(&Servers::new(network).ok()?, Limits { strict: true, ..Limits::default() });
     let answer = Runtime::new().ok()?.block_on(openhand::ask(&phone, "SELECT COUNT(*) FROM troth_receipts")).ok()?;
     let &Datum::Integer(count) = answer.rows.first()?.first()? else { return None };
     count.try_into().ok()
 }
 
-async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchError> {
+async fn check_untouched(phone: &LightClient, ledger: &Ledger) -> Result<(), BenchError> {
     let rows = ledger.scale().rows;
     let expected = ledger.entry(rows - 1);
     let last = openhand::ask(phone, &Question::Row { id: expected.id }.sql()).await?;
@@ -205,7 +206,7 @@ async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchErro
 }
 
 /// A write that must commit for the run to go on.
-async fn set_up(phone: &Phone, key: &SecretKey, sql: &str) -> Result<(), BenchError> {
+async fn set_up(phone: &LightClient, key: &SecretKey, sql: &str) -> Result<(), BenchError> {
     match openhand::write(phone, key, sql).await? {
         Outcome::Included { receipt: Receipt { ending: Ending::Committed, .. }, .. } => Ok(()),
         other => Err(BenchError::SetUp(format!("{other:?}"))),

@@ -9,8 +9,8 @@ use std::{
     sync::Arc,
 };
 use troth_cli::{Interrupt, cluster::local::ClusterError};
-use troth_client::{Outcome, Phone, Selected, Unsent};
-use troth_database::{Genesis, GenesisError, Quota};
+use troth_client::{LightClient, Outcome, Selected, Unsent};
+use troth_database::{Quota, StateBuilder, StateBuilderError};
 use troth_model::{Height, Network, SecretKey, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, SqlError};
@@ -24,7 +24,7 @@ pub enum OpenhandError {
     #[error(transparent)]
     Server(#[from] troth_node::Error),
     #[error(transparent)]
-    Database(#[from] GenesisError),
+    Database(#[from] StateBuilderError),
     #[error(transparent)]
     Cluster(#[from] ClusterError),
     #[error("cannot make a temporary folder: {0}; set TMPDIR to a folder with room")]
@@ -71,7 +71,11 @@ pub(crate) fn version_at_peak(n: u64) -> Version {
 }
 
 /// A network starts at height 0. So the versions are shifted, until the last of those blocks is at height -1.
-fn fill_before_first_block(genesis: &mut Genesis, ledger: &Ledger, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+fn fill_before_first_block(
+    genesis: &mut StateBuilder,
+    ledger: &Ledger,
+    interrupt: &Interrupt,
+) -> Result<(), OpenhandError> {
     let scale = ledger.scale();
     let shift = Version::new(version_at_peak(scale.rows - 1).height().next(), 0).0;
     let version = |n| Version(if scale.has_versions { version_at_peak(n).0 - shift } else { 0 });
@@ -82,7 +86,7 @@ fn fill_before_first_block(genesis: &mut Genesis, ledger: &Ledger, interrupt: &I
 
 /// `version` gives the `_since` of the entry with each number.
 pub(crate) fn fill(
-    genesis: &mut Genesis,
+    genesis: &mut StateBuilder,
     ledger: &Ledger,
     version: impl Fn(u64) -> Version,
     interrupt: &Interrupt,
@@ -105,14 +109,14 @@ pub(crate) fn fill(
     Ok(())
 }
 
-pub async fn ask(phone: &Phone, sql: &str) -> Result<Selected, OpenhandError> {
+pub async fn ask(phone: &LightClient, sql: &str) -> Result<Selected, OpenhandError> {
     match troth_sql::parse(sql, &[], &phone.catalogue())? {
         Command::Select(plan) => Ok(phone.select(plan).await?),
         _ => Err(OpenhandError::NotA("query")),
     }
 }
 
-pub async fn write(phone: &Phone, key: &SecretKey, sql: &str) -> Result<Outcome, OpenhandError> {
+pub async fn write(phone: &LightClient, key: &SecretKey, sql: &str) -> Result<Outcome, OpenhandError> {
     match troth_sql::parse(sql, &[], &phone.catalogue())? {
         Command::Write(statements) => Ok(phone.submit(&phone.sign(key, statements).await?).await),
         _ => Err(OpenhandError::NotA("write")),

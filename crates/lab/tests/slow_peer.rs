@@ -14,24 +14,24 @@ use crate::{
 use std::time::Duration;
 use troth_client::Limits;
 use troth_model::{Condition, Moment, Order, Query, Rows, Scan, TableId, Versions};
-use troth_server::TimeShares;
-use troth_testkit::Solo;
+use troth_server::PeerSelector;
+use troth_testkit::TestChain;
 
 /// Fetches every version of a table from three peers, piece by piece, as a state sync does with each of its parts.
 /// All pieces are true and whole. Peer 0 spreads each of its own over `slowest`.
-fn time_to_fetch(solo: &Solo, slowest: Duration) -> Duration {
-    let stage = Stage::new(solo, 0, |peer, request, _| Response {
+fn time_to_fetch(test_chain: &TestChain, slowest: Duration) -> Duration {
+    let stage = Stage::new(test_chain, 0, |peer, request, _| Response {
         takes: if peer == 0 { slowest } else { 4 * ROUND_TRIP },
-        body: Ok(solo.serve(request, solo.header().time).unwrap()),
+        body: Ok(test_chain.serve(request, test_chain.header().time).unwrap()),
         wire_bytes: Some(PAGE_WIRE_BYTES),
     });
-    let phone = stage.phone(solo, 3, Limits { max_age: Duration::MAX, ..Limits::default() });
-    let order = Order::total([], solo.catalogue().table(TableId(3)).unwrap(), Versions::All);
+    let phone = stage.phone(test_chain, 3, Limits { max_age: Duration::MAX, ..Limits::default() });
+    let order = Order::total([], test_chain.catalogue().table(TableId(3)).unwrap(), Versions::All);
     let rows = Some(Rows { order, limit: None });
     let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(TableId(3), Condition::TRUE) };
-    let mut shares = TimeShares::new(3);
+    let mut shares = PeerSelector::new(3);
     loop {
-        let query = Query { as_of: Moment::Height(solo.header().height), scans: vec![scan.clone()] };
+        let query = Query { as_of: Moment::Height(test_chain.header().height), scans: vec![scan.clone()] };
         let turn = shares.begin(stage.elapsed());
         phone.prefer(turn.peer);
         let accepted = stage.run(phone.ask(&query)).unwrap();
@@ -45,7 +45,7 @@ fn time_to_fetch(solo: &Solo, slowest: Duration) -> Duration {
 
 #[test]
 fn one_slow_peer_does_not_make_a_state_sync_three_times_longer() {
-    let solo = table();
-    let [usual, slowed] = [4 * ROUND_TRIP, Duration::from_secs(9)].map(|slowest| time_to_fetch(&solo, slowest));
+    let test_chain = table();
+    let [usual, slowed] = [4 * ROUND_TRIP, Duration::from_secs(9)].map(|slowest| time_to_fetch(&test_chain, slowest));
     assert!(slowed < 3 * usual, "one slow peer has set the pace: {usual:?} became {slowed:?}");
 }

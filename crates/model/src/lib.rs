@@ -1,11 +1,11 @@
-//! The words that phones and servers share, with their encodings and hashes.
+//! The words that clients and servers share, with their encodings and hashes.
 //!
 //! - What is stored: [`Value`]s in [`row`]s of [`Table`]s, listed in the [`Catalogue`].
 //! - What a trie commits to: the [`Summary`] of some rows, and their [`seal`].
-//! - What is asked: a [`Query`] of [`Scan`]s, and the [`Demand`] that a scan makes of its proof.
+//! - What is asked: a [`Query`] of [`Scan`]s, and the [`Requirement`] that a scan makes of its proof.
 //! - What is written: a [`Transaction`], which leaves a [`Receipt`].
 //! - What is agreed: a [`Header`], by the [`Committee`] of a [`Network`].
-//! - What shows it to be current: a [`TimeReading`] of the phone's [`Nonce`].
+//! - What shows it to be current: a [`TimeReading`] of the client's [`Nonce`].
 //!
 //! Nothing here does I/O or reads a clock.
 
@@ -38,7 +38,7 @@ pub use data::{
 pub use hash::{Domain, Hash, digest};
 pub use message::{FORMAT, Reply, Request, Submission};
 pub use proof::{
-    requirement::{Demand, Need, Place},
+    requirement::{Need, Place, Requirement},
     seal, state,
     summary::{Bounds, Layout, Slot, Summary},
     tree::Tree,

@@ -1,4 +1,4 @@
-//! What passes between a phone and a server. Each message starts with the number of its format.
+//! What passes between a client and a server. Each message starts with the number of its format.
 
 use crate::{
     Freshness, Hash, Header, Height, Malformed, Query, SignedTransaction, TimeReading,
@@ -10,12 +10,12 @@ pub const FORMAT: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
-    /// The newest height that the phone has seen. It will accept nothing older.
+    /// The newest height that the client has seen. It will accept nothing older.
     pub floor: Height,
-    /// Whether the phone holds the header at its floor, and wants [`Reply::lineage`].
+    /// Whether the client holds the header at its floor, and wants [`Reply::lineage`].
     pub catching_up: bool,
     pub freshness: Freshness,
-    /// The catalogue that the phone holds. If the server's differs, the reply carries it.
+    /// The catalogue that the client holds. If the server's differs, the reply carries it.
     pub catalogue: Hash,
     pub query: Query,
     /// How many times the server should halve its budget for a page. Unless it is 0, it is a last byte of the message.
@@ -31,7 +31,7 @@ pub struct Submission {
     pub request: Request,
 }
 
-/// A server's claim, of which nothing is believed yet. It does not echo the query: the phone knows what it asked.
+/// A server's claim, of which nothing is believed yet. It does not echo the query: the client knows what it asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reply<'a> {
     /// Present if the request carried a nonce.
@@ -40,7 +40,7 @@ pub struct Reply<'a> {
     pub certificate: &'a [u8],
     /// A [`crate::Catalogue::with_proof`]. Empty unless it differs from the request's.
     pub catalogue: &'a [u8],
-    /// The proof of [`Header::query`] for the request's floor. Empty unless the phone is catching up, and
+    /// The proof of [`Header::query`] for the request's floor. Empty unless the client is catching up, and
     /// [`Header::needs_lineage_to`] that height.
     pub lineage: &'a [u8],
     /// The proof of one piece for each scan.

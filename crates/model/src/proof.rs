@@ -22,7 +22,7 @@ use summary::Coding;
 pub const NODES_MAX: usize = 1 << 17;
 const BYTES_PER_WEIGHT: usize = 1024;
 
-/// A node with a long seal counts as several. Otherwise a server could forge one huge bound, and have the phone hash it
+/// A node with a long seal counts as several. Otherwise a server could forge one huge bound, and have the client hash it
 /// again at each of 60,000 branches above.
 #[inline]
 pub fn weight(seal: &[u8]) -> usize {
@@ -109,7 +109,7 @@ impl<'a> ProofWriter<'a> {
     /// Writes a [`Node::Sealed`] whose `summary` has just been judged, without decoding it again.
     #[inline]
     pub fn write_sealed(&mut self, seal: &[u8], summary: &Summary) -> Result<(), Malformed> {
-        // Judging changes what a summary says of this column: see `Demand::view_summary`.
+        // Judging changes what a summary says of this column: see `Requirement::view_summary`.
         if self.layout.slot(ColumnId::UNTIL).is_some() {
             return self.write(Node::Sealed(seal));
         }

@@ -1,6 +1,6 @@
-//! What a phone asks of a server: not SQL, but a short chain of scans.
+//! What a client asks of a server: not SQL, but a short chain of scans.
 //!
-//! A reply proves one *piece* of each scan: all that matches up to some cursor, or simply all. To go on, the phone adds
+//! A reply proves one *piece* of each scan: all that matches up to some cursor, or simply all. To go on, the client adds
 //! that cursor to the scan's `after` and asks again, as of the same height. Each server cuts pieces along whichever
 //! order its index suits, so pieces from different servers still fit together without gap or overlap.
 

@@ -1,7 +1,7 @@
 //! Ed25519, checked by the ZIP-215 rules.
 //!
 //! The consensus engine checks by those rules, so everyone must. Under a stricter set, one faulty signer could make a
-//! certificate that servers accept and phones refuse. They also make a batch agree with its signatures checked singly.
+//! certificate that servers accept and clients refuse. They also make a batch agree with its signatures checked singly.
 
 mod coefficients;
 

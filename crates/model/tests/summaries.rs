@@ -1,4 +1,4 @@
-//! What a summary claims is true of every row below it. All that a phone believes of hidden rows rests on this.
+//! What a summary claims is true of every row below it. All that a client believes of hidden rows rests on this.
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use troth_model::{

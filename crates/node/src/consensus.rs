@@ -11,7 +11,7 @@ pub use anchor::Anchor;
 pub use double_sign::{
     takeovers::takeover_at,
     vote_record::VoteRecord,
-    vote_tracker::{Step, Witness},
+    vote_tracker::{Step, VoteTracker},
 };
 #[cfg(test)]
 pub use log::deliveries::Deliveries;
@@ -52,7 +52,7 @@ use crate::{
     block::{Block, Chain, Head},
     clock_check::ClockCheck,
     ordering::Orderer,
-    runtime::{Stretch, WallClock},
+    runtime::{Dilation, WallClock},
     settings::millis,
 };
 use application::Application;
@@ -60,16 +60,18 @@ use double_sign::{
     fence::Fence,
     lease::{Carrying, Lease, Leased},
     rejoin::Rejoin,
-    rejoin_check::{Decision, Inquiry, view_of},
+    rejoin_check::{Decision, RejoinCheck, view_of},
     seconding::{Seconding, Seconds, WholePeers},
     takeovers::{TakeoverKey, Takeovers},
     vote_record::RecordingSender,
-    vote_store::Notebook,
+    vote_store::VoteStore,
     vote_tracker::Finalization,
 };
-use pacemaker::{leader_reputation::LeaderWatch, leader_skip::PassingOver, pause::PausingSender, timeouts::Timeouts};
+use pacemaker::{
+    leader_reputation::LeaderReputation, leader_skip::LeaderSkip, pause::PausingSender, timeouts::Timeouts,
+};
 
-pub type Scheme = double_sign::guard::Gated;
+pub type Scheme = double_sign::guard::GuardedScheme;
 
 const JOURNAL: &str = "votes-epoch-0";
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
@@ -87,11 +89,11 @@ const EMPTY_VIEWS: u64 = 2;
 
 /// One server's seat in one committee: all that the engine's parts are told.
 #[derive(Clone)]
-pub struct Seat {
+pub struct ConsensusContext {
     pub number: u16,
     pub key: PeerKey,
     pub chain: Chain,
-    pub witness: Witness,
+    pub vote_tracker: VoteTracker,
     pub clock_check: ClockCheck,
     scheme: Scheme,
     pub faults: usize,
@@ -105,7 +107,7 @@ pub struct Seat {
     pages: CacheRef,
     timing: Timing,
     /// Of the clock by which the engine times its rounds and its fetches.
-    pub stretch: Stretch,
+    pub dilation: Dilation,
     blocks_per_file: NonZeroU64,
 }
 
@@ -114,7 +116,7 @@ pub fn signer(key: &SecretKey) -> PrivateKey {
     PrivateKey::decode(key.seed().to_vec()).expect("any 32 bytes are a key")
 }
 
-impl Seat {
+impl ConsensusContext {
     pub fn new(founding: &Founding, key: &SecretKey, timing: Timing, limits: Limits) -> Result<Self, Error> {
         let chain = Chain::new(founding)?;
         let outsider = || Error::Outsider(key.public());
@@ -129,7 +131,7 @@ impl Seat {
             takeover_key: TakeoverKey::new(founding, key),
             anchor: None,
             has_fetched_first_state: false,
-            witness: Witness::default(),
+            vote_tracker: VoteTracker::default(),
             clock_check: ClockCheck::new(&founding.committee),
             first_block: Block::new(Head::first(founding), Vec::new(), chain.servers[0].clone()),
             // The committee cannot change yet, so the first epoch never ends.
@@ -137,7 +139,7 @@ impl Seat {
             pages: CacheRef::new(page_size(4096), NZUsize!(2048)),
             chain,
             timing,
-            stretch: Stretch::default(),
+            dilation: Dilation::default(),
             blocks_per_file: limits.blocks_per_file,
         })
     }
@@ -160,8 +162,8 @@ impl Seat {
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
     ) -> Result<[Handle<()>; 3], Error> {
-        let witness = self.witness.clone();
-        witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
+        let vote_tracker = self.vote_tracker.clone();
+        vote_tracker.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let record = match runtime.vote_record() {
             // It would otherwise pass for a server that has never run.
             VoteRecord::Missing if self.has_fetched_first_state => VoteRecord::Doubtful,
@@ -179,25 +181,27 @@ impl Seat {
         // An operator's word covers the journal, which may be newer than the record. A takeover from before its last vote is
         // then this folder's own past. A failure to record that stops the server.
         let is_vouched_for = runtime.take_vouching() && !is_second_history;
-        let vouched_vote = witness.testify(Participant::new(self.number.into())).3.filter(|_| is_vouched_for);
+        let vouched_vote =
+            vote_tracker.last_votes_of(Participant::new(self.number.into())).3.filter(|_| is_vouched_for);
         if let Some(vote) = &vouched_vote {
             runtime.record_takeover(takeover_at(vote.step().view, runtime.known_takeover()));
         }
-        let mut inquiry =
-            Inquiry::new(self, &witness, record, runtime.known_takeover(), whole_peers, runtime.current());
+        let mut rejoin_check =
+            RejoinCheck::new(self, &vote_tracker, record, runtime.known_takeover(), whole_peers, runtime.current());
         if let Some(vote) = vouched_vote {
-            inquiry.note_vouching(vote.step().view);
+            rejoin_check.note_vouching(vote.step().view);
         }
         if is_second_history {
-            inquiry.allow_second_history(runtime.current(), runtime.wall_time());
+            rejoin_check.allow_second_history(runtime.current(), runtime.wall_time());
         }
-        if service.executed_view().max(orderer.logged_view()) > view_of(inquiry.finalized()) {
-            inquiry.recall(log.newest_finalization().await);
+        if service.executed_view().max(orderer.logged_view()) > view_of(rejoin_check.finalized()) {
+            rejoin_check.recall(log.newest_finalization().await);
         }
-        service.note_restore(inquiry.restore());
-        let notebook = Notebook::open(runtime.child("notebook"), self.partition("seen"), witness.clone()).await?;
+        service.note_restore(rejoin_check.restore());
+        let vote_store =
+            VoteStore::open(runtime.child("notebook"), self.partition("seen"), vote_tracker.clone()).await?;
         let (seconds, to_seconders) = (Seconds::default(), inquiries.0.clone());
-        let lease = Arc::new(Lease::new(inquiry.answers_needed()));
+        let lease = Arc::new(Lease::new(rejoin_check.answers_needed()));
         let votes = (votes.0, Leased::new(votes.1, Carrying::Votes, lease.clone()));
         let certificates =
             (certificates.0, Leased::new(certificates.1, Carrying::Certificates(servers), lease.clone()));
@@ -209,7 +213,7 @@ impl Seat {
             takeovers,
             takeover_key: self.takeover_key,
             scheme: self.scheme.clone(),
-            witness: witness.clone(),
+            vote_tracker: vote_tracker.clone(),
             log: log.clone(),
             orderer: orderer.clone(),
             service: service.clone(),
@@ -258,7 +262,7 @@ impl Seat {
             let seconding = Seconding::new(&seat, whole_peers, silent_through, seconds);
             let seconding = seconding.run(runtime.child("seconding"), to_seconders, certificates.0.clone());
             let engine =
-                seat.start_engine(&runtime, &log, application, witness, blocker, votes, [certificates, missing]);
+                seat.start_engine(&runtime, &log, application, vote_tracker, blocker, votes, [certificates, missing]);
             tokio::select! {
                 biased;
                 _ = engine => {}
@@ -267,7 +271,7 @@ impl Seat {
             }
         });
         let rejoining =
-            runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, inquiry, decide, for_rejoin));
+            runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, rejoin_check, decide, for_rejoin));
         let log_failure = runtime.log_failure().clone();
         let noting = runtime.child("noting").spawn(async move |runtime| {
             let (seat, takeovers, lease) = for_grants;
@@ -275,7 +279,7 @@ impl Seat {
                 biased;
                 () = double_sign::lease::keep_granting(&seat, &takeovers, to_grantors.clone()) => {}
                 () = lease.renew(runtime.child("lease"), to_grantors) => {}
-                () = notebook.keep(runtime, log_failure) => {}
+                () = vote_store.keep(runtime, log_failure) => {}
                 () = saving => {}
             }
         });
@@ -288,7 +292,7 @@ impl Seat {
         runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
         application: Application,
-        witness: Witness,
+        vote_tracker: VoteTracker,
         blocker: impl Blocker<PublicKey = PeerKey>,
         votes: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
         [certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
@@ -296,18 +300,18 @@ impl Seat {
         let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
-        let leaders = LeaderWatch::new(self.chain.clone(), self.faults);
-        let timeouts = Timeouts::new(runtime.child("timeouts"), self.stretch.clone(), timing, self.faults);
+        let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
+        let timeouts = Timeouts::new(runtime.child("timeouts"), self.dilation.clone(), timing, self.faults);
         let (to_log, watch) = log::finalizations::Finalizations::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
         let config = simplex::Config {
             scheme,
             elector: RoundRobin::<Blake3>::default(),
             blocker,
-            automaton: PassingOver { automaton: deferred.clone(), leaders: leaders.clone() },
+            automaton: LeaderSkip { automaton: deferred.clone(), leaders: leaders.clone() },
             relay: deferred,
             reporter: Reporters::from((
-                Reporters::from((to_log, witness)),
+                Reporters::from((to_log, vote_tracker)),
                 Reporters::from((Reporters::from((leaders, timeouts)), log.hedge_watch())),
             )),
             track_historical_votes: false,
@@ -334,7 +338,7 @@ impl Seat {
             fetch_retry_delay: FETCH_RETRY,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        let runtime = runtime.child("simplex").stretched(self.stretch.clone());
+        let runtime = runtime.child("simplex").dilated(self.dilation.clone());
         simplex::Engine::new(runtime, config).start(votes, certificates, missing)
     }
 

@@ -1,7 +1,7 @@
 //! Why a server could not be founded or started, or had to stop.
 
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
-use troth_database::GenesisError;
+use troth_database::StateBuilderError;
 use troth_model::{Hash, Header, Height, PublicKey};
 use troth_trie::StoreError;
 
@@ -79,7 +79,7 @@ pub enum Error {
     #[error("the system refused threads or signals: {0}")]
     System(io::Error),
     #[error("the first state cannot be built: {0}")]
-    Genesis(#[from] GenesisError),
+    Genesis(#[from] StateBuilderError),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the disk of {} failed: {cause}; check it and its free space, then start again", path.display())]

@@ -8,7 +8,7 @@ mod history;
 mod priority;
 mod replica;
 
-pub use checkpointer::{Savable, Saving, saver};
+pub use checkpointer::{Savable, Saving, checkpointer};
 pub use headroom::{give_back_at_once, make_headroom};
 pub use history::{ExecutedBlocks, FinalBlock};
 pub use priority::Priority;
@@ -28,10 +28,10 @@ use crate::{
     block::Block,
     certification::Uncertified,
     clock_check::ClockCheck,
-    consensus::{Log, Witness},
-    mempool::{Pending, SCREENING_BLOCKS_MAX},
+    consensus::{Log, VoteTracker},
+    mempool::{Mempool, SCREENING_BLOCKS_MAX},
     ordering::{Delivery, Orderer},
-    runtime::{Stretch, elapsed},
+    runtime::{Dilation, elapsed},
 };
 
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
@@ -48,9 +48,9 @@ pub struct Executor {
     pub server: u16,
     pub replica: Replica,
     pub orderer: Orderer,
-    pub pending: Pending,
+    pub mempool: Mempool,
     pub log: Log,
-    pub witness: Witness,
+    pub vote_tracker: VoteTracker,
     pub service: Service,
     pub saving: Saving,
     pub certifier: mpsc::Sender<Uncertified>,
@@ -60,7 +60,7 @@ pub struct Executor {
     pub patience: Duration,
     /// Time enough to ask every faulty peer for a block in vain, and then an honest one. It grows with `stretch`.
     pub fetch_time: Duration,
-    pub stretch: Stretch,
+    pub dilation: Dilation,
     /// Of the newest block known to be final, which may be far ahead of the last one executed.
     pub final_height: Height,
     /// See [`Log::acknowledged`]. It is as of the start.
@@ -125,7 +125,7 @@ impl Executor {
             let height = self.replica.header().height;
             let block = self.log.block(height.next()).await.ok_or(Error::Mismatched(height))?;
             self.apply(block.inner(), true, runtime).await?;
-            // Nobody waits for this acknowledgement, but the saver counts it.
+            // Nobody waits for this acknowledgement, but the checkpointer counts it.
             self.saving.then_acknowledge(Exact::handle().0, runtime).await;
         }
         Ok(())
@@ -162,13 +162,13 @@ impl Executor {
                 Inadmissible::BlockFull => executed.state.admits(transaction, block.head().time)?.ok(),
                 _ => None,
             };
-            self.pending.note_left_out(height, transaction, signer);
+            self.mempool.note_left_out(height, transaction, signer);
             if matches!(why, Inadmissible::OverQuota { .. }) {
                 self.service.turn_away(transaction.id());
             }
         }
         self.service.note_executed(self.replica.header(), self.replica.state());
-        self.pending.note_executed(height);
+        self.mempool.note_executed(height);
         self.evict(&executed, block.head().time)?;
         self.service.feed().push(block);
         self.hand_over(included).await;
@@ -179,16 +179,16 @@ impl Executor {
     fn evict(&mut self, Executed { state, revoked, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
         self.revoked.retain(|_, height| height.0 + REVOKED_BLOCKS > state.height().0);
         self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
-        for signer in self.pending.signers() {
+        for signer in self.mempool.signers() {
             let is_shut_out = state.is_shut_out(signer.member, time)?;
             if !is_shut_out && self.revoked.is_empty() {
                 continue;
             }
-            for transaction in self.pending.held_for(signer) {
+            for transaction in self.mempool.held_for(signer) {
                 if self.revoked.contains_key(&transaction.signer())
                     || is_shut_out && matches!(state.admits(&transaction, time)?, Err(Inadmissible::OverQuota { .. }))
                 {
-                    self.pending.evict(transaction.id());
+                    self.mempool.evict(transaction.id());
                     // Its client then asks again at once, and is told why.
                     self.service.turn_away(transaction.id());
                 }
@@ -213,7 +213,7 @@ impl Executor {
             waited > self.patience
         } else if self.may_have_gap() && self.service.certified_time() > self.replica.header().time {
             // This server answers and votes, so neither faulty peers nor slow links may stop it, and nor may its own disk.
-            waited > self.patience.max(self.stretch.lengthen(self.fetch_time))
+            waited > self.patience.max(self.dilation.lengthen(self.fetch_time))
                 && self.log.block(height.next()).await.is_none()
         } else {
             return Ok(());
@@ -237,7 +237,7 @@ impl Executor {
     /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit
     /// out rounds that may need it, so it had better replay.
     fn report_lag(&self) -> Result<(), Error> {
-        let may_skip = self.is_far_behind() && self.witness.has_recent_vote(self.server);
+        let may_skip = self.is_far_behind() && self.vote_tracker.has_recent_vote(self.server);
         let state = self.replica.state();
         let position = || state.versions().map(|versions| Position { height: state.height(), versions });
         self.service.note_far_behind(may_skip.then(position).transpose()?);

@@ -13,7 +13,7 @@ use troth_model::{
     Header, Height, Malformed, Reply, Request,
     wire::{self, Reader},
 };
-use troth_verify::{Certified, Rejection};
+use troth_verify::{CertifiedHeader, Rejection};
 
 use crate::{
     Refusal, Service,
@@ -55,7 +55,7 @@ pub struct Run {
     /// The header that executing the last block must give.
     pub last_header: Option<Header>,
     /// The sender's newest header: the last block's, or a later one.
-    pub newest: Certified,
+    pub newest: CertifiedHeader,
 }
 
 impl Feed {

@@ -7,7 +7,7 @@ use troth_model::{Committee, Founding, Hash, SecretKey, SignedTransaction, Times
 use crate::{
     PeerKey,
     block::{Block, Chain, Head},
-    relay::{Salt, Turn},
+    relay::{OwnProposal, Salt},
 };
 
 const SALT: Salt = [3; 16];
@@ -26,9 +26,9 @@ pub fn founding() -> Founding {
     Founding { time: Timestamp(0), committee: Committee(keys), catalogue: Hash::default(), tries: Hash::default() }
 }
 
-pub(crate) fn turn(view: u64, body: &[SignedTransaction]) -> Turn {
+pub(crate) fn turn(view: u64, body: &[SignedTransaction]) -> OwnProposal {
     let head = Head { view, time: Timestamp(1), body: SignedTransaction::body_hash(body), ..Head::first(&founding()) };
-    Turn::new(Block::new(head, body.into(), Chain::new(&founding()).unwrap().servers[0].clone()), SALT)
+    OwnProposal::new(Block::new(head, body.into(), Chain::new(&founding()).unwrap().servers[0].clone()), SALT)
 }
 
 /// The bytes of a list that carries all its transactions.

@@ -1,6 +1,6 @@
 //! How transactions become pending on every server.
 //!
-//! The server that a phone chose sends its transaction to all the others, once, and nobody passes it further. Gossip
+//! The server that a client chose sends its transaction to all the others, once, and nobody passes it further. Gossip
 //! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
 //! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
 //!
@@ -28,7 +28,7 @@ use troth_model::SignedTransaction;
 
 use crate::{
     PeerKey, Refusal, Runtime, Service,
-    mempool::{Added, Pending, TICK},
+    mempool::{Added, Mempool, TICK},
     signatures,
 };
 use frames::HEAD_BYTES_MAX;
@@ -44,13 +44,13 @@ const PAUSE_MIN: Duration = Duration::from_millis(16);
 #[derive(Clone)]
 pub struct Gossip {
     pub service: Service,
-    pub pending: Pending,
+    pub mempool: Mempool,
     /// The pause after each batch. A lone transaction goes at once, and under load batches form by themselves.
     pub interval: Duration,
 }
 
 impl Gossip {
-    /// Sends what the mempool has from phones. `news` only says that there is some, since gossip may have to wait for long.
+    /// Sends what the mempool has from clients. `news` only says that there is some, since gossip may have to wait for long.
     pub async fn tell(
         self,
         clock: impl Clock,
@@ -58,16 +58,16 @@ impl Gossip {
         mut news: mpsc::Receiver<SignedTransaction>,
         mut peers: impl Sender<PublicKey = PeerKey>,
     ) {
-        let (mut outbox, bytes_per_s) = (Outbox::default(), waste::honest_bytes_per_s(self.pending.lane_bytes_per_s()));
+        let (mut outbox, bytes_per_s) = (Outbox::default(), waste::honest_bytes_per_s(self.mempool.lane_bytes_per_s()));
         loop {
-            self.pending.limit_untold(pace.window());
+            self.mempool.limit_ungossiped(pace.window());
             while news.try_recv().is_ok() {}
-            if !self.pending.has_untold() && news.recv().await.is_none() {
+            if !self.mempool.has_ungossiped() && news.recv().await.is_none() {
                 return;
             }
             let mut pause = self.interval.max(PAUSE_MIN);
             if let room @ 1.. = pace.room().min(BATCH_BYTES - HEAD_BYTES_MAX)
-                && let Some(message) = outbox.next(&self.pending, &pace, room)
+                && let Some(message) = outbox.next(&self.mempool, &pace, room)
             {
                 pause = pause.max(Duration::from_secs_f64(message.len() as f64 / bytes_per_s as f64));
                 peers.send(Recipients::All, message, false);
@@ -94,18 +94,18 @@ impl Gossip {
                 let mut wasted = Vec::new();
                 for one in &message.transactions {
                     // No signature is checked again for a copy, which costs its sender nothing.
-                    let is_new = seen.insert((one.id(), one.signature().0)) && !self.pending.is_ordered(one.id());
+                    let is_new = seen.insert((one.id(), one.signature().0)) && !self.mempool.is_ordered(one.id());
                     match is_new.then(|| self.service.screen(one)) {
                         Some(Ok(Some(screened))) => new.push((&message.peer, screened, one)),
                         Some(Err(Refusal::Busy)) => {
-                            self.pending.keep_overflow(&message.peer, one);
+                            self.mempool.keep_overflow(&message.peer, one);
                             wasted.push(one);
                         }
                         _ => wasted.push(one),
                     }
                 }
                 let account = accounts.entry(message.peer.clone());
-                let waste = account.or_insert_with(|| Waste::new(self.pending.lane_bytes_per_s()));
+                let waste = account.or_insert_with(|| Waste::new(self.mempool.lane_bytes_per_s()));
                 // A server that lags may have yet to execute the grant of a key.
                 let may_be_members = |key: &_| self.service.may_lack_grants() || self.service.has_granted(key);
                 if !waste.charge(&wasted, now, &mut runtime, may_be_members) {
@@ -113,14 +113,14 @@ impl Gossip {
                 }
             }
             let transactions = Vec::from_iter(new.iter().map(|&(.., one)| one));
-            let signed = signatures::check_new(&transactions, &self.pending, &mut runtime);
+            let signed = signatures::check_new(&transactions, &self.mempool, &mut runtime);
             for ((peer, screened, transaction), is_signed) in new.into_iter().zip(signed) {
                 if !is_signed {
                     unchecked.disgrace(peer, now, "a forged or malformed transaction");
                 } else if self.service.hold(screened, transaction).is_ok_and(|added| added != Added::New)
-                    && !self.pending.holds(transaction)
+                    && !self.mempool.holds(transaction)
                 {
-                    self.pending.keep_overflow(peer, transaction);
+                    self.mempool.keep_overflow(peer, transaction);
                 }
             }
             drop(messages);
@@ -131,7 +131,7 @@ impl Gossip {
     pub async fn keep_time(self, clock: impl Clock) {
         loop {
             clock.sleep(TICK).await;
-            self.pending.tick();
+            self.mempool.tick();
         }
     }
 }

@@ -7,7 +7,7 @@
 //!              └─── certified state ─── certification ◀── headers ── execution ─▶ store
 //! ```
 //!
-//! Beside these a relay carries blocks, and a timekeeper has the peers stamp phones' nonces with the time.
+//! Beside these a relay carries blocks, and a timekeeper has the peers stamp clients' nonces with the time.
 //! A clock check compares the wall clock with the peers' clocks.
 //!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its

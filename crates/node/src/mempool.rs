@@ -22,7 +22,7 @@ use troth_model::{Height, SignedTransaction, Timestamp, TransactionId};
 
 use crate::PeerKey;
 
-/// How often [`Pending::tick`] is to be called.
+/// How often [`Mempool::tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(100);
 /// While blocks keep pace, no transaction waits for this many ticks.
 const LATE_TICKS: usize = 10;
@@ -37,7 +37,7 @@ const EXECUTED_BLOCKS_REMEMBERED: usize = 6;
 pub const SCREENING_BLOCKS_MAX: u64 = 32;
 
 #[derive(Clone)]
-pub struct Pending(Arc<Mutex<Queue>>);
+pub struct Mempool(Arc<Mutex<Queue>>);
 
 #[derive(Default)]
 struct Queue {
@@ -45,7 +45,7 @@ struct Queue {
     /// Ids sort by expiry, so the first here expires first.
     places: BTreeMap<TransactionId, (Signer, u64)>,
     /// How many bytes of each lane's `untold` may go into a block, which must carry them to every voter.
-    untold_bytes_max: usize,
+    ungossiped_bytes_max: usize,
     overflow: Overflow,
     /// Of the last few blocks, those whose signatures were checked there. Each block's are sorted by id.
     vouched: VecDeque<Vec<SignedTransaction>>,
@@ -69,8 +69,8 @@ struct Queue {
 #[derive(Default)]
 struct Lane {
     by_arrival: BTreeMap<u64, SignedTransaction>,
-    /// The arrivals of those that this server took from a phone, and has not gossiped.
-    untold: BTreeSet<u64>,
+    /// The arrivals of those that this server took from a client, and has not gossiped.
+    ungossiped: BTreeSet<u64>,
     /// The arrivals of those that it has gossiped, and their [`kept_bytes`].
     told: BTreeSet<u64>,
     told_bytes: usize,
@@ -87,9 +87,10 @@ pub enum Added {
     NoRoom,
 }
 
-impl Pending {
+impl Mempool {
     pub fn new(bytes_max: usize, lane_bytes_per_s: usize) -> Self {
-        let queue = Queue { bytes_free: bytes_max, lane_bytes_per_s, untold_bytes_max: usize::MAX, ..Queue::default() };
+        let queue =
+            Queue { bytes_free: bytes_max, lane_bytes_per_s, ungossiped_bytes_max: usize::MAX, ..Queue::default() };
         Self(Arc::new(Mutex::new(queue)))
     }
 
@@ -111,7 +112,7 @@ impl Pending {
         self.0.lock().has_room(signer, transaction)
     }
 
-    /// Whether one more would wait so long that its phone had better be refused at once. Gossip does not ask: what one
+    /// Whether one more would wait so long that its client had better be refused at once. Gossip does not ask: what one
     /// server has taken, all should hold.
     pub fn is_backed_up(&self, signer: Signer) -> bool {
         self.0.lock().lanes.get(&signer).is_some_and(|lane| lane.backlog.is_too_long(lane.by_arrival.len()))
@@ -211,29 +212,29 @@ impl Pending {
         self.0.lock().overflow.among(ids, count_max)
     }
 
-    pub fn note_untold(&self, id: TransactionId) {
-        self.0.lock().set_untold(id, true);
+    pub fn note_ungossiped(&self, id: TransactionId) {
+        self.0.lock().set_ungossiped(id, true);
     }
 
     pub fn note_told(&self, transactions: &[SignedTransaction]) {
         let mut queue = self.0.lock();
-        transactions.iter().for_each(|transaction| queue.set_untold(transaction.id(), false));
+        transactions.iter().for_each(|transaction| queue.set_ungossiped(transaction.id(), false));
     }
 
     /// Those that no peer has heard of from this server.
-    pub fn untold(&self) -> BTreeSet<TransactionId> {
-        self.0.lock().lanes.values().flat_map(Lane::untold).map(SignedTransaction::id).collect()
+    pub fn ungossiped(&self) -> BTreeSet<TransactionId> {
+        self.0.lock().lanes.values().flat_map(Lane::ungossiped).map(SignedTransaction::id).collect()
     }
 
-    pub fn has_untold(&self) -> bool {
-        self.0.lock().lanes.values().any(|lane| !lane.untold.is_empty())
+    pub fn has_ungossiped(&self) -> bool {
+        self.0.lock().lanes.values().any(|lane| !lane.ungossiped.is_empty())
     }
 
     /// The oldest of those in each lane, until `bytes` are passed. A lane has none while too much of its gossip waits for a
     /// block, since peers may have no room for more: see [`overflow`].
-    pub fn untold_by_lane(&self, bytes: usize) -> Vec<(Signer, VecDeque<SignedTransaction>)> {
+    pub fn ungossiped_by_lane(&self, bytes: usize) -> Vec<(Signer, VecDeque<SignedTransaction>)> {
         let queue = self.0.lock();
-        let told_bytes_max = queue.untold_bytes_max.saturating_mul(UNORDERED_WINDOWS_MAX).max(UNORDERED_BYTES_MAX);
+        let told_bytes_max = queue.ungossiped_bytes_max.saturating_mul(UNORDERED_WINDOWS_MAX).max(UNORDERED_BYTES_MAX);
         let oldest = |lane: &Lane| {
             let (mut size, mut told_bytes) = (0, lane.told_bytes);
             let starts_in_time = |one: &&SignedTransaction| {
@@ -241,14 +242,14 @@ impl Pending {
                 told_bytes += kept_bytes(one);
                 size - one.bytes().len() <= bytes && told_bytes <= told_bytes_max
             };
-            VecDeque::from_iter(lane.untold().take_while(starts_in_time).cloned())
+            VecDeque::from_iter(lane.ungossiped().take_while(starts_in_time).cloned())
         };
         queue.lanes.iter().map(|(&signer, lane)| (signer, oldest(lane))).filter(|(_, some)| !some.is_empty()).collect()
     }
 
     /// Beyond `bytes` in each lane, a transaction is proposed only once it has been gossiped.
-    pub fn limit_untold(&self, bytes: usize) {
-        self.0.lock().untold_bytes_max = bytes;
+    pub fn limit_ungossiped(&self, bytes: usize) {
+        self.0.lock().ungossiped_bytes_max = bytes;
     }
 
     /// What to propose, in order, until `bytes` or the allowance are passed. The member that has had the least work done
@@ -271,12 +272,12 @@ impl Pending {
         for (signer, lane) in &queue.lanes {
             let window = windows.get(&signer.member).copied().unwrap_or(usize::MAX);
             let (used, mut size) = (used.entry(signer.member).or_default(), 0);
-            let (lane_bytes, mut untold_size) = (lane_bytes(signer), 0);
+            let (lane_bytes, mut ungossiped_size) = (lane_bytes(signer), 0);
             let may_go = |one: &SignedTransaction| one.bytes().len() <= lane_bytes && !except.contains(&one.id());
             for (&arrival, transaction) in lane.by_arrival.iter().filter(|(_, one)| may_go(one)) {
-                if lane.untold.contains(&arrival) {
-                    untold_size += transaction.bytes().len();
-                    if untold_size > queue.untold_bytes_max {
+                if lane.ungossiped.contains(&arrival) {
+                    ungossiped_size += transaction.bytes().len();
+                    if ungossiped_size > queue.ungossiped_bytes_max {
                         continue;
                     }
                 }
@@ -398,12 +399,12 @@ impl Queue {
         Added::New
     }
 
-    fn set_untold(&mut self, id: TransactionId, is_untold: bool) {
+    fn set_ungossiped(&mut self, id: TransactionId, is_ungossiped: bool) {
         let Some(&(signer, arrival)) = self.places.get(&id) else { return };
         let lane = self.lanes.entry(signer).or_default();
-        if is_untold {
-            lane.untold.insert(arrival);
-        } else if lane.untold.remove(&arrival) && lane.told.insert(arrival) {
+        if is_ungossiped {
+            lane.ungossiped.insert(arrival);
+        } else if lane.ungossiped.remove(&arrival) && lane.told.insert(arrival) {
             lane.told_bytes += kept_bytes(&lane.by_arrival[&arrival]);
         }
     }
@@ -460,7 +461,7 @@ impl Queue {
     fn remove(&mut self, id: TransactionId) -> Option<Signer> {
         let (signer, arrival) = self.places.remove(&id)?;
         let lane = self.lanes.get_mut(&signer)?;
-        lane.untold.remove(&arrival);
+        lane.ungossiped.remove(&arrival);
         let transaction = lane.by_arrival.remove(&arrival)?;
         if lane.told.remove(&arrival) {
             lane.told_bytes -= kept_bytes(&transaction);
@@ -473,8 +474,8 @@ impl Queue {
 }
 
 impl Lane {
-    fn untold(&self) -> impl Iterator<Item = &SignedTransaction> {
-        self.untold.iter().map(|arrival| &self.by_arrival[arrival])
+    fn ungossiped(&self) -> impl Iterator<Item = &SignedTransaction> {
+        self.ungossiped.iter().map(|arrival| &self.by_arrival[arrival])
     }
 
     fn holds_any_up_to(&self, arrival: u64) -> bool {

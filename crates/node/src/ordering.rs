@@ -10,7 +10,7 @@ mod suspensions;
 mod validity;
 
 pub use back_pressure::BackPressure;
-pub use block_shares::Shares;
+pub use block_shares::BlockShares;
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -38,7 +38,7 @@ use crate::{
     Limits,
     block::{Block, Head, Slot},
     certification::Watermark,
-    mempool::Pending,
+    mempool::Mempool,
 };
 use suspensions::Suspensions;
 
@@ -91,10 +91,10 @@ pub struct Orderer(Arc<Shared>);
 struct Shared {
     server: u16,
     block_bytes: usize,
-    pending: Pending,
+    mempool: Mempool,
     certified: Watermark,
     back_pressure: BackPressure,
-    shares: Mutex<Shares>,
+    shares: Mutex<BlockShares>,
     suspensions: Mutex<Suspensions>,
     throttles: Mutex<BTreeMap<Signer, Throttle>>,
     /// The height up to which the transactions of final blocks have left `pending`.
@@ -115,18 +115,18 @@ impl Orderer {
     pub fn new(
         server: u16,
         limits: &Limits,
-        pending: Pending,
+        mempool: Mempool,
         certified: Watermark,
         back_pressure: BackPressure,
         saved: Height,
     ) -> (Self, mpsc::UnboundedReceiver<Delivery>) {
         let (executor, final_blocks) = mpsc::unbounded_channel();
-        let shares = Shares::new(limits.member_work).into();
+        let shares = BlockShares::new(limits.member_work).into();
         let block_bytes = limits.block_bytes;
         let shared = Shared {
             server,
             block_bytes,
-            pending,
+            mempool,
             certified,
             back_pressure,
             shares,
@@ -186,7 +186,7 @@ impl Orderer {
         };
         let (block_bytes, windows) = (self.0.block_bytes, shares.windows());
         let choose =
-            |excluded| self.0.pending.candidates(block_bytes, lane_bytes, windows, &allowance, excluded, estimate);
+            |excluded| self.0.mempool.candidates(block_bytes, lane_bytes, windows, &allowance, excluded, estimate);
         let mut transactions = excluded.map(choose).unwrap_or_default();
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
         transactions.retain(|transaction| transaction.id().expiry >= time);
@@ -239,7 +239,7 @@ impl Orderer {
     /// Blocks its thread while it checks signatures.
     pub fn is_valid(&self, block: &Block, parent: &Block, random: &mut impl CryptoRng) -> bool {
         let Head { leader, view, .. } = block.head();
-        let checked = validity::check(block, parent, &self.0.pending, random);
+        let checked = validity::check(block, parent, &self.0.mempool, random);
         checked.inspect_err(|flaw| tracing::warn!(leader, view, "refused a block: {flaw}")).is_ok()
     }
 
@@ -281,8 +281,8 @@ impl Reporter for Orderer {
     fn report(&mut self, update: Update<Block>) -> Feedback {
         if let Update::Block(block, _) = &update {
             let block = block.inner();
-            self.0.pending.note_final(block.head().height, block.transactions());
-            self.0.pending.expire(block.head().time);
+            self.0.mempool.note_final(block.head().height, block.transactions());
+            self.0.mempool.expire(block.head().time);
             self.0.delivered.fetch_max(block.head().height.0, Ordering::Release);
         }
         if let Update::Tip(round, height, _) = &update {

@@ -17,8 +17,8 @@ pub use assembly::{Assembly, Step};
 pub use gathering::Stock;
 pub(crate) use messages::Salt;
 pub use messages::{ASK_BYTES_MAX, NAMES_BYTES_MAX, whole_proposal};
-pub(crate) use own_proposal::Turn;
-pub use proposal_buffer::Shelf;
+pub(crate) use own_proposal::OwnProposal;
+pub use proposal_buffer::ProposalBuffer;
 pub use slow_asks::SlowAsks;
 
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
@@ -27,7 +27,7 @@ use rand::RngExt;
 use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
 
-use crate::{PeerKey, Runtime, Service, block::Block, consensus::Witness, mempool::Pending, ordering::Orderer};
+use crate::{PeerKey, Runtime, Service, block::Block, consensus::VoteTracker, mempool::Mempool, ordering::Orderer};
 use messages::Ask;
 use proposal_buffer::Own;
 
@@ -39,16 +39,16 @@ pub struct Relay {
     pub assembly: Assembly,
     pub slow_asks: SlowAsks,
     pub service: Service,
-    pub pending: Pending,
+    pub mempool: Mempool,
     pub orderer: Orderer,
-    pub witness: Witness,
-    pub shelf: Shelf,
+    pub vote_tracker: VoteTracker,
+    pub proposal_buffer: ProposalBuffer,
     pub own: mpsc::UnboundedReceiver<Own>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
-    List,
+    CompactBlock,
     Ask,
 }
 
@@ -58,12 +58,12 @@ impl Relay {
         mut runtime: impl Runtime,
         [mut lists, mut asks]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
     ) {
-        let (mut turn, mut next_retry) = (None::<Turn>, runtime.current());
-        let mut heard = by_turns([(Kind::List, lists.1), (Kind::Ask, asks.1)]);
+        let (mut turn, mut next_retry) = (None::<OwnProposal>, runtime.current());
+        let mut heard = by_turns([(Kind::CompactBlock, lists.1), (Kind::Ask, asks.1)]);
         loop {
             // Voters that hold another signature would all ask. No leader can feign that, so no round need be lost to learn it.
-            for signer in self.pending.take_signed_twice() {
-                let view = self.witness.certified_view();
+            for signer in self.mempool.take_signed_twice() {
+                let view = self.vote_tracker.certified_view();
                 self.orderer.throttle(signer, self.slow_asks.throttle_from(view), view);
             }
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
@@ -77,15 +77,15 @@ impl Relay {
                 Some((block, recipients)) = self.own.recv() => {
                     // The engine may send a block again. A new turn would have another salt, and its asks would start afresh.
                     turn.take_if(|turn| turn.head() != block.inner().head());
-                    let turn = turn.get_or_insert_with(|| Turn::new(block, runtime.random()));
-                    let untold = self.pending.untold();
-                    lists.0.send(recipients, turn.list(|_, one| untold.contains(&one.id())).encode(), true);
+                    let turn = turn.get_or_insert_with(|| OwnProposal::new(block, runtime.random()));
+                    let ungossiped = self.mempool.ungossiped();
+                    lists.0.send(recipients, turn.list(|_, one| ungossiped.contains(&one.id())).encode(), true);
                 }
                 message = heard.next() => {
                     let Some((kind, Ok((peer, bytes)))) = message else { return };
                     let bytes = bytes.as_ref();
                     let step = match kind {
-                        Kind::List => self.assembly.hear_list(&peer, bytes, self.witness.certified_view() + 1),
+                        Kind::CompactBlock => self.assembly.hear_list(&peer, bytes, self.vote_tracker.certified_view() + 1),
                         Kind::Ask => {
                             if let Some(list) = Ask::decode(bytes).and_then(|ask| turn.as_mut()?.answer(&peer, &ask)) {
                                 lists.0.send(Recipients::One(peer), list.encode(), true);
@@ -108,10 +108,10 @@ impl Relay {
                 asks.send(Recipients::One(leader.clone()), ask.encode(), true);
                 self.slow_asks.note_ask(leader, ask, now);
             }
-            // The engine casts its first vote for any block that it finds on the shelf.
+            // The engine casts its first vote for any block that it finds on the proposal buffer.
             Some(Step::Deliver(leader, block)) if self.orderer.is_welcome(block.inner()) => {
                 self.throttle_if_late(&leader, block.inner(), now);
-                self.shelf.put(leader, block)
+                self.proposal_buffer.put(leader, block)
             }
             Some(Step::Deliver(..)) | None => {}
         }

@@ -10,7 +10,7 @@ mod disk;
 mod log_failure;
 
 pub use context::{Context, Engine, Machine, PeerSockets};
-pub(crate) use dilation::Stretch;
+pub(crate) use dilation::Dilation;
 pub use log_failure::{DiskError, LogFailure, panic_message};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};

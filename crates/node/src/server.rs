@@ -12,16 +12,16 @@ use troth_trie::Store;
 use crate::{
     Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
     certification::Certifier,
-    consensus::{Anchor, Log, Seat},
+    consensus::{Anchor, ConsensusContext, Log},
     execution,
     execution::{Executor, Priority, Replica},
     feed::Feed,
     gossip::{Batches, Gossip, Pace, Unchecked},
-    mempool::{Pending, backlog_notes::NoteExchange},
+    mempool::{Mempool, backlog_notes::NoteExchange},
     ordering::{BackPressure, Orderer},
     p2p,
-    relay::{Assembly, Relay, Shelf, SlowAsks, Stock},
-    service::{Inbox, proof_cache::SharedProofs},
+    relay::{Assembly, ProposalBuffer, Relay, SlowAsks, Stock},
+    service::{Inbox, proof_cache::ProofCache},
     settings::millis,
     timekeeper::Timekeeper,
 };
@@ -48,14 +48,14 @@ const REASON_WAIT: Duration = Duration::from_secs(5);
 const ANCHOR_DEPTH_MAX: usize = 256;
 
 pub struct Server {
-    seat: Seat,
+    seat: ConsensusContext,
     /// The header of `saved`.
     header: Header,
     timing: Timing,
     limits: Limits,
     database: Database,
     saved: State,
-    pending: Pending,
+    mempool: Mempool,
     service: Service,
     inbox: Inbox,
     timekeeper: Timekeeper,
@@ -74,15 +74,15 @@ impl Server {
     ) -> Result<Self, Error> {
         timing.check()?;
         limits.check()?;
-        let mut seat = Seat::new(founding, key, timing, limits)?;
+        let mut seat = ConsensusContext::new(founding, key, timing, limits)?;
         let (database, saved) = Database::open(store, limits.memory_budget())?;
         check_network(founding, &database, &saved)?;
-        let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
+        let mempool = Mempool::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(
             founding.id(),
-            pending.clone(),
+            mempool.clone(),
             Feed::new(limits.feed_bytes),
-            SharedProofs::new(limits.shared_proof_bytes),
+            ProofCache::new(limits.shared_proof_bytes),
         );
         service.note_silent_through(u64::MAX);
         service.note_yet_to_vote(true);
@@ -97,7 +97,7 @@ impl Server {
         }
         let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.clone())?;
         let note_exchange =
-            NoteExchange::new(founding, seat.number, key, pending.clone(), service.backlog_notes().clone());
+            NoteExchange::new(founding, seat.number, key, mempool.clone(), service.backlog_notes().clone());
         let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
         Ok(Self {
             seat,
@@ -106,7 +106,7 @@ impl Server {
             limits,
             database,
             saved,
-            pending,
+            mempool,
             service,
             inbox,
             timekeeper,
@@ -165,7 +165,7 @@ impl Server {
             limits,
             database,
             saved,
-            pending,
+            mempool,
             service,
             inbox,
             timekeeper,
@@ -198,14 +198,22 @@ impl Server {
         let (orderer, final_blocks) = Orderer::new(
             seat.number,
             &limits,
-            pending.clone(),
+            mempool.clone(),
             certifier.watermark(),
             back_pressure.clone(),
             header.height,
         );
-        let (shelf, own) = Shelf::new(seat.key.clone());
-        let (log, marshal) =
-            Log::start(&runtime, &seat, orderer.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
+        let (proposal_buffer, own) = ProposalBuffer::new(seat.key.clone());
+        let (log, marshal) = Log::start(
+            &runtime,
+            &seat,
+            orderer.clone(),
+            peers,
+            blocker.clone(),
+            proposal_buffer.clone(),
+            missing_blocks,
+        )
+        .await?;
         if header.state != saved.root() || !log_has(&log, &header, &database).await {
             return Err(Error::Mismatched(saved.height()));
         }
@@ -226,21 +234,22 @@ impl Server {
         let [simplex, rejoin, noting] =
             seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
 
-        let (saving, savable, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits);
+        let (saving, savable, checkpointer) =
+            execution::checkpointer(database.clone(), millis(timing.save_interval_ms), limits);
         let gossip =
-            Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
+            Gossip { service: service.clone(), mempool: mempool.clone(), interval: millis(timing.gossip_interval_ms) };
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
         let relay = Relay {
             assembly: Assembly::new(
                 seat.chain.clone(),
-                Stock { pending: pending.clone(), unchecked: unchecked.clone() },
+                Stock { mempool: mempool.clone(), unchecked: unchecked.clone() },
             ),
             slow_asks: SlowAsks::new(seat.chain.servers.len(), seat.faults, millis(timing.round_timeout_ms) / 2),
             service: service.clone(),
-            pending: pending.clone(),
+            mempool: mempool.clone(),
             orderer: orderer.clone(),
-            witness: seat.witness.clone(),
-            shelf,
+            vote_tracker: seat.vote_tracker.clone(),
+            proposal_buffer,
             own,
         };
         let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [proposals, asks]));
@@ -258,9 +267,9 @@ impl Server {
             is_after_snapshot: database.anchor().is_some_and(|(anchor, _)| anchor == header),
             replica: Replica::new(database, header, saved),
             orderer,
-            pending,
+            mempool,
             log,
-            witness: seat.witness.clone(),
+            vote_tracker: seat.vote_tracker.clone(),
             service,
             saving,
             certifier: to_certifier,
@@ -268,7 +277,7 @@ impl Server {
             blocks_kept: limits.blocks_kept,
             patience: millis(timing.catch_up_timeout_ms),
             fetch_time: millis(timing.fetch_timeout_ms) * 2 * (seat.faults as u32 + 1),
-            stretch: seat.stretch.clone(),
+            dilation: seat.dilation.clone(),
             stuck: None,
             priority: Priority::default(),
             revoked: Default::default(),
@@ -283,11 +292,11 @@ impl Server {
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
-        let saver = thread("saver").spawn(|runtime| saver.run(runtime));
+        let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
-        // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
+        // A failing executor or checkpointer drops its blocks' acknowledgements, which ends the log before it can say why.
         let ended = async {
             let (_, part, _) = future::select_all([
                 simplex, rejoin, noting, marshal, telling, hearing, listening, intake, stamping, relaying, signing,
@@ -300,7 +309,7 @@ impl Server {
         tokio::select! {
             biased;
             Some(failure) = failures.recv() => Err(failure.into()),
-            Ok(Err(failure)) = saver => Err(failure),
+            Ok(Err(failure)) = checkpointer => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
             Ok(Err(failure)) = certifier => Err(failure),
             failure = ended => Err(failure),

@@ -1,4 +1,4 @@
-//! What a server offers phones, whatever the transport. Nothing here waits for a block's execution.
+//! What a server offers clients, whatever the transport. Nothing here waits for a block's execution.
 
 pub mod proof_cache;
 pub(crate) mod receipt_waiters;
@@ -26,12 +26,12 @@ use crate::{
     consensus::Anchor,
     execution::ExecutedBlocks,
     feed::Feed,
-    mempool::{Added, Pending, backlog_notes::BacklogNotes},
+    mempool::{Added, Mempool, backlog_notes::BacklogNotes},
     signatures,
-    timekeeper::{WISHES_MAX, Wish},
+    timekeeper::{StampRequest, WISHES_MAX},
 };
-use proof_cache::SharedProofs;
-use receipt_waiters::Settling;
+use proof_cache::ProofCache;
+use receipt_waiters::ReceiptWaiters;
 
 /// How many transactions may wait for gossip to take them.
 const NEWS_MAX: usize = 16_384;
@@ -67,21 +67,21 @@ struct Shared {
     cannot_stamp: AtomicBool,
     was_link_full: AtomicBool,
     advanced: Notify,
-    pending: Pending,
+    mempool: Mempool,
     backlog_notes: BacklogNotes,
     feed: Feed,
     /// Each header has one that is made from it.
-    proofs: SharedProofs,
-    settling: Settling,
+    proofs: ProofCache,
+    receipt_waiters: ReceiptWaiters,
     news: mpsc::Sender<SignedTransaction>,
-    wishes: mpsc::Sender<Wish>,
+    wishes: mpsc::Sender<StampRequest>,
     failures: mpsc::Sender<StoreError>,
 }
 
 /// The other ends of a service's queues.
 pub struct Inbox {
     pub news: mpsc::Receiver<SignedTransaction>,
-    pub wishes: mpsc::Receiver<Wish>,
+    pub wishes: mpsc::Receiver<StampRequest>,
     pub failures: mpsc::Receiver<StoreError>,
 }
 
@@ -93,7 +93,7 @@ pub struct Newest {
     pub published: Instant,
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
-    proofs: SharedProofs,
+    proofs: ProofCache,
 }
 
 /// The verdict that a transaction may be included, as far as that can be told without its signature.
@@ -144,7 +144,7 @@ pub enum Refusal {
 }
 
 impl Service {
-    pub fn new(network: Hash, pending: Pending, feed: Feed, proofs: SharedProofs) -> (Self, Inbox) {
+    pub fn new(network: Hash, mempool: Mempool, feed: Feed, proofs: ProofCache) -> (Self, Inbox) {
         let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
         let (wishes, wished) = mpsc::channel(WISHES_MAX);
         let shared = Shared {
@@ -166,11 +166,11 @@ impl Service {
             cannot_stamp: false.into(),
             was_link_full: false.into(),
             advanced: Notify::new(),
-            pending,
+            mempool,
             backlog_notes: BacklogNotes::default(),
             feed,
             proofs,
-            settling: Settling::default(),
+            receipt_waiters: ReceiptWaiters::default(),
             news,
             wishes,
             failures,
@@ -184,7 +184,7 @@ impl Service {
 
     /// How many transactions wait for a block.
     pub fn pending(&self) -> usize {
-        self.0.pending.len()
+        self.0.mempool.len()
     }
 
     pub fn newest(&self) -> Result<Arc<Newest>, Refusal> {
@@ -219,7 +219,7 @@ impl Service {
 
     /// Whether a peer may have known for some time of a key that this server does not. A fast peer can be far ahead of a quorum.
     pub(crate) fn may_lack_grants(&self) -> bool {
-        let lags = |(header, _): &(Header, State)| self.0.pending.final_time().since(header.time) > LAG_MAX;
+        let lags = |(header, _): &(Header, State)| self.0.mempool.final_time().since(header.time) > LAG_MAX;
         self.is_behind() || self.0.executed.load().as_deref().is_some_and(lags)
     }
 
@@ -295,7 +295,7 @@ impl Service {
             }
             _ => self.0.executed.load().as_deref().cloned().ok_or(Refusal::CatchingUp)?,
         };
-        let (head, proofs) = (Reply::head(&header, &[]), SharedProofs::new(0));
+        let (head, proofs) = (Reply::head(&header, &[]), ProofCache::new(0));
         self.answer_from(&Newest { header, state, published: Instant::now(), head, proofs }, request)
     }
 
@@ -332,7 +332,7 @@ impl Service {
     /// The same for any leaf of a batch, such as the root of a mirror's.
     pub fn stamp(&self, leaf: Hash, is_strict: bool) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
         let (reading, read) = oneshot::channel();
-        drop(self.0.wishes.try_send(Wish { leaf, is_strict, reading })); // If there is no room, `read` says so.
+        drop(self.0.wishes.try_send(StampRequest { leaf, is_strict, reading })); // If there is no room, `read` says so.
         async { read.await.map_err(|_| Refusal::NoReading) }
     }
 
@@ -342,10 +342,10 @@ impl Service {
     /// before the transaction joins a queue or counts against a share. A forgery then costs about what a query does.
     pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
         let Some(screened @ Screened { signer, .. }) = self.screen(&transaction)? else {
-            let is_signed = self.0.pending.holds(&transaction) || transaction.is_signed();
+            let is_signed = self.0.mempool.holds(&transaction) || transaction.is_signed();
             return if is_signed { Ok(()) } else { Err(Refusal::BadSignature) };
         };
-        if self.0.pending.is_backed_up(signer) {
+        if self.0.mempool.is_backed_up(signer) {
             let proof = self.prove_backlog(signer, transaction.signer()).unwrap_or_default();
             return Err(Refusal::Overloaded { proof });
         }
@@ -355,7 +355,7 @@ impl Service {
         signatures::check_well_formed(&transaction)?;
         match self.hold(screened, &transaction)? {
             Added::New => {
-                self.0.pending.note_untold(transaction.id());
+                self.0.mempool.note_ungossiped(transaction.id());
                 let _ = self.0.news.try_send(transaction); // Gossip may be lost.
             }
             Added::AlreadyHeld => {}
@@ -367,7 +367,7 @@ impl Service {
     /// Adds a transaction to the mempool once its signature has been checked. That may have taken any time, as on a machine
     /// that was starved. An outdated verdict could let in what would count as this server's junk when it leads.
     pub(crate) fn hold(&self, screened: Screened, transaction: &SignedTransaction) -> Result<Added, Refusal> {
-        let add = |Screened { signer, height }| self.0.pending.add_screened(signer, transaction, height);
+        let add = |Screened { signer, height }| self.0.mempool.add_screened(signer, transaction, height);
         match add(screened) {
             Some(added) => Ok(added),
             None => self.screen(transaction)?.map_or(Some(Added::AlreadyHeld), add).ok_or(Refusal::Busy),
@@ -377,7 +377,7 @@ impl Service {
     /// For a client that still waits for another server's reply to the same transaction. If the transaction is only
     /// late because it stands in its member's backlog, the proof of that keeps the client from asking yet more servers.
     pub fn refuse_if_in_backlog(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
-        let signer = self.0.pending.signer_of(transaction.id());
+        let signer = self.0.mempool.signer_of(transaction.id());
         let proof = signer.and_then(|signer| self.prove_backlog(signer, transaction.signer()));
         proof.map_or(Ok(()), |proof| Err(Refusal::Overloaded { proof }))
     }
@@ -389,23 +389,23 @@ impl Service {
     }
 
     pub fn is_pending(&self, transaction: &SignedTransaction) -> bool {
-        self.0.pending.holds(transaction)
+        self.0.mempool.holds(transaction)
     }
 
     /// Every check that is cheaper than the signature's. `None` if it is pending already, or its fate is settled.
     pub(crate) fn screen(&self, transaction: &SignedTransaction) -> Result<Option<Screened>, Refusal> {
-        if self.0.pending.holds(transaction) {
+        if self.0.mempool.holds(transaction) {
             return Ok(None);
         }
-        let (height, newest) = (self.0.pending.executed(), self.newest()?);
+        let (height, newest) = (self.0.mempool.executed(), self.newest()?);
         // The certified state may be far older. A stranger could then replay transactions, and get this server suspended.
         let executed = self.0.executed.load_full();
         let (header, state) =
             executed.as_deref().map_or((&newest.header, &newest.state), |(header, state)| (header, state));
         match state.admits(transaction, header.time).map_err(|failure| self.fail(failure))? {
-            Ok(signer) if self.0.pending.has_room(signer, transaction) => Ok(Some(Screened { signer, height })),
+            Ok(signer) if self.0.mempool.has_room(signer, transaction) => Ok(Some(Screened { signer, height })),
             Ok(_) => Err(Refusal::Busy),
-            // The phone is owed a proof of either, not a refusal.
+            // The client is owed a proof of either, not a refusal.
             Err(Inadmissible::Expired | Inadmissible::AlreadyIncluded) => Ok(None),
             Err(why) => Err(Refusal::Inadmissible(why)),
         }
@@ -448,13 +448,13 @@ impl Service {
     /// Waits until the newest state proves how a transaction ended, or that it never will be included.
     /// Call it before offering the transaction, which a mirror may turn away at once.
     pub fn settled(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> {
-        let settling = self.0.settling.wait_for(id);
+        let receipt_waiters = self.0.receipt_waiters.wait_for(id);
         async move {
             self.reached(Height(0)).await;
             if self.is_settled(id)? {
-                self.0.settling.forget(id);
+                self.0.receipt_waiters.forget(id);
             }
-            settling.await
+            receipt_waiters.await
         }
     }
 
@@ -466,7 +466,7 @@ impl Service {
 
     /// Tells those who wait for a transaction's receipt that they had better ask elsewhere.
     pub fn turn_away(&self, id: TransactionId) {
-        self.0.settling.turn_away(id);
+        self.0.receipt_waiters.turn_away(id);
     }
 
     pub(crate) fn backlog_notes(&self) -> &BacklogNotes {
@@ -556,7 +556,7 @@ impl Service {
     pub fn note_included(&self, transactions: Vec<TransactionId>) {
         // Nobody waits on a server that is still catching up.
         if self.newest().is_ok() {
-            self.0.settling.note_included(transactions.into_iter());
+            self.0.receipt_waiters.note_included(transactions.into_iter());
         }
     }
 
@@ -568,12 +568,12 @@ impl Service {
             self.0.stale.store(None);
         }
         self.0.advanced.notify_waiters();
-        self.0.settling.wake(time);
+        self.0.receipt_waiters.wake(time);
     }
 
     /// For a certified state that clients must not be given, because it may lack confirmed writes.
     pub(crate) fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
-        let (head, proofs) = (Reply::head(&header, certificate), SharedProofs::new(0));
+        let (head, proofs) = (Reply::head(&header, certificate), ProofCache::new(0));
         self.0.stale.store(Some(Arc::new(Newest { header, state, published: Instant::now(), head, proofs })));
     }
 
@@ -584,9 +584,9 @@ impl Service {
         }
     }
 
-    /// Stops the server, whose store can no longer be relied on, unless the caller merely ran out of its ration.
+    /// Stops the server, whose store can no longer be relied on, unless the caller merely ran out of its read budget.
     pub(crate) fn fail(&self, failure: StoreError) -> Refusal {
-        if failure == StoreError::OverRation {
+        if failure == StoreError::OverReadBudget {
             return Refusal::Busy;
         }
         drop(self.0.failures.try_send(failure)); // The first failure is enough.

@@ -8,14 +8,14 @@ use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use troth_model::{Malformed, SignedTransaction};
 
-use crate::mempool::Pending;
+use crate::mempool::Mempool;
 
 /// Larger batches save little more, and one forgery in a batch means checking all of it singly.
 const BATCH: usize = 128;
 
 /// Whether each transaction's signature is good. None is checked that a block has had checked already.
-pub fn check_new(transactions: &[&SignedTransaction], pending: &Pending, random: &mut impl CryptoRng) -> Vec<bool> {
-    let mut verdicts = Vec::from_iter(transactions.iter().map(|one| pending.is_vouched(one)));
+pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random: &mut impl CryptoRng) -> Vec<bool> {
+    let mut verdicts = Vec::from_iter(transactions.iter().map(|one| mempool.is_vouched(one)));
     let new = Vec::from_iter(transactions.iter().zip(&verdicts).filter(|&(_, &known)| !known).map(|(&one, _)| one));
     let unknown = verdicts.iter_mut().filter(|known| !**known);
     unknown.zip(check_each(&new, random)).for_each(|(verdict, is_good)| *verdict = is_good);
@@ -61,10 +61,10 @@ mod tests {
 
     #[test]
     fn a_signature_that_was_vouched_for_is_not_checked_again_and_excuses_no_other() {
-        let (pending, [one, two, three]) = (Pending::new(0, 0), [1, 2, 3].map(transaction));
+        let (mempool, [one, two, three]) = (Mempool::new(0, 0), [1, 2, 3].map(transaction));
         // Only a forgery can show that nobody looked.
-        pending.vouch(vec![two.clone(), forged(&one)]);
-        let verdicts = check_new(&[&forged(&two), &forged(&one), &three, &two], &pending, &mut rand::rng());
+        mempool.vouch(vec![two.clone(), forged(&one)]);
+        let verdicts = check_new(&[&forged(&two), &forged(&one), &three, &two], &mempool, &mut rand::rng());
         assert_eq!(verdicts, [false, true, true, true]);
     }
 

@@ -1,7 +1,7 @@
-//! Time readings: gathers phones' nonces under one root, has voters stamp it, and stamps their roots in return.
+//! Time readings: gathers clients' nonces under one root, has voters stamp it, and stamps their roots in return.
 //!
 //! The work is for each batch and not for each nonce, so a flood of nonces costs the peers no more than a trickle.
-//! Nothing happens while no phone asks. See `journal/current.md`.
+//! Nothing happens while no client asks. See `journal/current.md`.
 
 mod peers;
 mod round;
@@ -23,11 +23,11 @@ use crate::{
 };
 use peers::Peers;
 use round::Round;
-pub use round::Wish;
+pub use round::StampRequest;
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
-/// The pause of a busy server with near peers, whose phones have no long round trip to wait for as well.
+/// The pause of a busy server with near peers, whose clients have no long round trip to wait for as well.
 const LONG_BEAT: Duration = Duration::from_millis(20);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
@@ -42,13 +42,13 @@ const SPACING_LIFE: Duration = Duration::from_secs(10);
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
-/// At this age the phones are told that there is no reading, unless some peer is far away.
+/// At this age the clients are told that there is no reading, unless some peer is far away.
 const USUAL_AGE_MAX: Duration = Duration::from_secs(2);
 /// A reading may take this much longer than the round trip to the furthest peer, which may be one that it needs.
 const ROUND_TRIP_MARGIN: Duration = Duration::from_secs(1);
 /// No peer can make it wait longer. Stamps from further away could not be in one strict reading with this server's.
 ///
-/// The wait cannot make an answer look newer than it is, since a phone counts all the time since it sent its nonce.
+/// The wait cannot make an answer look newer than it is, since a client counts all the time since it sent its nonce.
 const AGE_MAX: Duration = Duration::from_secs(4);
 
 /// What servers say to each other about a batch of nonces.
@@ -108,7 +108,7 @@ impl Timekeeper {
     pub async fn run(
         mut self,
         clock: impl WallClock,
-        mut wishes: mpsc::Receiver<Wish>,
+        mut wishes: mpsc::Receiver<StampRequest>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
         let (mut pause, mut beat, mut spare_batches) = (pin!(Fuse::terminated()), BEAT, 0);
@@ -156,7 +156,7 @@ impl Timekeeper {
 
     fn begin_round(
         &mut self,
-        batch: Vec<Wish>,
+        batch: Vec<StampRequest>,
         clock: &impl WallClock,
         to_peers: &mut impl Sender<PublicKey = PeerKey>,
     ) {
@@ -212,11 +212,11 @@ impl Timekeeper {
         let Some((waited, round)) = rounds.find_map(|round| Some((round.stop_awaiting(server)?, round))) else {
             return;
         };
-        // A phone would blame this server for passing on a bad signature. One that is not needed is not checked.
+        // A client would blame this server for passing on a bad signature. One that is not needed is not checked.
         let voter = &self.committee.0[usize::from(server)];
         let message = || self.domain.message(root, time, stamp.header_age_ms, stamp.coverage);
         let is_forged = round.is_open() && !voter.signed(&message(), &stamp.signature);
-        // A phone goes by the stamp that covers least, so one liar's would have it refuse every header.
+        // A client goes by the stamp that covers least, so one liar's would have it refuse every header.
         let is_unfit = is_forged || !self.clock_check.covers_enough(&stamp, self.service.certified_time(), clock);
         if is_unfit || !round.is_plausible(time) {
             self.peers.was_useless(server);

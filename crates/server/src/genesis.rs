@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
     time::UNIX_EPOCH,
 };
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
@@ -43,7 +43,7 @@ pub struct Plan {
 /// What a founding makes beside the servers' folders and the members' keys.
 #[derive(Default)]
 pub struct Extras {
-    /// Where phones reach each mirror, as `HOST:PORT`. Each gets a folder.
+    /// Where clients reach each mirror, as `HOST:PORT`. Each gets a folder.
     pub mirrors: Vec<String>,
     /// A private certificate authority, and a certificate for each server and mirror.
     pub tls: bool,
@@ -63,7 +63,7 @@ pub struct Addresses {
 pub fn found<E: From<Error>>(
     dir: &Path,
     plan: Plan,
-    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
 ) -> Result<Network, E> {
     found_with(dir, plan, &Extras::default(), first_rows)
 }
@@ -73,7 +73,7 @@ pub fn found_with<E: From<Error>>(
     dir: &Path,
     plan: Plan,
     extras: &Extras,
-    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
 ) -> Result<Network, E> {
     let (peers, https) = parse_addresses(&plan.servers)?;
     let mut keys: Vec<_> = plan.servers.iter().map(|_| new_key()).collect();
@@ -118,7 +118,7 @@ pub fn found_with<E: From<Error>>(
 pub fn rebuild_genesis<E: From<Error>>(
     dir: &Path,
     members: &[PublicKey],
-    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
 ) -> Result<(), E> {
     let network = Folder::read(dir)?.network;
     let data = dir.join(folder::DATA);
@@ -176,7 +176,7 @@ fn parse_addresses(servers: &[Addresses]) -> Result<(Vec<Address>, Vec<Address>)
 fn first_state<E: From<Error>>(
     draft: &Draft,
     plan: &Plan,
-    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
 ) -> Result<Hash, E> {
     let keys = draft.network().join("keys");
     fs::create_dir_all(&keys).map_err(cannot("create", &keys))?;
@@ -195,11 +195,11 @@ fn build_state<E: From<Error>>(
     scratch: &Path,
     catalogue: Catalogue,
     members: &[PublicKey],
-    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
 ) -> Result<Hash, E> {
     fs::create_dir_all(state).map_err(cannot("create", state))?;
     let store = Arc::new(DiskStore::open(state).map_err(Error::from)?);
-    let mut genesis = Genesis::new(store, catalogue, scratch).map_err(Error::from)?;
+    let mut genesis = StateBuilder::new(store, catalogue, scratch).map_err(Error::from)?;
     genesis.limit_memory(super::fit_to_memory(Limits::default(), 1, 1)?.memory_bytes);
     for (member, &key) in (0..).zip(members) {
         genesis.add_key(member, key).map_err(Error::from)?;

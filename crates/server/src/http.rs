@@ -39,7 +39,7 @@ use super::{
 };
 use admission::{
     fair_queue::{Class, Source},
-    syn_throttle::Throttle,
+    syn_throttle::SynThrottle,
 };
 use connections::Admission;
 use encoded::EncodedRequest;
@@ -47,7 +47,7 @@ use openapi::{BINARY, Binary, Busy, Flags};
 use problem::Refused;
 use threads::Handles;
 use troth_node::{Limits, Refusal, Service, Timing, service::LAG_MAX, settings::millis};
-use worker_pools::{Lane, Lanes};
+use worker_pools::{WorkerPool, WorkerPools};
 
 pub use admission::{listener::Listener, policy::CHEAP_PAGES};
 pub use forwarding::Forwarder;
@@ -109,9 +109,9 @@ struct Api {
     service: Service,
     meter: Meter,
     acceptor: Acceptor,
-    lanes: Arc<Lanes>,
+    worker_pools: Arc<WorkerPools>,
     /// Validators have it to themselves, and share it as addresses share the others.
-    state_sync: Arc<Lane>,
+    state_sync: Arc<WorkerPool>,
     /// Whose turn it is, of the followers, to read the log.
     log_turn: Arc<Mutex<()>>,
     /// A mirror has none.
@@ -131,18 +131,18 @@ pub async fn serve(
     limits: Limits,
 ) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
-    let lanes = Lanes::new(&threads);
+    let worker_pools = WorkerPools::new(&threads);
     let (validators, forwarder) = validator.unzip();
     let server = validators.as_ref().map(|validators| validators.own);
-    let state_sync = Lane::new(&threads.state_sync, threads.desks.len());
+    let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
     let watched = service.clone();
-    let listener = listener.with_throttle(Throttle::new(move || watched.take_full_link()));
+    let listener = listener.with_throttle(SynThrottle::new(move || watched.take_full_link()));
     let api = Api {
         service,
         meter,
         acceptor,
-        lanes,
+        worker_pools,
         state_sync,
         log_turn: Arc::default(),
         forwarder,
@@ -231,8 +231,8 @@ async fn submit(
         Ok(!was_pending && service.is_pending(&transaction))
     };
     // Only a member can send a new transaction, and the mempool limits each member. Were its writes counted against its
-    // address, a crowd would leave a charity the share of one phone. Anyone can replay an old transaction.
-    let is_new = api.lanes.run(&admission.caller, CHEAP_PAGES, offer).await;
+    // address, a crowd would leave a charity the share of one client. Anyone can replay an old transaction.
+    let is_new = api.worker_pools.run(&admission.caller, CHEAP_PAGES, offer).await;
     admission.caller.set_exempt(matches!(is_new, Ok(true)));
     let began = Instant::now();
     // A server that lags judges keys, quotas and backlogs by an old state, so its peer may take what it has refused.
@@ -337,7 +337,7 @@ impl Api {
         transaction: Option<&[u8]>,
     ) -> Option<Vec<u8>> {
         let forwarder = self.forwarder(flags, admission)?;
-        let ask = forwarder.ask(&self.service, (&self.lanes, &admission.caller), request, transaction);
+        let ask = forwarder.ask(&self.service, (&self.worker_pools, &admission.caller), request, transaction);
         let (mut reply, reading) = match request.freshness {
             Freshness::Known => return ask.await,
             Freshness::Nonce(nonce) => {
@@ -360,7 +360,7 @@ impl Api {
         Some(reply)
     }
 
-    /// Gives `answer` the reading that the phone asked for.
+    /// Gives `answer` the reading that the client asked for.
     async fn dated(
         &self,
         freshness: Freshness,
@@ -384,7 +384,7 @@ impl Api {
         Ok(reply)
     }
 
-    /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
+    /// Servers learn of a block at slightly different times, so a client is often just ahead of an honest one.
     async fn answer(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
         let (mut answer, mut deadline) = (self.prove(request.clone(), admission).await, None);
         while let Err(Refusal::Behind(height)) = answer {
@@ -404,7 +404,7 @@ impl Api {
         let work = move || answer(&service, &request.decode()?);
         match admission.validator {
             Some(validator) => self.state_sync.run(Source::numbered(validator), Class::Query, work).await?,
-            None => self.lanes.run(&admission.caller, pages, work).await,
+            None => self.worker_pools.run(&admission.caller, pages, work).await,
         }
     }
 }

@@ -29,6 +29,6 @@ pub use memory::fit_to_memory;
 pub use mirror::Mirror;
 pub use run::run;
 pub use sockets::make_room_for_sockets;
-pub use state_sync::{Rebuilt, TimeShares, Turn, rebuild_from_backup};
+pub use state_sync::{PeerSelector, Rebuilt, Turn, rebuild_from_backup};
 pub use usage::{Usage, cpu_time, disk_bytes};
 pub use vote_record::{bound_liars, declare_restored, vouch};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::peers::{Dials, PeerAddresses};
-use crate::vote_record::Voted;
+use crate::vote_record::VoteRecordFolder;
 use troth_node::{Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
@@ -30,7 +30,7 @@ pub struct RealMachine {
     /// See [`troth_node::Timing::clock_ahead_s`].
     ahead: Duration,
     disk: engine::Context,
-    voted: Arc<Mutex<Voted>>,
+    voted: Arc<Mutex<VoteRecordFolder>>,
     record: VoteRecord,
     /// As in `voted`, whose lock is held while the disk syncs.
     takeover: Mutex<Option<u64>>,
@@ -42,7 +42,7 @@ pub fn context(
     engine: engine::Context,
     ahead: Duration,
     log_failure: LogFailure,
-    voted: Arc<Mutex<Voted>>,
+    voted: Arc<Mutex<VoteRecordFolder>>,
 ) -> RealContext {
     let record = voted.lock().vote_record();
     let takeover = voted.lock().takeover().into();

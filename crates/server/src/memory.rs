@@ -5,7 +5,7 @@
 use std::thread;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::MemoryBudget;
-use troth_trie::Ration;
+use troth_trie::ReadBudget;
 
 use super::http::{CHEAP_PAGES, COLD_THREADS};
 use troth_node::{CacheBytes, Error, Limits, execution::give_back_at_once};
@@ -94,7 +94,7 @@ pub fn cores(memory_bytes: u64, servers: usize) -> usize {
     share.min(cores_max(memory_bytes)).max(2)
 }
 
-/// A quarter of the cores is left to the chain, whatever phones do.
+/// A quarter of the cores is left to the chain, whatever clients do.
 pub fn serving_threads(cores: usize) -> usize {
     cores - cores / 4
 }
@@ -117,10 +117,10 @@ fn budget(memory_bytes: u64) -> MemoryBudget {
     MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes }
 }
 
-/// What all proofs may hold at once. Each serving thread tries queries within a ration, as do those that wait for the disk,
+/// What all proofs may hold at once. Each serving thread tries queries within a read budget, as do those that wait for the disk,
 /// and has a thread for costly queries and one for state sync beside it.
 fn proofs_bytes(memory_bytes: u64, cores: usize) -> u64 {
-    let cheap_bytes = Ration { pages: CHEAP_PAGES, may_wait: false }.bytes() as u64;
+    let cheap_bytes = ReadBudget { pages: CHEAP_PAGES, may_wait: false }.bytes() as u64;
     serving_threads(cores) as u64 * (cheap_bytes + 2 * budget(memory_bytes).proof_bytes())
         + cold_threads_max(memory_bytes) as u64 * cheap_bytes
 }
@@ -313,7 +313,7 @@ mod tests {
         let mut schema = troth_sql::Schema::new();
         schema.read("CREATE TABLE t (id BIGINT PRIMARY KEY, memo TEXT)").unwrap();
         let (store, scratch) = (std::sync::Arc::new(troth_trie::MemoryStore::default()), tempfile::tempdir().unwrap());
-        let mut genesis = troth_database::Genesis::new(store.clone(), schema.finish(), scratch.path()).unwrap();
+        let mut genesis = troth_database::StateBuilder::new(store.clone(), schema.finish(), scratch.path()).unwrap();
         // Each group has two segments that are only tails, and a load leaves those in memory.
         for (id, bytes) in [(0, 32_700), (1, 32_700), (2, 3000), (4, 3000)] {
             for group in 0..100_i64 {

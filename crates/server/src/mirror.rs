@@ -1,7 +1,7 @@
 //! A mirror: a server without a vote, which follows any server or mirror without its permission or its trust.
 //!
 //! ```text
-//! upstreams ─▶ puller ─▶ follower ─▶ newest certified state ─▶ Service ◀─ phones, and other mirrors
+//! upstreams ─▶ puller ─▶ follower ─▶ newest certified state ─▶ Service ◀─ clients, and other mirrors
 //!     ▲                                                          │
 //!     └──────────── batches of nonces, and transactions ─────────┘
 //! ```
@@ -47,9 +47,9 @@ use troth_node::{
     Error, Service,
     block::Chain,
     feed::Feed,
-    mempool::Pending,
+    mempool::Mempool,
     server::check_network,
-    service::{Inbox, proof_cache::SharedProofs},
+    service::{Inbox, proof_cache::ProofCache},
     settings::millis,
 };
 use upstreams::Upstreams;
@@ -99,12 +99,12 @@ impl Mirror {
         let listener = phones.block_on(async { http::Listener::bind(self.listen) });
         let listener =
             listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?.with_acceptor(acceptor);
-        let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
+        let mempool = Mempool::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(
             self.network.id,
-            pending.clone(),
+            mempool.clone(),
             Feed::new(limits.feed_bytes),
-            SharedProofs::new(limits.shared_proof_bytes),
+            ProofCache::new(limits.shared_proof_bytes),
         );
         let Inbox { news, wishes, mut failures } = inbox;
         let meter = Meter::start(phones.handle(), dir);
@@ -150,7 +150,7 @@ impl Mirror {
         phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
         phones.spawn(lag::watch(upstreams.clone(), service.clone(), self.network.founding.committee.faults()));
         let sockets_max = memory::write_sockets_max(self.network.founding.committee.0.len());
-        phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news, sockets_max));
+        phones.spawn(writes::relay(upstreams.clone(), service.clone(), mempool, news, sockets_max));
 
         let (runs, pulled) = mpsc::channel(1);
         let first = header.clone();
@@ -164,7 +164,7 @@ impl Mirror {
         let follower = Follower { database, service, started, timing, limits };
         thread::scope(|scope| {
             let follower = scope.spawn(|| follower.run(header, saved, pulled));
-            // On this thread, so that no crowd of phones delays a block. Each side ends when the other does.
+            // On this thread, so that no crowd of clients delays a block. Each side ends when the other does.
             let ended = phones.block_on(async {
                 tokio::select! {
                     Some(failure) = failures.recv() => Some(Err(failure.into())),

@@ -1,6 +1,6 @@
 //! Fetching the state from peers, for a server whose own is missing, damaged or too far behind.
 //!
-//! A snapshot is a query: every version of every row, as of one height. So the server fetches it as any phone would,
+//! A snapshot is a query: every version of every row, as of one height. So the server fetches it as any client would,
 //! from whichever peers answer, and every piece is proven under a certified header. Peers need hold nothing back for it,
 //! since the past stays in the history while writes go on. Each row travels once, and the indexes are built here.
 //!
@@ -20,7 +20,7 @@ mod volumes;
 
 pub use frames::FrameFile;
 pub use part::ask_until_proven;
-pub use peer_selector::{TimeShares, Turn};
+pub use peer_selector::{PeerSelector, Turn};
 pub use rebuild::{Rebuilt, rebuild_from_backup};
 
 use futures::future::Either;
@@ -32,8 +32,8 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
-use troth_client::{Phone, Servers};
-use troth_database::{Database, Genesis, StoreError};
+use troth_client::{LightClient, Servers};
+use troth_database::{Database, StateBuilder, StoreError};
 use troth_model::{Founding, Hash, Header, Height};
 use troth_trie::DiskStore;
 
@@ -174,7 +174,7 @@ async fn prepare(
             repair::wait_until_released(&work.join("state")).await;
             // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
             if founding.is_none() {
-                plan::check_history(&Phone::new(peers, troth_client::Limits::default()), own, plan.header.height)
+                plan::check_history(&LightClient::new(peers, troth_client::Limits::default()), own, plan.header.height)
                     .await?;
             }
             plan
@@ -287,7 +287,7 @@ fn drop_unfinished(dir: &Path) -> Result<(), Error> {
 }
 
 /// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
-async fn build_first(dir: &Path, founding: &Founding, rows: Genesis) -> Result<Height, Error> {
+async fn build_first(dir: &Path, founding: &Founding, rows: StateBuilder) -> Result<Height, Error> {
     let (Anchor { header, finalization }, built, work) =
         (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
     blocking(move || {

@@ -52,11 +52,11 @@ const INNER_FILE: &str = "identity";
 /// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
 pub fn declare_restored(dir: &Path) -> Result<(), Error> {
     let _claim = claim(dir)?;
-    let declare = |voted: Voted| {
+    let declare = |voted: VoteRecordFolder| {
         voted.vouch_token.remove();
         voted.doubt().and_then(|()| voted.remove_bounds())
     };
-    Voted::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
+    VoteRecordFolder::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
 }
 
 /// Tells the stopped server in `dir` that at most `liars` servers lie. If it has lost votes, f + 1 + `liars` peers with
@@ -80,9 +80,9 @@ pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
     give_word(dir, |voted| voted.vouch(despite_lost_votes))
 }
 
-fn give_word(dir: &Path, write: impl FnOnce(&mut Voted) -> io::Result<()>) -> Result<(), Error> {
-    let written = Voted::read(dir).and_then(|mut voted| write(&mut voted).map(|()| voted));
-    let Voted { vouch_token, bound_token, .. } = written.map_err(cannot("write in", &dir.join(VOTED)))?;
+fn give_word(dir: &Path, write: impl FnOnce(&mut VoteRecordFolder) -> io::Result<()>) -> Result<(), Error> {
+    let written = VoteRecordFolder::read(dir).and_then(|mut voted| write(&mut voted).map(|()| voted));
+    let VoteRecordFolder { vouch_token, bound_token, .. } = written.map_err(cannot("write in", &dir.join(VOTED)))?;
     if Folder::read(dir)?.settings.every_start_is_a_restore {
         vouch_token.check().and(bound_token.check()).map_err(cannot("write in", Path::new(SHARED_MEMORY)))?;
     }
@@ -96,19 +96,19 @@ fn claim(dir: &Path) -> Result<Claim, Error> {
 
 /// Records that the server of a folder that has just been founded has never voted.
 pub fn begin(dir: &Path) -> Result<(), Error> {
-    let begin = |mut voted: Voted| {
+    let begin = |mut voted: VoteRecordFolder| {
         // This mark succeeds none, so a founding need leave nothing outside its folder.
         voted.note.take().inspect(Note::remove);
         voted.write(Step::default(), false)
     };
-    Voted::read(dir).and_then(begin).map_err(cannot("write in", dir))
+    VoteRecordFolder::read(dir).and_then(begin).map_err(cannot("write in", dir))
 }
 
 /// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
 /// voted in its place. A rename also ends a bound on liars that was given before it. Any change to the folder's entries
 /// hides a rename, so this must come first.
 pub fn notice_move(dir: &Path) -> Result<(), Error> {
-    let notice = |voted: Voted| {
+    let notice = |voted: VoteRecordFolder| {
         if let Some(bound) = voted.bound()
             && is_moved(&voted.path, bound.last_move)?
         {
@@ -128,7 +128,7 @@ pub fn notice_move(dir: &Path) -> Result<(), Error> {
             _ => Ok(()),
         }
     };
-    Voted::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
+    VoteRecordFolder::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
 }
 
 /// A folder's two times are not read at once, so a busy one can seem moved for a moment.
@@ -140,7 +140,7 @@ fn is_moved(voted: &Path, since: u64) -> io::Result<bool> {
     Ok(last_move(voted)? > since)
 }
 
-pub struct Voted {
+pub struct VoteRecordFolder {
     path: PathBuf,
     entries: Vec<Entry>,
     note: Option<Note>,
@@ -190,7 +190,7 @@ struct Mark {
     family: u64,
 }
 
-impl Voted {
+impl VoteRecordFolder {
     /// Reads the record for one start, which uses up an operator's word. A process does this once, and keeps the result
     /// through its state syncs: no rollback of a disk changes what it remembers.
     pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {

@@ -7,7 +7,7 @@
 use clap::{Parser, ValueEnum};
 use std::time::Duration;
 use tracing_subscriber::EnvFilter;
-use troth_sim::{Load, Treachery};
+use troth_sim::{Load, Misbehaviour};
 
 /// Offers writes to 12 simulated servers in three sites. All times are simulated, and a seed always gives the same report.
 #[derive(Parser)]
@@ -70,13 +70,13 @@ fn main() {
             (_, false) => &[1, 5, 9],
             (_, true) => &[9, 10, 11],
         },
-        treachery: match arguments.faulty {
+        misbehaviour: match arguments.faulty {
             None | Some(Fault::Dead) => None,
-            Some(Fault::Costly) => Some(Treachery::CostlyBlocks),
-            Some(Fault::Equivocating) => Some(Treachery::Equivocates),
-            Some(Fault::Stalling) => Some(Treachery::Stalls),
-            Some(Fault::Withholding) => Some(Treachery::WithholdsSignatures),
-            Some(Fault::AllowingNoWork) => Some(Treachery::AllowsNoWork),
+            Some(Fault::Costly) => Some(Misbehaviour::CostlyBlocks),
+            Some(Fault::Equivocating) => Some(Misbehaviour::Equivocates),
+            Some(Fault::Stalling) => Some(Misbehaviour::Stalls),
+            Some(Fault::Withholding) => Some(Misbehaviour::WithholdsSignatures),
+            Some(Fault::AllowingNoWork) => Some(Misbehaviour::AllowsNoWork),
         },
     };
     print!("{}", load.run());

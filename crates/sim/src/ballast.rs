@@ -5,7 +5,7 @@
 //! is priced for its worst case and here meets its best. The server needs no switch for that.
 
 use std::{sync::Arc, time::Duration};
-use troth_database::{Database, Genesis, MemoryBudget, work};
+use troth_database::{Database, MemoryBudget, StateBuilder, work};
 use troth_model::{
     Catalogue, Column, ColumnId, Comparison, Condition, Founding, Hash, Rule, RuleKind, SecretKey, SignedTransaction,
     Statement, Table, TableId, Timestamp, Transaction, Type, Value,
@@ -51,7 +51,7 @@ impl Ballast {
         table
     }
 
-    pub fn add_members(genesis: &mut Genesis) {
+    pub fn add_members(genesis: &mut StateBuilder) {
         for member in 1..=MEMBERS {
             genesis.add_key(member.into(), key(member).public()).expect("the key is sound");
         }

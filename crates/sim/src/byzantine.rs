@@ -25,7 +25,7 @@ use super::watch::{Vote, signed_header};
 use crate::network::{BLOCKS, CLOCK_PROBES, GOSSIP, HEADERS, INQUIRIES, Tap, VOTES, head_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Treachery {
+pub enum Misbehaviour {
     /// It proposes one valid block to each side, and votes for both.
     Equivocates,
     /// Two copies run with one key, and each speaks to one side.
@@ -51,15 +51,15 @@ pub enum Treachery {
     ClaimsToLag,
 }
 
-pub struct Traitor {
-    treachery: Treachery,
+pub struct ByzantineNode {
+    misbehaviour: Misbehaviour,
     network: Hash,
     keys: Scheme,
     header_key: SecretKey,
     header_domain: HeaderDomain,
 }
 
-impl Treachery {
+impl Misbehaviour {
     pub const ALL: [Self; 10] = [
         Self::Equivocates,
         Self::Twins,
@@ -83,21 +83,21 @@ impl Treachery {
     }
 }
 
-impl Traitor {
-    pub fn new(treachery: Treachery, founding: &Founding, key: &SecretKey) -> Self {
+impl ByzantineNode {
+    pub fn new(misbehaviour: Misbehaviour, founding: &Founding, key: &SecretKey) -> Self {
         let servers = troth_node::peer_keys(&founding.committee).expect("the committee is sound");
         let header_key = SecretKey::from_seed(key.seed());
         let key = PrivateKey::decode(key.seed().to_vec()).expect("any 32 bytes are a key");
         let keys = Scheme::signer(&founding.namespace(), servers, key).expect("it is a server's key");
-        Self { treachery, network: founding.id(), keys, header_key, header_domain: HeaderDomain::new(founding) }
+        Self { misbehaviour, network: founding.id(), keys, header_key, header_domain: HeaderDomain::new(founding) }
     }
 
     pub fn has_twin(&self) -> bool {
-        self.treachery == Treachery::Twins
+        self.misbehaviour == Misbehaviour::Twins
     }
 
     pub fn hears_gossip(&self) -> bool {
-        self.treachery != Treachery::CostlyBlocks
+        self.misbehaviour != Misbehaviour::CostlyBlocks
     }
 
     /// Who is to get the honest message. Any forgery goes out meanwhile.
@@ -109,10 +109,10 @@ impl Traitor {
         to: &Recipients<PeerKey>,
         bytes: &[u8],
     ) -> Option<Recipients<PeerKey>> {
-        use Treachery::*;
+        use Misbehaviour::*;
         let leads = |vote: Vote| vote.view().get() as usize % tap.shared.addresses.len() == tap.server;
         let is_own_vote = channel == VOTES && Vote::decode(bytes.to_vec()).is_ok_and(leads);
-        match (self.treachery, channel) {
+        match (self.misbehaviour, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
             (Censors | CostlyBlocks, GOSSIP) => None,
             // Without these it would never begin to vote, and so would pass for dead.
@@ -125,7 +125,7 @@ impl Traitor {
             (Equivocates, _) if is_own_vote => Some(tap.on_side(true, to)),
             (FalseTimes | AllowsNoWork | OrdersJunk, BLOCKS) => {
                 let block = self.propose(tap, to.clone(), bytes);
-                tap.shared.watch.lock().false_blocks.extend((self.treachery == FalseTimes).then_some(block));
+                tap.shared.watch.lock().false_blocks.extend((self.misbehaviour == FalseTimes).then_some(block));
                 None
             }
             (FalseTimes | AllowsNoWork | OrdersJunk, _) if is_own_vote => None,
@@ -150,7 +150,7 @@ impl Traitor {
         let (head, rest) = head_of(block);
         let mut head = self.falsify(head, now(&tap.true_clock));
         let mut forgery = Vec::new();
-        if self.treachery == Treachery::OrdersJunk {
+        if self.misbehaviour == Misbehaviour::OrdersJunk {
             let junk = [self.junk(head.time)];
             head.body = SignedTransaction::body_hash(&junk);
             forgery = troth_node::whole_proposal(head.clone(), &junk);
@@ -171,14 +171,14 @@ impl Traitor {
     }
 
     fn falsify(&self, head: Head, now: Timestamp) -> Head {
-        match (self.treachery, head.height.0 % 3) {
-            (Treachery::FalseTimes, 0) => Head { time: Timestamp(1), ..head },
-            (Treachery::FalseTimes, 1) if head.last_filled[1] > Height(0) => {
+        match (self.misbehaviour, head.height.0 % 3) {
+            (Misbehaviour::FalseTimes, 0) => Head { time: Timestamp(1), ..head },
+            (Misbehaviour::FalseTimes, 1) if head.last_filled[1] > Height(0) => {
                 Head { last_filled: [Height(0); 2], ..head }
             }
             // Slow clocks can hold the honest date back by an hour, and an hour after that would be no lie.
-            (Treachery::FalseTimes, _) => Head { time: head.time.max(now).after(Duration::from_secs(3600)), ..head },
-            (Treachery::AllowsNoWork, _) => Head { allowance: Allowance { block: 0, ..head.allowance }, ..head },
+            (Misbehaviour::FalseTimes, _) => Head { time: head.time.max(now).after(Duration::from_secs(3600)), ..head },
+            (Misbehaviour::AllowsNoWork, _) => Head { allowance: Allowance { block: 0, ..head.allowance }, ..head },
             _ => Head { time: head.time.after(Duration::from_millis(1)), ..head },
         }
     }

@@ -1,14 +1,14 @@
-//! Asking a server, and checking its reply as a phone would. These panic if a reply does not hold.
+//! Asking a server, and checking its reply as a client would. These panic if a reply does not hold.
 
 use std::sync::Arc;
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{
     Condition, Header, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId,
     Value, Versions, row,
 };
 use troth_node::{Refusal, Service};
 use troth_trie::MemoryStore;
-use troth_verify::{Certified, Verified};
+use troth_verify::{CertifiedHeader, Verified};
 
 use super::Simulation;
 
@@ -51,7 +51,8 @@ impl Simulation {
         let anchor = self.service(peer).anchor_for_validator().expect("the peer answers");
         assert!(anchor.is_final(&self.network().founding));
         let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
-        let mut genesis = Genesis::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
+        let mut genesis =
+            StateBuilder::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
         for (table, rows) in (0..).map(TableId).zip(self.everything(peer, anchor.header.height)) {
             let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));
             rows.iter().try_for_each(restore).expect("the rows fit their table");
@@ -64,11 +65,11 @@ impl Simulation {
         self.machines[server].disk.state = state;
     }
 
-    fn ask(&self, server: usize, query: Query, answer: Answer) -> Result<(Certified, Vec<u8>), Refusal> {
+    fn ask(&self, server: usize, query: Query, answer: Answer) -> Result<(CertifiedHeader, Vec<u8>), Refusal> {
         let bytes = answer(self.service(server), &Request::new(Height(0), self.trust.catalogue().hash(), query))?;
         let reply = Reply::decode(&bytes).expect("the reply is well formed");
         let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
-        // Servers count signers with the phone's own code, so a mistake there would otherwise pass unseen.
+        // Servers count signers with the client's own code, so a mistake there would otherwise pass unseen.
         assert!(3 * header.signers().len() > 2 * self.machines.len(), "a certificate has too few signers");
         Ok((header, reply.proofs.into()))
     }

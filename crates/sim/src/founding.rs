@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
-use troth_database::{Genesis, Quota};
+use troth_database::{Quota, StateBuilder};
 use troth_model::{
     Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, SecretKey, SignedTransaction,
     Statement, Table, TableId, Timestamp, Transaction, Type, system,
@@ -38,7 +38,7 @@ impl Founded {
 
         let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
         let mut genesis =
-            Genesis::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
+            StateBuilder::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
         genesis.add_key(0, member.public()).expect("the key is sound");
         Ballast::add_members(&mut genesis);
         if let Some(quota) = quota {

@@ -23,14 +23,14 @@ mod watch;
 mod withholding;
 
 pub use ballast::MEMBERS as LOAD_MEMBERS;
-pub use byzantine::Treachery;
+pub use byzantine::Misbehaviour;
 pub use disk::Disk;
 pub use files::LogFault;
 pub use load::{Load, LoadReport, Percentiles};
-pub use network::Meddling;
+pub use network::NetworkFault;
 pub use speed::Speed;
 pub use storm::{Age, Counts, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores};
-pub use watch::{LastVote, Misdeed};
+pub use watch::{LastVote, Violation};
 
 use commonware_p2p::{Receiver, Recipients, Sender, simulated::Link};
 use commonware_runtime::{
@@ -45,7 +45,7 @@ use std::{
 use troth_database::Quota;
 use troth_model::{Coverage, Network, SecretKey, SignedTransaction, StampDomain, Timestamp, wire};
 use troth_node::{PeerKey, Service, Step, TimeMessage, VoteRecord, now};
-use troth_verify::Trust;
+use troth_verify::TrustAnchor;
 
 use founding::Founded;
 use machine::Machine;
@@ -60,7 +60,7 @@ const START: Duration = Duration::from_secs(100 * 24 * 3600);
 pub struct Simulation {
     runtime: Context,
     founded: Founded,
-    trust: Trust,
+    trust: TrustAnchor,
     wires: Wires,
     machines: Vec<Machine>,
 }
@@ -120,7 +120,7 @@ impl Simulation {
             Machine::new(Disk { state: Arc::new(founded.first_state.after_power_loss(0)), log: Arc::default(), voted })
         };
         let machines = (0..servers).map(machine).collect();
-        let trust = Trust::new(&founded.network).expect("the network is sound");
+        let trust = TrustAnchor::new(&founded.network).expect("the network is sound");
         let simulation = Self { runtime, founded, trust, wires, machines };
         simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
         simulation
@@ -185,8 +185,8 @@ impl Simulation {
         self.watch().proposals()
     }
 
-    pub fn misdeeds(&self) -> Vec<Misdeed> {
-        self.watch().misdeeds.clone()
+    pub fn violations(&self) -> Vec<Violation> {
+        self.watch().violations.clone()
     }
 
     /// Ends every ban, and says who had banned whom.
@@ -198,8 +198,8 @@ impl Simulation {
         self.wires.shared.watch.lock()
     }
 
-    pub fn meddle(&self, meddling: Option<Meddling>) {
-        *self.wires.shared.meddling.lock() = meddling;
+    pub fn meddle(&self, network_fault: Option<NetworkFault>) {
+        *self.wires.shared.network_fault.lock() = network_fault;
     }
 
     pub async fn cut_off(&self, server: usize) {

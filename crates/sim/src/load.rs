@@ -17,7 +17,7 @@ use rand::{
 use std::time::Duration;
 use troth_model::{Height, SignedTransaction};
 
-use super::{Simulation, Speed, Treachery, ballast};
+use super::{Misbehaviour, Simulation, Speed, ballast};
 use crate::network::USUAL_LINK;
 use report::{History, WRITE_WAIT_MAX, Write};
 
@@ -50,7 +50,7 @@ pub struct Load {
     pub length: Duration,
     /// Up to three servers, which are dead or else commit this treachery. They lead in the order of their numbers.
     pub faulty_servers: &'static [usize],
-    pub treachery: Option<Treachery>,
+    pub misbehaviour: Option<Misbehaviour>,
 }
 
 impl Default for Load {
@@ -64,7 +64,7 @@ impl Default for Load {
             rows_per_transaction: 20,
             length: super::speed::SPELL_PERIOD,
             faulty_servers: &[],
-            treachery: None,
+            misbehaviour: None,
         }
     }
 }
@@ -78,7 +78,7 @@ impl Load {
             let mut random = StdRng::seed_from_u64(self.seed);
             let speeds = self.start_servers(simulation, &mut random).await;
             let history = self.offer_writes(simulation, &mut random).await;
-            assert_eq!(simulation.misdeeds(), []);
+            assert_eq!(simulation.violations(), []);
             history.report(simulation, self.rows_per_transaction, &speeds)
         })
     }
@@ -95,20 +95,21 @@ impl Load {
             spell_factor: self.spell_factor,
             spell_phase: Duration::ZERO,
         };
-        // Traitors that tell two sides different things split the honest servers evenly.
+        // Byzantine nodes that tell two sides different things split the honest servers evenly.
         let honest = self.honest_servers();
         *simulation.wires.shared.sides.lock() = honest[..honest.len() / 2].iter().map(|server| 1 << server).sum();
         let mut speeds = Vec::from_iter((0..SERVERS).map(speed));
         speeds.shuffle(random);
         for (server, &speed) in speeds.iter().enumerate() {
             simulation.set_speed(server, speed);
-            simulation.machines[server].treachery = self.treachery.filter(|_| self.faulty_servers.contains(&server));
+            simulation.machines[server].misbehaviour =
+                self.misbehaviour.filter(|_| self.faulty_servers.contains(&server));
             simulation.start(server).await;
         }
         for server in 0..SERVERS {
             simulation.service(server).reached(Height(4)).await;
         }
-        if self.treachery.is_none() {
+        if self.misbehaviour.is_none() {
             simulation.crash(self.faulty_servers, 0.0).await;
         }
         speeds
@@ -138,7 +139,7 @@ impl Load {
                 history.writes.push(send(simulation, transaction, &honest, random));
             }
             for (&server, member) in self.faulty_servers.iter().zip(HONEST_MEMBERS + 1..=ballast::MEMBERS) {
-                if self.treachery == Some(Treachery::CostlyBlocks)
+                if self.misbehaviour == Some(Misbehaviour::CostlyBlocks)
                     && simulation.service(server).pending() < COSTLY_TRANSACTIONS_HELD
                 {
                     let _ = simulation.service(server).offer(sign(member, costliest)); // It is offered more soon.

@@ -10,11 +10,11 @@ use troth_node::{Context, Error, Limits, LogFailure, Server, Service, Step, Timi
 use troth_trie::Fault;
 
 use super::{
-    Disk, LogFault, Simulation, Speed, Treachery,
+    Disk, LogFault, Misbehaviour, Simulation, Speed,
     files::SyncTime,
     hardware::{Hardware, SharedSpeed, Skew},
 };
-use crate::{byzantine::Traitor, network::Route};
+use crate::{byzantine::ByzantineNode, network::Route};
 
 pub struct Machine {
     pub disk: Disk,
@@ -23,7 +23,7 @@ pub struct Machine {
     pub sync_time: SyncTime,
     pub speed: SharedSpeed,
     pub limits: Limits,
-    pub treachery: Option<Treachery>,
+    pub misbehaviour: Option<Misbehaviour>,
     pub running: Option<(Service, Handle<Error>)>,
 }
 
@@ -36,7 +36,7 @@ impl Machine {
             sync_time,
             speed: SharedSpeed::default(),
             limits,
-            treachery: None,
+            misbehaviour: None,
             running: None,
         }
     }
@@ -47,11 +47,11 @@ impl Simulation {
     pub async fn start(&mut self, server: usize) {
         // The real runtime syncs the whole disk as it starts, and the engine counts on that.
         self.machines[server].disk = self.backup(server);
-        let Machine { disk, skew, sync_time, limits, treachery, .. } = &self.machines[server];
+        let Machine { disk, skew, sync_time, limits, misbehaviour, .. } = &self.machines[server];
         let (founding, key) = (&self.network().founding, self.key(server));
-        let traitor = treachery.map(|treachery| Traitor::new(treachery, founding, key));
-        let links = self.wires.connect(&self.runtime, server, traitor, false).await;
-        let limits = treachery.map_or(*limits, |treachery| treachery.limits(*limits));
+        let byzantine = misbehaviour.map(|misbehaviour| ByzantineNode::new(misbehaviour, founding, key));
+        let links = self.wires.connect(&self.runtime, server, byzantine, false).await;
+        let limits = misbehaviour.map_or(*limits, |misbehaviour| misbehaviour.limits(*limits));
 
         // A twin starts from a copy of the disk, and its clock differs, so that its blocks do.
         let twin = (links.len() > 1).then(|| (disk.after_crash(0, || true), Skew::default()));
@@ -143,9 +143,9 @@ impl Simulation {
         *self.machines[server].sync_time.lock() = time;
     }
 
-    /// Starts a server, as a traitor from now on.
-    pub async fn start_as(&mut self, server: usize, treachery: Treachery) {
-        self.machines[server].treachery = Some(treachery);
+    /// Starts a server, as a Byzantine node from now on.
+    pub async fn start_as(&mut self, server: usize, misbehaviour: Misbehaviour) {
+        self.machines[server].misbehaviour = Some(misbehaviour);
         self.start(server).await;
     }
 

@@ -16,7 +16,7 @@ use super::{
     watch::{Watch, signed_header},
     withholding,
 };
-use crate::byzantine::Traitor;
+use crate::byzantine::ByzantineNode;
 
 pub const VOTES: Channel = 0;
 pub const CERTIFICATES: Channel = 1;
@@ -67,8 +67,8 @@ pub struct Wires {
 pub struct Shared {
     pub addresses: Set<PeerKey>,
     pub watch: Mutex<Watch>,
-    pub meddling: Mutex<Option<Meddling>>,
-    /// A bit for each server. Traitors tell the two sides different things.
+    pub network_fault: Mutex<Option<NetworkFault>>,
+    /// A bit for each server. Byzantine nodes tell the two sides different things.
     pub sides: Mutex<u64>,
     /// Which of its two processes a message reaches, if an honest server runs twice. With `None`, the first gets all.
     pub route: Mutex<Option<Route>>,
@@ -78,12 +78,12 @@ pub struct Shared {
 
 /// What a story may do to everybody's messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Meddling {
+pub enum NetworkFault {
     /// Nothing arrives but restarted servers' questions, and the answers.
     InquiriesOnly,
     /// The same, but every answer says that it never voted. That holds its gate open.
     BlankInquiriesOnly,
-    /// Traitors' answers say that they vote, so that they count among the whole disks.
+    /// Byzantine nodes' answers say that they vote, so that they count among the whole disks.
     TraitorsPassForWhole,
     /// No vote arrives, so the chain stands still. Blocks and certificates do.
     NoVotes,
@@ -118,7 +118,7 @@ pub struct Tap {
     pub server: usize,
     pub shared: Arc<Shared>,
     pub senders: Vec<Sender<PeerKey, Context>>,
-    traitor: Option<Traitor>,
+    byzantine: Option<ByzantineNode>,
     pub true_clock: Context,
 }
 
@@ -138,7 +138,7 @@ impl Wires {
         let shared = Shared {
             addresses,
             watch,
-            meddling: None.into(),
+            network_fault: None.into(),
             sides: 0.into(),
             route: None.into(),
             stamps_asked: 0.into(),
@@ -189,7 +189,7 @@ impl Wires {
         &self,
         runtime: &Context,
         server: usize,
-        traitor: Option<Traitor>,
+        byzantine: Option<ByzantineNode>,
         has_copy: bool,
     ) -> Vec<TappedLinks<impl SplitForwarder<PeerKey> + use<>>> {
         let (mut senders, mut receivers) = (Vec::new(), Vec::new());
@@ -198,13 +198,13 @@ impl Wires {
             senders.push(sender);
             receivers.push(receiver);
         }
-        let (is_honest, has_twin) = (traitor.is_none(), traitor.as_ref().is_some_and(Traitor::has_twin));
-        let hears_gossip = traitor.as_ref().is_none_or(Traitor::hears_gossip);
+        let (is_honest, has_twin) = (byzantine.is_none(), byzantine.as_ref().is_some_and(ByzantineNode::has_twin));
+        let hears_gossip = byzantine.as_ref().is_none_or(ByzantineNode::hears_gossip);
         let tap = Arc::new(Tap {
             server,
             shared: self.shared.clone(),
             senders: senders.clone(),
-            traitor,
+            byzantine,
             true_clock: runtime.child("tap"),
         });
 
@@ -282,15 +282,21 @@ impl Tap {
         to: &Recipients<PeerKey>,
         bytes: &[u8],
     ) -> Option<Recipients<PeerKey>> {
-        let Shared { addresses, watch, meddling, .. } = &*self.shared;
-        let meddling = *meddling.lock();
-        if is_testimony(channel, bytes) && (self.traitor.is_some() || meddling == Some(Meddling::BlankInquiriesOnly)) {
-            let lie = if meddling == Some(Meddling::TraitorsPassForWhole) { FALSE_TESTIMONY } else { BLANK_TESTIMONY };
+        let Shared { addresses, watch, network_fault, .. } = &*self.shared;
+        let network_fault = *network_fault.lock();
+        if is_testimony(channel, bytes)
+            && (self.byzantine.is_some() || network_fault == Some(NetworkFault::BlankInquiriesOnly))
+        {
+            let lie = if network_fault == Some(NetworkFault::TraitorsPassForWhole) {
+                FALSE_TESTIMONY
+            } else {
+                BLANK_TESTIMONY
+            };
             self.send(channel, to.clone(), [&bytes[..NUMBER_BYTES], &lie].concat());
             return None;
         }
         let tag = (channel == INQUIRIES).then(|| bytes[NUMBER_BYTES]);
-        if meddling == Some(Meddling::FalseGrantsFrom(self.server)) && tag == Some(GRANT_TAG) {
+        if network_fault == Some(NetworkFault::FalseGrantsFrom(self.server)) && tag == Some(GRANT_TAG) {
             let nonce_end = NUMBER_BYTES + 2 + usize::from(bytes[NUMBER_BYTES + 1]) * NUMBER_BYTES;
             self.send(channel, to.clone(), [&u64::MAX.to_be_bytes(), &bytes[NUMBER_BYTES..nonce_end], &[0]].concat());
             return None;
@@ -298,8 +304,8 @@ impl Tap {
         if channel == BLOCKS {
             watch.lock().saw_proposal(&head_of(bytes).0);
         }
-        match (&self.traitor, channel) {
-            (Some(traitor), _) => return traitor.pass(self, twin, channel, to, bytes),
+        match (&self.byzantine, channel) {
+            (Some(byzantine), _) => return byzantine.pass(self, twin, channel, to, bytes),
             (None, VOTES) => watch.lock().saw_vote(self.server, bytes),
             (None, CERTIFICATES) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
             (None, HEADERS) => watch.lock().saw_header_message(self.server, bytes),
@@ -322,32 +328,32 @@ impl Tap {
             }
             (None, _) => {}
         }
-        let passes = match meddling {
-            Some(Meddling::BlocksWithheld { by, .. }) if by.contains(&self.server) => {
+        let passes = match network_fault {
+            Some(NetworkFault::BlocksWithheld { by, .. }) if by.contains(&self.server) => {
                 return withholding::pass(self, by, channel, to, bytes);
             }
-            Some(Meddling::BlocksWithheld { others_supply, .. }) => {
+            Some(NetworkFault::BlocksWithheld { others_supply, .. }) => {
                 others_supply || !withholding::is_block(channel, bytes)
             }
-            None | Some(Meddling::TraitorsPassForWhole) => true,
-            Some(Meddling::InquiriesOnly | Meddling::BlankInquiriesOnly) => channel == INQUIRIES,
-            Some(Meddling::NoVotes) => channel != VOTES,
-            Some(Meddling::NoTakeovers) => !matches!(tag, Some(TAKEOVER_TAG | REMINDER_TAG)),
-            Some(Meddling::OnlyRenewals) => tag != Some(GRANT_TAG) || bytes[NUMBER_BYTES + 1] == 1,
-            Some(Meddling::NoGrantsFrom(misers)) => !misers.contains(&self.server) || tag != Some(GRANT_TAG),
-            Some(Meddling::FalseGrantsFrom(liar)) => self.server != liar || tag != Some(REMINDER_TAG),
-            Some(Meddling::NoAsks) => channel != ASKS,
-            Some(Meddling::NoOldBlocksFrom(miser)) => self.server != miser || channel != MISSING_BLOCKS,
-            Some(Meddling::NoHeaders) => channel != HEADERS,
-            Some(Meddling::NoHeadersTo(deaf)) if channel == HEADERS => {
+            None | Some(NetworkFault::TraitorsPassForWhole) => true,
+            Some(NetworkFault::InquiriesOnly | NetworkFault::BlankInquiriesOnly) => channel == INQUIRIES,
+            Some(NetworkFault::NoVotes) => channel != VOTES,
+            Some(NetworkFault::NoTakeovers) => !matches!(tag, Some(TAKEOVER_TAG | REMINDER_TAG)),
+            Some(NetworkFault::OnlyRenewals) => tag != Some(GRANT_TAG) || bytes[NUMBER_BYTES + 1] == 1,
+            Some(NetworkFault::NoGrantsFrom(misers)) => !misers.contains(&self.server) || tag != Some(GRANT_TAG),
+            Some(NetworkFault::FalseGrantsFrom(liar)) => self.server != liar || tag != Some(REMINDER_TAG),
+            Some(NetworkFault::NoAsks) => channel != ASKS,
+            Some(NetworkFault::NoOldBlocksFrom(miser)) => self.server != miser || channel != MISSING_BLOCKS,
+            Some(NetworkFault::NoHeaders) => channel != HEADERS,
+            Some(NetworkFault::NoHeadersTo(deaf)) if channel == HEADERS => {
                 return Some(self.only(|peer| peer != deaf, to));
             }
-            Some(Meddling::NoSignaturesTo(deaf)) if channel == HEADERS && signed_header(bytes).is_some() => {
+            Some(NetworkFault::NoSignaturesTo(deaf)) if channel == HEADERS && signed_header(bytes).is_some() => {
                 return Some(self.only(|peer| peer != deaf, to));
             }
-            Some(Meddling::NoHeadersTo(_) | Meddling::NoSignaturesTo(_)) => true,
-            Some(Meddling::NoHeadersFrom(mute)) => self.server != mute || channel != HEADERS,
-            Some(Meddling::NoHeadersOrFinalityFrom(mute)) => {
+            Some(NetworkFault::NoHeadersTo(_) | NetworkFault::NoSignaturesTo(_)) => true,
+            Some(NetworkFault::NoHeadersFrom(mute)) => self.server != mute || channel != HEADERS,
+            Some(NetworkFault::NoHeadersOrFinalityFrom(mute)) => {
                 self.server != mute || channel != HEADERS && !is_about_finality(channel, bytes)
             }
         };

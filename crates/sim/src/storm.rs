@@ -1,7 +1,7 @@
 //! A story drawn from a seed: faults come at random while writes go on, then they heal, and the promises are checked.
 //!
-//! Any number of servers may crash, be cut off, or have a clock that is 2 s off. At most f at once are traitors, or have
-//! lost part of a disk and not yet recovered. At most f more have a clock that is off by up to a month. Traitors go on
+//! Any number of servers may crash, be cut off, or have a clock that is 2 s off. At most f at once are Byzantine nodes, or have
+//! lost part of a disk and not yet recovered. At most f more have a clock that is off by up to a month. Byzantine nodes go on
 //! lying to the end. Machines differ in speed, and some cannot keep up during their slow spells.
 //!
 //! In a storm of lost disks, all but f + 1 of the honest servers may have lost data at once.
@@ -16,7 +16,9 @@ use troth_model::{Hash, Height, Timestamp};
 use troth_node::{Error, Limits, Newest, Service};
 use troth_trie::StoreError;
 
-use super::{Disk, LastVote, Meddling, PATIENCE, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD};
+use super::{
+    Disk, LastVote, Misbehaviour, NetworkFault, PATIENCE, Simulation, Speed, ballast::Weight, speed::SPELL_PERIOD,
+};
 use crate::network::USUAL_LINK;
 use clocks::Machines;
 use record::Record;
@@ -32,7 +34,7 @@ const BLOCKS_KEPT: u64 = 300;
 const NEW_BLOCK_WAIT: Duration = Duration::from_secs(3);
 /// A storm has only about four writes a second, so each must be far costlier than a real one for execution to lag.
 const ROW_TIMES: [Duration; 3] = [Duration::from_micros(100), Duration::from_millis(10), Duration::from_millis(50)];
-/// What each of a traitor's costly transactions takes on a machine of middling speed. It has one ready for every turn.
+/// What each of a Byzantine node's costly transactions takes on a machine of middling speed. It has one ready for every turn.
 const COSTLY_TRANSACTION_TIME: Duration = Duration::from_millis(100);
 
 /// How often each thing happened.
@@ -45,7 +47,7 @@ struct Storm<'a> {
     counts: Counts,
     losses: Losses,
     age: Option<Age>,
-    /// What is offered to traitors that fill their blocks, and how many they have been offered.
+    /// What is offered to Byzantine nodes that fill their blocks, and how many they have been offered.
     costly: Option<(Weight, i64)>,
 }
 
@@ -92,10 +94,10 @@ pub fn storm_of_noticed_restores(seed: u64, servers: usize) -> (Counts, Hash) {
     run(seed, servers, Losses::Noticed, None, None)
 }
 
-/// The same, but more than f disks are old or empty at once, beside the traitors. Where too few are whole for the chain to
-/// go on by itself, the operators say how many traitors there are. If that is not enough either, it may wait for good.
-pub fn storm_of_lost_disks(seed: u64, servers: usize, meddling: Option<Meddling>) -> (Counts, Hash) {
-    run(seed, servers, many_losses(seed, servers), meddling, None)
+/// The same, but more than f disks are old or empty at once, beside the Byzantine nodes. Where too few are whole for the chain to
+/// go on by itself, the operators say how many Byzantine nodes there are. If that is not enough either, it may wait for good.
+pub fn storm_of_lost_disks(seed: u64, servers: usize, network_fault: Option<NetworkFault>) -> (Counts, Hash) {
+    run(seed, servers, many_losses(seed, servers), network_fault, None)
 }
 
 /// The same, earlier or later in the network's life.
@@ -108,10 +110,16 @@ fn many_losses(seed: u64, servers: usize) -> Losses {
     Losses::Many { whole_min: faults + 1 + seed as usize / (faults + 1) % (servers - 2 * faults - 1) }
 }
 
-fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>, age: Option<Age>) -> (Counts, Hash) {
+fn run(
+    seed: u64,
+    servers: usize,
+    losses: Losses,
+    network_fault: Option<NetworkFault>,
+    age: Option<Age>,
+) -> (Counts, Hash) {
     let patience = if age == Some(Age::Old) { 5 * PATIENCE } else { PATIENCE };
     Simulation::run_for(patience, seed, servers, async |simulation| {
-        simulation.meddle(meddling);
+        simulation.meddle(network_fault);
         let conditions = (0..servers).map(|_| Condition::default()).collect();
         let mut storm = Storm {
             simulation,
@@ -147,21 +155,21 @@ fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>, ag
 }
 
 impl Storm<'_> {
-    /// Seeds take turns at each number and kind of traitor, so that any short run has them all.
+    /// Seeds take turns at each number and kind of Byzantine node, so that any short run has them all.
     async fn begin(&mut self, seed: usize) {
         let faults = self.faults();
-        let mut treachery = Treachery::ALL[seed / (faults + 1) % Treachery::ALL.len()];
+        let mut misbehaviour = Misbehaviour::ALL[seed / (faults + 1) % Misbehaviour::ALL.len()];
         for _ in 0..seed % (faults + 1) {
             let server = self.draw(&self.honest());
-            self.simulation.machines[server].treachery = Some(treachery);
-            println!("server {server} is a traitor: {treachery:?}");
-            self.count(format!("traitor: {treachery:?}"));
-            let other = self.draw(&Treachery::ALL);
-            treachery = self.draw(&[treachery, other]);
+            self.simulation.machines[server].misbehaviour = Some(misbehaviour);
+            println!("server {server} is a traitor: {misbehaviour:?}");
+            self.count(format!("traitor: {misbehaviour:?}"));
+            let other = self.draw(&Misbehaviour::ALL);
+            misbehaviour = self.draw(&[misbehaviour, other]);
         }
         let row_time = self.draw(&ROW_TIMES);
         self.count(format!("a row takes {row_time:?}"));
-        if self.simulation.machines.iter().any(|machine| machine.treachery == Some(Treachery::CostlyBlocks)) {
+        if self.simulation.machines.iter().any(|machine| machine.misbehaviour == Some(Misbehaviour::CostlyBlocks)) {
             let rows = COSTLY_TRANSACTION_TIME.div_duration_f64(row_time) as usize;
             self.costly = Some((self.simulation.founded.ballast.weight_of_rows(rows), 0));
         }
@@ -289,8 +297,8 @@ impl Storm<'_> {
     /// Does what docs/halts.md tells operators to, if it is needed. Returns whether enough disks are whole.
     async fn recover(&mut self) -> bool {
         let (honest, whole, faults) = (self.honest(), self.whole().len(), self.faults());
-        let traitors = self.servers.len() - honest.len();
-        let needs_word = whole <= 2 * faults && traitors < faults;
+        let byzantine_nodes = self.servers.len() - honest.len();
+        let needs_word = whole <= 2 * faults && byzantine_nodes < faults;
         if honest.len() - whole > faults {
             self.count(format!("ends with over f disks lost, {} a word", if needs_word { "with" } else { "without" }));
         }
@@ -299,10 +307,10 @@ impl Storm<'_> {
                 self.give_word(server).await;
             }
         }
-        whole > faults + traitors
+        whole > faults + byzantine_nodes
     }
 
-    /// Stops a server that has lost data, and tells it truthfully how many traitors there are.
+    /// Stops a server that has lost data, and tells it truthfully how many Byzantine nodes there are.
     async fn give_word(&mut self, server: usize) {
         if self.servers[server].forgetful_since.is_some() {
             self.simulation.kill(server).await;
@@ -334,7 +342,7 @@ impl Storm<'_> {
                 Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
                 // Its peers have trimmed those blocks, or have lost them.
                 Some(Error::FarBehind(height)) if self.loses_many() => {
-                    // A traitor's twin may miss the replies to its own requests.
+                    // A Byzantine node's twin may miss the replies to its own requests.
                     let honest = self.honest();
                     let holder =
                         honest.iter().find(|&&peer| honest.contains(&server) && self.has_block_after(peer, height));
@@ -363,7 +371,7 @@ impl Storm<'_> {
                 self.servers[server].forgetful_since.take_if(|since| vote > *since && vote.is_final);
             }
         }
-        assert_eq!(self.simulation.misdeeds(), [], "an honest server signed what it must not");
+        assert_eq!(self.simulation.violations(), [], "an honest server signed what it must not");
     }
 
     /// Whether `peer` is running, has executed the block after `height`, and cannot have trimmed it.
@@ -377,8 +385,8 @@ impl Storm<'_> {
 
     fn offer_costly_work(&mut self, server: usize) {
         let machine = &self.simulation.machines[server];
-        if let (Some(Treachery::CostlyBlocks), Some((service, _)), Some((weight, offered))) =
-            (machine.treachery, &machine.running, &mut self.costly)
+        if let (Some(Misbehaviour::CostlyBlocks), Some((service, _)), Some((weight, offered))) =
+            (machine.misbehaviour, &machine.running, &mut self.costly)
             && service.newest().is_ok()
             && service.pending() == 0
         {
@@ -468,7 +476,7 @@ impl Storm<'_> {
     }
 
     fn honest(&self) -> Vec<usize> {
-        (0..self.servers.len()).filter(|&server| self.simulation.machines[server].treachery.is_none()).collect()
+        (0..self.servers.len()).filter(|&server| self.simulation.machines[server].misbehaviour.is_none()).collect()
     }
 
     fn draw<T: Copy>(&mut self, choices: &[T]) -> T {

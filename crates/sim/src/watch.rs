@@ -39,7 +39,7 @@ pub struct Watch {
     pub excused: BTreeSet<usize>,
     /// Blocks that are not valid.
     pub false_blocks: BTreeSet<Digest>,
-    pub misdeeds: Vec<Misdeed>,
+    pub violations: Vec<Violation>,
 }
 
 struct Sent {
@@ -49,7 +49,7 @@ struct Sent {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Misdeed {
+pub enum Violation {
     VotedWhileBehind {
         server: usize,
         executed_view: u64,
@@ -115,11 +115,11 @@ impl Watch {
         for contradicted in earlier.iter().filter(|earlier| conflict(&earlier.vote, &vote)) {
             match contradicted.is_untraceable {
                 true => drop(self.excused.insert(server)),
-                false => self.misdeeds.push(Misdeed::VotedTwice { server, view }),
+                false => self.violations.push(Violation::VotedTwice { server, view }),
             }
         }
         if matches!(&vote, Vote::Finalize(vote) if self.false_blocks.contains(&vote.proposal.payload)) {
-            self.misdeeds.push(Misdeed::FinalisedFalsehood { server, view });
+            self.violations.push(Violation::FinalisedFalsehood { server, view });
         }
         if matches!(vote, Vote::Finalize(_)) {
             self.finalisers.entry(view).or_default().insert(server);
@@ -140,10 +140,10 @@ impl Watch {
         let Some(HeaderId { height, time, hash, .. }) = signed_header(bytes) else { return };
         let is_final = |&view: &u64| self.finalisers.range(view..).any(|(_, some)| some.len() >= self.honest_in_quorum);
         if !self.proposals.get(&(height, time)).is_some_and(is_final) {
-            self.misdeeds.push(Misdeed::SignedBeforeFinal { server, height });
+            self.violations.push(Violation::SignedBeforeFinal { server, height });
         }
         if *self.signed_headers.entry(height).or_insert(hash) != hash {
-            self.misdeeds.push(Misdeed::SignedAnotherHeader { server, height });
+            self.violations.push(Violation::SignedAnotherHeader { server, height });
         }
     }
 
@@ -151,7 +151,7 @@ impl Watch {
         self.voting.insert(server);
         let final_view = self.knowledge.owed(server, self.unheard);
         if executed_view < final_view {
-            self.misdeeds.push(Misdeed::VotedWhileBehind { server, executed_view, final_view });
+            self.violations.push(Violation::VotedWhileBehind { server, executed_view, final_view });
         }
         let Some(remembered) = self.doubts.remove(&server) else { return };
         let shown = self.knowledge.shown(server);

@@ -1,5 +1,5 @@
-//! Servers and phones must accept exactly the same certificates. Otherwise one faulty signer could have servers serve a
-//! header that no phone believes.
+//! Servers and clients must accept exactly the same certificates. Otherwise one faulty signer could have servers serve a
+//! header that no client believes.
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY, scalar::clamp_integer,
@@ -8,14 +8,14 @@ use sha2::{Digest as _, Sha512};
 use troth_model::{HeaderDomain, Height, Network, SecretKey};
 use troth_sim::Simulation;
 use troth_testkit::wasm_twin::Verifier;
-use troth_verify::{Certified, Validators};
+use troth_verify::{CertifiedHeader, Validators};
 
 const SIGNATURE: usize = 64;
 
 /// A certificate that real servers made, with the key of its last signer.
 struct Sample {
     network: Network,
-    certified: Certified,
+    certified: CertifiedHeader,
     last_signer: SecretKey,
 }
 
@@ -29,7 +29,7 @@ impl Sample {
         })
     }
 
-    /// Whether a server accepts it, and whether a phone does.
+    /// Whether a server accepts it, and whether a client does.
     fn verdicts(&self, certificate: &[u8]) -> (bool, bool) {
         let server = Validators::first(&self.network.founding)
             .check_certificate(&self.certified.header().id(), certificate)

@@ -80,7 +80,7 @@ impl Span {
         Ok(())
     }
 
-    /// Expressions are walked by recursion on a phone's small stack, and a server decodes none much deeper than this.
+    /// Expressions are walked by recursion on a client's small stack, and a server decodes none much deeper than this.
     pub fn check_depth(self, depth: usize) -> Checked<()> {
         const DEPTH_MAX: usize = troth_model::wire::NESTING_MAX - 16;
         if depth > DEPTH_MAX {

@@ -1,10 +1,10 @@
-//! SQL text to what the rest of Troth speaks. It runs on the phone, or a server could answer another question.
+//! SQL text to what the rest of Troth speaks. It runs on the client, or a server could answer another question.
 //!
 //! Text goes through three stages:
 //! 1. `grammar` reads it into `syntax`, and refuses what it does not understand.
 //! 2. `bind` looks up names and checks types, which gives [`Formula`]s.
 //! 3. `pushdown` moves all that it soundly can into scans, where summaries prove it cheaply. What is left of the
-//!    [`Plan`] is done on the phone.
+//!    [`Plan`] is done on the client.
 //!
 //! A [`Schema`] reads schema files into a catalogue, and a [`Splitter`] cuts a stream of text into statements.
 

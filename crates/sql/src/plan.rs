@@ -1,4 +1,4 @@
-//! A SELECT, ready to run: the scans to have proven, and what the phone then does with their rows.
+//! A SELECT, ready to run: the scans to have proven, and what the client then does with their rows.
 
 use std::ops::Range;
 
@@ -23,7 +23,7 @@ pub struct Plan {
     pub outputs: Vec<Formula>,
     pub headings: Vec<Heading>,
     pub distinct: bool,
-    /// What the phone sorts by. Empty if no order is asked for, or if the only scan's order is all it takes.
+    /// What the client sorts by. Empty if no order is asked for, or if the only scan's order is all it takes.
     pub order: Vec<SortKey>,
     /// Whether the first source is read in its scan's order, so that rows from a later batch of it sort later.
     pub read_in_order: bool,
@@ -113,7 +113,7 @@ impl Plan {
         self.sources.iter().map(|source| source.slots.len()).sum()
     }
 
-    /// Whether the windows' totals are proven by the only scan, beside its rows. Otherwise the phone adds them up.
+    /// Whether the windows' totals are proven by the only scan, beside its rows. Otherwise the client adds them up.
     pub fn totals_come_with_rows(&self) -> bool {
         self.sources[0].scan.rows.is_some() && self.sources[0].scan.totals.is_some()
     }

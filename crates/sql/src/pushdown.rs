@@ -1,4 +1,4 @@
-//! Moves work from the phone into scans, where summaries prove it without the rows. No move changes the answer.
+//! Moves work from the client into scans, where summaries prove it without the rows. No move changes the answer.
 
 mod choices;
 mod join;

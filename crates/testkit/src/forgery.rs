@@ -3,14 +3,14 @@
 //! - A [`Forgery`] is any reply, taken apart so that it can be edited.
 //! - An [`Insider`] knows every row, as a server does. It can prove a query in any way it likes, and knows the truth.
 //! - [`specimen`] is a small database and a set of questions to try them on.
-//! - A [`Whim`] makes up queries and lies about that database.
+//! - A [`FuzzInput`] makes up queries and lies about that database.
 
 mod fuzz_input;
 mod insider;
 mod pruned;
 pub mod specimen;
 
-pub use fuzz_input::Whim;
+pub use fuzz_input::FuzzInput;
 pub use insider::Insider;
 pub use pruned::{Node, Pruned};
 

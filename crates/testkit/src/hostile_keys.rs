@@ -1,6 +1,6 @@
 //! Keys that a member could choose in order to keep a table from being paged.
 
-use troth_database::{Genesis, GenesisError};
+use troth_database::{StateBuilder, StateBuilderError};
 use troth_model::{Cell, TableId, row, system::keys};
 
 /// Keys of `length` bytes that give a trie its deepest paths, with the longest seals beside them.
@@ -25,18 +25,18 @@ pub fn deepest(length: usize) -> Vec<Vec<u8>> {
 
 /// Adds a row and an old version of it, to a table whose first column is its primary key.
 pub fn add_with_history(
-    genesis: &mut Genesis,
+    genesis: &mut StateBuilder,
     table: TableId,
     key: &[u8],
     others: &[Cell],
-) -> Result<(), GenesisError> {
+) -> Result<(), StateBuilderError> {
     [[Cell::Int(0), Cell::Int(1)], [Cell::Int(1), Cell::Null]].iter().try_for_each(|version| {
         genesis.restore(table, &row::encode(&[version, &[Cell::Bytes(key)][..], others].concat()))
     })
 }
 
 /// Adds public keys of member 0 whose first 24 bytes are the same. Nobody holds them, so no member could grant them.
-pub fn add_public_keys_with_one_prefix(genesis: &mut Genesis, count: u64) -> Result<(), GenesisError> {
+pub fn add_public_keys_with_one_prefix(genesis: &mut StateBuilder, count: u64) -> Result<(), StateBuilderError> {
     (0..count).try_for_each(|n| {
         let key = [&[7; 24][..], &n.to_be_bytes()].concat();
         let row = [Cell::Int(0), Cell::Null, Cell::Bytes(&key), Cell::Int(0), Cell::Bytes(b"staff")];

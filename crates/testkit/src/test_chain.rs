@@ -5,13 +5,13 @@ mod session;
 mod test_client;
 
 pub use session::Ran;
-pub use test_client::Handset;
+pub use test_client::TestClient;
 
 use crate::{wasm_twin, wasm_twin::Verifier};
 use rayon::prelude::*;
 use std::{path::Path, sync::Arc, time::Duration};
-use troth_client::Intent;
-use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, Quota, State};
+use troth_client::TransactionBody;
+use troth_database::{Budget, Database, Inadmissible, ProveError, Quota, State, StateBuilder, StateBuilderError};
 use troth_model::{
     Catalogue, Committee, Coverage, Datum, Ending, Founding, Freshness, Header, Network, Nonce, Query, Receipt, Reply,
     Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction,
@@ -19,27 +19,27 @@ use troth_model::{
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{MemoryBudget, MemoryStore, Store, StoreError};
-use troth_verify::{Answer, AnswerBudget, Certified, Findings, Rejection, Trust, Verified};
+use troth_verify::{Answer, AnswerBudget, CertifiedHeader, Rejection, ScanResults, TrustAnchor, Verified};
 
 /// A clone stays at its height, and shares the database.
 #[derive(Clone)]
-pub struct Solo {
+pub struct TestChain {
     /// Make it small to force many pages.
     pub budget: Budget,
     pub network: Network,
-    pub trust: Trust,
+    pub trust: TrustAnchor,
     pub verifier: Verifier,
     pub database: Database,
     state: State,
     header: Header,
     /// The newest header, once there is a block.
-    certified: Option<Certified>,
+    certified: Option<CertifiedHeader>,
     head: Vec<u8>,
     servers: Vec<SecretKey>,
     salt: u128,
 }
 
-impl Solo {
+impl TestChain {
     pub const SERVERS: u8 = 12;
     /// The servers that sign each header.
     pub const QUORUM: [usize; 9] = [0, 1, 2, 3, 4, 5, 6, 7, 8];
@@ -63,33 +63,33 @@ impl Solo {
 
     pub fn with_rows(
         schema: &str,
-        rows: impl FnOnce(&mut Genesis) -> Result<(), GenesisError>,
-    ) -> Result<Self, GenesisError> {
+        rows: impl FnOnce(&mut StateBuilder) -> Result<(), StateBuilderError>,
+    ) -> Result<Self, StateBuilderError> {
         let mut tables = Schema::new();
         tables.read(schema).unwrap_or_else(|error| panic!("{error}"));
         Self::found(tables.finish(), Arc::new(MemoryStore::default()), &std::env::temp_dir(), 64 << 20, rows)
     }
 
     /// It starts at height 1, since the first state has no certificate.
-    pub fn found<E: From<GenesisError>>(
+    pub fn found<E: From<StateBuilderError>>(
         catalogue: Catalogue,
         store: Arc<dyn Store>,
         scratch: &Path,
         cache_bytes: u64,
-        rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<Self, E> {
         Self::load(catalogue, store.clone(), scratch, rows)?;
-        Ok(Self::open(store, MemoryBudget::of_cache(cache_bytes)).map_err(GenesisError::from)?)
+        Ok(Self::open(store, MemoryBudget::of_cache(cache_bytes)).map_err(StateBuilderError::from)?)
     }
 
     /// Fills an empty store with the members' keys and `rows`.
-    pub fn load<E: From<GenesisError>>(
+    pub fn load<E: From<StateBuilderError>>(
         catalogue: Catalogue,
         store: Arc<dyn Store>,
         scratch: &Path,
-        rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut genesis = Genesis::new(store, catalogue, scratch)?;
+        let mut genesis = StateBuilder::new(store, catalogue, scratch)?;
         (0..Self::MEMBERS).try_for_each(|member| genesis.add_key(member.into(), Self::key(member).public()))?;
         rows(&mut genesis)?;
         genesis.finish()?;
@@ -117,10 +117,10 @@ impl Solo {
         };
         let verifier = Verifier::new(&network).expect("the founding is sound");
         let (budget, trust, head) = (Budget::DEFAULT, verifier.trust().clone(), Vec::new());
-        let mut solo =
+        let mut test_chain =
             Self { budget, network, trust, verifier, database, state, header, certified: None, head, servers, salt: 0 };
-        solo.commit(&[]);
-        Ok(solo)
+        test_chain.commit(&[]);
+        Ok(test_chain)
     }
 
     pub fn key(member: u8) -> SecretKey {
@@ -152,14 +152,14 @@ impl Solo {
     }
 
     /// A transaction that expires in a minute.
-    pub fn sign(&mut self, key: &SecretKey, intent: impl Into<Intent>) -> SignedTransaction {
+    pub fn sign(&mut self, key: &SecretKey, intent: impl Into<TransactionBody>) -> SignedTransaction {
         self.salt += 1;
         self.sign_with_salt(key, self.salt, intent)
     }
 
     /// The same, for callers who sign side by side.
-    pub fn sign_with_salt(&self, key: &SecretKey, salt: u128, intent: impl Into<Intent>) -> SignedTransaction {
-        let Intent { reads, statements } = intent.into();
+    pub fn sign_with_salt(&self, key: &SecretKey, salt: u128, intent: impl Into<TransactionBody>) -> SignedTransaction {
+        let TransactionBody { reads, statements } = intent.into();
         let (salt, expiry) = (salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
         Transaction { signer: key.public(), salt, expiry, reads, statements }.sign(self.network.id, key)
     }
@@ -212,7 +212,7 @@ impl Solo {
         executed.left_out
     }
 
-    fn certify(&self, header: &Header) -> Certified {
+    fn certify(&self, header: &Header) -> CertifiedHeader {
         self.trust
             .certify(header.clone(), &self.certificate(header, "_HEADER", &Self::QUORUM))
             .expect("a quorum signed")
@@ -290,12 +290,12 @@ impl Solo {
     }
 
     /// What a phone would make of `reply`, whoever made it. The newest certificate is not checked again.
-    pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<Findings>, Rejection> {
+    pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<ScanResults>, Rejection> {
         self.verifier.check_reply(query, reply, self.certified.as_ref().filter(|_| reply.starts_with(&self.head)))
     }
 
     /// One honest reply, verified.
-    pub fn ask(&self, query: &Query) -> Verified<Findings> {
+    pub fn ask(&self, query: &Query) -> Verified<ScanResults> {
         let reply = self.reply(query).unwrap_or_else(|error| panic!("{error}: {query:?}"));
         self.check(query, &reply).unwrap_or_else(|error| panic!("an honest reply was refused: {error}: {query:?}"))
     }

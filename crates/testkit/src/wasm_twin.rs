@@ -1,7 +1,7 @@
 //! The wasm build, held to the verdicts of the native one. It has a 32-bit `usize`, a small stack, and panics that trap.
 //!
-//! If `TROTH_TWIN` is set, each case that a test gives to a [`Verifier`], to [`crate::Solo::select`] or to
-//! [`crate::Handset::select`] also goes to the module, which Node runs. The test panics unless both make the same of it,
+//! If `TROTH_TWIN` is set, each case that a test gives to a [`Verifier`], to [`crate::TestChain::select`] or to
+//! [`crate::TestClient::select`] also goes to the module, which Node runs. The test panics unless both make the same of it,
 //! down to the words of a refusal. So no forgery is written twice, and a new one is tried on wasm without more ado.
 //!
 //! ```text
@@ -12,7 +12,7 @@ mod node;
 mod phone;
 mod verifier;
 
-pub use phone::{Phone, assert_selects, ending};
+pub use phone::{WasmClient, assert_selects, ending};
 pub use verifier::{Verifier, show};
 
 use serde_json::Value as Json;

@@ -3,7 +3,7 @@
 use troth_database::work;
 use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Reason, Statement, TableId, Value};
 use troth_testkit::{
-    Solo,
+    TestChain,
     openhand::{SCHEMA, SOLVENCY},
 };
 
@@ -11,34 +11,37 @@ const FIRST_TABLE: TableId = TableId(3);
 
 #[test]
 fn five_thousand_rows_fit_in_one_transaction_and_scanning_them_a_hundred_times_does_not() {
-    let mut solo = Solo::new(&[SCHEMA, SOLVENCY].concat());
+    let mut test_chain = TestChain::new(&[SCHEMA, SOLVENCY].concat());
     let funds = Vec::from_iter((0..50).map(|id| format!("({id}, 1)"))).join(",");
-    assert_eq!(solo.write(1, &format!("INSERT INTO funds (id, charity) VALUES {funds}")), Ending::Committed);
+    assert_eq!(test_chain.write(1, &format!("INSERT INTO funds (id, charity) VALUES {funds}")), Ending::Committed);
     let row = |id: u64| format!("({id}, 1, {}, 'donation', {id}, {}, {id}, 1, 1, '{id:48}')", id % 50, id * 7919);
     let rows = Vec::from_iter((0..5000).map(row)).join(",");
-    assert_eq!(solo.write(1, &format!("INSERT INTO entries VALUES {rows}")), Ending::Committed);
+    assert_eq!(test_chain.write(1, &format!("INSERT INTO entries VALUES {rows}")), Ending::Committed);
 
-    let ending = solo.write(1, &"DELETE FROM entries WHERE memo = '';".repeat(100));
+    let ending = test_chain.write(1, &"DELETE FROM entries WHERE memo = '';".repeat(100));
     assert!(matches!(&ending, Ending::Rejected(why) if why.to_string().contains("too much work")), "{ending:?}");
 }
 
 /// The work that the statements would be charged in the next block, beyond that for their bytes.
-fn work_of(solo: &mut Solo, statements: Vec<Statement>) -> u64 {
-    let signed = solo.sign(&Solo::key(1), statements);
-    let time = solo.header().time.after(Solo::BLOCK_INTERVAL);
-    let executed = solo.database.execute(solo.state(), solo.header(), time, std::slice::from_ref(&signed)).unwrap();
+fn work_of(test_chain: &mut TestChain, statements: Vec<Statement>) -> u64 {
+    let signed = test_chain.sign(&TestChain::key(1), statements);
+    let time = test_chain.header().time.after(TestChain::BLOCK_INTERVAL);
+    let executed = test_chain
+        .database
+        .execute(test_chain.state(), test_chain.header(), time, std::slice::from_ref(&signed))
+        .unwrap();
     executed.work[&1] - work::least(&signed)
 }
 
-fn work_of_sql(solo: &mut Solo, sql: &str) -> u64 {
-    let statements = solo.statements(sql);
-    work_of(solo, statements)
+fn work_of_sql(test_chain: &mut TestChain, sql: &str) -> u64 {
+    let statements = test_chain.statements(sql);
+    work_of(test_chain, statements)
 }
 
 /// Row 1 has a short text and row 2 one of 65,000 bytes.
-fn short_and_long(rules: &str) -> Solo {
+fn short_and_long(rules: &str) -> TestChain {
     let schema = format!("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, memo TEXT); {rules}");
-    Solo::with_rows(&schema, |genesis| {
+    TestChain::with_rows(&schema, |genesis| {
         genesis.insert(FIRST_TABLE, [1.into(), 0.into(), "a".into()])?;
         genesis.insert(FIRST_TABLE, [2.into(), 0.into(), "a".repeat(65_000).as_str().into()])
     })
@@ -48,29 +51,31 @@ fn short_and_long(rules: &str) -> Solo {
 /// An independent review stopped the chain with this transaction, which was charged 441,000 units and took 4.7 s.
 #[test]
 fn a_short_pattern_is_charged_for_the_long_text_that_it_is_matched_against() {
-    let mut solo = short_and_long("");
-    let one = solo.statements("DELETE FROM t WHERE id = 2 AND memo LIKE '%ab'");
-    let matching = work_of(&mut solo, one.clone()) - work_of_sql(&mut solo, "DELETE FROM t WHERE id = 2 AND n = 1");
+    let mut test_chain = short_and_long("");
+    let one = test_chain.statements("DELETE FROM t WHERE id = 2 AND memo LIKE '%ab'");
+    let matching =
+        work_of(&mut test_chain, one.clone()) - work_of_sql(&mut test_chain, "DELETE FROM t WHERE id = 2 AND n = 1");
     assert!(matching > 1000, "{matching}");
-    assert_eq!(work_of(&mut solo, vec![one[0].clone(); 21_000]), work::TRANSACTION_MAX);
+    assert_eq!(work_of(&mut test_chain, vec![one[0].clone(); 21_000]), work::TRANSACTION_MAX);
 }
 
 #[test]
 fn a_look_up_is_charged_for_the_bytes_that_it_reads() {
-    let mut solo = short_and_long("");
-    let [short, long] = [1, 2].map(|id| work_of_sql(&mut solo, &format!("DELETE FROM t WHERE id = {id} AND n = 1")));
+    let mut test_chain = short_and_long("");
+    let [short, long] =
+        [1, 2].map(|id| work_of_sql(&mut test_chain, &format!("DELETE FROM t WHERE id = {id} AND n = 1")));
     assert!(short < 30 && long > 1000, "{short} {long}");
 }
 
 #[test]
 fn long_constants_are_charged_at_every_row() {
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
+    let mut test_chain = TestChain::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
         (0..100).try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into()]))
     })
     .unwrap();
     let constant = Expression::Value(Value::Bytes(vec![7; 250_000]));
     let condition = Condition::Formula(constant.clone(), Comparison::Less, constant);
-    assert!(work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }]) > 100 * 200);
+    assert!(work_of(&mut test_chain, vec![Statement::Delete { table: FIRST_TABLE, condition }]) > 100 * 200);
 }
 
 #[test]
@@ -80,9 +85,9 @@ fn a_tables_rules_are_charged_at_every_row_that_is_written() {
     assert!(update("ALTER TABLE t ADD CHECK (memo NOT LIKE '%aaaaaaaaab')") > plain + 5000);
     assert!(update("ALTER TABLE t ADD CHECK (n >= 0)") < plain + 10, "a rule that reads no text is not charged for it");
 
-    let mut solo = short_and_long(&"ALTER TABLE t ADD FOR EACH (n) CHECK (count(*) > 0);".repeat(50));
+    let mut test_chain = short_and_long(&"ALTER TABLE t ADD FOR EACH (n) CHECK (count(*) > 0);".repeat(50));
     let rows = Vec::from_iter((10..1010).map(|id| format!("({id}, 0)"))).join(",");
-    assert!(work_of_sql(&mut solo, &format!("INSERT INTO t (id, n) VALUES {rows}")) > 1000 * 50 * 2);
+    assert!(work_of_sql(&mut test_chain, &format!("INSERT INTO t (id, n) VALUES {rows}")) > 1000 * 50 * 2);
 }
 
 /// A key of ones in which only `bit` is clear. The keys of one `chain` make a path with a node for each.
@@ -90,8 +95,8 @@ fn deep_key(chain: u8, bit: usize) -> Vec<u8> {
     [vec![chain], vec![0xff; bit / 8], vec![!(0x80 >> (bit % 8))]].concat()
 }
 
-fn chains(count: u8, depth: usize) -> Solo {
-    Solo::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY)", |genesis| {
+fn chains(count: u8, depth: usize) -> TestChain {
+    TestChain::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY)", |genesis| {
         let mut keys = (1..=count).flat_map(|chain| (0..depth).map(move |bit| deep_key(chain, bit)));
         keys.try_for_each(|key| genesis.insert(FIRST_TABLE, [Value::Bytes(key)]))
     })
@@ -104,31 +109,31 @@ fn insert(keys: impl Iterator<Item = Vec<u8>>) -> Statement {
 
 #[test]
 fn every_deep_path_is_charged_even_if_its_change_is_rolled_back() {
-    let mut solo = chains(10, 1000);
+    let mut test_chain = chains(10, 1000);
     let below_each = insert((1..=10).map(|chain| deep_key(chain, 1000)));
-    assert!(work_of(&mut solo, vec![below_each.clone()]) > 10 * 1000);
+    assert!(work_of(&mut test_chain, vec![below_each.clone()]) > 10 * 1000);
     // The second INSERT repeats a key.
-    assert!(work_of(&mut solo, vec![below_each.clone(), below_each]) > 10 * 1000);
+    assert!(work_of(&mut test_chain, vec![below_each.clone(), below_each]) > 10 * 1000);
 }
 
 #[test]
 fn a_deep_path_that_many_rows_share_is_not_charged_for_each() {
-    let mut solo = chains(1, 600);
+    let mut test_chain = chains(1, 600);
     let below_it = insert((0..2000u16).map(|n| [deep_key(1, 600), n.to_be_bytes().into()].concat()));
-    assert!(work_of(&mut solo, vec![below_it]) < work::TRANSACTION_MAX / 2);
+    assert!(work_of(&mut test_chain, vec![below_it]) < work::TRANSACTION_MAX / 2);
 }
 
 #[test]
 fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
     // These rows are too large to be stored as combs, so each has a branch that the look-up must pass.
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY, memo TEXT)", |genesis| {
+    let mut test_chain = TestChain::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY, memo TEXT)", |genesis| {
         let row = |bit| [Value::Bytes(deep_key(1, bit)), "a".repeat(7000).as_str().into()];
         (0..2020).try_for_each(|bit| genesis.insert(FIRST_TABLE, row(bit)))
     })
     .unwrap();
     let [shallow, deep] = [1, 2019].map(|bit| {
         let condition = Condition::equal(ColumnId(2), Value::Bytes([deep_key(1, bit), vec![1]].concat()));
-        work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }])
+        work_of(&mut test_chain, vec![Statement::Delete { table: FIRST_TABLE, condition }])
     });
     assert!(shallow < 30 && deep > 1500, "{shallow} {deep}");
 }
@@ -136,26 +141,26 @@ fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
 /// These are the figures for a small table in docs/sql.md, under "The limit on work".
 #[test]
 fn the_documented_limit_is_the_real_one() {
-    let mut solo = Solo::new(&[SCHEMA, SOLVENCY].concat());
-    assert_eq!(solo.write(1, "INSERT INTO funds (id, charity) VALUES (0, 1)"), Ending::Committed);
+    let mut test_chain = TestChain::new(&[SCHEMA, SOLVENCY].concat());
+    assert_eq!(test_chain.write(1, "INSERT INTO funds (id, charity) VALUES (0, 1)"), Ending::Committed);
     let row = |id: u64| format!("({id}, 1, 0, 'donation', {id}, {}, {id}, 1, 1, '{id:48}')", id * 7919);
     for first in (0..100_000).step_by(4000) {
         let rows = Vec::from_iter((first..first + 4000).map(row)).join(",");
-        assert_eq!(solo.write(1, &format!("INSERT INTO entries VALUES {rows}")), Ending::Committed);
+        assert_eq!(test_chain.write(1, &format!("INSERT INTO entries VALUES {rows}")), Ending::Committed);
     }
     let update = |rows: u32| format!("UPDATE entries SET amount = amount + 1 WHERE id < {rows}");
     let read = |rows: u32| format!("DELETE FROM entries WHERE id < {rows} AND memo = ''");
     for (fits, too_large) in [(update(2000), update(4000)), (read(60_000), read(100_000))] {
-        assert_eq!(solo.write(1, &fits), Ending::Committed, "{fits}");
-        let Ending::Rejected(reason) = solo.write(1, &too_large) else { panic!("{too_large} committed") };
+        assert_eq!(test_chain.write(1, &fits), Ending::Committed, "{fits}");
+        let Ending::Rejected(reason) = test_chain.write(1, &too_large) else { panic!("{too_large} committed") };
         assert_eq!(reason, Reason::TooMuchWork { limit: 600_000 });
         assert!(reason.to_string().contains("split it"), "{reason}");
     }
 }
 
 /// A table of 100 segments, each of which has `rows` rows with even ids.
-fn segments_of(rows: i64) -> Solo {
-    Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
+fn segments_of(rows: i64) -> TestChain {
+    TestChain::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
         let mut ids = (0..100).flat_map(|segment| (0..rows).map(move |n| segment << 20 | (2 * n)));
         ids.try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into()]))
     })
@@ -186,9 +191,9 @@ fn inserts_below_a_chain_are_charged_for_each_segment_that_they_split_off() {
 
 #[test]
 fn deletes_are_charged_for_each_segment_that_they_rebuild() {
-    let mut solo = segments_of(478);
+    let mut test_chain = segments_of(478);
     let mut delete = |ids: Vec<i64>| {
-        work_of_sql(&mut solo, &String::from_iter(ids.iter().map(|id| format!("DELETE FROM t WHERE id = {id};"))))
+        work_of_sql(&mut test_chain, &String::from_iter(ids.iter().map(|id| format!("DELETE FROM t WHERE id = {id};"))))
     };
     let together = delete((0..100).map(|n| 2 * n).collect());
     let apart = delete((0..100).map(|segment| segment << 20).collect());
@@ -198,27 +203,28 @@ fn deletes_are_charged_for_each_segment_that_they_rebuild() {
 /// In a tall subtree nearly every row is a page of its own, so any change to the base hashes all of it again.
 #[test]
 fn a_change_below_a_tall_subtree_is_charged_for_all_of_it() {
-    let mut solo = chains(10, 500);
+    let mut test_chain = chains(10, 500);
     let delete = |chain| {
         let condition = Condition::equal(ColumnId(2), Value::Bytes(deep_key(chain, 499)));
         Statement::Delete { table: FIRST_TABLE, condition }
     };
-    assert!(work_of(&mut solo, (1..=10).map(delete).collect()) > 10 * 500);
+    assert!(work_of(&mut test_chain, (1..=10).map(delete).collect()) > 10 * 500);
 }
 
 /// An independent review made such deletes take 3.3 µs for each unit, and twice that in a table with many indexes.
 #[test]
 fn a_delete_that_unites_two_segments_is_charged_for_both() {
     let work = |neighbour_rows: i64, rolled_back: &str| {
-        let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
+        let mut test_chain = TestChain::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
             let ids = (0..neighbour_rows).chain(512..516);
             ids.into_iter().try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into()]))
         })
         .unwrap();
         let block = [(2, rolled_back), (1, "DELETE FROM t WHERE id = 512")]
-            .map(|(member, sql)| solo.sign(&Solo::key(member), solo.statements(sql)));
-        let time = solo.header().time.after(Solo::BLOCK_INTERVAL);
-        solo.database.execute(solo.state(), solo.header(), time, &block).unwrap().work[&1] - work::least(&block[1])
+            .map(|(member, sql)| test_chain.sign(&TestChain::key(member), test_chain.statements(sql)));
+        let time = test_chain.header().time.after(TestChain::BLOCK_INTERVAL);
+        test_chain.database.execute(test_chain.state(), test_chain.header(), time, &block).unwrap().work[&1]
+            - work::least(&block[1])
     };
     // An insert that is rolled back must not make the segment look too heavy to unite.
     for rolled_back in ["DELETE FROM t WHERE id = -1", "INSERT INTO t VALUES (600), (600)"] {
@@ -230,11 +236,11 @@ fn a_delete_that_unites_two_segments_is_charged_for_both() {
 
 #[test]
 fn a_delete_that_is_rolled_back_does_not_hide_a_later_split() {
-    let mut solo = segments_of(511);
+    let mut test_chain = segments_of(511);
     let block = [(2, "DELETE FROM t WHERE id = 0; INSERT INTO t VALUES (2)"), (1, "INSERT INTO t VALUES (1)")]
-        .map(|(member, sql)| solo.sign(&Solo::key(member), solo.statements(sql)));
-    let time = solo.header().time.after(Solo::BLOCK_INTERVAL);
-    let work = solo.database.execute(solo.state(), solo.header(), time, &block).unwrap().work[&1];
+        .map(|(member, sql)| test_chain.sign(&TestChain::key(member), test_chain.statements(sql)));
+    let time = test_chain.header().time.after(TestChain::BLOCK_INTERVAL);
+    let work = test_chain.database.execute(test_chain.state(), test_chain.header(), time, &block).unwrap().work[&1];
     assert!(work > 450, "{work}");
 }
 
@@ -244,11 +250,11 @@ fn a_scan_is_charged_for_the_bytes_of_each_segment_that_it_enters() {
     let work = |memo_bytes: usize| {
         let schema = "CREATE TABLE t (id BIGINT, n BIGINT, memo TEXT, PRIMARY KEY (id) INCLUDE (n))";
         let memo = Value::from("a".repeat(memo_bytes).as_str());
-        let mut solo = Solo::with_rows(schema, |genesis| {
+        let mut test_chain = TestChain::with_rows(schema, |genesis| {
             (0..200).try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into(), (id % 2 * 2).into(), memo.clone()]))
         })
         .unwrap();
-        work_of_sql(&mut solo, "DELETE FROM t WHERE n = 1")
+        work_of_sql(&mut test_chain, "DELETE FROM t WHERE n = 1")
     };
     assert!(work(30_000) > work(1) + 100 * 50, "{} {}", work(30_000), work(1));
 }
@@ -258,7 +264,7 @@ fn a_scan_is_charged_for_the_bytes_of_each_segment_that_it_enters() {
 fn whatever_opens_a_comb_is_charged_for_all_its_links() {
     // Above the segment at the bottom there are 4 links, which stay in the crown, or 204, which make one comb.
     let [plain, comb] = [516, 716].map(|depth| {
-        let mut solo = chains(1, depth);
+        let mut test_chain = chains(1, depth);
         let absent = Value::Bytes([deep_key(1, 1), vec![1]].concat());
         let delete = |condition| Statement::Delete { table: FIRST_TABLE, condition };
         [
@@ -266,7 +272,7 @@ fn whatever_opens_a_comb_is_charged_for_all_its_links() {
             delete(Condition::Compare(ColumnId(2), Comparison::Less, absent)),
             insert([deep_key(1, depth)].into_iter()),
         ]
-        .map(|statement| work_of(&mut solo, vec![statement]))
+        .map(|statement| work_of(&mut test_chain, vec![statement]))
     });
     assert!(plain.iter().zip(comb).all(|(plain, comb)| comb > plain + 200), "{plain:?} {comb:?}");
 }

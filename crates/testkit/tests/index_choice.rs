@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use troth_model::{Datum, Ending};
 use troth_testkit::{
-    Solo,
+    TestChain,
     workload::{Class, Ledger, Scale},
 };
 
@@ -20,16 +20,18 @@ const SCHEMA: &str = "
 
 static LEDGER: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(1, Scale { funds: 200, ..Scale::full(ROWS) }));
 
-fn entries() -> Solo {
-    Solo::with_rows(SCHEMA, |genesis| {
+fn entries() -> TestChain {
+    TestChain::with_rows(SCHEMA, |genesis| {
         let table = genesis.catalogue().find("entries").unwrap().0;
         (0..ROWS).try_for_each(|id| genesis.insert(table, LEDGER.entry(id).values()))
     })
     .unwrap()
 }
 
-fn index_for(solo: &Solo, sql: &str) -> String {
-    let Datum::Text(index) = &solo.select(&format!("EXPLAIN {sql}")).rows[0][1] else { panic!("it names an index") };
+fn index_for(test_chain: &TestChain, sql: &str) -> String {
+    let Datum::Text(index) = &test_chain.select(&format!("EXPLAIN {sql}")).rows[0][1] else {
+        panic!("it names an index")
+    };
     index.to_string()
 }
 
@@ -49,19 +51,19 @@ const PLANS: [(&str, &str); 10] = [
 
 #[test]
 fn the_index_that_leaves_fewest_rows_is_chosen_and_extreme_rows_do_not_change_it() {
-    let mut solo = entries();
-    let assert_plans = |solo: &Solo| {
-        PLANS.iter().for_each(|(index, sql)| assert_eq!(index_for(solo, sql), *index, "{sql}"));
+    let mut test_chain = entries();
+    let assert_plans = |test_chain: &TestChain| {
+        PLANS.iter().for_each(|(index, sql)| assert_eq!(index_for(test_chain, sql), *index, "{sql}"));
         for question in (0..100).map(|n| LEDGER.question(n, 0, &Class::ALL)) {
             let index = match question.class() {
                 Class::Mine => "by_party",
                 Class::Row => "entries_pkey",
                 _ => "audit",
             };
-            assert_eq!(index_for(solo, &question.sql()), index, "{question:?}");
+            assert_eq!(index_for(test_chain, &question.sql()), index, "{question:?}");
         }
     };
-    assert_plans(&solo);
+    assert_plans(&test_chain);
 
     for (n, column) in ["id", "fund", "party", "country", "charity"].into_iter().enumerate() {
         for (id, extreme) in [(2 * n + 1, i64::MAX), (2 * n + 2, -i64::MAX)] {
@@ -69,13 +71,13 @@ fn the_index_that_leaves_fewest_rows_is_chosen_and_extreme_rows_do_not_change_it
                 "INSERT INTO entries VALUES (-{id}, 39, 39, 'donation', 1, '2026-12-01', 0, 0, 0, '');
                  UPDATE entries SET {column} = {extreme} WHERE id = -{id}"
             );
-            assert_eq!(solo.write(39, &write), Ending::Committed);
+            assert_eq!(test_chain.write(39, &write), Ending::Committed);
         }
-        assert_plans(&solo);
+        assert_plans(&test_chain);
         // By the wrong index, the guards would scan the busiest fund until they ran out of work.
         let guard =
             "ASSERT NOT EXISTS (SELECT * FROM entries WHERE fund = 0 AND kind = 'donation' AND party = 313131);";
-        assert_eq!(solo.write(0, &guard.repeat(20)), Ending::Committed);
+        assert_eq!(test_chain.write(0, &guard.repeat(20)), Ending::Committed);
     }
 }
 
@@ -87,11 +89,11 @@ fn a_foreign_key_to_a_unique_key_needs_no_counting() {
         CREATE INDEX ON parents (owner) INCLUDE (code);
         CREATE TABLE children (id BIGINT PRIMARY KEY, code BIGINT, owner BIGINT,
             FOREIGN KEY (code, owner) REFERENCES parents (code, owner));";
-    let mut solo = Solo::with_rows(schema, |genesis| {
+    let mut test_chain = TestChain::with_rows(schema, |genesis| {
         let table = genesis.catalogue().find("parents").unwrap().0;
         (0..5000).try_for_each(|id: i64| genesis.insert(table, [id.into(), id.into(), (id % 40).into()]))
     })
     .unwrap();
     let rows = Vec::from_iter((0..5000).map(|id| format!("({id}, {id}, {})", id % 40))).join(",");
-    assert_eq!(solo.write(1, &format!("INSERT INTO children VALUES {rows}")), Ending::Committed);
+    assert_eq!(test_chain.write(1, &format!("INSERT INTO children VALUES {rows}")), Ending::Committed);
 }

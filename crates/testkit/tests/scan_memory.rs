@@ -2,7 +2,7 @@
 
 use peak_alloc::PeakAlloc;
 use troth_model::{Datum, Ending, TableId, Value};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
@@ -20,17 +20,18 @@ fn a_scan_that_opens_every_segment_and_reads_no_row_does_not_hold_them_all() {
     // Each segment is two large rows, with 0 and 10. Its bounds include 5, so it has to be opened.
     let schema = "CREATE TABLE t (id BIGINT, n BIGINT, memo TEXT, PRIMARY KEY (id) INCLUDE (n))";
     let memo = "a".repeat(30_000);
-    let mut solo = Solo::with_rows(schema, |genesis| {
+    let mut test_chain = TestChain::with_rows(schema, |genesis| {
         let row = |id: i64| [id.into(), if id % 4000 == 1 { 5 } else { id % 2 * 10 }.into(), memo.as_str().into()];
         (0..10_000).try_for_each(|id| genesis.insert(TableId(3), row(id)))
     })
     .unwrap();
 
     let found = [1, 4001, 8001].map(|id| vec![Datum::Integer(id)]);
-    let query = peak_mebibytes(|| assert_eq!(solo.select("SELECT id FROM t WHERE n = 5 ORDER BY id").rows, found));
-    let delete = peak_mebibytes(|| assert_eq!(solo.write(1, "DELETE FROM t WHERE n = 5"), Ending::Committed));
+    let query =
+        peak_mebibytes(|| assert_eq!(test_chain.select("SELECT id FROM t WHERE n = 5 ORDER BY id").rows, found));
+    let delete = peak_mebibytes(|| assert_eq!(test_chain.write(1, "DELETE FROM t WHERE n = 5"), Ending::Committed));
     assert!(query < 220 && delete < 32, "{query} {delete}");
-    drop(solo);
+    drop(test_chain);
     combs_are_paged_and_released();
 }
 
@@ -40,13 +41,13 @@ fn combs_are_paged_and_released() {
     let key = |path: u8, bit: usize| [vec![path], vec![0xff; bit / 8], vec![!(0x80 >> (bit % 8))]].concat();
     let keys = Vec::from_iter((1..=12).flat_map(|path| (0..DEPTH).map(move |bit| key(path, bit))));
     let memo = "a".repeat(6000);
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY, memo TEXT)", |genesis| {
+    let mut test_chain = TestChain::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY, memo TEXT)", |genesis| {
         keys.iter().try_for_each(|key| genesis.insert(TableId(3), [Value::Bytes(key.clone()), memo.as_str().into()]))
     })
     .unwrap();
 
-    let query = peak_mebibytes(|| assert_eq!(solo.select("SELECT id FROM t ORDER BY id").rows.len(), keys.len()));
+    let query = peak_mebibytes(|| assert_eq!(test_chain.select("SELECT id FROM t ORDER BY id").rows.len(), keys.len()));
     let delete = "DELETE FROM t WHERE id < '\\x02' AND memo = ''";
-    let delete = peak_mebibytes(|| assert_eq!(solo.write(1, delete), Ending::Committed));
+    let delete = peak_mebibytes(|| assert_eq!(test_chain.write(1, delete), Ending::Committed));
     assert!(query < 220 && delete < 64, "{query} {delete}");
 }

@@ -11,7 +11,7 @@ use troth_model::{
     Request, Scan, SignedTransaction, Sort, TimeReading, Timestamp, proof::PieceHead, row, system::receipts, wire,
 };
 use troth_testkit::{
-    Solo,
+    TestChain,
     forgery::{Forgery, Insider, specimen},
     wasm_twin::{Verifier, show},
 };
@@ -64,18 +64,19 @@ fn judge_fork(verifier: &Verifier, evidence: &[u8]) -> Json {
 
 /// With one case on each line. What a case expects is first held to a plain scan.
 fn write() -> String {
-    let mut solo = specimen::database();
+    let mut test_chain = specimen::database();
     let sql = "INSERT INTO funds VALUES (-1, 'é', NULL); UPDATE entries SET amount = amount * 2 WHERE memo LIKE 'a%'";
-    let transaction = solo.sign(&Solo::key(0), solo.statements(sql));
+    let transaction = test_chain.sign(&TestChain::key(0), test_chain.statements(sql));
     let (id, signed) = (transaction.id().to_string(), hex::encode(transaction.bytes()));
     let transaction = json!({ "signed": signed, "id": id, "body": SignedTransaction::body_hash(&[transaction]) });
 
-    let insider = Insider::new(&solo);
-    let start = Reply::head(solo.header(), &solo.certificate(solo.header(), "_HEADER", &Solo::QUORUM));
+    let insider = Insider::new(&test_chain);
+    let start =
+        Reply::head(test_chain.header(), &test_chain.certificate(test_chain.header(), "_HEADER", &TestChain::QUORUM));
     let case = |(name, query, forgery): (&str, Query, Forgery)| {
         let (reply, own_start) = (forgery.encode(), Reply::head(&forgery.header, &forgery.certificate));
         let expect = insider.check(&query, &reply).map_or(json!("refused"), |findings| show(&findings));
-        let request = hex::encode(Request::new(Height(0), solo.catalogue().hash(), query).encode());
+        let request = hex::encode(Request::new(Height(0), test_chain.catalogue().hash(), query).encode());
         let rest = hex::encode(&reply[own_start.len()..]);
         let mut case = json!({ "name": name, "request": request, "rest": rest, "expect": expect });
         if own_start != start {
@@ -84,20 +85,20 @@ fn write() -> String {
         case.to_string()
     };
     let cases: Vec<_> = truths(&insider).into_iter().chain(lies(&insider)).map(case).collect();
-    let (network, start, cases) = (json!(solo.network), hex::encode(&start), cases.join(",\n"));
-    let (readings, forks) = (readings(&solo).join(",\n"), forks().join(",\n"));
+    let (network, start, cases) = (json!(test_chain.network), hex::encode(&start), cases.join(",\n"));
+    let (readings, forks) = (readings(&test_chain).join(",\n"), forks().join(",\n"));
     format!(
         "{{\"format\": {FORMAT},\n\"network\": {network},\n\"transaction\": {transaction},\n\"start\": \"{start}\",\n\
          \"cases\": [\n{cases}\n],\n\"readings\": [\n{readings}\n],\n\"forks\": [\n{forks}\n]}}\n"
     )
 }
 
-fn readings(solo: &Solo) -> Vec<String> {
+fn readings(test_chain: &TestChain) -> Vec<String> {
     let nonce = Nonce([7; 32]);
     let of = |nonce, stamps: &[(u16, u64)]| {
-        solo.reading(
+        test_chain.reading(
             nonce,
-            &Vec::from_iter(stamps.iter().map(|&(server, ms)| (server, Timestamp(Solo::FOUNDED.0 + ms)))),
+            &Vec::from_iter(stamps.iter().map(|&(server, ms)| (server, Timestamp(TestChain::FOUNDED.0 + ms)))),
         )
     };
     let cases = [
@@ -111,7 +112,8 @@ fn readings(solo: &Solo) -> Vec<String> {
         ("another nonce", of(Nonce([8; 32]), &[(0, 0), (1, 0), (2, 0), (3, 0)])),
     ];
     let case = |(name, reading): (&str, TimeReading)| {
-        let (expect, reading) = (judge_reading(&solo.verifier, nonce, &reading), hex::encode(wire::encode(&reading)));
+        let (expect, reading) =
+            (judge_reading(&test_chain.verifier, nonce, &reading), hex::encode(wire::encode(&reading)));
         json!({ "name": name, "nonce": hex::encode(nonce.0), "reading": reading, "expect": expect }).to_string()
     };
     cases.map(case).into()
@@ -124,20 +126,21 @@ fn forks() -> Vec<String> {
     theirs.write(0, "DELETE FROM funds");
     let (mut first, floor, mut cases) = (Vec::new(), ours.header().height, Vec::new());
     wire::put(&mut first, ours.header());
-    wire::put_bytes(&mut first, &ours.certificate(ours.header(), "_HEADER", &Solo::QUORUM));
+    wire::put_bytes(&mut first, &ours.certificate(ours.header(), "_HEADER", &TestChain::QUORUM));
     for gap in 0..3 {
-        for (history, solo) in [("its own", &mut ours), ("another", &mut theirs)] {
+        for (history, test_chain) in [("its own", &mut ours), ("another", &mut theirs)] {
             let request = Request { catching_up: true, ..Request::new(floor, Hash::default(), Header::query(floor)) };
-            let bytes = solo.serve(&request, Solo::FOUNDED).unwrap();
+            let bytes = test_chain.serve(&request, TestChain::FOUNDED).unwrap();
             let Reply { header, certificate, catalogue, lineage, .. } = Reply::decode(&bytes).unwrap();
             let mut evidence = [first.clone(), wire::encode(&header)].concat();
             for part in [certificate, if lineage.is_empty() { &[] } else { catalogue }, lineage] {
                 wire::put_bytes(&mut evidence, part);
             }
-            let (name, expect) = (format!("{gap} higher in {history} history"), judge_fork(&solo.verifier, &evidence));
+            let (name, expect) =
+                (format!("{gap} higher in {history} history"), judge_fork(&test_chain.verifier, &evidence));
             assert_eq!(expect == "fork", history == "another");
             cases.push(json!({ "name": name, "evidence": hex::encode(evidence), "expect": expect }).to_string());
-            solo.commit(&[]);
+            test_chain.commit(&[]);
         }
     }
     cases
@@ -155,15 +158,19 @@ fn ending(end: Cursor) -> impl Fn(&Scan) -> PieceHead {
 
 fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
     let honest = |name, query: Query| (name, query.clone(), insider.honest(&query));
-    let mut cases: Cases = specimen::QUESTIONS.map(|sql| honest(sql, specimen::query(insider.solo, sql))).into();
-    let receipt = Receipt::from_row(insider.solo.network.id, &row::cells(&insider.rows(receipts::TABLE)[0])).unwrap();
+    let mut cases: Cases = specimen::QUESTIONS.map(|sql| honest(sql, specimen::query(insider.test_chain, sql))).into();
+    let receipt =
+        Receipt::from_row(insider.test_chain.network.id, &row::cells(&insider.rows(receipts::TABLE)[0])).unwrap();
     cases.push(honest("a receipt", Receipt::query(receipt.id)));
 
     let (_, mut query, reply) = cases[0].clone();
     cases.push((
         "with its catalogue",
         query.clone(),
-        Forgery { catalogue: insider.solo.catalogue().with_proof(insider.solo.state().tries()), ..reply.clone() },
+        Forgery {
+            catalogue: insider.test_chain.catalogue().with_proof(insider.test_chain.state().tries()),
+            ..reply.clone()
+        },
     ));
     cases.push(("with nothing sealed", query.clone(), insider.opened(&reply)));
     cases.push(("a first piece", query.clone(), insider.prove(&query, ending(cut(2, 2)))));
@@ -175,7 +182,7 @@ fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
 }
 
 fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
-    let (solo, ask) = (insider.solo, |sql: &str| specimen::query(insider.solo, sql));
+    let (test_chain, ask) = (insider.test_chain, |sql: &str| specimen::query(insider.test_chain, sql));
     let audit = ask(specimen::AUDIT);
     let edited = |name, edit: &dyn Fn(&mut Forgery, usize)| {
         let mut forgery = insider.honest(&audit);
@@ -184,12 +191,12 @@ fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
         (name, audit.clone(), forgery)
     };
     let signed = |name, kind, signers: &[usize]| {
-        edited(name, &|forgery, _| forgery.certificate = solo.certificate(solo.header(), kind, signers))
+        edited(name, &|forgery, _| forgery.certificate = test_chain.certificate(test_chain.header(), kind, signers))
     };
     let other = |name, ours, theirs| (name, ask(ours), insider.honest(&ask(theirs)));
     let mut resumed = audit.clone();
     resumed.scans[0].resume(cut(2, 2));
-    let dated = Query { as_of: Moment::Time(Timestamp(solo.header().time.0 - 1)), ..audit.clone() };
+    let dated = Query { as_of: Moment::Time(Timestamp(test_chain.header().time.0 - 1)), ..audit.clone() };
     vec![
         edited("a row behind its true seal", &|forgery, at| forgery.trie().seal(at)),
         edited("a row dropped", &|forgery, at| forgery.trie().remove(at)),
@@ -197,9 +204,9 @@ fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
         edited("bytes after the end", &|forgery, _| forgery.trie().path.push(Hash::default())),
         edited("a later time", &|forgery, _| forgery.header.time.0 += 1),
         edited("a limit that was not asked for", &|forgery, _| forgery.pieces[0].head.last = Some(vec![9.into()])),
-        signed("eight signers", "_HEADER", &Solo::QUORUM[1..]),
+        signed("eight signers", "_HEADER", &TestChain::QUORUM[1..]),
         signed("a signer twice", "_HEADER", &[0, 0, 1, 2, 3, 4, 5, 6, 7]),
-        signed("signatures in the domain of consensus", "_FINALIZE", &Solo::QUORUM),
+        signed("signatures in the domain of consensus", "_FINALIZE", &TestChain::QUORUM),
         other("another table", "SELECT * FROM funds", "SELECT * FROM nothing"),
         other("a short page", "SELECT * FROM entries LIMIT 2", "SELECT * FROM entries LIMIT 1"),
         other("a sum from bounds", "SELECT SUM(id) FROM entries", "SELECT MAX(id) FROM entries"),

@@ -1,12 +1,12 @@
 //! What blocks do to the tables, seen through verified answers.
 
 use std::{sync::Arc, time::Duration};
-use troth_database::{Database, GenesisError, Inadmissible};
+use troth_database::{Database, Inadmissible, StateBuilderError};
 use troth_model::{
     ColumnId, Condition, Ending, Expression, Height, Moment, Order, Query, Rows, Scan, SecretKey, Statement, TableId,
     Transaction, Value, Version, Versions, system,
 };
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 use troth_trie::{DiskStore, MemoryBudget, MemoryStore};
 
 const SCHEMA: &str = "
@@ -17,53 +17,54 @@ const SCHEMA: &str = "
     CREATE TABLE notes (id TEXT PRIMARY KEY, account BIGINT REFERENCES accounts (id));";
 const ACCOUNTS: TableId = TableId(3);
 
-fn scan(solo: &Solo, as_of: Moment, versions: Versions) -> Vec<Vec<Value>> {
-    let order = Order::total([], solo.catalogue().table(ACCOUNTS).unwrap(), versions);
+fn scan(test_chain: &TestChain, as_of: Moment, versions: Versions) -> Vec<Vec<Value>> {
+    let order = Order::total([], test_chain.catalogue().table(ACCOUNTS).unwrap(), versions);
     let scan = Scan { versions, rows: Some(Rows { order, limit: None }), ..Scan::new(ACCOUNTS, Condition::TRUE) };
-    solo.ask(&Query { as_of, scans: vec![scan] }).into_inner().pieces.remove(0).rows
+    test_chain.ask(&Query { as_of, scans: vec![scan] }).into_inner().pieces.remove(0).rows
 }
 
 /// Each live account's id and balance.
-fn balances(solo: &Solo, as_of: Moment) -> Vec<(i64, i64)> {
+fn balances(test_chain: &TestChain, as_of: Moment) -> Vec<(i64, i64)> {
     let int = |value: &Value| value.cell().int().unwrap();
-    scan(solo, as_of, Versions::Live).iter().map(|row| (int(&row[2]), int(&row[4]))).collect()
+    scan(test_chain, as_of, Versions::Live).iter().map(|row| (int(&row[2]), int(&row[4]))).collect()
 }
 
-fn two_accounts() -> Solo {
-    let mut solo = Solo::new(SCHEMA);
-    assert_eq!(solo.write(1, "INSERT INTO accounts VALUES (1, 1, 100, 'one')"), Ending::Committed);
+fn two_accounts() -> TestChain {
+    let mut test_chain = TestChain::new(SCHEMA);
+    assert_eq!(test_chain.write(1, "INSERT INTO accounts VALUES (1, 1, 100, 'one')"), Ending::Committed);
     assert_eq!(
-        solo.write(2, "INSERT INTO accounts VALUES (2, 2, 200, 'two'); INSERT INTO notes VALUES ('a', 2)"),
+        test_chain.write(2, "INSERT INTO accounts VALUES (2, 2, 200, 'two'); INSERT INTO notes VALUES ('a', 2)"),
         Ending::Committed
     );
-    solo
+    test_chain
 }
 
 #[test]
 fn old_versions_stay_in_the_history() {
-    let mut solo = two_accounts();
-    let (before, time) = (solo.header().height, solo.header().time);
-    solo.write(1, "UPDATE accounts SET balance = balance + 1 WHERE id = 1; UPDATE accounts SET balance = balance * 2 WHERE owner = 1");
-    let updated = solo.header().height;
-    solo.write(1, "DELETE FROM accounts WHERE balance > 200");
+    let mut test_chain = two_accounts();
+    let (before, time) = (test_chain.header().height, test_chain.header().time);
+    test_chain.write(1, "UPDATE accounts SET balance = balance + 1 WHERE id = 1; UPDATE accounts SET balance = balance * 2 WHERE owner = 1");
+    let updated = test_chain.header().height;
+    test_chain.write(1, "DELETE FROM accounts WHERE balance > 200");
 
-    assert_eq!(balances(&solo, Moment::Now), [(2, 200)]);
-    assert_eq!(balances(&solo, Moment::Height(updated)), [(1, 202), (2, 200)]);
-    assert_eq!(balances(&solo, Moment::Height(before)), [(1, 100), (2, 200)]);
-    assert_eq!(balances(&solo, Moment::Time(time.after(Duration::from_millis(249)))), [(1, 100), (2, 200)]);
-    assert_eq!(balances(&solo, Moment::Height(Height(0))), []);
+    assert_eq!(balances(&test_chain, Moment::Now), [(2, 200)]);
+    assert_eq!(balances(&test_chain, Moment::Height(updated)), [(1, 202), (2, 200)]);
+    assert_eq!(balances(&test_chain, Moment::Height(before)), [(1, 100), (2, 200)]);
+    assert_eq!(balances(&test_chain, Moment::Time(time.after(Duration::from_millis(249)))), [(1, 100), (2, 200)]);
+    assert_eq!(balances(&test_chain, Moment::Height(Height(0))), []);
 
     // The balance of 101 was made and replaced in one transaction, so nobody ever saw it.
     let at = |height| Value::Int(Version::new(Height(height), 0).0);
-    let lives = |as_of| scan(&solo, as_of, Versions::All).into_iter().map(|row| row[..2].to_vec()).collect::<Vec<_>>();
+    let lives =
+        |as_of| scan(&test_chain, as_of, Versions::All).into_iter().map(|row| row[..2].to_vec()).collect::<Vec<_>>();
     assert_eq!(lives(Moment::Now), [[at(2), at(4)], [at(4), at(5)], [at(3), Value::Null]]);
     assert_eq!(lives(Moment::Height(updated)), [[at(2), at(4)], [at(4), Value::Null], [at(3), Value::Null]]);
 }
 
 #[test]
 fn a_transaction_that_breaks_a_rule_changes_nothing() {
-    let mut solo = two_accounts();
-    let before = scan(&solo, Moment::Now, Versions::All);
+    let mut test_chain = two_accounts();
+    let before = scan(&test_chain, Moment::Now, Versions::All);
     let long_key = format!("INSERT INTO notes VALUES ('{}', 1)", "k".repeat(600));
     let long_row = format!("INSERT INTO accounts VALUES (7, 1, 0, '{}')", "k".repeat(70_000));
     for (sql, reason) in [
@@ -85,15 +86,15 @@ fn a_transaction_that_breaks_a_rule_changes_nothing() {
         let sql = format!(
             "INSERT INTO accounts VALUES (9, 1, 9, NULL); UPDATE accounts SET balance = 5 WHERE owner = 1; {sql}"
         );
-        let ending = solo.write(1, &sql);
+        let ending = test_chain.write(1, &sql);
         assert!(matches!(&ending, Ending::Rejected(why) if why.to_string().contains(reason)), "{sql:.200}: {ending:?}");
-        assert_eq!(scan(&solo, Moment::Now, Versions::All), before, "{sql:.200}");
+        assert_eq!(scan(&test_chain, Moment::Now, Versions::All), before, "{sql:.200}");
     }
 }
 
 #[test]
 fn statements_made_by_hand_are_rejected_too() {
-    let mut solo = two_accounts();
+    let mut test_chain = two_accounts();
     let insert = |table, row: Vec<Value>| Statement::Insert { table, rows: vec![row] };
     let set = |column, value: Value| Statement::Update {
         table: ACCOUNTS,
@@ -113,46 +114,50 @@ fn statements_made_by_hand_are_rejected_too() {
         set(ColumnId::UNTIL, 0.into()),
         set(ColumnId(200), 0.into()),
     ] {
-        let transaction = solo.sign(&Solo::key(1), vec![statement.clone()]);
-        solo.commit(std::slice::from_ref(&transaction));
-        assert!(matches!(solo.receipt(transaction.id()).unwrap().ending, Ending::Rejected(_)), "{statement:?}");
+        let transaction = test_chain.sign(&TestChain::key(1), vec![statement.clone()]);
+        test_chain.commit(std::slice::from_ref(&transaction));
+        assert!(matches!(test_chain.receipt(transaction.id()).unwrap().ending, Ending::Rejected(_)), "{statement:?}");
     }
-    assert_eq!(balances(&solo, Moment::Now), [(1, 100), (2, 200)]);
+    assert_eq!(balances(&test_chain, Moment::Now), [(1, 100), (2, 200)]);
 }
 
 #[test]
 fn rows_may_trade_keys_within_a_statement() {
-    let mut solo = Solo::new(SCHEMA);
-    solo.write(1, "INSERT INTO accounts (id, owner, balance) VALUES (1, 1, 10), (2, 1, 20)");
-    assert_eq!(solo.write(1, "UPDATE accounts SET id = 3 - id"), Ending::Committed);
-    assert_eq!(balances(&solo, Moment::Now), [(1, 20), (2, 10)]);
+    let mut test_chain = TestChain::new(SCHEMA);
+    test_chain.write(1, "INSERT INTO accounts (id, owner, balance) VALUES (1, 1, 10), (2, 1, 20)");
+    assert_eq!(test_chain.write(1, "UPDATE accounts SET id = 3 - id"), Ending::Committed);
+    assert_eq!(balances(&test_chain, Moment::Now), [(1, 20), (2, 10)]);
 }
 
 #[test]
 fn a_transaction_applies_once_and_only_in_its_time() {
-    let mut solo = two_accounts();
-    let pay = solo.statements("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
-    let (first, alike) = (solo.sign(&Solo::key(1), pay.clone()), solo.sign(&Solo::key(1), pay.clone()));
-    let stranger = solo.sign(&SecretKey::from_seed([99; 32]), pay);
-    let expiring = |expiry| Transaction { expiry, ..first.transaction() }.sign(solo.network.id, &Solo::key(1));
-    let (early, late) = (expiring(solo.header().time), expiring(solo.header().time.after(Duration::from_secs(3601))));
+    let mut test_chain = two_accounts();
+    let pay = test_chain.statements("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+    let (first, alike) =
+        (test_chain.sign(&TestChain::key(1), pay.clone()), test_chain.sign(&TestChain::key(1), pay.clone()));
+    let stranger = test_chain.sign(&SecretKey::from_seed([99; 32]), pay);
+    let expiring =
+        |expiry| Transaction { expiry, ..first.transaction() }.sign(test_chain.network.id, &TestChain::key(1));
+    let (early, late) =
+        (expiring(test_chain.header().time), expiring(test_chain.header().time.after(Duration::from_secs(3601))));
 
     use Inadmissible::*;
-    let left_out = solo.commit(&[first.clone(), first.clone(), stranger, early.clone(), late, alike.clone()]);
+    let left_out = test_chain.commit(&[first.clone(), first.clone(), stranger, early.clone(), late, alike.clone()]);
     assert_eq!(left_out, [(1, AlreadyIncluded), (2, UnknownKey), (3, Expired), (4, ExpiresTooLate)]);
-    assert_eq!(solo.commit(std::slice::from_ref(&first)), [(0, AlreadyIncluded)]);
-    assert_eq!(balances(&solo, Moment::Now), [(1, 102), (2, 200)]);
-    assert_eq!(solo.receipt(alike.id()).unwrap().version, Version::new(Height(4), 1));
-    assert_eq!(solo.receipt(early.id()), None);
+    assert_eq!(test_chain.commit(std::slice::from_ref(&first)), [(0, AlreadyIncluded)]);
+    assert_eq!(balances(&test_chain, Moment::Now), [(1, 102), (2, 200)]);
+    assert_eq!(test_chain.receipt(alike.id()).unwrap().version, Version::new(Height(4), 1));
+    assert_eq!(test_chain.receipt(early.id()), None);
 }
 
 #[test]
 fn a_restart_finds_the_last_save_and_reaches_the_same_root() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Arc::new(DiskStore::open(folder.path()).unwrap());
-    let mut solo =
-        Solo::found(Solo::new(SCHEMA).catalogue().clone(), open(), folder.path(), 0, |_| Ok::<_, GenesisError>(()))
-            .unwrap();
+    let mut test_chain = TestChain::found(TestChain::new(SCHEMA).catalogue().clone(), open(), folder.path(), 0, |_| {
+        Ok::<_, StateBuilderError>(())
+    })
+    .unwrap();
     let mut unsaved = Vec::new();
     for block in 0..30 {
         let rows: Vec<_> = (0..100).map(|n| format!("({}, 1, {})", n * 100 + block, n * block)).collect();
@@ -160,15 +165,16 @@ fn a_restart_finds_the_last_save_and_reaches_the_same_root() {
             "INSERT INTO accounts (id, owner, balance) VALUES {}; DELETE FROM accounts WHERE balance = {block}",
             rows.join(",")
         );
-        let (parent, transaction) = (solo.header().clone(), solo.sign(&Solo::key(1), solo.statements(&sql)));
-        solo.commit(std::slice::from_ref(&transaction));
-        unsaved.push((parent, transaction, solo.header().clone()));
+        let (parent, transaction) =
+            (test_chain.header().clone(), test_chain.sign(&TestChain::key(1), test_chain.statements(&sql)));
+        test_chain.commit(std::slice::from_ref(&transaction));
+        unsaved.push((parent, transaction, test_chain.header().clone()));
         if block % 8 == 0 {
-            assert_eq!(solo.database.save().unwrap(), solo.header().height);
+            assert_eq!(test_chain.database.save().unwrap(), test_chain.header().height);
             unsaved.clear();
         }
     }
-    drop(solo);
+    drop(test_chain);
 
     let (database, mut state) = Database::open(open(), MemoryBudget::of_cache(0)).unwrap();
     assert_eq!((unsaved.len(), state.root()), (5, unsaved[0].0.state));
@@ -180,37 +186,40 @@ fn a_restart_finds_the_last_save_and_reaches_the_same_root() {
 
 #[test]
 fn an_abandoned_fork_stays_whole_after_its_rival_is_saved() {
-    let catalogue = Solo::new(SCHEMA).catalogue().clone();
-    let mut solo = Solo::found(catalogue, Arc::new(MemoryStore::default()), &std::env::temp_dir(), 0, |_| {
-        Ok::<_, GenesisError>(())
-    })
-    .unwrap();
-    solo.write(1, "INSERT INTO accounts (id, owner) VALUES (1, 1)");
-    solo.database.save().unwrap();
-    let (header, later) = (solo.header().clone(), solo.header().time.after(Duration::from_secs(1)));
-    let update = solo.sign(&Solo::key(1), solo.statements("UPDATE accounts SET balance = 5"));
-    let fork = solo.database.execute(solo.state(), &header, later, &[]).unwrap().state;
-    let extend = |solo: &Solo| {
+    let catalogue = TestChain::new(SCHEMA).catalogue().clone();
+    let mut test_chain =
+        TestChain::found(catalogue, Arc::new(MemoryStore::default()), &std::env::temp_dir(), 0, |_| {
+            Ok::<_, StateBuilderError>(())
+        })
+        .unwrap();
+    test_chain.write(1, "INSERT INTO accounts (id, owner) VALUES (1, 1)");
+    test_chain.database.save().unwrap();
+    let (header, later) = (test_chain.header().clone(), test_chain.header().time.after(Duration::from_secs(1)));
+    let update = test_chain.sign(&TestChain::key(1), test_chain.statements("UPDATE accounts SET balance = 5"));
+    let fork = test_chain.database.execute(test_chain.state(), &header, later, &[]).unwrap().state;
+    let extend = |test_chain: &TestChain| {
         let header = troth_model::Header { height: fork.height(), ..header.clone() };
-        solo.database.execute(&fork, &header, later, std::slice::from_ref(&update)).unwrap().state.root()
+        test_chain.database.execute(&fork, &header, later, std::slice::from_ref(&update)).unwrap().state.root()
     };
 
-    let before = extend(&solo);
-    solo.write(1, "DELETE FROM accounts");
-    solo.database.save().unwrap();
-    assert_eq!(extend(&solo), before);
+    let before = extend(&test_chain);
+    test_chain.write(1, "DELETE FROM accounts");
+    test_chain.database.save().unwrap();
+    assert_eq!(extend(&test_chain), before);
 }
 
 #[test]
 fn the_first_rows_are_held_to_the_rules() {
     let load = |accounts: &[(i64, i64, &str)], note: i64| {
-        let loaded = Solo::with_rows(SCHEMA, |genesis| {
+        let loaded = TestChain::with_rows(SCHEMA, |genesis| {
             genesis.insert(TableId(4), ["n".into(), note.into()])?;
             accounts.iter().try_for_each(|&(id, balance, name)| {
                 genesis.insert(ACCOUNTS, [id.into(), 1.into(), balance.into(), name.into()])
             })
         });
-        loaded.map(|solo| balances(&solo, Moment::Height(Height(0)))).map_err(|error: GenesisError| error.to_string())
+        loaded
+            .map(|test_chain| balances(&test_chain, Moment::Height(Height(0))))
+            .map_err(|error: StateBuilderError| error.to_string())
     };
     assert_eq!(load(&[(2, 0, "b"), (1, 5, "a")], 1), Ok(vec![(1, 5), (2, 0)]));
     assert!(load(&[(1, -1, "a")], 1).unwrap_err().contains("CHECK"));

@@ -23,9 +23,9 @@ pub enum StoreError {
         needed_bytes.saturating_sub(*available_bytes).div_ceil(1_000_000).max(1)
     )]
     TooLittleMemory { needed_bytes: u64, available_bytes: u64 },
-    /// This is no fault. Only work that was given a [`crate::Ration`] meets it.
+    /// This is no fault. Only work that was given a [`crate::ReadBudget`] meets it.
     #[error("the reader has used up its ration")]
-    OverRation,
+    OverReadBudget,
 }
 
 /// The error number of an unreadable sector, which has no [`ErrorKind`].

@@ -1,12 +1,12 @@
 //! Stopping a reader that turns out to need many pages, or the disk, so that it can be run again somewhere else.
 //!
-//! A ration belongs to a thread, so the code between a caller and the pages need not know of it. Execution has none.
+//! A read budget belongs to a thread, so the code between a caller and the pages need not know of it. Execution has none.
 
 use crate::StoreError;
 use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Ration {
+pub struct ReadBudget {
     /// A page is about 20 rows, 16 branches of a crown, or the top of a segment. It counts each time that it is entered,
     /// whether or not it is cached. Large rows make large pages, so this limits [their memory](Self::bytes) too.
     pub pages: usize,
@@ -19,7 +19,7 @@ pub struct Spent {
     pub pages: usize,
     pub bytes: usize,
     pub reads: u32,
-    /// What ran out, if the work was stopped with [`StoreError::OverRation`]. The pages that it had read stay cached.
+    /// What ran out, if the work was stopped with [`StoreError::OverReadBudget`]. The pages that it had read stay cached.
     pub short_of: Option<Shortage>,
 }
 
@@ -29,15 +29,15 @@ pub enum Shortage {
     Disk,
 }
 
-thread_local!(static ACCOUNT: Cell<Option<(Ration, Spent)>> = const { Cell::new(None) });
+thread_local!(static ACCOUNT: Cell<Option<(ReadBudget, Spent)>> = const { Cell::new(None) });
 
-impl Ration {
+impl ReadBudget {
     /// What the parts that the reader opens may take in all.
     pub const fn bytes(self) -> usize {
         if self.pages < 64 { 1 << 20 } else { self.pages.saturating_mul(16 << 10) }
     }
 
-    /// Counts copies that the reader makes against this thread's ration, if it has one.
+    /// Counts copies that the reader makes against this thread's read budget, if it has one.
     pub fn hold(bytes: usize) -> Result<(), StoreError> {
         hold(bytes)
     }
@@ -51,37 +51,37 @@ impl Ration {
 
 #[inline]
 pub(crate) fn enter_page() -> Result<(), StoreError> {
-    let Some((ration, spent)) = ACCOUNT.get() else { return Ok(()) };
-    if spent.pages >= ration.pages {
-        return stop(ration, spent, Shortage::Pages);
+    let Some((read_budget, spent)) = ACCOUNT.get() else { return Ok(()) };
+    if spent.pages >= read_budget.pages {
+        return stop(read_budget, spent, Shortage::Pages);
     }
-    ACCOUNT.set(Some((ration, Spent { pages: spent.pages + 1, ..spent })));
+    ACCOUNT.set(Some((read_budget, Spent { pages: spent.pages + 1, ..spent })));
     Ok(())
 }
 
 /// The reader keeps so many more bytes alive.
 #[inline]
 pub(crate) fn hold(bytes: usize) -> Result<(), StoreError> {
-    let Some((ration, spent)) = ACCOUNT.get() else { return Ok(()) };
-    if spent.bytes + bytes > ration.bytes() {
-        return stop(ration, spent, Shortage::Pages);
+    let Some((read_budget, spent)) = ACCOUNT.get() else { return Ok(()) };
+    if spent.bytes + bytes > read_budget.bytes() {
+        return stop(read_budget, spent, Shortage::Pages);
     }
-    ACCOUNT.set(Some((ration, Spent { bytes: spent.bytes + bytes, ..spent })));
+    ACCOUNT.set(Some((read_budget, Spent { bytes: spent.bytes + bytes, ..spent })));
     Ok(())
 }
 
 /// `read` is told whether it may wait for the disk, and returns false if it would have had to.
 pub(crate) fn read(read: impl FnOnce(bool) -> Result<bool, StoreError>) -> Result<(), StoreError> {
-    let Some((ration, spent)) = ACCOUNT.get() else { return read(true).map(drop) };
-    if !read(ration.may_wait)? {
-        return stop(ration, spent, Shortage::Disk);
+    let Some((read_budget, spent)) = ACCOUNT.get() else { return read(true).map(drop) };
+    if !read(read_budget.may_wait)? {
+        return stop(read_budget, spent, Shortage::Disk);
     }
-    ACCOUNT.set(Some((ration, Spent { reads: spent.reads + 1, ..spent })));
+    ACCOUNT.set(Some((read_budget, Spent { reads: spent.reads + 1, ..spent })));
     Ok(())
 }
 
 #[cold]
-fn stop<T>(ration: Ration, spent: Spent, shortage: Shortage) -> Result<T, StoreError> {
-    ACCOUNT.set(Some((ration, Spent { short_of: Some(shortage), ..spent })));
-    Err(StoreError::OverRation)
+fn stop<T>(read_budget: ReadBudget, spent: Spent, shortage: Shortage) -> Result<T, StoreError> {
+    ACCOUNT.set(Some((read_budget, Spent { short_of: Some(shortage), ..spent })));
+    Err(StoreError::OverReadBudget)
 }

@@ -14,7 +14,7 @@ const BYTES_PER_CHANGE: usize = 2048;
 const BYTES_PER_REHASHED_WEIGHT: usize = 96;
 
 /// A trie that is being changed. Changes wait until the trie is scanned or finished. After an error, drop it.
-pub struct Draft<'a> {
+pub struct TrieMut<'a> {
     access: Access<'a>,
     root: Root,
     waiting: Waiting,
@@ -22,7 +22,7 @@ pub struct Draft<'a> {
     new_bytes: usize,
 }
 
-impl<'a> Draft<'a> {
+impl<'a> TrieMut<'a> {
     pub fn new(shape: &'a Shape, storage: &'a Storage, root: &Root) -> Self {
         Self {
             access: Access { shape, storage },

@@ -19,7 +19,7 @@ use std::{
 use troth_model::{proof, seal};
 use typed_arena::Arena;
 
-/// A ration counts this many branches of the crown as one page.
+/// A read budget counts this many branches of the crown as one page.
 const BRANCHES_PER_PAGE: usize = 16;
 /// The node that is made for a side of a comb, apart from its seal.
 const SIDE_BYTES: usize = 256;

@@ -23,10 +23,10 @@ use troth_sql::{Heading, Plan};
 pub(crate) use self::handover::is_order_of_an_index;
 pub use self::{budget::AnswerBudget, handover::Handover};
 use self::{explain::Explanation, groups::Groups, join::Batch, output::Output, reader::Reader, row::Row};
-use crate::{Findings, Piece, Verified};
+use crate::{Piece, ScanResults, Verified};
 use own_writes::OwnWrites;
 pub use own_writes::Unforeseen;
-use read_set::Footprint;
+use read_set::ReadSetBuilder;
 
 /// One SELECT, on its way to being answered.
 ///
@@ -53,7 +53,7 @@ pub struct Answer {
     explanation: Option<Explanation>,
     own: OwnWrites,
     /// Kept only for a transaction.
-    footprint: Option<Footprint>,
+    footprint: Option<ReadSetBuilder>,
 }
 
 /// Why an answer was given up. None of these shows a lie, though a server that cuts its pieces badly can cause the first two.
@@ -116,7 +116,7 @@ impl Answer {
     pub fn in_transaction(mut self, writes: &[Statement], catalogue: &Catalogue) -> Result<Answer, AnswerError> {
         if self.plan.as_of == Moment::Now {
             self.own = OwnWrites::new(&self.plan, writes, catalogue)?;
-            self.footprint = Some(Footprint::new(&self.plan));
+            self.footprint = Some(ReadSetBuilder::new(&self.plan));
             self.query = self.ask_with_own_writes()?;
         }
         Ok(self)
@@ -204,8 +204,8 @@ impl Answer {
         self.needs_smaller_pages
     }
 
-    pub fn accept(&mut self, findings: Verified<Findings>) -> Result<(), AnswerError> {
-        let Findings { asked, as_of, pieces } = findings.into_inner();
+    pub fn accept(&mut self, findings: Verified<ScanResults>) -> Result<(), AnswerError> {
+        let ScanResults { asked, as_of, pieces } = findings.into_inner();
         // A late reply to an earlier page is genuine too, and would count its rows twice.
         if self.query.as_ref() != Some(&asked) {
             return Err(AnswerError::NotAsked);

@@ -1,13 +1,13 @@
 //! Checking a catalogue that a server sent.
 
-use crate::{Certified, Rejection};
+use crate::{CertifiedHeader, Rejection};
 use troth_model::{Catalogue, Domain, digest, state, wire::Reader};
 
 /// Checks a [`Catalogue::with_proof`] against the state root of `header`, and only then decodes it.
 ///
 /// A catalogue says how proofs are read. With a false one, a liar could declare tables whose rows and summaries are tiny
 /// on the wire and costly to check.
-pub fn catalogue(header: &Certified, with_proof: &[u8]) -> Result<Catalogue, Rejection> {
+pub fn catalogue(header: &CertifiedHeader, with_proof: &[u8]) -> Result<Catalogue, Rejection> {
     let mut reader = Reader(with_proof);
     let tries = reader.get("proof of the catalogue")?;
     if state::root(digest(Domain::Catalogue, reader.0), tries) != header.header().state {

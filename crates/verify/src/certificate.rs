@@ -1,4 +1,4 @@
-//! From what a phone takes on trust to a header that it can rely on.
+//! From what a client takes on trust to a header that it can rely on.
 //!
 //! A certificate holds the signatures that a quorum made once each had executed the header's block. [`HeaderId`] has its bytes.
 
@@ -11,7 +11,7 @@ use troth_model::{
 
 /// A network's founding, checked for consistency. It is all that is believed without proof.
 #[derive(Clone, Debug)]
-pub struct Trust {
+pub struct TrustAnchor {
     id: Hash,
     validators: Validators,
     catalogue: Arc<Catalogue>,
@@ -19,7 +19,7 @@ pub struct Trust {
 }
 
 /// The committee of one epoch, as the signers of its headers. Servers check each other's signatures with this too, so
-/// no server can be made to serve a certificate that phones refuse.
+/// no server can be made to serve a certificate that clients refuse.
 #[derive(Clone, Debug)]
 pub struct Validators {
     epoch: u64,
@@ -29,7 +29,7 @@ pub struct Validators {
 
 /// A header that a quorum has signed. Cloning one is cheap.
 #[derive(Clone, Debug)]
-pub struct Certified(Arc<Evidence>);
+pub struct CertifiedHeader(Arc<Evidence>);
 
 #[derive(Debug)]
 struct Evidence {
@@ -39,7 +39,7 @@ struct Evidence {
     signers: Vec<usize>,
 }
 
-impl Trust {
+impl TrustAnchor {
     pub fn new(network: &Network) -> Result<Self, Rejection> {
         let Network { id, founding, catalogue, .. } = network;
         let keys = &founding.committee.0;
@@ -55,13 +55,13 @@ impl Trust {
         Ok(Self { id: *id, validators, catalogue: catalogue.into(), stamp_domain: StampDomain::new(founding) })
     }
 
-    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<Certified, Rejection> {
+    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<CertifiedHeader, Rejection> {
         if header.network != self.id {
             return Err(Rejection::OtherNetwork(header.network));
         }
         let id = header.id();
         let signers = self.validators.check_certificate(&id, certificate)?;
-        Ok(Certified(Arc::new(Evidence { header, hash: id.hash, certificate: certificate.to_vec(), signers })))
+        Ok(CertifiedHeader(Arc::new(Evidence { header, hash: id.hash, certificate: certificate.to_vec(), signers })))
     }
 
     pub fn id(&self) -> Hash {
@@ -127,7 +127,7 @@ impl Validators {
     }
 }
 
-impl Certified {
+impl CertifiedHeader {
     pub fn header(&self) -> &Header {
         &self.0.header
     }

@@ -3,7 +3,7 @@
 //! Any two quorums share an honest server, so a fork takes more liars than the network can bear. Nothing that it signs
 //! can be believed afterwards.
 
-use crate::{Certified, Rejection, Trust, past_header};
+use crate::{CertifiedHeader, Rejection, TrustAnchor, past_header};
 use std::fmt;
 use troth_model::{
     Catalogue, Malformed, Reply,
@@ -13,8 +13,8 @@ use troth_model::{
 /// Evidence that convinces anyone who holds the network's file. Only true evidence can be made.
 #[derive(Clone, Debug)]
 pub struct Fork {
-    earlier: Certified,
-    later: Certified,
+    earlier: CertifiedHeader,
+    later: CertifiedHeader,
     /// These two are empty unless it takes a lookup to show what came before `later`.
     catalogue: Vec<u8>,
     lineage: Vec<u8>,
@@ -24,7 +24,7 @@ impl Fork {
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Reply::LINEAGE_BYTES_MAX + (32 << 10);
 
     /// What two headers show by themselves, which is nothing if there are heights between them.
-    pub fn between(one: &Certified, other: &Certified) -> Option<Self> {
+    pub fn between(one: &CertifiedHeader, other: &CertifiedHeader) -> Option<Self> {
         let (earlier, later) = if one.header().height <= other.header().height { (one, other) } else { (other, one) };
         let rival = match later.header().height.0 - earlier.header().height.0 {
             0 => later.hash(),
@@ -36,8 +36,8 @@ impl Fork {
 
     /// Checks a reply's [`Reply::lineage`]. `None` proves that `earlier` is in the history of `later`.
     pub fn by_lineage(
-        earlier: &Certified,
-        later: &Certified,
+        earlier: &CertifiedHeader,
+        later: &CertifiedHeader,
         catalogue: &Catalogue,
         lineage: &[u8],
     ) -> Result<Option<Self>, Rejection> {
@@ -53,16 +53,16 @@ impl Fork {
         Ok((found.as_ref() != Some(earlier.header())).then(evidence))
     }
 
-    fn new(earlier: &Certified, later: &Certified, catalogue: &[u8], lineage: &[u8]) -> Self {
+    fn new(earlier: &CertifiedHeader, later: &CertifiedHeader, catalogue: &[u8], lineage: &[u8]) -> Self {
         Self { earlier: earlier.clone(), later: later.clone(), catalogue: catalogue.into(), lineage: lineage.into() }
     }
 
-    pub fn earlier(&self) -> &Certified {
+    pub fn earlier(&self) -> &CertifiedHeader {
         &self.earlier
     }
 
     /// It is at the same height, or else its history has another header at that height.
-    pub fn later(&self) -> &Certified {
+    pub fn later(&self) -> &CertifiedHeader {
         &self.later
     }
 
@@ -82,7 +82,7 @@ impl Fork {
     }
 
     /// Checks all of it again.
-    pub fn decode(bytes: &[u8], trust: &Trust) -> Result<Self, Rejection> {
+    pub fn decode(bytes: &[u8], trust: &TrustAnchor) -> Result<Self, Rejection> {
         if bytes.len() > Self::BYTES_MAX {
             return Err(Malformed("evidence: it is too long").into());
         }

@@ -9,7 +9,8 @@
 use crate::{Rejection, answer::is_order_of_an_index};
 use std::collections::BTreeMap;
 use troth_model::{
-    Catalogue, Cursor, Demand, Era, Group, Hash, Layout, Malformed, Match, Need, Place, Summary, Table, TrieId, Value,
+    Catalogue, Cursor, Era, Group, Hash, Layout, Malformed, Match, Need, Place, Requirement, Summary, Table, TrieId,
+    Value,
     proof::{self, NODES_MAX, Node, PieceHead, ProofReader},
     row::{self, Cells},
     seal, state,
@@ -73,16 +74,17 @@ impl<'a> Proofs<'a> {
         }
     }
 
-    pub fn next_piece(&mut self, mut demand: Demand) -> Result<Piece, Rejection> {
-        let (scan, bytes_before) = (demand.scan, self.reader.0.len());
-        let index = self.read_head(&mut demand)?;
+    pub fn next_piece(&mut self, mut requirement: Requirement) -> Result<Piece, Rejection> {
+        let (scan, bytes_before) = (requirement.scan, self.reader.0.len());
+        let index = self.read_head(&mut requirement)?;
         let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
         let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
 
         let follows_index =
-            demand.end.as_ref().is_some_and(|end| is_order_of_an_index(&end.order, scan, self.catalogue));
-        let mut found = Found { demand: &demand, follows_index, piece: Piece::default(), rows_left: self.rows_left };
-        for &era in demand.eras() {
+            requirement.end.as_ref().is_some_and(|end| is_order_of_an_index(&end.order, scan, self.catalogue));
+        let mut found =
+            Found { requirement: &requirement, follows_index, piece: Piece::default(), rows_left: self.rows_left };
+        for &era in requirement.eras() {
             let layout = layouts.layout(era);
             let (root, leaves) = self.rebuild(table, layout)?;
             self.check_root(TrieId { table: scan.table, index, era }, &root)?;
@@ -93,7 +95,7 @@ impl<'a> Proofs<'a> {
         self.rows_left = found.rows_left;
         let mut piece = found.into_piece()?;
         piece.cost = Cost { index, bytes: bytes_before - self.reader.0.len(), ..piece.cost };
-        Ok(Piece { end: demand.end, ..piece })
+        Ok(Piece { end: requirement.end, ..piece })
     }
 
     /// Returns the hash of all tries.
@@ -102,19 +104,19 @@ impl<'a> Proofs<'a> {
     }
 
     /// Takes the server's word on where the piece and the page end. The rule then holds it to that word.
-    fn read_head(&mut self, demand: &mut Demand) -> Result<u8, Rejection> {
+    fn read_head(&mut self, requirement: &mut Requirement) -> Result<u8, Rejection> {
         let PieceHead { index, end, last } = PieceHead::read(&mut self.reader)?;
         if let Some(end) = &end {
             if !end.is_well_formed() {
                 return Err(Malformed("cursor").into());
             }
-            if demand.scan.after.iter().any(|seen| seen.order == end.order && !end.passes(seen)) {
+            if requirement.scan.after.iter().any(|seen| seen.order == end.order && !end.passes(seen)) {
                 return Err(Rejection::NoProgress);
             }
         }
-        demand.end = end;
+        requirement.end = end;
         // The order is the query's own. Only the place in it is the server's.
-        demand.last = match (last, &demand.scan.rows) {
+        requirement.last = match (last, &requirement.scan.rows) {
             (None, _) => None,
             (Some(position), Some(rows)) if rows.limit.is_some() => {
                 Some(Cursor { order: rows.order.clone(), position })
@@ -187,7 +189,7 @@ impl<'a> Proofs<'a> {
 
 /// What the proven leaves of a piece's tries have shown so far.
 struct Found<'d> {
-    demand: &'d Demand<'d>,
+    requirement: &'d Requirement<'d>,
     /// Whether the piece is cut in the order of an index.
     follows_index: bool,
     piece: Piece,
@@ -196,15 +198,15 @@ struct Found<'d> {
 
 impl Found<'_> {
     fn seals(&mut self, layout: &Layout, era: Era, summaries: &[u8]) -> Result<(), Rejection> {
-        let totals = self.demand.scan.totals.as_ref();
+        let totals = self.requirement.scan.totals.as_ref();
         let mut summaries = Reader(summaries);
         let mut summary = Summary::default();
         while !summaries.0.is_empty() {
             self.piece.cost.seals += 1;
             let ((), bytes) = summaries.spanned(|reader| layout.read(reader, &mut summary))?;
-            self.demand.view_summary(era, &mut summary);
+            self.requirement.view_summary(era, &mut summary);
             self.note_progress(seal::HASH_BYTES + bytes.len(), |cursor| cursor.judge(&summary));
-            match self.demand.need(layout, &summary) {
+            match self.requirement.need(layout, &summary) {
                 Need::Nothing => {}
                 Need::Summary => self.count(totals.and_then(|totals| totals.of_summary(layout, &summary)))?,
                 // Otherwise a server could drop one payment, and the root would still match.
@@ -219,9 +221,9 @@ impl Found<'_> {
         let mut row = Cells::new();
         for bytes in rows {
             row::read(table, &mut Reader(bytes), &mut row)?;
-            self.demand.view_row(&mut row);
+            self.requirement.view_row(&mut row);
             self.note_progress(bytes.len(), |cursor| if cursor.reaches(&row) { Match::All } else { Match::None });
-            match self.demand.place(&row) {
+            match self.requirement.place(&row) {
                 Place::Outside => continue,
                 Place::Counted => {}
                 Place::Shown => {
@@ -229,16 +231,17 @@ impl Found<'_> {
                     self.piece.rows.push(row::values(&row));
                 }
             }
-            self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(&row)))?;
+            self.count(self.requirement.scan.totals.as_ref().map(|totals| totals.of_row(&row)))?;
         }
         Ok(())
     }
 
     /// `reached` says how much of a leaf comes no later than a cursor.
     fn note_progress(&mut self, bytes: usize, reached: impl Fn(&Cursor) -> Match) {
-        let Some(end) = &self.demand.end else { return };
+        let Some(end) = &self.requirement.end else { return };
         // A walk along an index cannot skip the rows that cursors in other orders have passed, as in a sort's second round.
-        let mut cursors = self.demand.scan.after.iter().filter(|seen| !self.follows_index || seen.order == end.order);
+        let mut cursors =
+            self.requirement.scan.after.iter().filter(|seen| !self.follows_index || seen.order == end.order);
         if reached(end) == Match::All && cursors.all(|seen| reached(seen) == Match::None) {
             self.piece.cost.progress_bytes += bytes;
         }
@@ -262,9 +265,9 @@ impl Found<'_> {
     }
 
     fn into_piece(mut self) -> Result<Piece, Rejection> {
-        let Some(wanted) = &self.demand.scan.rows else { return Ok(self.piece) };
+        let Some(wanted) = &self.requirement.scan.rows else { return Ok(self.piece) };
         // Rows after `last` were left sealed, which is fair only if the page is already full.
-        if let (Some(_), Some(limit)) = (&self.demand.last, wanted.limit)
+        if let (Some(_), Some(limit)) = (&self.requirement.last, wanted.limit)
             && (self.piece.rows.len() as u64) < limit
         {
             return Err(Rejection::ShortPage { got: self.piece.rows.len(), limit });

@@ -1,15 +1,15 @@
 //! Checking the proofs of one reply.
 
-use crate::{Certified, Piece, Rejection, Verified, piece::Proofs};
+use crate::{CertifiedHeader, Piece, Rejection, Verified, piece::Proofs};
 use std::borrow::Cow;
 use troth_model::{
-    Catalogue, Cell, Condition, Demand, Header, Height, Malformed, Moment, PublicKey, Query, Receipt, Scan, Signer,
-    Timestamp, TransactionId, Value, row, system::headers, wire,
+    Catalogue, Cell, Condition, Header, Height, Malformed, Moment, PublicKey, Query, Receipt, Requirement, Scan,
+    Signer, Timestamp, TransactionId, Value, row, system::headers, wire,
 };
 
 /// What one reply shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Findings {
+pub struct ScanResults {
     pub asked: Query,
     /// The height whose state the rows are.
     pub as_of: Height,
@@ -22,10 +22,10 @@ pub struct Findings {
 /// `catalogue` must have been proven, under this header or an earlier one. Success proves that it is this header's.
 pub fn verify(
     asked: &Query,
-    header: &Certified,
+    header: &CertifiedHeader,
     catalogue: &Catalogue,
     proofs: &[u8],
-) -> Result<Verified<Findings>, Rejection> {
+) -> Result<Verified<ScanResults>, Rejection> {
     if asked.scans.is_empty() {
         return Err(Malformed("query: it has no scan").into());
     }
@@ -43,16 +43,16 @@ pub fn verify(
         // A join's condition comes from rows that are already verified, so the server cannot steer it.
         let earlier: Vec<_> = pieces.iter().zip(&asked.scans).map(|(piece, scan)| rows_to_link(piece, scan)).collect();
         let linked = scan.linked(|source| earlier.get(source).map_or(&[], |rows| rows));
-        pieces.push(proofs.next_piece(Demand::new(scan, linked, (as_of < height).then_some(as_of)))?);
+        pieces.push(proofs.next_piece(Requirement::new(scan, linked, (as_of < height).then_some(as_of)))?);
     }
     let tries = proofs.finish()?;
-    Ok(Verified::new(Findings { asked: asked.clone(), as_of, pieces }, header.clone(), tries))
+    Ok(Verified::new(ScanResults { asked: asked.clone(), as_of, pieces }, header.clone(), tries))
 }
 
 /// Checks the answer to [`Receipt::query`]. `None` proves that no block up to this header includes the transaction.
 pub fn receipt(
     id: TransactionId,
-    header: &Certified,
+    header: &CertifiedHeader,
     catalogue: &Catalogue,
     proofs: &[u8],
 ) -> Result<Verified<Option<Receipt>>, Rejection> {
@@ -65,7 +65,7 @@ pub fn receipt(
 /// Checks the answer to [`Signer::query`]. `None` proves that no member has the key.
 pub fn signer(
     key: PublicKey,
-    header: &Certified,
+    header: &CertifiedHeader,
     catalogue: &Catalogue,
     proofs: &[u8],
 ) -> Result<Verified<Option<Signer>>, Rejection> {
@@ -77,7 +77,7 @@ pub fn signer(
 /// Checks the answer to [`Header::query`]. `None` proves that the history of `header` has no block at `height`.
 pub fn past_header(
     height: Height,
-    header: &Certified,
+    header: &CertifiedHeader,
     catalogue: &Catalogue,
     proofs: &[u8],
 ) -> Result<Verified<Option<Header>>, Rejection> {
@@ -103,9 +103,9 @@ pub fn unproven_piece(
     if as_of > header.height {
         return Err(Rejection::NotYet(header.height));
     }
-    let demand = Demand::new(scan, Condition::TRUE, (as_of < header.height).then_some(as_of));
+    let requirement = Requirement::new(scan, Condition::TRUE, (as_of < header.height).then_some(as_of));
     let rows_max = Query { as_of: Moment::Height(as_of), scans: vec![scan.clone()] }.rows_max(catalogue);
-    Proofs::new(proofs, catalogue, header.state, rows_max).next_piece(demand)
+    Proofs::new(proofs, catalogue, header.state, rows_max).next_piece(requirement)
 }
 
 fn rows_to_link<'a>(piece: &'a Piece, scan: &Scan) -> Cow<'a, [Vec<Value>]> {
@@ -116,7 +116,7 @@ fn rows_to_link<'a>(piece: &'a Piece, scan: &Scan) -> Cow<'a, [Vec<Value>]> {
 }
 
 fn height_at(time: Timestamp, proofs: &mut Proofs) -> Result<Height, Rejection> {
-    let piece = proofs.next_piece(Demand::new(&Scan::last_header_by(time), Condition::TRUE, None))?;
+    let piece = proofs.next_piece(Requirement::new(&Scan::last_header_by(time), Condition::TRUE, None))?;
     let height = only_row(&piece)?.and_then(|header| row::cell(&header, headers::HEIGHT).int());
     Ok(Height(height.ok_or(Rejection::BeforeFounding)? as u64))
 }

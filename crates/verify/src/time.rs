@@ -1,6 +1,6 @@
-//! From a nonce that the phone drew to a bound on the network's time.
+//! From a nonce that the client drew to a bound on the network's time.
 
-use crate::{Rejection, Trust};
+use crate::{Rejection, TrustAnchor};
 use troth_model::{Hash, Malformed, Nonce, PublicKey, Stamp, TimeReading, Timestamp};
 
 /// The root of a batch of nonces, and f + 1 or 2f + 1 stamps on it that agree. Any nonce of that batch may rest on it.
@@ -10,7 +10,7 @@ pub struct Stamped {
     stamps: Vec<Stamp>,
 }
 
-impl Trust {
+impl TrustAnchor {
     /// Checks that `reading` was made after `nonce` was drawn, which must be the nonce that *we* sent.
     pub fn check_time(&self, nonce: Nonce, reading: &TimeReading) -> Result<Stamped, Rejection> {
         self.check_leaf(nonce.leaf(), reading)

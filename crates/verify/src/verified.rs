@@ -1,6 +1,6 @@
 //! The mark of having been checked.
 
-use crate::Certified;
+use crate::CertifiedHeader;
 use std::ops::Deref;
 use troth_model::Hash;
 
@@ -8,12 +8,12 @@ use troth_model::Hash;
 #[derive(Clone, Debug)]
 pub struct Verified<T> {
     value: T,
-    header: Certified,
+    header: CertifiedHeader,
     tries: Hash,
 }
 
 impl<T> Verified<T> {
-    pub(crate) fn new(value: T, header: Certified, tries: Hash) -> Self {
+    pub(crate) fn new(value: T, header: CertifiedHeader, tries: Hash) -> Self {
         Self { value, header, tries }
     }
 
@@ -28,7 +28,7 @@ impl<T> Verified<T> {
     }
 
     /// The header that proved it.
-    pub fn header(&self) -> &Certified {
+    pub fn header(&self) -> &CertifiedHeader {
         &self.header
     }
 

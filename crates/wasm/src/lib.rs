@@ -14,7 +14,7 @@ use futures_util::future::{Either, select};
 use js_sys::Promise;
 use platform::{Host, Script};
 use std::{pin::pin, rc::Rc, sync::Arc, time::Duration};
-use troth_client::{Certifier, Limits, PhoneOn};
+use troth_client::{Certifier, LightClientOn, Limits};
 use troth_model::Hash;
 use values::{Thrown, invalid};
 use wasm_bindgen::prelude::*;
@@ -23,7 +23,7 @@ use wasm_bindgen_futures::JsFuture;
 #[wasm_bindgen]
 #[derive(Clone)]
 pub struct Core {
-    phone: Rc<PhoneOn<Script>>,
+    light_client: Rc<LightClientOn<Script>>,
     certifier: Arc<Certifier>,
     first_catalogue: Hash,
 }
@@ -45,33 +45,33 @@ impl Core {
         let certifier = Arc::new(Certifier::new(&network).map_err(invalid)?);
         let (usual, millis) = (Limits::default(), |ms: u32| Duration::from_millis(ms.into()));
         let (timeout, max_age) = (timeout_ms.map_or(usual.timeout, millis), max_age_ms.map_or(usual.max_age, millis));
-        let device = Script { host, certifier: certifier.clone() };
+        let platform = Script { host, certifier: certifier.clone() };
         let limits = Limits { timeout, max_age, max_answer_age: max_answer_age_ms.map(millis), strict, ..usual };
-        let phone = PhoneOn::on(device, certifier.clone(), servers, limits);
-        Ok(Self { phone: phone.into(), certifier, first_catalogue: network.founding.catalogue })
+        let light_client = LightClientOn::on(platform, certifier.clone(), servers, limits);
+        Ok(Self { light_client: light_client.into(), certifier, first_catalogue: network.founding.catalogue })
     }
 
     #[wasm_bindgen(getter)]
     pub fn network(&self) -> String {
-        self.phone.network().to_string()
+        self.light_client.network().to_string()
     }
 
     /// Takes in what was seen before. SQL is read against the catalogue that was last proven.
     pub async fn recall(&self, experience: Vec<u8>) -> Result<(), Thrown> {
-        self.phone.recall_experience(&experience);
-        Ok(self.phone.recall().await?)
+        self.light_client.recall_experience(&experience);
+        Ok(self.light_client.recall().await?)
     }
 
     pub fn prefer(&self, server: usize) {
-        self.phone.prefer(server);
+        self.light_client.prefer(server);
     }
 
     pub fn suggest(&self, server: usize) {
-        self.phone.suggest(server);
+        self.light_client.suggest(server);
     }
 
     pub fn resume(&self) {
-        self.phone.resume();
+        self.light_client.resume();
     }
 }
 

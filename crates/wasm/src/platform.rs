@@ -1,4 +1,4 @@
-//! JavaScript's clocks, `fetch` and storage, as a [`Device`].
+//! JavaScript's clocks, `fetch` and storage, as a [`Platform`].
 
 use crate::values::field;
 use futures_util::future::{Either, select};
@@ -11,7 +11,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_client::{Body, Call, Certifier, Client, Delivery, Device, Error, Fault, Memory, Now, SharedClient};
+use troth_client::{Body, Call, Certifier, Client, Delivery, Error, Fault, Now, Platform, SharedClient, TrustedState};
 use troth_model::Timestamp;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
@@ -51,7 +51,7 @@ pub struct Script {
 /// A timer, a call or an update, which ends when this is dropped.
 struct Running(Task);
 
-impl Device for Script {
+impl Platform for Script {
     fn now(&self) -> Now {
         let steady = Duration::from_micros((self.host.steady() * 1000.0) as u64);
         Now { wall: Timestamp(self.host.wall() as u64), steady }
@@ -104,11 +104,11 @@ impl Device for Script {
 }
 
 impl Script {
-    fn load(&self, stored: Option<Uint8Array>) -> Result<Memory, Error> {
-        let Some(stored) = stored else { return Ok(Memory::blank(&self.certifier)) };
-        let bytes = stored.subarray(0, Memory::BYTES_MAX as u32 + 1).to_vec();
+    fn load(&self, stored: Option<Uint8Array>) -> Result<TrustedState, Error> {
+        let Some(stored) = stored else { return Ok(TrustedState::blank(&self.certifier)) };
+        let bytes = stored.subarray(0, TrustedState::BYTES_MAX as u32 + 1).to_vec();
         // Starting afresh without a word would lower the floor.
-        Memory::decode(&bytes, &self.certifier).map_err(|rejection| {
+        TrustedState::decode(&bytes, &self.certifier).map_err(|rejection| {
             Error::Home(format!("what this phone has seen is damaged ({rejection}); clear its storage to forget it"))
         })
     }

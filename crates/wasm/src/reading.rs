@@ -6,7 +6,7 @@ use crate::{
 };
 use js_sys::{Array, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc};
-use troth_client::Draft;
+use troth_client::TransactionBuilder;
 use troth_sql::Command;
 use wasm_bindgen::prelude::*;
 
@@ -14,19 +14,19 @@ use wasm_bindgen::prelude::*;
 pub struct Reading {
     core: Core,
     /// `None` once it is complete.
-    reading: Option<troth_client::Reading>,
+    reading: Option<troth_client::PagedQuery>,
     /// The transaction that it is part of.
-    draft: Option<Rc<RefCell<Draft>>>,
+    draft: Option<Rc<RefCell<TransactionBuilder>>>,
 }
 
 #[wasm_bindgen]
 impl Core {
     pub fn read(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Reading, Thrown> {
         // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
-        let catalogue = self.phone.catalogue();
+        let catalogue = self.light_client.catalogue();
         let reading = match troth_sql::parse(sql, &values::parameters(sql, parameters)?, &catalogue).map_err(invalid)? {
-            Command::Select(plan) => troth_client::Reading::new(plan),
-            Command::Explain(plan) => troth_client::Reading::explaining(plan, &catalogue),
+            Command::Select(plan) => troth_client::PagedQuery::new(plan),
+            Command::Explain(plan) => troth_client::PagedQuery::explaining(plan, &catalogue),
             _ => return Err(invalid("this is not a query; use `write` or `transact`")),
         };
         Ok(Reading::new(self, reading, None))
@@ -34,7 +34,11 @@ impl Core {
 }
 
 impl Reading {
-    pub(crate) fn new(core: &Core, reading: troth_client::Reading, draft: Option<Rc<RefCell<Draft>>>) -> Self {
+    pub(crate) fn new(
+        core: &Core,
+        reading: troth_client::PagedQuery,
+        draft: Option<Rc<RefCell<TransactionBuilder>>>,
+    ) -> Self {
         Self { core: core.clone(), reading: Some(reading), draft }
     }
 }
@@ -47,12 +51,12 @@ impl Reading {
 
     /// Gives `{rows, replies, failures, warrant, date}`, of which only the last page has the last two.
     pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
-        let phone = &self.core.phone;
+        let light_client = &self.core.light_client;
         let mut reading = self.reading.take().ok_or_else(|| invalid("this answer has ended"))?;
         if keeps_replies {
             reading.keep_replies(self.core.first_catalogue);
         }
-        let page = unless(cancelled.clone(), phone.next_page(&mut reading)).await??;
+        let page = unless(cancelled.clone(), light_client.next_page(&mut reading)).await??;
         let rows = rows::pack(&page.rows);
         let replies: Array = page.replies.iter().map(|reply| Uint8Array::from(&*reply.bytes)).collect();
         let failures = values::failures(&page.failures);
@@ -65,7 +69,7 @@ impl Reading {
             None => Some(reading.finish()),
         };
         let date = match warrant.as_ref().filter(|_| keeps_replies) {
-            Some(warrant) => unless(cancelled, phone.prove_date(warrant, self.core.first_catalogue)).await??,
+            Some(warrant) => unless(cancelled, light_client.prove_date(warrant, self.core.first_catalogue)).await??,
             None => None,
         };
         let date = date.map(|reply| Uint8Array::from(&*reply)).into();

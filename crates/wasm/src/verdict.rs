@@ -8,7 +8,7 @@ use crate::{
 };
 use js_sys::{Array, Uint8Array};
 use troth_model::{Cell, Nonce, Reply, Request, SignedTransaction, Tally, TimeReading, Value, wire};
-use troth_verify::{Certified, Findings, Fork, Rejection};
+use troth_verify::{CertifiedHeader, Fork, Rejection, ScanResults};
 use wasm_bindgen::prelude::*;
 
 #[wasm_bindgen]
@@ -60,7 +60,7 @@ impl Core {
     }
 
     /// A phone does not read a second certificate for a header that it knows, and this must.
-    fn certified(&self, Reply { header, certificate, .. }: &Reply) -> Result<Certified, Rejection> {
+    fn certified(&self, Reply { header, certificate, .. }: &Reply) -> Result<CertifiedHeader, Rejection> {
         match self.certifier.certify(header.clone(), certificate)? {
             known if known.certificate() == *certificate => Ok(known),
             _ => self.certifier.trust().certify(header.clone(), certificate),
@@ -69,7 +69,7 @@ impl Core {
 }
 
 /// The height, and then `[rows, groups, end]` for each piece.
-fn show(findings: &Findings, out: &Array) {
+fn show(findings: &ScanResults, out: &Array) {
     put(out, findings.as_of.0);
     for piece in &findings.pieces {
         let shown = list_in(out);

@@ -9,7 +9,7 @@ use crate::{
 };
 use js_sys::{Function, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc, time::Duration};
-use troth_client::PhoneOn;
+use troth_client::LightClientOn;
 use troth_model::{PublicKey, Signature, SignedTransaction, TransactionId};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
@@ -17,7 +17,7 @@ use wasm_bindgen_futures::JsFuture;
 #[wasm_bindgen]
 pub struct Draft {
     core: Core,
-    draft: Rc<RefCell<troth_client::Draft>>,
+    draft: Rc<RefCell<troth_client::TransactionBuilder>>,
 }
 
 #[wasm_bindgen]
@@ -35,24 +35,24 @@ impl Core {
     pub async fn send(&self, signed: Vec<u8>, began_ms: f64, cancelled: Promise) -> Result<JsValue, Thrown> {
         let signed = self.decode(&signed)?;
         let outcome = unless(cancelled, self.for_write_since(began_ms).send(&signed)).await?;
-        let wait = self.phone.wait_before_retry(&outcome).map(|wait| wait.as_secs_f64() * 1000.0);
+        let wait = self.light_client.wait_before_retry(&outcome).map(|wait| wait.as_secs_f64() * 1000.0);
         Ok(object(&[("outcome", values::outcome(signed.id(), outcome)), ("retryAfterMs", wait.into())]))
     }
 
     /// Like `send`, for a transaction of which only the id is left. It can only ask how that ended.
     pub async fn settle(&self, id: &str, cancelled: Promise) -> Result<JsValue, Thrown> {
-        let id = TransactionId::parse(self.phone.network(), id).map_err(invalid)?;
-        let outcome = unless(cancelled, self.phone.outcome(id)).await?;
+        let id = TransactionId::parse(self.light_client.network(), id).map_err(invalid)?;
+        let outcome = unless(cancelled, self.light_client.outcome(id)).await?;
         Ok(object(&[("outcome", values::outcome(id, outcome))]))
     }
 
-    /// The steps of a write share one timeout, which began then by the host's steady clock.
-    fn for_write_since(&self, began_ms: f64) -> PhoneOn<Script> {
-        self.phone.for_write_since(Duration::from_micros((began_ms * 1000.0) as u64))
+    /// The steps of a write share one timeout, which began then by the host's monotonic clock.
+    fn for_write_since(&self, began_ms: f64) -> LightClientOn<Script> {
+        self.light_client.for_write_since(Duration::from_micros((began_ms * 1000.0) as u64))
     }
 
     fn decode(&self, signed: &[u8]) -> Result<SignedTransaction, Thrown> {
-        let signed = SignedTransaction::decode(self.phone.network(), signed).map_err(invalid)?;
+        let signed = SignedTransaction::decode(self.light_client.network(), signed).map_err(invalid)?;
         if signed.is_signed() { Ok(signed) } else { Err(invalid("this transaction is not signed for this network")) }
     }
 }
@@ -61,7 +61,7 @@ impl Core {
 impl Draft {
     /// Takes a write, or starts on a query. After an error the transaction cannot commit.
     pub fn run(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Option<Reading>, Thrown> {
-        let (catalogue, mut draft) = (self.core.phone.catalogue(), self.draft.borrow_mut());
+        let (catalogue, mut draft) = (self.core.light_client.catalogue(), self.draft.borrow_mut());
         let run = || {
             let command = troth_sql::parse(sql, &values::parameters(sql, parameters)?, &catalogue).map_err(invalid)?;
             draft.run(command, &catalogue).map_err(invalid)
@@ -80,12 +80,13 @@ impl Draft {
         cancelled: Promise,
     ) -> Result<Vec<u8>, Thrown> {
         let signer = PublicKey(hex::FromHex::from_hex(signer).map_err(|_| invalid("a public key is 64 hex digits"))?);
-        let phone = self.core.for_write_since(began_ms);
+        let light_client = self.core.for_write_since(began_ms);
         let intent = self.draft.take().close().map_err(invalid)?;
-        let transaction = unless(cancelled, phone.unsigned(signer, intent)).await??;
-        let promised = sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(phone.network())))?;
+        let transaction = unless(cancelled, light_client.unsigned(signer, intent)).await??;
+        let promised =
+            sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(light_client.network())))?;
         let signature = Uint8Array::new(&JsFuture::from(Promise::resolve(&promised)).await?).to_vec();
         let signature = Signature(signature.try_into().map_err(|_| invalid("a signature is 64 bytes"))?);
-        Ok(transaction.signed_with(phone.network(), |_| signature).bytes().into())
+        Ok(transaction.signed_with(light_client.network(), |_| signature).bytes().into())
     }
 }

@@ -8,7 +8,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use std::{fs::File, io::Read, path::PathBuf, str::FromStr, time::Duration};
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{Catalogue, Table, TableId};
 
 #[derive(Clone)]
@@ -53,7 +53,7 @@ pub fn progress_bar(sources: &[Source]) -> ProgressBar {
 }
 
 /// Turns the bar from reading the files to building the indexes.
-pub fn follow(genesis: &mut Genesis, bar: &ProgressBar) {
+pub fn follow(genesis: &mut StateBuilder, bar: &ProgressBar) {
     let bar = bar.clone().with_message("building the indexes").with_position(0);
     genesis.on_progress(move |done, all| {
         bar.set_length(all);
@@ -62,7 +62,7 @@ pub fn follow(genesis: &mut Genesis, bar: &ProgressBar) {
 }
 
 impl Source<'_> {
-    pub fn pour(self, genesis: &mut Genesis, progress: &ProgressBar, interrupt: &Interrupt) -> Result<()> {
+    pub fn pour(self, genesis: &mut StateBuilder, progress: &ProgressBar, interrupt: &Interrupt) -> Result<()> {
         progress.set_message(format!("loading {}", self.load.table));
         let mut rows = Rows::new(progress.wrap_read(self.file), self.table.1);
         let poured = pour(&mut rows, self.table.0, genesis, interrupt);
@@ -70,7 +70,7 @@ impl Source<'_> {
     }
 }
 
-fn pour(rows: &mut Rows<impl Read>, table: TableId, genesis: &mut Genesis, interrupt: &Interrupt) -> Result<()> {
+fn pour(rows: &mut Rows<impl Read>, table: TableId, genesis: &mut StateBuilder, interrupt: &Interrupt) -> Result<()> {
     while rows.advance()? {
         ensure!(!interrupt.happened(), "interrupted");
         genesis.insert(table, rows.row()?)?;

@@ -8,7 +8,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
 };
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{Network, PublicKey};
 use troth_server::{Agreement, Parties, Validator};
 
@@ -98,7 +98,7 @@ impl Contents {
         &'a self,
         parties: &'a Parties,
         interrupt: &'a Interrupt,
-    ) -> Result<impl FnOnce(&mut Genesis) -> Result<()>> {
+    ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
         let Agreement { catalogue, members, .. } = parties.agreement();
         self.first_rows(catalogue, members.len(), interrupt)
     }

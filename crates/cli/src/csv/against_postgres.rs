@@ -58,7 +58,7 @@ fn every_line_of_a_damaged_file_is_read_as_postgres_reads_it_or_is_named() {
         let (end, body, is_damaged) = random_file(&mut Rng::seed_from_u64(seed));
         let file = [HEADER.as_bytes(), end.as_bytes(), &body].concat();
         let case = format!("seed {seed}: {}", file.escape_ascii());
-        let Reading { rows, good_lines, is_whole } = read(&file, table, &case);
+        let PagedQuery { rows, good_lines, is_whole } = read(&file, table, &case);
         assert!(is_whole || is_damaged, "{case}");
         match copy(&mut postgres, &good_lines, false) {
             Ok(theirs) => assert_eq!(rows, theirs, "{case}"),
@@ -98,7 +98,7 @@ fn random_file(rng: &mut Rng) -> (&'static str, Vec<u8>, bool) {
     (end, body, is_damaged)
 }
 
-struct Reading {
+struct PagedQuery {
     rows: Vec<Row>,
     /// The lines from which the rows were read, each record ending in a line feed.
     good_lines: Vec<u8>,
@@ -106,16 +106,16 @@ struct Reading {
 }
 
 /// Also checks that no line goes unaccounted for.
-fn read(file: &[u8], table: &Table, case: &str) -> Reading {
+fn read(file: &[u8], table: &Table, case: &str) -> PagedQuery {
     let (lines, mut rows) = (lines(file), Rows::new(file, table));
-    let mut reading = Reading { rows: Vec::new(), good_lines: Vec::new(), is_whole: true };
+    let mut reading = PagedQuery { rows: Vec::new(), good_lines: Vec::new(), is_whole: true };
     let mut done = 1;
     loop {
         let has_more = rows.advance();
         let first = if matches!(has_more, Ok(false)) { lines.len() } else { rows.line() as usize - 1 };
         assert!(done <= first && lines[done..first].iter().all(|line| without_end(line).is_empty()), "{case}");
         if !matches!(has_more, Ok(true)) {
-            return Reading { is_whole: reading.is_whole && has_more.is_ok(), ..reading };
+            return PagedQuery { is_whole: reading.is_whole && has_more.is_ok(), ..reading };
         }
         done = rows.records.last_line() as usize;
         match rows.row() {

@@ -6,7 +6,7 @@
 use crate::csv::Rows;
 use anyhow::{Context, Result, bail};
 use std::io::Read;
-use troth_client::Phone;
+use troth_client::LightClient;
 use troth_model::{ColumnId, Condition, Datum, Scan, Table, Value};
 use troth_sql::Command;
 
@@ -15,13 +15,13 @@ const KEYS_MAX: usize = 256;
 
 /// Reads the file up to `last_line`, and returns the first line whose row is not in the table, or differs there.
 pub async fn first_missing_line(
-    phone: &Phone,
+    light_client: &LightClient,
     table: &Table,
     rows: &mut Rows<'_, impl Read>,
     last_line: u64,
 ) -> Result<Option<u64>> {
     let sql = format!("SELECT * FROM \"{}\"", table.name.replace('"', "\"\""));
-    let Command::Select(mut plan) = troth_sql::parse(&sql, &[], &phone.catalogue())? else {
+    let Command::Select(mut plan) = troth_sql::parse(&sql, &[], &light_client.catalogue())? else {
         bail!("{sql} is not a query");
     };
     let keys_max = KEYS_MAX.min(Scan::SIZE_MAX / 2 / (1 + table.primary_key.len()));
@@ -34,7 +34,8 @@ pub async fn first_missing_line(
             return Ok(None);
         }
         plan.sources[0].scan.condition = Condition::Or(wanted.iter().map(|(_, row)| has_key_of(table, row)).collect());
-        let stored = phone.select(plan.clone()).await.context("cannot look up what an earlier run imported")?.rows;
+        let stored =
+            light_client.select(plan.clone()).await.context("cannot look up what an earlier run imported")?.rows;
         if let Some((line, _)) = wanted.iter().find(|(_, row)| !stored.contains(&shown(table, row))) {
             return Ok(Some(*line));
         }

@@ -11,7 +11,7 @@ use crate::show;
 use futures_util::future::OptionFuture;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
-use troth_client::{Intent, Outcome, Reading, Warrant};
+use troth_client::{Outcome, PagedQuery, TransactionBody, Warrant};
 use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
 
 pub struct Ledger<'a> {
@@ -36,7 +36,7 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn catalogue(&self) -> Arc<Catalogue> {
-        self.proxy.phone.catalogue()
+        self.proxy.light_client.catalogue()
     }
 
     pub fn key(&self) -> Checked<&'a SecretKey> {
@@ -60,11 +60,11 @@ impl<'a> Ledger<'a> {
     }
 
     /// All the rows, or none. `finish` takes the complete reading.
-    pub fn read(&mut self, mut reading: Reading, finish: impl FnOnce(Reading) -> Warrant) -> Checked<Rows> {
-        let (phone, mut spool) = (&self.proxy.phone, Spool::new());
+    pub fn read(&mut self, mut reading: PagedQuery, finish: impl FnOnce(PagedQuery) -> Warrant) -> Checked<Rows> {
+        let (light_client, mut spool) = (&self.proxy.light_client, Spool::new());
         let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
         while !reading.is_complete() {
-            for row in self.wait(phone.next_page(&mut reading))??.rows {
+            for row in self.wait(light_client.next_page(&mut reading))??.rows {
                 spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
             }
         }
@@ -76,9 +76,9 @@ impl<'a> Ledger<'a> {
     }
 
     /// Succeeds only with the proof that it committed.
-    pub fn commit(&mut self, intent: Intent) -> Checked<Version> {
-        let phone = self.proxy.phone.for_one_write();
-        let signed = self.wait(phone.sign(self.key()?, intent))??;
+    pub fn commit(&mut self, intent: TransactionBody) -> Checked<Version> {
+        let light_client = self.proxy.light_client.for_one_write();
+        let signed = self.wait(light_client.sign(self.key()?, intent))??;
         let id = signed.id();
         // Not 40003, since many programs try again after any error of class 40.
         let unknown = |reason: &str| {
@@ -86,8 +86,8 @@ impl<'a> Ledger<'a> {
                 .hint(format!("It may yet commit. Before you redo it, ask: troth outcome {id}"))
         };
         // The home may have it all the same, and whoever settles what is outstanding there will then send it.
-        phone.keep(&signed).map_err(|error| unknown(&error.to_string()))?;
-        let (receipt, warrant) = match self.wait(phone.send(&signed)) {
+        light_client.keep(&signed).map_err(|error| unknown(&error.to_string()))?;
+        let (receipt, warrant) = match self.wait(light_client.send(&signed)) {
             Err(_) => return Err(unknown("it was cancelled after it was sent")),
             Ok(Outcome::Unknown(error)) => return Err(unknown(&error.to_string())),
             Ok(Outcome::Expired(_)) => {
@@ -115,7 +115,7 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn forget_settled(&mut self) {
-        self.settled.drain(..).for_each(|id| self.proxy.phone.forget(id));
+        self.settled.drain(..).for_each(|id| self.proxy.light_client.forget(id));
     }
 
     /// Most drivers hide notices, so the proxy says it aloud as well.

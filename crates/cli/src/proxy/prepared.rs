@@ -9,7 +9,7 @@ use super::{
     types::{self, Field, Oid},
 };
 use std::{cell::LazyCell, collections::HashMap, rc::Rc};
-use troth_client::Reading;
+use troth_client::PagedQuery;
 use troth_model::{Catalogue, Datum, Type};
 use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Zone};
 
@@ -213,7 +213,7 @@ fn fields(command: Command, catalogue: &Catalogue) -> Option<Vec<Field>> {
     match command {
         Command::Select(plan) => Some(plan.headings.iter().map(Field::from).collect()),
         Command::Explain(plan) => {
-            Some(Reading::explaining(plan, catalogue).columns().iter().map(Field::from).collect())
+            Some(PagedQuery::explaining(plan, catalogue).columns().iter().map(Field::from).collect())
         }
         _ => None,
     }

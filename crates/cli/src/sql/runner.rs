@@ -11,7 +11,9 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{Signal, SignalKind, signal},
 };
-use troth_client::{Action, Error, Intent, Invalid, Outcome, Phone, Reading, Session, Unsent, Warrant};
+use troth_client::{
+    Action, Error, Invalid, LightClient, Outcome, PagedQuery, Session, TransactionBody, Unsent, Warrant,
+};
 use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, TransactionId};
 
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
@@ -22,7 +24,7 @@ pub struct Runner {
     pub key: Option<SecretKey>,
     pub parameters: Vec<String>,
     pub archive: Option<Archive>,
-    phone: Phone,
+    light_client: LightClient,
     session: Session,
     runtime: Runtime,
     /// Present if Ctrl-C ends only the statement, and not the process.
@@ -30,11 +32,11 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub fn new(phone: Phone, format: Format) -> Result<Self> {
+    pub fn new(light_client: LightClient, format: Format) -> Result<Self> {
         // A worker notices connections closing while this thread waits for input.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (key, parameters, archive, session, ctrl_c) = Default::default();
-        Ok(Self { format, key, parameters, archive, phone, session, runtime, ctrl_c })
+        Ok(Self { format, key, parameters, archive, light_client, session, runtime, ctrl_c })
     }
 
     /// From now on Ctrl-C cancels a statement. Any that came before this call is forgotten.
@@ -45,7 +47,7 @@ impl Runner {
     }
 
     pub fn catalogue(&self) -> Arc<Catalogue> {
-        self.phone.catalogue()
+        self.light_client.catalogue()
     }
 
     pub fn is_in_transaction(&self) -> bool {
@@ -60,7 +62,7 @@ impl Runner {
         }
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
         let was_in_transaction = self.is_in_transaction();
-        let action = self.session.read(sql, &parameters, &self.phone.catalogue());
+        let action = self.session.read(sql, &parameters, &self.light_client.catalogue());
         match (was_in_transaction, &action, self.is_in_transaction()) {
             (false, Err(_), true) => show::note(TAKEN_FOR_BEGIN),
             (false, Ok(Action::Nothing), false) => show::note("No transaction is open, so nothing was rolled back."),
@@ -83,7 +85,7 @@ impl Runner {
             _ => None,
         };
         report.print(self.format, style)?;
-        settled.into_iter().for_each(|id| self.phone.forget(id));
+        settled.into_iter().for_each(|id| self.light_client.forget(id));
         Ok(())
     }
 
@@ -97,7 +99,7 @@ impl Runner {
         Report::invalid(reason)
     }
 
-    fn read(&mut self, sql: &str, mut reading: Reading) -> Result<Report> {
+    fn read(&mut self, sql: &str, mut reading: PagedQuery) -> Result<Report> {
         let mut sheet = Sheet::new(self.format, reading.columns().iter().map(|column| &column.name));
         let mut draft = match &self.archive {
             Some(_) if reading.shows_own_writes() => {
@@ -109,7 +111,7 @@ impl Runner {
         };
         draft.iter().for_each(|draft| draft.keep_replies_of(&mut reading));
         while !reading.is_complete() {
-            let page = match self.wait(self.phone.next_page(&mut reading)) {
+            let page = match self.wait(self.light_client.next_page(&mut reading)) {
                 Some(Ok(page)) => page,
                 Some(Err(error)) => return Ok(error.into()),
                 None => return Ok(Report::Cancelled),
@@ -121,7 +123,7 @@ impl Runner {
         }
         let warrant = self.session.finish(reading);
         if let Some(draft) = &mut draft {
-            match self.wait(self.phone.prove_date(&warrant, draft.first_catalogue)) {
+            match self.wait(self.light_client.prove_date(&warrant, draft.first_catalogue)) {
                 Some(Ok(date)) => date.into_iter().try_for_each(|reply| draft.date(reply))?,
                 failed => {
                     self.session.refuse(sql);
@@ -135,17 +137,17 @@ impl Runner {
         Ok(Report::Verified { sheet, warrant, saved: None })
     }
 
-    fn commit(&self, intent: Intent) -> Report {
+    fn commit(&self, intent: TransactionBody) -> Report {
         let key = match &self.key {
             Some(key) => key,
             // Its reads were all true at one height. Only a receipt could say that they still are.
             None if intent.statements.is_empty() => return Report::Ok,
             None => return Report::invalid("a write must be signed; give a member's key with --key FILE"),
         };
-        let phone = self.phone.for_one_write();
-        let (signed, offline) = match self.wait(phone.sign(key, intent.clone())) {
+        let light_client = self.light_client.for_one_write();
+        let (signed, offline) = match self.wait(light_client.sign(key, intent.clone())) {
             Some(Err(Unsent::Unanswered(error @ (Error::Timeout(_) | Error::Busy(_) | Error::Refused(_))))) => {
-                (self.phone.sign_offline(key, intent).map_err(Unsent::from), Some(error))
+                (self.light_client.sign_offline(key, intent).map_err(Unsent::from), Some(error))
             }
             Some(Err(Unsent::Unanswered(error))) => return error.into(),
             Some(signed) => (signed, None),
@@ -155,8 +157,8 @@ impl Runner {
             Ok(signed) => signed,
             Err(too_large) => return Report::invalid(too_large),
         };
-        match (self.phone.keep(&signed), offline) {
-            (Ok(()), None) => self.settle_on(&phone, signed.id()),
+        match (self.light_client.keep(&signed), offline) {
+            (Ok(()), None) => self.settle_on(&light_client, signed.id()),
             (Ok(()), Some(error)) => {
                 Report::Unknown { id: signed.id(), reason: format!("it is kept, unsent: {error}") }
             }
@@ -167,14 +169,14 @@ impl Runner {
 
     /// Sends the transaction if the home keeps it, and reports how it ended.
     pub fn settle(&self, id: TransactionId) -> Report {
-        self.settle_on(&self.phone.for_one_write(), id)
+        self.settle_on(&self.light_client.for_one_write(), id)
     }
 
-    fn settle_on(&self, phone: &Phone, id: TransactionId) -> Report {
-        match self.wait(phone.settle(id)) {
+    fn settle_on(&self, light_client: &LightClient, id: TransactionId) -> Report {
+        match self.wait(light_client.settle(id)) {
             Some(Outcome::Included { receipt, warrant }) => {
                 let block =
-                    (self.format == Format::Json).then(|| self.block(phone, receipt.version.height(), &warrant));
+                    (self.format == Format::Json).then(|| self.block(light_client, receipt.version.height(), &warrant));
                 Report::Included { receipt, warrant, block: block.flatten() }
             }
             Some(Outcome::Expired(_)) => Report::Expired { id },
@@ -184,11 +186,11 @@ impl Runner {
     }
 
     /// The hash of the header at `height`. A receipt is nearly always proven under that one or the next.
-    fn block(&self, phone: &Phone, height: Height, Warrant { header, .. }: &Warrant) -> Option<Hash> {
+    fn block(&self, light_client: &LightClient, height: Height, Warrant { header, .. }: &Warrant) -> Option<Hash> {
         match header.header().height {
             proven_at if proven_at == height => Some(header.hash()),
             proven_at if proven_at == height.next() => Some(header.header().parent),
-            _ => Some(self.wait(phone.header(height))?.ok()?.value.into_inner()?.hash()),
+            _ => Some(self.wait(light_client.header(height))?.ok()?.value.into_inner()?.hash()),
         }
     }
 

@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 use tempfile::SpooledTempFile;
-use troth_client::Reading;
+use troth_client::PagedQuery;
 use troth_model::{Datum, Hash, Height, Network, Reply};
 
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
@@ -84,7 +84,7 @@ pub struct Archive {
 }
 
 /// An answer that is not whole yet.
-pub struct Draft {
+pub struct TransactionBuilder {
     spool: SpooledTempFile,
     /// Every reply so far, also those that will not become part of the answer; or why one could not be written.
     received: Arc<Mutex<io::Result<SpooledTempFile>>>,
@@ -96,15 +96,19 @@ impl Archive {
         Self { path, first_catalogue: network.founding.catalogue, file: None }
     }
 
-    pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
+    pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<TransactionBuilder> {
         let received = Arc::new(Mutex::new(Ok(SpooledTempFile::new(1 << 20))));
-        let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), received, first_catalogue: self.first_catalogue };
+        let mut draft = TransactionBuilder {
+            spool: SpooledTempFile::new(1 << 20),
+            received,
+            first_catalogue: self.first_catalogue,
+        };
         let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
         draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
         Ok(draft)
     }
 
-    pub fn keep(&mut self, mut draft: Draft) -> Result<()> {
+    pub fn keep(&mut self, mut draft: TransactionBuilder) -> Result<()> {
         let mut keep = || {
             let file = match &mut self.file {
                 Some(file) => file,
@@ -117,9 +121,9 @@ impl Archive {
     }
 }
 
-impl Draft {
+impl TransactionBuilder {
     /// Has `reading` keep its replies in a temporary file, since those of a total may be far more than a phone's memory.
-    pub fn keep_replies_of(&self, reading: &mut Reading) {
+    pub fn keep_replies_of(&self, reading: &mut PagedQuery) {
         let received = self.received.clone();
         reading.keep_replies(self.first_catalogue);
         reading.spool_replies(move |reply| {

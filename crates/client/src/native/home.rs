@@ -1,7 +1,7 @@
-//! A client's [`Memory`] and its [`Outbox`], kept in a folder that several processes may share.
+//! A client's [`TrustedState`] and its [`Outbox`], kept in a folder that several processes may share.
 
 use super::outbox::Outbox;
-use crate::{Certifier, Client, Error, Memory, SharedClient};
+use crate::{Certifier, Client, Error, SharedClient, TrustedState};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
@@ -67,13 +67,15 @@ impl Home {
         }
     }
 
-    fn load(&self) -> Result<Memory, Error> {
+    fn load(&self) -> Result<TrustedState, Error> {
         let mut bytes = Vec::new();
-        match File::open(&self.file).and_then(|file| file.take(Memory::BYTES_MAX as u64 + 1).read_to_end(&mut bytes)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Memory::blank(&self.certifier)),
+        match File::open(&self.file)
+            .and_then(|file| file.take(TrustedState::BYTES_MAX as u64 + 1).read_to_end(&mut bytes))
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(TrustedState::blank(&self.certifier)),
             Err(error) => Err(self.unusable(error)),
             // Starting afresh without a word would lower the floor.
-            Ok(_) => Memory::decode(&bytes, &self.certifier).map_err(|rejection| {
+            Ok(_) => TrustedState::decode(&bytes, &self.certifier).map_err(|rejection| {
                 let file = self.file.display();
                 Error::Home(format!("{file} is damaged ({rejection}); delete it to forget what this client has seen"))
             }),
@@ -81,7 +83,7 @@ impl Home {
     }
 
     /// A fork also gets a file of its own, which `troth verify` reads.
-    fn store(&self, memory: &Memory) -> io::Result<()> {
+    fn store(&self, memory: &TrustedState) -> io::Result<()> {
         if let Some(fork) = memory.fork() {
             let line = serde_json::json!({ "fork": hex::encode(fork.encode()) });
             self.replace(&self.file.with_extension("fork"), format!("{line}\n").as_bytes())?;

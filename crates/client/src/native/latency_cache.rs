@@ -12,13 +12,13 @@ use std::{
 const BYTES_MAX: u64 = 64 << 10;
 
 #[derive(Debug)]
-pub(super) struct Diary {
+pub(super) struct LatencyCache {
     file: PathBuf,
     /// Servers are known by their places in a list, so the file begins with that list.
     heading: Vec<u8>,
 }
 
-impl Diary {
+impl LatencyCache {
     pub fn new(home: &Path, servers: &Servers) -> Self {
         let heading = servers.urls().collect::<Vec<_>>().join(" ") + "\n";
         Self { file: home.join(format!("{}.servers", servers.certifier.trust().id())), heading: heading.into() }

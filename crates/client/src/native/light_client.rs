@@ -1,7 +1,7 @@
 //! A phone with the system's clocks, tokio's sockets and a folder for its home.
 
-use super::{Servers, home::Home, latency_cache::Diary};
-use crate::{Call, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
+use super::{Servers, home::Home, latency_cache::LatencyCache};
+use crate::{Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient};
 use std::{
     path::Path,
     sync::{Arc, atomic::AtomicUsize},
@@ -11,37 +11,37 @@ use tokio::time::Instant;
 use troth_model::Timestamp;
 
 /// One light client. It is cheap to make, and its requests may overlap.
-pub type Phone = PhoneOn<Native>;
+pub type LightClient = LightClientOn<Native>;
 
 #[derive(Debug)]
 pub struct Native {
     servers: Servers,
     pub(super) home: Option<Home>,
-    diary: Option<Diary>,
+    latency_cache: Option<LatencyCache>,
     started: Instant,
 }
 
-impl Phone {
+impl LightClient {
     /// A phone that has seen nothing, and keeps what it sees only in memory.
     pub fn new(servers: &Servers, limits: Limits) -> Self {
-        let device = Native { servers: servers.clone(), home: None, diary: None, started: Instant::now() };
-        Self::on(device, servers.certifier.clone(), servers.urls().len(), limits)
+        let platform = Native { servers: servers.clone(), home: None, latency_cache: None, started: Instant::now() };
+        Self::on(platform, servers.certifier.clone(), servers.urls().len(), limits)
     }
 
     /// Keeps what it sees in `dir`, and knows what was seen there before.
     /// Each new header then blocks the thread for one small synchronous write.
     pub fn with_home(mut self, dir: &Path) -> Result<Self, Error> {
-        let home = Home::open(dir, self.device.servers.certifier.clone())?;
+        let home = Home::open(dir, self.platform.servers.certifier.clone())?;
         home.recall(&mut self.client())?;
-        let diary = Diary::new(dir, &self.device.servers);
-        self.recall_experience(&diary.read());
-        let device = Arc::get_mut(&mut self.device).expect("a phone is given its home before it begins a write");
-        (device.home, device.diary) = (Some(home), Some(diary));
+        let latency_cache = LatencyCache::new(dir, &self.platform.servers);
+        self.recall_experience(&latency_cache.read());
+        let platform = Arc::get_mut(&mut self.platform).expect("a phone is given its home before it begins a write");
+        (platform.home, platform.latency_cache) = (Some(home), Some(latency_cache));
         Ok(self)
     }
 }
 
-impl Device for Native {
+impl Platform for Native {
     fn now(&self) -> Now {
         let wall = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         Now { wall, steady: self.started.elapsed() }
@@ -69,8 +69,8 @@ impl Device for Native {
     }
 
     fn keep_experience(&self, experience: impl FnOnce() -> Vec<u8>) {
-        if let Some(diary) = &self.diary {
-            diary.write(&experience());
+        if let Some(latency_cache) = &self.latency_cache {
+            latency_cache.write(&experience());
         }
     }
 }

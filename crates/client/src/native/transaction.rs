@@ -1,17 +1,17 @@
 //! Transactions that read, and the loop that tries them again.
 
-use super::Phone;
-use crate::{Draft, Invalid, Outcome, Unsent};
+use super::LightClient;
+use crate::{Invalid, Outcome, TransactionBuilder, Unsent};
 use troth_model::{Datum, Height, SecretKey};
 
 /// An open transaction. Dropping it rolls it back: no server has heard of its writes.
 #[derive(Debug)]
 pub struct Transaction<'a> {
-    phone: &'a Phone,
-    draft: Draft,
+    light_client: &'a LightClient,
+    draft: TransactionBuilder,
 }
 
-/// How the last try of [`Phone::transact`] ended, and what its body returned.
+/// How the last try of [`LightClient::transact`] ended, and what its body returned.
 #[derive(Debug)]
 #[must_use]
 pub struct Transacted<T> {
@@ -20,9 +20,9 @@ pub struct Transacted<T> {
     pub tries: u32,
 }
 
-impl Phone {
+impl LightClient {
     pub fn begin(&self) -> Transaction<'_> {
-        Transaction { phone: self, draft: Draft::default() }
+        Transaction { light_client: self, draft: TransactionBuilder::default() }
     }
 
     /// Runs `body` and commits. If that is aborted, it waits as [`crate::Backoff`] says, and runs `body` on new reads.
@@ -50,12 +50,12 @@ impl Phone {
 impl Transaction<'_> {
     /// Runs one statement, and returns its rows: none, if it is a write. After an error the transaction cannot commit.
     pub async fn run(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>, Unsent> {
-        let catalogue = self.phone.catalogue();
+        let catalogue = self.light_client.catalogue();
         let command = troth_sql::parse(sql, parameters, &catalogue).inspect_err(|_| self.draft.spoil());
         let Some(mut reading) = self.draft.run(command.map_err(Invalid::from)?, &catalogue)? else {
             return Ok(Vec::new());
         };
-        let rows = self.phone.complete(&mut reading).await?;
+        let rows = self.light_client.complete(&mut reading).await?;
         self.draft.finish(reading);
         Ok(rows)
     }
@@ -66,8 +66,8 @@ impl Transaction<'_> {
     }
 
     pub async fn commit(self, key: &SecretKey) -> Result<Outcome, Unsent> {
-        let phone = self.phone.for_one_write();
-        let signed = phone.sign(key, self.draft.close()?).await?;
-        Ok(phone.submit(&signed).await)
+        let light_client = self.light_client.for_one_write();
+        let signed = light_client.sign(key, self.draft.close()?).await?;
+        Ok(light_client.submit(&signed).await)
     }
 }

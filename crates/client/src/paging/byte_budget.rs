@@ -25,7 +25,7 @@ use crate::{
 };
 use std::time::Duration;
 use troth_model::{Reply, Request};
-use troth_verify::{AnswerBudget, AnswerError, Findings, Piece, Verified};
+use troth_verify::{AnswerBudget, AnswerError, Piece, ScanResults, Verified};
 
 const LARGEST_REPLY: u64 = Reply::BYTES_MAX as u64;
 /// A higher figure lets a liar cost more. A lower one asks more often for second opinions on a large honest answer.
@@ -48,7 +48,7 @@ const PAGE_BYTES_MIN: u64 = 256 << 10;
 const SCANT_BYTES: usize = 16 << 10;
 /// The size of scan up to which a server's budget for a page is not reduced.
 const PLAIN_SCAN_SIZE: usize = 32;
-/// See [`Shares::yield_needed`].
+/// See [`ByteBudget::yield_needed`].
 const YIELD_BYTES_MIN: usize = 1 << 20;
 /// A server is passed over after this many failures in a row. One late page should not cost it a long attempt.
 const STRIKES: u32 = 2;
@@ -64,7 +64,7 @@ const PAGE_TIME: Duration = Duration::from_secs(2);
 const MEMORY_HALVINGS: u8 = 3;
 
 #[derive(Debug, Default)]
-pub(super) struct Shares {
+pub(super) struct ByteBudget {
     /// Of all replies, accepted or not.
     bytes: u64,
     /// Of the attempts that were given up.
@@ -76,7 +76,7 @@ pub(super) struct Shares {
     faults: usize,
     /// Why an attempt was last given up.
     failure: Option<AnswerError>,
-    /// How long all errands have taken.
+    /// How long all requests have taken.
     waited: Duration,
     /// How long the latest page took.
     page_took: Duration,
@@ -97,9 +97,9 @@ struct Share {
     /// Whether it has had to drop an outdated attempt.
     has_restarted: bool,
     strikes: u32,
-    /// What was received in vain by the errands in which it failed.
+    /// What was received in vain by the requests in which it failed.
     lost_bytes: u64,
-    /// How long those errands took, on a slow link.
+    /// How long those requests took, on a slow link.
     lost_millis: u64,
     /// Whether its latest page was mostly padding.
     is_padding: bool,
@@ -158,8 +158,8 @@ impl Share {
     }
 }
 
-impl Shares {
-    /// Each server's place in the next errand, or `None` if those under way are enough. It is an error if every attempt
+impl ByteBudget {
+    /// Each server's place in the next request, or `None` if those under way are enough. It is an error if every attempt
     /// has been given up.
     pub fn turns(&mut self, servers: usize, faults: usize) -> Result<Option<Vec<Turn>>, AnswerError> {
         self.faults = faults;
@@ -275,7 +275,7 @@ impl Shares {
         }
     }
 
-    /// The turns of an errand in which the server `first` has a whole turn to itself.
+    /// The turns of a request in which the server `first` has a whole turn to itself.
     pub fn turns_after(&self, first: usize) -> Vec<Turn> {
         let turn = |(server, share): (usize, &Share)| match server == first {
             true => Turn::USUAL,
@@ -338,14 +338,14 @@ impl Shares {
     }
 
     /// Counts a page, and the failures on the way to it.
-    pub fn record(&mut self, reply: &Accepted<Verified<Findings>>, Timing { took, is_stalling }: Timing) {
+    pub fn record(&mut self, reply: &Accepted<Verified<ScanResults>>, Timing { took, is_stalling }: Timing) {
         self.waste(reply.wasted_bytes, &reply.warrant.failures, took);
         (self.page_took, self.last_sender) = (took, Some(reply.warrant.server));
         self.fit_pages(reply.call, reply.warrant.server);
         let share = self.of(reply.warrant.server);
         share.sent_bytes += reply.warrant.wire_bytes;
         share.sent_millis += reply.call.took.as_millis() as u64;
-        let Findings { asked, pieces, .. } = &*reply.value;
+        let ScanResults { asked, pieces, .. } = &*reply.value;
         let mut cut = pieces.iter().zip(&asked.scans).filter(|(piece, _)| piece.end.is_some()).peekable();
         let bytes = reply.warrant.wire_bytes.max(if cut.peek().is_some() { PAGE_BYTES_MIN } else { 0 });
         let is_scant = cut.any(|(piece, scan)| {
@@ -492,7 +492,7 @@ impl Shares {
         self.failure.clone().filter(|_| is_given_up).map_or(Ok(()), Err)
     }
 
-    /// Saved replies are checked without any errand, and so without a list of servers.
+    /// Saved replies are checked without any request, and so without a list of servers.
     fn of(&mut self, server: usize) -> &mut Share {
         self.servers.resize(self.servers.len().max(server + 1), Share::default());
         &mut self.servers[server]

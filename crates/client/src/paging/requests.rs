@@ -1,10 +1,10 @@
-//! The requests that a [`Reading`] has under way: one for the leading attempt's next page, and any second opinions.
+//! The requests that a [`PagedQuery`] has under way: one for the leading attempt's next page, and any second opinions.
 //!
-//! Each is an ordinary errand, which goes on to other servers if its own fails or is late.
+//! Each is an ordinary request, which goes on to other servers if its own fails or is late.
 
-use super::{Page, Reading};
+use super::{Page, PagedQuery};
 use crate::{
-    Accepted, Client, Errand, Error, Failure, Failures, Fault, Now,
+    Accepted, Client, Error, Failure, Failures, Fault, Now, RequestTask,
     request::{Route, Turn},
 };
 use std::{
@@ -15,12 +15,12 @@ use std::{
     time::Duration,
 };
 use troth_model::{Catalogue, Moment, Query};
-use troth_verify::{AnswerBudget, Findings, Verified};
+use troth_verify::{AnswerBudget, ScanResults, Verified};
 
-/// Identifies an errand from [`Reading::next_errand`].
+/// Identifies a request from [`PagedQuery::next_task`].
 #[derive(Clone, Debug)]
 pub struct PageRequest {
-    /// The server that it asks first, if other errands may overlap it.
+    /// The server that it asks first, if other requests may overlap it.
     server: Option<usize>,
     began: Duration,
     /// How many replies the answer had taken by then.
@@ -29,15 +29,15 @@ pub struct PageRequest {
     pub(crate) heard: Arc<AtomicUsize>,
 }
 
-impl Reading {
-    /// An errand to start now, alongside those that are under way. Call this until it gives `None`, and again after each
-    /// [`Self::end_errand`]. The answer must not be complete.
-    pub fn next_errand(
+impl PagedQuery {
+    /// A request to start now, alongside those that are under way. Call this until it gives `None`, and again after each
+    /// [`Self::end_task`]. The answer must not be complete.
+    pub fn next_task(
         &mut self,
         timeout: Duration,
         client: &mut Client,
         now: Now,
-    ) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+    ) -> Result<Option<(PageRequest, RequestTask<Query>)>, Error> {
         if self.is_too_old {
             return Err(Error::Timeout(self.failures()));
         }
@@ -50,23 +50,23 @@ impl Reading {
         if (!may_overlap || self.shares.is_slow()) && !self.requests.is_empty() {
             return Ok(None);
         }
-        let timeout = self.time.begin_page(timeout, client.choice.servers())?;
+        let timeout = self.time.begin_page(timeout, client.selector.servers())?;
         let faults = client.certifier.trust().committee().faults();
-        let usual_turns = self.shares.turns(client.choice.servers(), faults)?;
+        let usual_turns = self.shares.turns(client.selector.servers(), faults)?;
         let place = |server| self.shares.is_untried(server).then_some((0, 0));
-        let untried = self.shares.is_overdue().then(|| client.choice.pick(now.steady, &place)).flatten();
+        let untried = self.shares.is_overdue().then(|| client.selector.pick(now.steady, &place)).flatten();
         let Some(turns) = untried.map(|server| self.shares.turns_after(server)).or(usual_turns) else {
             return Ok(None);
         };
-        // Errands that overlap can each catch the server that the other relied on.
+        // Requests that overlap can each catch the server that the other relied on.
         if turns.iter().all(|turn| matches!(turn, Turn::Never)) {
             return if self.requests.is_empty() { Err(Error::Refused(self.failures())) } else { Ok(None) };
         }
 
-        // Its first server is chosen here, so that the next errand does not choose the same.
+        // Its first server is chosen here, so that the next request does not choose the same.
         let place = |server: usize| Some((0, turns[server].rank(false)?));
-        let first = may_overlap.then(|| client.choice.pick(now.steady, &place)).flatten();
-        // Each further errand takes a server of its own, so the caller's loop ends whatever the turns are.
+        let first = may_overlap.then(|| client.selector.pick(now.steady, &place)).flatten();
+        // Each further request takes a server of its own, so the caller's loop ends whatever the turns are.
         if self.requests.iter().any(|request| request.server == first) {
             return Ok(None);
         }
@@ -96,26 +96,26 @@ impl Reading {
         if query.as_of == Moment::Now {
             self.age_max = client.limits.max_answer_age;
         }
-        let mut errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
+        let mut task = RequestTask::within(timeout, query, client, now).routed(routes, may_overlap);
         if self.replies() > 0 {
-            errand.expect_later_page();
+            task.expect_later_page();
         }
         if self.shares.has_met_slow_link() {
-            errand.expect_slow_link(client, now);
+            task.expect_slow_link(client, now);
         }
 
         let request =
             PageRequest { server: first, began: now.steady, replies_before: self.replies(), heard: Arc::default() };
         self.requests.push(request.clone());
-        Ok(Some((request, errand)))
+        Ok(Some((request, task)))
     }
 
-    /// Takes the result of an errand. `now` is by the steady clock. It gives a page once no other errand is worth waiting
-    /// for. Drop those that remain then, and call [`Self::forget_errands`].
-    pub fn end_errand(
+    /// Takes the result of a request. `now` is by the monotonic clock. It gives a page once no other request is worth waiting
+    /// for. Drop those that remain then, and call [`Self::forget_tasks`].
+    pub fn end_task(
         &mut self,
         request: PageRequest,
-        result: Result<Accepted<Verified<Findings>>, Error>,
+        result: Result<Accepted<Verified<ScanResults>>, Error>,
         catalogue: &Catalogue,
         now: Duration,
     ) -> Result<Option<Page>, Error> {
@@ -127,7 +127,7 @@ impl Reading {
             Ok(reply) if self.next_query(reply.warrant.server).is_ok_and(|query| *query == reply.value.asked) => {
                 self.add(reply, catalogue, request.began..now)?;
             }
-            // Another errand has had this page from the same server meanwhile.
+            // Another request has had this page from the same server meanwhile.
             Ok(reply) => self.go_on(reply.wasted_bytes + reply.warrant.wire_bytes, reply.warrant.failures, took),
             Err(error) => {
                 let failures = self.recover(&request, error)?;
@@ -140,9 +140,9 @@ impl Reading {
         Ok(is_due.then(|| self.take_page()))
     }
 
-    /// Says that the errands under way have been dropped. What they received still counts, or a liar could send most of a
+    /// Says that the requests under way have been dropped. What they received still counts, or a liar could send most of a
     /// reply each time, free of charge.
-    pub fn forget_errands(&mut self) {
+    pub fn forget_tasks(&mut self) {
         while let Some(request) = self.requests.pop() {
             request.server.into_iter().for_each(|server| self.shares.release(server));
             self.shares.waste(request.bytes_heard(), &[], Duration::ZERO);
@@ -153,7 +153,7 @@ impl Reading {
     fn recover(&mut self, request: &PageRequest, error: Error) -> Result<Vec<Failure>, Error> {
         let is_refusal = |failure: &Failure| matches!(failure.fault, Fault::Refused { .. });
         match error {
-            // The answer has moved on meanwhile, so it did not depend on this errand.
+            // The answer has moved on meanwhile, so it did not depend on this request.
             Error::Refused(Failures(failures)) | Error::Timeout(Failures(failures))
                 if self.replies() > request.replies_before =>
             {

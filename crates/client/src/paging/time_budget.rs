@@ -12,7 +12,7 @@
 
 use crate::{Accepted, Error, Failure, Failures, Fault, request::TURN};
 use std::{mem, ops::Range, time::Duration};
-use troth_verify::{Findings, Verified};
+use troth_verify::{ScanResults, Verified};
 
 /// The slowest progress that keeps an answer alive. It is less than a 2G link carries.
 const PROGRESS_BYTES_PER_SECOND: u64 = 4 << 10;
@@ -22,7 +22,7 @@ const TURNS_PER_TIMEOUT_MIN: u32 = 8;
 const SLOW_LINK_TURNS: u32 = 3;
 
 #[derive(Debug, Default)]
-pub(super) struct TimeAllowance {
+pub(super) struct TimeBudget {
     /// How much of the timeout is gone.
     used: Duration,
     /// When the latest page came.
@@ -42,7 +42,7 @@ pub(super) struct Timing {
     pub is_stalling: bool,
 }
 
-impl TimeAllowance {
+impl TimeBudget {
     /// Returns how long the page may take.
     pub fn begin_page(&mut self, timeout: Duration, servers: usize) -> Result<Duration, Error> {
         self.servers = servers as u32;
@@ -54,7 +54,11 @@ impl TimeAllowance {
         Ok(timeout - self.used)
     }
 
-    pub fn end_page(&mut self, reply: &Accepted<Verified<Findings>>, Range { start, end }: Range<Duration>) -> Timing {
+    pub fn end_page(
+        &mut self,
+        reply: &Accepted<Verified<ScanResults>>,
+        Range { start, end }: Range<Duration>,
+    ) -> Timing {
         let took = end.saturating_sub(start);
         // Pages may overlap, and the same moment must not be charged twice.
         let waited = end.saturating_sub(start.max(mem::replace(&mut self.charged_until, end)));

@@ -1,4 +1,4 @@
-//! What an errand for one page of an answer asks of each server, and in which order.
+//! What a request for one page of an answer asks of each server, and in which order.
 
 use troth_model::Reply;
 
@@ -7,7 +7,7 @@ pub(crate) const SMALL_PAGE_HALVINGS: u8 = 5;
 
 #[derive(Debug)]
 pub(crate) struct Route<Q> {
-    /// Asked in place of the errand's question.
+    /// Asked in place of the request's question.
     pub question: Option<Q>,
     pub turn: Turn,
     /// Whether it may be probed for a small answer while another server's long reply is arriving.
@@ -40,7 +40,7 @@ pub(crate) enum Turn {
 }
 
 impl Turn {
-    /// That of every server in an errand that has no routes.
+    /// That of every server in a request that has no routes.
     pub const USUAL: Self = Self::First { bytes_max: Reply::BYTES_MAX };
 
     /// Lower ranks are asked first. `None` if the server may not get this call.

@@ -1,4 +1,4 @@
-//! When an errand makes its next call.
+//! When a request makes its next call.
 //!
 //! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
 //! server is enough. Any earlier call is *spare*: it may add to an overload, so a client must earn it with answers.
@@ -12,7 +12,7 @@
 //! Each call to a further server is a handshake, so the schedule is bounded however quickly its calls fail. Among twelve
 //! silent servers a query calls at 0, 5 and 10 s, and 14 times in all. See `docs/overload.md`.
 
-use super::selector::Choice;
+use super::selector::ServerSelector;
 use crate::{Expected, Fault, Limits};
 use std::time::Duration;
 
@@ -41,7 +41,7 @@ pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
-pub(super) struct Tempo {
+pub(super) struct CallSchedule {
     pub expected: Expected,
     pub deadline: Duration,
     began: Duration,
@@ -69,19 +69,19 @@ pub(super) struct Tempo {
     /// spare call that follows need not be earned.
     has_met_faulty: bool,
     called_at: Duration,
-    /// Whether it fetches a state, or a later page of an answer. Few errands do, and they meet every bad server in turn.
+    /// Whether it fetches a state, or a later page of an answer. Few requests do, and they meet every bad server in turn.
     /// So their turns are short, and any failure brings the next call.
     pub is_bulk: bool,
     may_double: bool,
     /// How long a large write takes to send on a slow link.
     pub upload: Duration,
     hedging: bool,
-    /// See [`Choice::begin_trial`].
+    /// See [`ServerSelector::begin_trial`].
     pub is_trial: bool,
 }
 
-impl Tempo {
-    pub fn new(expected: Expected, choice: &Choice, limits: &Limits, now: Duration) -> Self {
+impl CallSchedule {
+    pub fn new(expected: Expected, selector: &ServerSelector, limits: &Limits, now: Duration) -> Self {
         let timeout = limits.timeout;
         let first_round = match expected {
             Expected::Short => FIRST_ROUND,
@@ -98,7 +98,7 @@ impl Tempo {
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
-            backoff_max: BACKOFF_MAX.min(timeout / (choice.servers() as u32 + 4)).max(BACKOFF_MIN),
+            backoff_max: BACKOFF_MAX.min(timeout / (selector.servers() as u32 + 4)).max(BACKOFF_MIN),
             bytes_heard: 0,
             is_arriving: false,
             calls: 0,
@@ -109,7 +109,7 @@ impl Tempo {
             called_at: now,
             is_bulk: limits.undated,
             may_double: match expected {
-                Expected::Short => !choice.is_connected(now),
+                Expected::Short => !selector.is_connected(now),
                 // Two at once would each take twice as long.
                 Expected::Long => false,
                 Expected::Held => true,
@@ -133,7 +133,7 @@ impl Tempo {
         self.owed_at.min(self.late_at).min(self.deadline)
     }
 
-    pub fn is_due(&mut self, choice: &Choice, now: Duration) -> bool {
+    pub fn is_due(&mut self, selector: &ServerSelector, now: Duration) -> bool {
         if now < self.next() {
             return false;
         }
@@ -144,7 +144,7 @@ impl Tempo {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_due = now >= self.owed_at || self.hedging && (self.is_free() || choice.can_spare_a_call(now));
+        let is_due = now >= self.owed_at || self.hedging && (self.is_free() || selector.can_spare_a_call(now));
         if !is_due {
             self.late_at = self.owed_at;
         }
@@ -165,12 +165,12 @@ impl Tempo {
     }
 
     /// A call was made, after which `unasked` servers have yet to be asked.
-    pub fn called(&mut self, choice: &mut Choice, patience: Duration, unasked: usize, now: Duration) {
+    pub fn called(&mut self, selector: &mut ServerSelector, patience: Duration, unasked: usize, now: Duration) {
         if self.is_spare(now) && !self.is_free() {
-            choice.spare_a_call(now);
+            selector.spare_a_call(now);
         }
         if self.calls == 0 && self.expected == Expected::Short {
-            self.is_trial = choice.begin_trial(now);
+            self.is_trial = selector.begin_trial(now);
             self.may_double |= self.is_trial;
         }
         self.calls += 1;

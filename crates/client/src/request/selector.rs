@@ -26,9 +26,9 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 const SPARE_CALL: Duration = Duration::from_secs(10);
 const ANSWERS_PER_SPARE_CALL: u32 = 10;
 
-/// All times are by the steady clock.
+/// All times are by the monotonic clock.
 #[derive(Debug)]
-pub(crate) struct Choice {
+pub(crate) struct ServerSelector {
     favourite: Option<usize>,
     standings: Vec<Standing>,
     /// The least that a short answer has taken on an open connection. Were it a mean, a server could teach the client
@@ -47,8 +47,8 @@ struct Standing {
     open_until: Duration,
     /// An avoided server is still asked, but last.
     avoided_until: Duration,
-    /// How many errands that have called it have yet to end.
-    open_errands: u32,
+    /// How many requests that have called it have yet to end.
+    open_tasks: u32,
     /// An earlier run ended while it was asking this server, whose reply may be what hung that run. The server comes
     /// after all others that are not avoided. It is not avoided itself, since another process may merely be at work.
     suspected_until: Duration,
@@ -56,7 +56,7 @@ struct Standing {
     is_passed_over: bool,
 }
 
-impl Choice {
+impl ServerSelector {
     pub fn new(servers: usize, seed: u64) -> Self {
         let (standings, random) = (vec![Standing::default(); servers], fastrand::Rng::with_seed(seed));
         Self {
@@ -83,7 +83,7 @@ impl Choice {
         self.standings.len()
     }
 
-    /// `place` says how often the errand has asked a server and how it ranks it, or `None` if it may not ask that one now.
+    /// `place` says how often the request has asked a server and how it ranks it, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
     pub fn pick(&mut self, now: Duration, place: &dyn Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
         let ranked = self.standings.iter().enumerate().filter_map(|(server, standing)| {
@@ -151,7 +151,7 @@ impl Choice {
     pub fn prefer(&mut self, server: usize) {
         self.standings.iter_mut().for_each(|standing| standing.is_passed_over = true);
         let standing = &mut self.standings[server];
-        *standing = Standing { open_errands: standing.open_errands, ..Standing::default() };
+        *standing = Standing { open_tasks: standing.open_tasks, ..Standing::default() };
         self.suggest(server);
     }
 
@@ -160,13 +160,13 @@ impl Choice {
         self.favourite = Some(server);
     }
 
-    pub fn errand_called(&mut self, server: usize) {
-        self.standings[server].open_errands += 1;
+    pub fn task_called(&mut self, server: usize) {
+        self.standings[server].open_tasks += 1;
     }
 
-    /// Report this once for each [`Self::errand_called`].
-    pub fn errand_ended(&mut self, server: usize) {
-        self.standings[server].open_errands -= 1;
+    /// Report this once for each [`Self::task_called`].
+    pub fn task_ended(&mut self, server: usize) {
+        self.standings[server].open_tasks -= 1;
     }
 
     /// A short answer, asked for at `called_at`, came after `took`. Report this before [`Self::answered`].
@@ -221,10 +221,10 @@ mod tests {
 
     /// Who sends 100 pages in a row, if each server's pages take `bytes`.
     fn senders(bytes: impl Fn(usize) -> usize) -> Vec<usize> {
-        let mut choice = Choice::new(4, 0);
+        let mut selector = ServerSelector::new(4, 0);
         let page = |_| {
-            let server = choice.pick(Duration::ZERO, &|_| Some((0, 0))).unwrap();
-            choice.cut_short(server, bytes(server), Duration::ZERO);
+            let server = selector.pick(Duration::ZERO, &|_| Some((0, 0))).unwrap();
+            selector.cut_short(server, bytes(server), Duration::ZERO);
             server
         };
         (0..100).map(page).collect()
@@ -232,16 +232,16 @@ mod tests {
 
     #[test]
     fn an_answer_to_an_earlier_call_does_not_undo_a_preference() {
-        let (mut choice, now) = (Choice::new(2, 0), Duration::ZERO);
-        let first = choice.pick(now, &|_| Some((0, 0))).unwrap();
-        choice.prefer(1 - first);
-        choice.answered(first, now);
-        assert_eq!(choice.pick(now, &|_| Some((0, 0))), Some(1 - first));
+        let (mut selector, now) = (ServerSelector::new(2, 0), Duration::ZERO);
+        let first = selector.pick(now, &|_| Some((0, 0))).unwrap();
+        selector.prefer(1 - first);
+        selector.answered(first, now);
+        assert_eq!(selector.pick(now, &|_| Some((0, 0))), Some(1 - first));
 
         // A hedge that wins still does.
-        choice.pick(now, &|server| (server == first).then_some((0, 0)));
-        choice.answered(first, now);
-        assert_eq!(choice.pick(now, &|_| Some((0, 0))), Some(first));
+        selector.pick(now, &|server| (server == first).then_some((0, 0)));
+        selector.answered(first, now);
+        assert_eq!(selector.pick(now, &|_| Some((0, 0))), Some(first));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //!
 //! All who share a home share the floor, so the turn is kept there too. At first it goes by the wall clock, so that the
 //! turn of a process that has ended costs a later one nothing. But machines that share a home may disagree on that clock.
-//! So a request that is overtaken again *insists*: all others wait for it, each client by its own steady clock, from when
+//! So a request that is overtaken again *insists*: all others wait for it, each client by its own monotonic clock, from when
 //! it first sees that turn. No request waits for over half of its timeout.
 
 use crate::Now;
@@ -13,14 +13,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 use troth_model::Timestamp;
 
-/// How often an errand that is held back looks whether it still is.
+/// How often a request that is held back looks whether it still is.
 pub(crate) const GLANCE: Duration = Duration::from_millis(10);
 
-/// Errands are known by when they began.
+/// Requests are known by when they began.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Turns {
     pub turn: Option<Turn>,
-    /// The latest insistent turn that this client has seen, and when it ends by the steady clock. It is not stored.
+    /// The latest insistent turn that this client has seen, and when it ends by the monotonic clock. It is not stored.
     watched: Option<(Turn, Duration)>,
 }
 
@@ -28,14 +28,14 @@ pub(crate) struct Turns {
 pub(crate) struct Turn {
     began: Timestamp,
     claimed: Timestamp,
-    /// How often its errand had been overtaken before.
+    /// How often its request had been overtaken before.
     repeats: u32,
-    /// It ends by itself too, since the errand may be dropped.
+    /// It ends by itself too, since the request may be dropped.
     millis: u32,
 }
 
 impl Turns {
-    /// An errand's call was overtaken after it `took` so long, as were `repeats` earlier ones. The oldest such errand has
+    /// A request's call was overtaken after it `took` so long, as were `repeats` earlier ones. The oldest such request has
     /// the turn, so each gets it.
     pub fn claim(&mut self, began: Timestamp, repeats: u32, took: Duration, now: Now) {
         let is_taken = if repeats == 0 { self.holds_back(began, now) } else { self.is_with_older(began, now.wall) };
@@ -45,7 +45,7 @@ impl Turns {
         }
     }
 
-    /// An errand that `is_tired` of waiting ends an insistent turn too. Otherwise a long one that its process has left
+    /// A request that `is_tired` of waiting ends an insistent turn too. Otherwise a long one that its process has left
     /// behind would hold back every later process.
     pub fn end(&mut self, began: Timestamp, is_tired: bool) {
         self.turn.take_if(|turn| turn.began == began || is_tired && turn.repeats > 0);

@@ -1,7 +1,7 @@
 //! What a client accepts, and what it remembers.
 
 use super::stage::*;
-use crate::{Errand, Error, Event, Fault, Memory, Step};
+use crate::{Error, Event, Fault, RequestTask, Step, TrustedState};
 use std::time::Duration;
 use troth_model::{Height, Network, Request, Timestamp};
 use troth_verify::Rejection;
@@ -40,7 +40,7 @@ fn a_client_that_takes_headers_of_any_date_keeps_no_floor() {
 fn the_floor_is_that_of_the_moment_of_acceptance() {
     let stage = Stage::new();
     let (mut client, start) = (stage.client(1, 0), now(Duration::ZERO));
-    let mut slow = Errand::new(query(), &client, start);
+    let mut slow = RequestTask::new(query(), &client, start);
     let Step::Wait { call: Some(first), .. } = slow.step(&mut client, start, Event::Wake) else { panic!("it calls") };
     let overtaken = stage.date(&first.body, stage.reply(Script::at(7)), START);
     run(&mut client, query(), |_, _| stage.honest(8)).result.unwrap();
@@ -110,7 +110,8 @@ fn a_fork_stops_the_client_for_good() {
         assert_ne!(fork.earlier().hash(), fork.later().hash());
 
         let mut restarted = stage.client(SERVERS, 0);
-        restarted.recall(Memory::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap());
+        restarted
+            .recall(TrustedState::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap());
         for client in [&mut client, &mut restarted] {
             let after = run(client, query(), |_, _| stage.honest(6));
             assert!(matches!(after.result, Err(Error::Fork(_))) && after.asked.is_empty());
@@ -125,7 +126,7 @@ fn memory_is_restored_whole_and_never_lowers_the_floor() {
     run(&mut client, query(), |_, _| soon(stage.reply(Script { catalogue: wider_catalogue(), ..Script::at(5) })))
         .result
         .unwrap();
-    let stored = Memory::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap();
+    let stored = TrustedState::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap();
     assert_eq!((stored.floor(), stored.catalogue().hash()), (Height(5), wider_catalogue().hash()));
 
     let mut ahead = stage.client(1, 0);
@@ -143,11 +144,11 @@ fn memory_that_is_damaged_or_of_another_network_is_refused() {
     for place in 0..bytes.len() {
         let mut damaged = bytes.clone();
         damaged[place] ^= 1;
-        assert!(Memory::decode(&damaged, &stage.certifier()).is_err(), "byte {place}");
+        assert!(TrustedState::decode(&damaged, &stage.certifier()).is_err(), "byte {place}");
     }
 
     let mut founding = stage.network.founding.clone();
     founding.time.0 += 1;
     let other = crate::Certifier::new(&Network { id: founding.id(), founding, ..stage.network.clone() }).unwrap();
-    assert_eq!(Memory::decode(&bytes, &other).unwrap_err(), Rejection::OtherNetwork(stage.network.id));
+    assert_eq!(TrustedState::decode(&bytes, &other).unwrap_err(), Rejection::OtherNetwork(stage.network.id));
 }

@@ -2,7 +2,7 @@
 
 use super::stage::*;
 use crate::{
-    Client, Errand, Event, Now, Step,
+    Client, Event, Now, RequestTask, Step,
     request::{Route, Turn},
 };
 use std::time::Duration;
@@ -16,27 +16,27 @@ use troth_model::{
 const TICK: Duration = Duration::from_millis(10);
 
 struct Running {
-    errand: Errand<Query>,
+    task: RequestTask<Query>,
     began: Duration,
     /// How long its replies take to come.
     delay: Duration,
     reply: Option<(Duration, Event)>,
 }
 
-/// When an errand began and ended, and the height of its answer.
+/// When a request began and ended, and the height of its answer.
 type Ended = (Duration, Duration, Height);
 
-/// For five seconds, starts an errand every 50 ms on a network that makes a block every 250. Returns them as they end.
+/// For five seconds, starts a request every 50 ms on a network that makes a block every 250. Returns them as they end.
 fn overlap(stage: &Stage, client: &mut Client, delay: impl Fn(Duration) -> Duration) -> Vec<Ended> {
     let (mut running, mut ended) = (Vec::new(), Vec::new());
     for clock in (0..2_500).map(|tick| TICK * tick) {
         if clock.as_secs() < 5 && clock.as_millis() % 50 == 0 {
-            let errand = Errand::new(query(), client, now(clock));
-            running.push(Running { errand, began: clock, delay: delay(clock), reply: None });
+            let task = RequestTask::new(query(), client, now(clock));
+            running.push(Running { task, began: clock, delay: delay(clock), reply: None });
         }
-        running.retain_mut(|Running { errand, began, delay, reply }| {
+        running.retain_mut(|Running { task, began, delay, reply }| {
             let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
-            match errand.step(client, now(clock), event) {
+            match task.step(client, now(clock), event) {
                 Step::Done(result) => ended.push((*began, clock, result.unwrap().warrant.as_of)),
                 Step::Wait { call: None, .. } => return true,
                 Step::Wait { call: Some(call), .. } => {
@@ -65,23 +65,23 @@ fn slow_requests_are_not_starved_and_no_answer_is_older_than_one_before_it() {
     }
 }
 
-/// C12. Each errand has a client of its own, as if in another process, and takes each step at the home.
+/// C12. Each request has a client of its own, as if in another process, and takes each step at the home.
 #[test]
 fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
     let (stage, slow) = (Stage::new(), Duration::from_millis(600));
     let (certifier, mut running, mut ended) = (stage.certifier(), Vec::new(), Vec::new());
-    let mut home = crate::Memory::blank(&certifier).encode(&certifier);
+    let mut home = crate::TrustedState::blank(&certifier).encode(&certifier);
     for clock in (0..2_000).map(|tick| TICK * tick) {
         if clock.as_secs() < 5 && clock.as_millis() % 100 == 0 {
             let client = stage.client(1, 0);
             let delay = if clock.as_millis() == 100 { slow } else { 5 * TICK };
-            let errand = Errand::new(query(), &client, now(clock));
-            running.push((client, Running { errand, began: clock, delay, reply: None }));
+            let task = RequestTask::new(query(), &client, now(clock));
+            running.push((client, Running { task, began: clock, delay, reply: None }));
         }
-        running.retain_mut(|(client, Running { errand, began, delay, reply })| {
+        running.retain_mut(|(client, Running { task, began, delay, reply })| {
             let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
-            client.recall(crate::Memory::decode(&home, &certifier).unwrap());
-            let step = errand.step(client, now(clock), event);
+            client.recall(crate::TrustedState::decode(&home, &certifier).unwrap());
+            let step = task.step(client, now(clock), event);
             home = client.memory().encode(&certifier);
             match step {
                 Step::Done(result) => ended.push((*began, clock, result.unwrap().warrant.as_of)),
@@ -114,17 +114,17 @@ impl Process {
 
     fn new(stage: &Stage, clock: Duration, delay: Duration, skew_ms: i64) -> Self {
         let client = stage.client(1, 0);
-        let errand = Errand::new(query(), &client, Self::now(skew_ms, clock));
-        Self { client, running: Running { errand, began: clock, delay, reply: None }, skew_ms }
+        let task = RequestTask::new(query(), &client, Self::now(skew_ms, clock));
+        Self { client, running: Running { task, began: clock, delay, reply: None }, skew_ms }
     }
 
     /// Takes one step at the home, on a network that makes a block every 250 ms. Returns how it ended, if it has.
     fn step(&mut self, stage: &Stage, home: &mut Vec<u8>, clock: Duration) -> Option<Ended> {
-        let Self { client, running: Running { errand, began, delay, reply }, skew_ms } = self;
+        let Self { client, running: Running { task, began, delay, reply }, skew_ms } = self;
         let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
         let certifier = client.certifier.clone();
-        client.recall(crate::Memory::decode(home, &certifier).unwrap());
-        let step = errand.step(client, Self::now(*skew_ms, clock), event);
+        client.recall(crate::TrustedState::decode(home, &certifier).unwrap());
+        let step = task.step(client, Self::now(*skew_ms, clock), event);
         *home = client.memory().encode(&certifier);
         match step {
             Step::Done(result) => return Some((*began, clock, result.unwrap().warrant.as_of)),
@@ -145,7 +145,7 @@ fn nor_is_it_starved_if_their_wall_clocks_differ() {
     let (stage, slow) = (Stage::new(), Duration::from_millis(600));
     for skew_ms in [-86_400_000, -2_000, -400, 400, 2_000, 86_400_000] {
         let (certifier, mut running, mut ended) = (stage.certifier(), Vec::new(), Vec::new());
-        let mut home = crate::Memory::blank(&certifier).encode(&certifier);
+        let mut home = crate::TrustedState::blank(&certifier).encode(&certifier);
         for clock in (0..1_000).map(|tick| TICK * tick) {
             match clock.as_millis() {
                 100 => running.push(Process::new(&stage, clock, slow, 0)),
@@ -166,7 +166,7 @@ fn a_turn_that_was_left_behind_holds_back_at_most_one_request() {
     let (stage, hours) = (Stage::new(), 10_000_000);
     for (repeats, took_s, first_waits_s) in [(0, 1, 0), (1, 1, 2), (1, 14, 10)] {
         let certifier = stage.certifier();
-        let mut memory = crate::Memory::blank(&certifier);
+        let mut memory = crate::TrustedState::blank(&certifier);
         memory.turns.claim(START, repeats, Duration::from_secs(took_s), now(Duration::ZERO));
         let mut home = memory.encode(&certifier);
         let waits = [0, 1, 2].map(|later| {
@@ -183,7 +183,7 @@ fn accepts_after(newest: u64, may_overlap: bool, is_cut_short: bool) -> bool {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
     let mut client = stage.client(1, 0);
     let route = Route { question: None, turn: Turn::USUAL, may_probe: false, sent_last_page: false, page_halvings: 0 };
-    let mut slow = Errand::new(query(), &client, start).routed(vec![route], may_overlap);
+    let mut slow = RequestTask::new(query(), &client, start).routed(vec![route], may_overlap);
     let Step::Wait { call: Some(call), .. } = slow.step(&mut client, start, Event::Wake) else { panic!() };
     run(&mut client, query(), |_, _| stage.honest(newest)).result.unwrap();
 
@@ -211,11 +211,11 @@ fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
     let stage = Stage::new();
     let slept = |sleep: fn(&mut Client, &mut crate::Now)| {
         let (mut client, mut clocks) = (stage.client(1, 0), now(Duration::ZERO));
-        let mut errand = Errand::new(query(), &client, clocks);
-        let Step::Wait { call: Some(call), .. } = errand.step(&mut client, clocks, Event::Wake) else { panic!() };
+        let mut task = RequestTask::new(query(), &client, clocks);
+        let Step::Wait { call: Some(call), .. } = task.step(&mut client, clocks, Event::Wake) else { panic!() };
         sleep(&mut client, &mut clocks);
         let reply = stage.date(&call.body, stage.reply(Script::at(1)), START);
-        matches!(errand.step(&mut client, clocks, returned(0, Ok(reply))), Step::Wait { call: Some(_), .. })
+        matches!(task.step(&mut client, clocks, returned(0, Ok(reply))), Step::Wait { call: Some(_), .. })
     };
     assert!(!slept(|_, _| ()));
     assert!(slept(|_, clocks| clocks.wall.0 += 60_000));
@@ -227,7 +227,7 @@ fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
 fn a_second_opinion_that_is_overtaken_is_held_to_the_newest_history() {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
     let mut client = stage.client(1, 0);
-    let mut opinion = Errand::new(query(), &client, start).routed(
+    let mut opinion = RequestTask::new(query(), &client, start).routed(
         vec![Route { question: None, turn: Turn::USUAL, may_probe: false, sent_last_page: false, page_halvings: 0 }],
         true,
     );
@@ -249,12 +249,12 @@ fn a_write_that_is_still_pending_holds_up_no_query() {
     let (stage, start, later) = (Stage::new(), now(Duration::ZERO), now(Duration::from_secs(8)));
     let mut client = stage.client(1, 0);
     let signed = client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), START, [0; 16]).unwrap();
-    let mut write = Errand::new(signed, &client, start);
+    let mut write = RequestTask::new(signed, &client, start);
     let Step::Wait { call: Some(call), .. } = write.step(&mut client, start, Event::Wake) else { panic!() };
     run(&mut client, query(), |_, _| stage.honest(2)).result.unwrap();
 
     let pending = stage.date(&call.body, stage.reply(Script { table: receipts::TABLE, ..Script::at(9) }), START);
     assert!(matches!(write.step(&mut client, later, returned(0, Ok(pending))), Step::Wait { .. }));
-    let step = Errand::new(query(), &client, later).step(&mut client, later, Event::Wake);
+    let step = RequestTask::new(query(), &client, later).step(&mut client, later, Event::Wake);
     assert!(matches!(step, Step::Wait { call: Some(_), .. }), "the query waits for the write");
 }

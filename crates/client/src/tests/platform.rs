@@ -1,7 +1,7 @@
 //! A whole phone on a scripted device: killed, copied or kept waiting in the middle of its work.
 
 use super::stage::*;
-use crate::{Call, Client, Delivery, Device, Error, Fault, Limits, Now, Outcome, PhoneOn, SharedClient};
+use crate::{Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Outcome, Platform, SharedClient};
 use futures_util::FutureExt;
 use std::{
     cell::{Cell, RefCell},
@@ -27,7 +27,7 @@ struct Recorder {
     experience_at_check: RefCell<Vec<u8>>,
 }
 
-impl Device for Recorder {
+impl Platform for Recorder {
     fn now(&self) -> Now {
         Now { steady: self.steady.get(), ..now(self.started + self.steady.get()) }
     }
@@ -62,35 +62,35 @@ impl Device for Recorder {
     }
 }
 
-fn phone(device: Recorder) -> PhoneOn<Recorder> {
-    PhoneOn::on(
-        device,
+fn light_client(platform: Recorder) -> LightClientOn<Recorder> {
+    LightClientOn::on(
+        platform,
         Stage::new().certifier().into(),
         SERVERS,
         Limits { max_age: Duration::MAX, ..Limits::default() },
     )
 }
 
-fn ask(phone: &PhoneOn<Recorder>) -> Call {
-    phone.ask(&query()).now_or_never().expect("nothing waits").unwrap();
-    phone.device.calls.borrow_mut().remove(0)
+fn ask(light_client: &LightClientOn<Recorder>) -> Call {
+    light_client.ask(&query()).now_or_never().expect("nothing waits").unwrap();
+    light_client.platform.calls.borrow_mut().remove(0)
 }
 
 #[test]
 fn a_server_whose_reply_hung_the_phone_is_not_asked_first_after_a_restart() {
-    let first_run = phone(Recorder::default());
+    let first_run = light_client(Recorder::default());
     first_run.prefer(7);
     assert_eq!([ask(&first_run).server, ask(&first_run).server], [7, 7]);
 
     let first_asked = |experience: &RefCell<Vec<u8>>, started| {
-        let next_run = phone(Recorder { started, ..Recorder::default() });
+        let next_run = light_client(Recorder { started, ..Recorder::default() });
         next_run.recall_experience(&experience.borrow());
         next_run.suggest(7);
         ask(&next_run).server
     };
     for started in [Duration::ZERO, Duration::from_secs(7 * 86_400)] {
-        assert_ne!(first_asked(&first_run.device.experience_at_check, started), 7);
-        assert_eq!(first_asked(&first_run.device.experience, started), 7, "it ended well");
+        assert_ne!(first_asked(&first_run.platform.experience_at_check, started), 7);
+        assert_eq!(first_asked(&first_run.platform.experience, started), 7, "it ended well");
     }
 }
 
@@ -98,22 +98,22 @@ fn a_server_whose_reply_hung_the_phone_is_not_asked_first_after_a_restart() {
 fn all_the_steps_of_a_write_share_one_timeout() {
     let timeout = Limits::default().timeout;
     let slow = Duration::from_secs(12);
-    let phone = phone(Recorder { delay: Some(slow).into(), ..Recorder::default() }).for_one_write();
-    let signed = phone.sign(&SecretKey::from_seed([7; 32]), Vec::new()).now_or_never().unwrap().unwrap();
-    assert_eq!(phone.device.steady.get(), slow);
+    let light_client = light_client(Recorder { delay: Some(slow).into(), ..Recorder::default() }).for_one_write();
+    let signed = light_client.sign(&SecretKey::from_seed([7; 32]), Vec::new()).now_or_never().unwrap().unwrap();
+    assert_eq!(light_client.platform.steady.get(), slow);
 
-    phone.device.is_cut_off.set(true);
-    assert!(matches!(phone.send(&signed).now_or_never().unwrap(), Outcome::Unknown(Error::Timeout(_))));
-    assert_eq!(phone.device.steady.get(), timeout);
-    assert!(phone.header(Height(1)).now_or_never().unwrap().is_err());
-    assert_eq!(phone.device.steady.get(), timeout);
+    light_client.platform.is_cut_off.set(true);
+    assert!(matches!(light_client.send(&signed).now_or_never().unwrap(), Outcome::Unknown(Error::Timeout(_))));
+    assert_eq!(light_client.platform.steady.get(), timeout);
+    assert!(light_client.header(Height(1)).now_or_never().unwrap().is_err());
+    assert_eq!(light_client.platform.steady.get(), timeout);
 }
 
 #[test]
 fn copies_of_one_process_draw_different_nonces() {
     let nonce_of_copy = |entropy| {
-        let copy = phone(Recorder::default());
-        copy.device.entropy.set(entropy);
+        let copy = light_client(Recorder::default());
+        copy.platform.entropy.set(entropy);
         Request::decode(&ask(&copy).body).unwrap().freshness.nonce().unwrap()
     };
     assert_eq!(nonce_of_copy(1), nonce_of_copy(1), "the copies are alike in all else");

@@ -1,7 +1,9 @@
 //! A network of twelve keys whose tables are all empty, and a clock that jumps from one event to the next.
 
 use super::history::{History, position};
-use crate::{Accepted, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Now, Question, Step};
+use crate::{
+    Accepted, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Question, RequestTask, Step,
+};
 use std::{
     collections::BTreeMap,
     sync::{LazyLock, Mutex},
@@ -81,7 +83,7 @@ impl Stage {
     /// It knows nothing of the servers, but has earned two spare calls.
     pub fn hedging_client(&self) -> Client {
         let mut client = self.client(SERVERS, 0);
-        client.choice.earn_spare_calls();
+        client.selector.earn_spare_calls();
         client
     }
 
@@ -243,7 +245,7 @@ pub fn returned(server: usize, reply: Result<Vec<u8>, Fault>) -> Event {
     Event::Returned { server, result: reply.map(deliver) }
 }
 
-/// Runs one errand to its end. `servers` is given each call, and the time at which it was made.
+/// Runs one request to its end. `servers` is given each call, and the time at which it was made.
 /// Their replies are given a reading of that time.
 pub fn run<Q: Question>(
     client: &mut Client,
@@ -260,9 +262,9 @@ pub fn run_from<Q: Question>(
     mut servers: impl FnMut(&Call, Now) -> Response,
 ) -> Run<Q::Answer> {
     let (mut clock, mut event) = (start, Event::Wake);
-    let (mut errand, mut asked, mut under_way) = (Errand::new(question, client, now(clock)), Vec::new(), Vec::new());
+    let (mut task, mut asked, mut under_way) = (RequestTask::new(question, client, now(clock)), Vec::new(), Vec::new());
     loop {
-        let (call, until) = match errand.step(client, now(clock), event) {
+        let (call, until) = match task.step(client, now(clock), event) {
             Step::Done(result) => return Run { result, asked, took: clock - start },
             Step::Wait { call, until } => (call, until),
         };

@@ -39,10 +39,10 @@ fn simulate(kinds: &[Kind]) -> Tally {
     let (stage, mut tally, mut random) = (Stage::new(), Tally::default(), fastrand::Rng::with_seed(1));
     let (certifier, (_, truth)) = (Arc::new(stage.certifier()), stage.honest(1));
     let limits = Limits { max_age: 2 * QUERIES * GAP, ..Limits::default() };
-    for phone in 0..PHONES {
+    for light_client in 0..PHONES {
         let (mut client, mut is_open) =
-            (Client::new(certifier.clone(), SERVERS, limits, secret(phone)), [false; SERVERS]);
-        let bad_from = if phone % 2 == 0 { 0 } else { QUERIES / 2 };
+            (Client::new(certifier.clone(), SERVERS, limits, secret(light_client)), [false; SERVERS]);
+        let bad_from = if light_client % 2 == 0 { 0 } else { QUERIES / 2 };
         for n in 0..QUERIES {
             let ran = run_from(n * GAP, &mut client, short_query(), |call: &Call, _: Now| {
                 let link = if is_open[call.server] { 50 * MS } else { 150 * MS };

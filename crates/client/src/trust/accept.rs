@@ -1,11 +1,11 @@
 //! Which replies are acceptable: those that are certified, proven, recent, no older than any accepted before, and in
 //! the same history. `journal/current.md` has the reasons.
 
-use super::clock::Fix;
+use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::time::Duration;
 use troth_model::{Catalogue, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
-use troth_verify::{Certified, Fork, Rejection, Verified};
+use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 const DETOUR: Duration = Duration::from_millis(100);
 /// Written out, it fits in the URLs that caches allow.
@@ -20,7 +20,7 @@ pub(crate) struct Terms {
     pub freshness: Freshness,
     floor: Height,
     /// The newest header when the request was made. The reply must show that it descends from it.
-    left_at: Option<Certified>,
+    left_at: Option<CertifiedHeader>,
     wakings: u32,
     /// Whether only a time reading can show that the answer is not out of date.
     may_go_stale: bool,
@@ -150,7 +150,7 @@ impl Client {
 
     fn check_history(
         &mut self,
-        header: &Certified,
+        header: &CertifiedHeader,
         terms: &Terms,
         catalogue: &Catalogue,
         lineage: &[u8],
@@ -174,12 +174,12 @@ impl Client {
 
     fn check_age(
         &mut self,
-        header: &Certified,
+        header: &CertifiedHeader,
         terms: &Terms,
         reading: Option<&TimeReading>,
         is_timeless: bool,
         now: Now,
-    ) -> Result<(Fix, Duration), Fault> {
+    ) -> Result<(TimeBound, Duration), Fault> {
         let (height, dated) = (header.header().height, header.header().time);
         let fix = match terms.freshness.nonce() {
             None => self.clock.fix,
@@ -190,7 +190,7 @@ impl Client {
                 if terms.freshness == Freshness::Strict(nonce) && !is_strict {
                     return Err(Rejection::NotStrict.into());
                 }
-                (terms.wakings == self.clock.wakings).then_some(Fix::new(terms.sent, time, reading.coverage()))
+                (terms.wakings == self.clock.wakings).then_some(TimeBound::new(terms.sent, time, reading.coverage()))
             }
         };
         let (fix, time) = fix.and_then(|fix| Some((fix, fix.advanced(now)?.time))).ok_or(Fault::Lapsed)?;
@@ -214,7 +214,7 @@ impl Client {
     }
 
     /// Whether this client must stop, because of `header` or from before.
-    pub(crate) fn finds_fork(&mut self, header: &Certified) -> bool {
+    pub(crate) fn finds_fork(&mut self, header: &CertifiedHeader) -> bool {
         let mut seen = self.memory.newest.clone().into_iter().chain(self.certifier.known_at(header.header().height));
         self.memory.fork = self.memory.fork.take().or_else(|| seen.find_map(|seen| Fork::between(&seen, header)));
         self.memory.fork.is_some()

@@ -5,7 +5,7 @@
 
 use std::sync::RwLock;
 use troth_model::{BacklogNote, Header, Height, Network, Nonce, TimeReading, Timestamp};
-use troth_verify::{Certified, Rejection, Stamped, Trust};
+use troth_verify::{CertifiedHeader, Rejection, Stamped, TrustAnchor};
 
 /// How many of the latest heights are kept.
 const RECENT: usize = 64;
@@ -13,11 +13,11 @@ const RECENT: usize = 64;
 const BATCHES: usize = 256;
 const NOTES: usize = 256;
 
-/// A network's [`Trust`], and the headers that it certified lately. Any number of clients may share one.
+/// A network's [`TrustAnchor`], and the headers that it certified lately. Any number of clients may share one.
 #[derive(Debug)]
 pub struct Certifier {
-    trust: Trust,
-    recent: [RwLock<Option<Certified>>; RECENT],
+    trust: TrustAnchor,
+    recent: [RwLock<Option<CertifiedHeader>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
     notes: [RwLock<Option<BacklogNote>>; NOTES],
 }
@@ -25,15 +25,15 @@ pub struct Certifier {
 impl Certifier {
     pub fn new(network: &Network) -> Result<Self, Rejection> {
         let (recent, batches) = ([const { RwLock::new(None) }; RECENT], [const { RwLock::new(None) }; BATCHES]);
-        Ok(Self { trust: Trust::new(network)?, recent, batches, notes: [const { RwLock::new(None) }; NOTES] })
+        Ok(Self { trust: TrustAnchor::new(network)?, recent, batches, notes: [const { RwLock::new(None) }; NOTES] })
     }
 
-    pub fn trust(&self) -> &Trust {
+    pub fn trust(&self) -> &TrustAnchor {
         &self.trust
     }
 
     /// A header that is already known keeps the certificate that it first came with, and this one is not read.
-    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<Certified, Rejection> {
+    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<CertifiedHeader, Rejection> {
         let height = header.height;
         if let Some(known) = self.known_at(height).filter(|known| *known.header() == header) {
             return Ok(known);
@@ -69,12 +69,12 @@ impl Certifier {
         true
     }
 
-    pub(crate) fn known_at(&self, height: Height) -> Option<Certified> {
+    pub(crate) fn known_at(&self, height: Height) -> Option<CertifiedHeader> {
         let slot = self.slot(height).read().expect("nothing panics under this lock");
         slot.as_ref().filter(|kept| kept.header().height == height).cloned()
     }
 
-    fn slot(&self, height: Height) -> &RwLock<Option<Certified>> {
+    fn slot(&self, height: Height) -> &RwLock<Option<CertifiedHeader>> {
         &self.recent[(height.0 % RECENT as u64) as usize]
     }
 }

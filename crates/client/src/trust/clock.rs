@@ -1,6 +1,6 @@
 //! The phone's sense of the network's time: a signed reading, and how long ago its nonce was sent.
 //!
-//! The wall clock may say anything. It serves only to notice that the steady clock has stopped, as it does in sleep.
+//! The wall clock may say anything. It serves only to notice that the monotonic clock has stopped, as it does in sleep.
 
 use std::time::Duration;
 use troth_model::{Coverage, Domain, Nonce, Timestamp, digest, wire};
@@ -21,7 +21,7 @@ pub struct Now {
 
 /// When the phone's clocks said `at`, the network's time was at most `time`. It is never stored, so a restart ends it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Fix {
+pub(crate) struct TimeBound {
     pub at: Now,
     pub time: Timestamp,
     /// What `time` was when the reading's nonce was sent.
@@ -32,7 +32,7 @@ pub(crate) struct Fix {
 
 #[derive(Debug)]
 pub(crate) struct Clock {
-    pub fix: Option<Fix>,
+    pub fix: Option<TimeBound>,
     /// When an answer about the present came with a reading, and how old its header was. See [`crate::request::lag`].
     pub excuse: Option<(Now, Duration)>,
     /// How often the phone has said that it woke. A nonce from before that is of no use.
@@ -48,7 +48,7 @@ impl Now {
     }
 }
 
-impl Fix {
+impl TimeBound {
     /// From the reading of a nonce that was `sent` then.
     pub fn new(sent: Now, time: Timestamp, coverage: Coverage) -> Self {
         Self { at: sent, time, stamped: time, life: READING_LIFE, coverage }

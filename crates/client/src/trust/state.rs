@@ -7,13 +7,13 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use troth_model::{Catalogue, FORMAT, Hash, Header, Height, Malformed, wire};
-use troth_verify::{Certified, Fork, Rejection};
+use troth_verify::{CertifiedHeader, Fork, Rejection};
 
 /// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
 /// server show this client an older state than it has already seen.
 #[derive(Clone, Debug)]
-pub struct Memory {
-    pub(crate) newest: Option<Certified>,
+pub struct TrustedState {
+    pub(crate) newest: Option<CertifiedHeader>,
     pub(crate) catalogue: Arc<Catalogue>,
     pub(crate) fork: Option<Fork>,
     /// Losing this costs only time. It is stored after the rest, if any request has the turn.
@@ -31,7 +31,7 @@ struct Stored {
 
 type Signed = (Header, Vec<u8>);
 
-impl Memory {
+impl TrustedState {
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + (64 << 10);
 
     /// Of a client that has seen nothing.
@@ -55,7 +55,7 @@ impl Memory {
     }
 
     pub fn encode(&self, certifier: &Certifier) -> Vec<u8> {
-        let signed = |header: &Certified| (header.header().clone(), header.certificate().to_vec());
+        let signed = |header: &CertifiedHeader| (header.header().clone(), header.certificate().to_vec());
         let is_changed = self.catalogue.hash() != certifier.trust().catalogue().hash();
         let mut bytes = wire::encode(&Stored {
             format: FORMAT,
@@ -90,11 +90,11 @@ impl Memory {
 
     /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
     fn essence(&self) -> (Option<Hash>, bool, Option<Turn>) {
-        (self.newest.as_ref().map(Certified::hash), self.fork.is_some(), self.turns.turn)
+        (self.newest.as_ref().map(CertifiedHeader::hash), self.fork.is_some(), self.turns.turn)
     }
 }
 
-impl PartialEq for Memory {
+impl PartialEq for TrustedState {
     fn eq(&self, other: &Self) -> bool {
         self.essence() == other.essence()
     }

@@ -4,7 +4,7 @@ use crate::Failure;
 use bytes::Bytes;
 use std::time::Duration;
 use troth_model::{Catalogue, Hash, Height, Reply};
-use troth_verify::{Certified, Verified};
+use troth_verify::{CertifiedHeader, Verified};
 
 /// What one acceptable reply showed.
 #[derive(Debug)]
@@ -42,7 +42,7 @@ pub struct Warrant {
     /// The height whose state the answer shows.
     pub as_of: Height,
     /// The header that proved the answer, or its last page.
-    pub header: Certified,
+    pub header: CertifiedHeader,
     /// The most that the answer's age can have been when it was handed over: that of its first page's header.
     pub age: Duration,
     /// The accepted replies in full, HTTP's own lines included.
@@ -69,7 +69,7 @@ impl Warrant {
         Self { wire_bytes, replies, with_reading, lineage_bytes, ..next }
     }
 
-    /// Adds the failures of an earlier errand. A lie is never forgotten for a later failure of the same server.
+    /// Adds the failures of an earlier request. A lie is never forgotten for a later failure of the same server.
     pub(crate) fn recall(&mut self, earlier: impl IntoIterator<Item = Failure>) {
         for failure in earlier {
             match self.failures.iter_mut().find(|later| later.server == failure.server) {

@@ -42,14 +42,14 @@ mod tests {
     /// In each round the first who tries wins, and the others lose. Returns the tries, and when the last one won.
     fn crowd(phones: usize, mut wait: impl FnMut(usize) -> Duration) -> (usize, Duration) {
         const ROUND: Duration = Duration::from_millis(500);
-        let mut due: BTreeSet<_> = (0..phones).map(|phone| (Duration::ZERO, phone)).collect();
+        let mut due: BTreeSet<_> = (0..phones).map(|light_client| (Duration::ZERO, light_client)).collect();
         let (mut tries, mut last_win) = (0, Duration::ZERO);
-        while let Some((began, phone)) = due.pop_first() {
+        while let Some((began, light_client)) = due.pop_first() {
             tries += 1;
             if began >= last_win {
                 last_win = began + ROUND;
             } else {
-                due.insert((began + ROUND + wait(phone), phone));
+                due.insert((began + ROUND + wait(light_client), light_client));
             }
         }
         (tries, last_win)
@@ -58,7 +58,7 @@ mod tests {
     #[test]
     fn a_crowd_gets_through_in_a_few_tries_each() {
         let mut phones: Vec<_> = (0..100).map(Backoff::new).collect();
-        let (eager, patient) = (crowd(100, |_| Duration::ZERO), crowd(100, |phone| phones[phone].lost()));
+        let (eager, patient) = (crowd(100, |_| Duration::ZERO), crowd(100, |light_client| phones[light_client].lost()));
         println!("at once: {eager:?}; with backoff: {patient:?}");
         assert!(patient.0 * 5 < eager.0 && patient.1 < eager.1 * 3, "{patient:?} against {eager:?}");
     }

@@ -1,34 +1,34 @@
 //! An open transaction. It is gathered here, and no server hears of its writes before it is whole.
 
-use crate::{Invalid, Reading, Warrant};
+use crate::{Invalid, PagedQuery, Warrant};
 use troth_model::{Catalogue, Height, Reads, Statement};
 use troth_sql::Command;
 
 /// What is to be signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Intent {
+pub struct TransactionBody {
     pub reads: Option<Reads>,
     pub statements: Vec<Statement>,
 }
 
 /// Its reads all show one height, that of the first, together with its own writes.
 #[derive(Debug, Default)]
-pub struct Draft {
-    intent: Intent,
+pub struct TransactionBuilder {
+    intent: TransactionBody,
     /// A statement failed, so none may take effect.
     is_spoiled: bool,
-    /// A [`Reading`] is out. Unless it comes back complete, its rows may have been used with no range reported.
+    /// A [`PagedQuery`] is out. Unless it comes back complete, its rows may have been used with no range reported.
     is_reading: bool,
     is_read_only: bool,
 }
 
-impl Draft {
+impl TransactionBuilder {
     pub(crate) fn new(is_read_only: bool) -> Self {
         Self { is_read_only, ..Self::default() }
     }
 
     /// Takes a write, or starts on a query. Hand the reading to [`Self::finish`], or the transaction cannot commit.
-    pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<Reading>, Invalid> {
+    pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<PagedQuery>, Invalid> {
         self.is_spoiled |= std::mem::take(&mut self.is_reading);
         let reading = match command {
             Command::Write(_) if self.is_read_only => Err(Invalid::ReadOnly),
@@ -36,8 +36,8 @@ impl Draft {
                 self.intent.statements.extend(statements);
                 return Ok(None);
             }
-            Command::Select(plan) => Ok(Reading::new(plan)),
-            Command::Explain(plan) => Ok(Reading::explaining(plan, catalogue)),
+            Command::Select(plan) => Ok(PagedQuery::new(plan)),
+            Command::Explain(plan) => Ok(PagedQuery::explaining(plan, catalogue)),
             Command::Begin { .. } => Err(Invalid::Nested),
             Command::Commit | Command::Rollback => Err(Invalid::NotAStatement),
         };
@@ -47,7 +47,7 @@ impl Draft {
     }
 
     /// Notes what a complete reading depended on.
-    pub fn finish(&mut self, reading: Reading) -> Warrant {
+    pub fn finish(&mut self, reading: PagedQuery) -> Warrant {
         if let Some(Reads { height, ranges }) = reading.reads() {
             let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
             self.is_spoiled |= reads.height != height;
@@ -71,13 +71,13 @@ impl Draft {
         self.is_spoiled = true;
     }
 
-    pub fn close(self) -> Result<Intent, Invalid> {
+    pub fn close(self) -> Result<TransactionBody, Invalid> {
         if self.is_spoiled || self.is_reading { Err(Invalid::Spoiled) } else { Ok(self.intent) }
     }
 }
 
 /// Writes that read nothing beforehand, and so cannot conflict.
-impl From<Vec<Statement>> for Intent {
+impl From<Vec<Statement>> for TransactionBody {
     fn from(statements: Vec<Statement>) -> Self {
         Self { reads: None, statements }
     }

@@ -3,7 +3,7 @@
 //! Statements keep coming after an error. So a `BEGIN` that is refused still opens a transaction, one that cannot commit.
 //! Otherwise the writes after it would commit one by one.
 
-use crate::{Draft, Intent, Reading, Warrant};
+use crate::{PagedQuery, TransactionBody, TransactionBuilder, Warrant};
 use troth_model::{Catalogue, Datum, Height};
 use troth_sql::{Boundary, Command, SqlError};
 use troth_verify::AnswerError;
@@ -11,7 +11,7 @@ use troth_verify::AnswerError;
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
 pub struct Session {
-    open: Option<Draft>,
+    open: Option<TransactionBuilder>,
     /// How many refused `BEGIN`s inside the open transaction still await their `COMMIT`.
     nested: usize,
 }
@@ -21,9 +21,9 @@ pub struct Session {
 pub enum Action {
     Nothing,
     /// Complete it, and hand it to [`Session::finish`].
-    Read(Box<Reading>),
+    Read(Box<PagedQuery>),
     /// Sign and submit this. If it has no statements, that only proves that its reads were still true.
-    Commit(Intent),
+    Commit(TransactionBody),
 }
 
 /// Why a statement was not run. Nothing of it has been sent.
@@ -73,7 +73,7 @@ impl Session {
                 Action::Nothing
             }
             (Command::Begin { is_read_only }, open @ None) => {
-                *open = Some(Draft::new(is_read_only));
+                *open = Some(TransactionBuilder::new(is_read_only));
                 Action::Nothing
             }
             (Command::Begin { .. }, Some(_)) => {
@@ -81,14 +81,14 @@ impl Session {
                 return Err(Invalid::Nested);
             }
             (command, Some(draft)) => draft.run(command, catalogue)?.map_or(Action::Nothing, read),
-            (Command::Select(plan), None) => read(Reading::new(plan)),
-            (Command::Explain(plan), None) => read(Reading::explaining(plan, catalogue)),
+            (Command::Select(plan), None) => read(PagedQuery::new(plan)),
+            (Command::Explain(plan), None) => read(PagedQuery::explaining(plan, catalogue)),
             (Command::Write(statements), None) => Action::Commit(statements.into()),
         })
     }
 
     /// Takes back a complete reading. One that never comes back keeps its transaction from committing.
-    pub fn finish(&mut self, reading: Reading) -> Warrant {
+    pub fn finish(&mut self, reading: PagedQuery) -> Warrant {
         match &mut self.open {
             Some(draft) => draft.finish(reading),
             None => reading.finish(),
@@ -100,9 +100,9 @@ impl Session {
     pub fn refuse(&mut self, text: &str) {
         match (troth_sql::boundary(text), &mut self.open) {
             (Some(Boundary::Begin), Some(_)) => self.nested += 1,
-            (Some(Boundary::Begin | Boundary::Savepoint), open @ None) => *open = Some(Draft::default()),
+            (Some(Boundary::Begin | Boundary::Savepoint), open @ None) => *open = Some(TransactionBuilder::default()),
             _ => {}
         }
-        self.open.iter_mut().for_each(Draft::spoil);
+        self.open.iter_mut().for_each(TransactionBuilder::spoil);
     }
 }

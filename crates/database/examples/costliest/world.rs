@@ -2,7 +2,7 @@
 
 use crate::case::{Case, Gene::*};
 use std::{sync::Arc, time::Duration};
-use troth_database::{Database, Genesis, MemoryBudget, State};
+use troth_database::{Database, MemoryBudget, State, StateBuilder};
 use troth_model::{
     ColumnId, Committee, Founding, Header, Reads, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
     Transaction, Value,
@@ -48,7 +48,7 @@ impl World {
         let key_bytes = declared.primary_key_bytes_max().checked_sub(9).filter(|&room| room > 1)?;
         let parent = catalogue.find("parent").expect("it is declared").0;
         let store = Arc::new(MemoryStore::default());
-        let mut genesis = Genesis::new(store.clone(), catalogue, &std::env::temp_dir()).expect("a scratch folder");
+        let mut genesis = StateBuilder::new(store.clone(), catalogue, &std::env::temp_dir()).expect("a scratch folder");
 
         let count = case[Rows].min(LOADING_STEPS_MAX / steps_to_load_a_row(case)).max(1);
         let rows = RowMaker::new(case, count, key_bytes);

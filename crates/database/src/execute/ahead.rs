@@ -62,7 +62,7 @@ fn replaced<'a>(state: &State, transaction: &'a Transaction) -> impl Iterator<It
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Genesis;
+    use crate::StateBuilder;
     use std::sync::Arc;
     use troth_model::{Catalogue, Hash, SecretKey, Timestamp, Value, system};
     use troth_trie::MemoryStore;
@@ -71,7 +71,7 @@ mod tests {
     fn a_padded_list_of_candidates_is_read_no_further_than_a_block_could_pay_for() {
         let (catalogue, scratch) = (Catalogue::new(system::tables()), tempfile::tempdir().unwrap());
         let state =
-            Genesis::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
+            StateBuilder::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
         let affordable_of_5000 = |rows: usize| {
             let key = SecretKey::from_seed([1; 32]);
             let statements =

@@ -208,7 +208,7 @@ fn comparands(claim: &Claim, [left, right]: [Scalar; 2]) -> Box<Comparands> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Genesis;
+    use crate::StateBuilder;
     use std::sync::Arc;
     use troth_model::{SecretKey, Statement, Timestamp};
     use troth_trie::MemoryStore;
@@ -227,7 +227,7 @@ mod tests {
         let (catalogue, scratch) = (schema.finish(), tempfile::tempdir().unwrap());
         let table = catalogue.find("t").unwrap().0;
         let state =
-            Genesis::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
+            StateBuilder::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
         let insert = |n: i64| {
             let rows = Vec::from_iter((4 * n..4 * n + 4).map(|id| vec![id.into(), id.into(), "".into()]));
             let (signer, statements) =

@@ -104,7 +104,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Allowance, Genesis, execute};
+    use crate::{Allowance, StateBuilder, execute};
     use std::sync::Arc;
     use troth_model::{Catalogue, Committee, Founding, Hash, Header, SecretKey, Statement};
     use troth_trie::MemoryStore;
@@ -121,7 +121,7 @@ mod tests {
         let [member, staff, stranger] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
         let scratch = tempfile::tempdir().unwrap();
         let catalogue = Catalogue::new(system::tables());
-        let mut genesis = Genesis::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap();
+        let mut genesis = StateBuilder::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap();
         genesis.add_key(0, member.public()).unwrap();
         let mut state = genesis.finish().unwrap();
         let committee = Committee(Vec::new());

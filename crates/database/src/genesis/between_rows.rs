@@ -4,7 +4,7 @@
 //! *sample* is kept until the state is built: about one row for each combination of values.
 
 use super::{
-    GenesisError,
+    StateBuilderError,
     spill::{Destination, Spill},
 };
 use crate::{
@@ -59,7 +59,7 @@ impl Sample {
         self.rows.add_run(&new, to)
     }
 
-    pub fn check(mut self, state: &State, id: TableId, chunk_bytes: usize) -> Result<(), GenesisError> {
+    pub fn check(mut self, state: &State, id: TableId, chunk_bytes: usize) -> Result<(), StateBuilderError> {
         let mut chunk = Vec::new();
         let mut bytes = 0;
         for mut run in self.rows.take_runs() {
@@ -76,7 +76,7 @@ impl Sample {
     }
 }
 
-fn check(state: &State, id: TableId, rows: &[Vec<u8>]) -> Result<(), GenesisError> {
+fn check(state: &State, id: TableId, rows: &[Vec<u8>]) -> Result<(), StateBuilderError> {
     let table = state.catalogue().table(id).expect("every sample has a table");
     let check_one = |tables: &mut Tables, bytes: &Vec<u8>| {
         tables.begin(Version::default(), u64::MAX);

@@ -1,6 +1,6 @@
 //! The second half of a load. Each trie's runs are merged on one thread, while others build the trie from left to right.
 
-use super::{GenesisError, sizes::Sizes, sorter::Merge, spill::Spill};
+use super::{StateBuilderError, sizes::Sizes, sorter::Merge, spill::Spill};
 use crate::execute::rules;
 use std::{
     iter,
@@ -30,7 +30,7 @@ pub struct Progress {
 }
 
 impl Build<'_> {
-    pub fn all(&self, shapes: &[Shape], spills: Vec<Spill>) -> Result<Vec<Root>, GenesisError> {
+    pub fn all(&self, shapes: &[Shape], spills: Vec<Spill>) -> Result<Vec<Root>, StateBuilderError> {
         let mut tries = shapes.iter().zip(spills);
         let mut roots = Vec::new();
         while roots.len() < shapes.len() {
@@ -44,7 +44,7 @@ impl Build<'_> {
         Ok(roots)
     }
 
-    fn one(&self, shape: &Shape, mut spill: Spill) -> Result<Root, GenesisError> {
+    fn one(&self, shape: &Shape, mut spill: Spill) -> Result<Root, StateBuilderError> {
         let mut merge = Merge::new(shape, spill.take_runs())?;
         let chunks = iter::from_fn(move || {
             Some(merge.next_chunk(self.sizes.chunk_bytes)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))
@@ -93,7 +93,7 @@ impl Build<'_> {
     }
 }
 
-fn check_distinct(shape: &Shape, last_key: &Vec<u8>, chunk: &[Change]) -> Result<(), GenesisError> {
+fn check_distinct(shape: &Shape, last_key: &Vec<u8>, chunk: &[Change]) -> Result<(), StateBuilderError> {
     let keys_before = [last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
     if let Some((_, (_, Some(bytes)))) = keys_before.zip(chunk).find(|(before, (key, _))| *before == key) {
         let row = row::decode(&shape.table, bytes).map_err(StoreError::from)?;

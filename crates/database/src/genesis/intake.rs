@@ -1,7 +1,7 @@
 //! The first half of a load. Rows gather in a batch, while another thread sorts and spills the batch before.
 
 use super::{
-    GenesisError,
+    StateBuilderError,
     between_rows::Sample,
     sizes::Sizes,
     sorter::{self, Packed},
@@ -24,7 +24,7 @@ pub struct Intake {
     scratch: PathBuf,
     batch: Batch,
     /// The thread that has the runs, if they are not in `runs`.
-    spilling: Option<JoinHandle<Result<Runs, GenesisError>>>,
+    spilling: Option<JoinHandle<Result<Runs, StateBuilderError>>>,
     runs: Option<Runs>,
 }
 
@@ -56,7 +56,7 @@ impl Intake {
         self.batch.needs_checks = true;
     }
 
-    pub fn add(&mut self, table: TableId, era: Era, row: &[u8], sizes: &Sizes) -> Result<(), GenesisError> {
+    pub fn add(&mut self, table: TableId, era: Era, row: &[u8], sizes: &Sizes) -> Result<(), StateBuilderError> {
         self.batch.rows[usize::from(table.0)][era as usize].push(row);
         self.batch.bytes += row.len() + SORTING_BYTES_PER_ROW;
         if self.batch.bytes > sizes.batch_bytes {
@@ -72,16 +72,16 @@ impl Intake {
     }
 
     /// A load that fits in one batch never touches the scratch folder.
-    pub fn finish(mut self, sizes: &Sizes) -> Result<Runs, GenesisError> {
+    pub fn finish(mut self, sizes: &Sizes) -> Result<Runs, StateBuilderError> {
         let scratch = self.spilling.is_some().then(|| self.scratch.clone());
         let runs = self.take_runs()?;
         self.batch.sort_into(runs, &self.schema, scratch.as_deref(), sizes)
     }
 
-    fn take_runs(&mut self) -> Result<Runs, GenesisError> {
+    fn take_runs(&mut self) -> Result<Runs, StateBuilderError> {
         match self.spilling.take() {
             Some(thread) => thread.join().expect("sorting does not panic"),
-            None => self.runs.take().ok_or_else(|| GenesisError::Rule("the load has already failed".into())),
+            None => self.runs.take().ok_or_else(|| StateBuilderError::Rule("the load has already failed".into())),
         }
     }
 }
@@ -98,14 +98,14 @@ impl Batch {
         schema: &Schema,
         folder: Option<&Path>,
         sizes: &Sizes,
-    ) -> Result<Runs, GenesisError> {
+    ) -> Result<Runs, StateBuilderError> {
         let to = Destination { folder, block_bytes: sizes.block_bytes };
         let rows = Vec::from_iter(self.rows.iter().map(|eras| eras.each_ref().map(Packed::slices)));
         // One index at a time, so that memory does not grow with their number.
         let sort = || {
             schema.shapes.iter().zip(&mut runs.by_trie).try_for_each(|(shape, spill)| {
                 let rows = &rows[usize::from(shape.id.table.0)][shape.id.era as usize];
-                Ok::<_, GenesisError>(spill.add_run(&sorter::sort(shape, rows)?, to)?)
+                Ok::<_, StateBuilderError>(spill.add_run(&sorter::sort(shape, rows)?, to)?)
             })
         };
         let sample = || {

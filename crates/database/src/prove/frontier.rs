@@ -5,14 +5,14 @@ use super::{
     piece::{Stop, Trie},
 };
 use std::{cmp::Reverse, collections::BinaryHeap};
-use troth_model::{Cursor, Demand, Match, Need, Order, Rank, Summary, proof};
+use troth_model::{Cursor, Match, Need, Order, Rank, Requirement, Summary, proof};
 use troth_trie::{Node, Opened};
 use typed_arena::Arena;
 
 /// The subtrees that a proof would open, which have been reached but not yet opened.
 pub struct Frontier<'t, 'a> {
     tries: &'t [Trie<'t>],
-    demand: &'a Demand<'a>,
+    requirement: &'a Requirement<'a>,
     order: &'a Order,
     arena: &'a Arena<Rank<'t>>,
     /// For each, what no row below it comes before; and its place in `survey`.
@@ -56,13 +56,13 @@ pub enum Finding {
 impl<'t: 'a, 'a> Frontier<'t, 'a> {
     pub fn new(
         tries: &'t [Trie<'t>],
-        demand: &'a Demand<'a>,
+        requirement: &'a Requirement<'a>,
         order: &'a Order,
         arena: &'a Arena<Rank<'t>>,
     ) -> Result<Self, Stop> {
         let (heap, survey) = (BinaryHeap::with_capacity(32), Survey(Vec::with_capacity(128)));
         let (summary, spent) = (Summary::default(), Budget { nodes: 0, bytes: 0 });
-        let mut frontier = Self { tries, demand, order, arena, heap, summary, survey, rows: 0, spent };
+        let mut frontier = Self { tries, requirement, order, arena, heap, summary, survey, rows: 0, spent };
         for (n, trie) in tries.iter().enumerate() {
             trie.top.map(|top| frontier.reach(n, top, Match::Some)).transpose()?;
         }
@@ -101,12 +101,15 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
     /// `above` is how much of the node's parent lies in the piece.
     fn reach(&mut self, trie: usize, node: Node<'t>, above: Match) -> Result<(), Stop> {
         self.spent.nodes += proof::weight(node.seal());
-        self.tries[trie].read(node, self.demand, &mut self.summary)?;
+        self.tries[trie].read(node, self.requirement, &mut self.summary)?;
         let summary = &self.summary;
-        let in_piece = if above == Match::All { above } else { self.demand.in_piece(summary) };
+        let in_piece = if above == Match::All { above } else { self.requirement.in_piece(summary) };
         let mut reached =
             Reached { node, in_piece, rows: summary.count, trie, last_lead: i64::MAX, finding: Finding::Nothing };
-        if matches!(self.demand.need_given(in_piece, self.tries[trie].layout, summary), Need::Nothing | Need::Summary) {
+        if matches!(
+            self.requirement.need_given(in_piece, self.tries[trie].layout, summary),
+            Need::Nothing | Need::Summary
+        ) {
             self.spent.bytes += node.seal().len();
         } else {
             let first = self.arena.alloc_extend(self.order.0.iter().map(|sort| sort.ranks(summary).0));

@@ -4,7 +4,7 @@ use super::{Budget, ProveError, frontier::Survey, prune::Pruning, search};
 use crate::{State, choose};
 use std::{cell::Cell, rc::Rc};
 use troth_model::{
-    Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
+    Era, Layout, Malformed, Order, Requirement, Sort, Summary, Value,
     proof::{PieceHead, ProofWriter},
     wire::{self, Reader},
 };
@@ -25,7 +25,7 @@ pub type Gathered = Vec<Vec<Value>>;
 
 pub struct Piece<'a> {
     pub state: &'a State,
-    pub demand: Demand<'a>,
+    pub requirement: Requirement<'a>,
     /// Whether to return the rows as well.
     pub gathers: bool,
     /// Lowers the budget, so that the reply stays within [`troth_model::Query::rows_max`].
@@ -33,15 +33,15 @@ pub struct Piece<'a> {
 }
 
 impl<'a> Piece<'a> {
-    /// Tries the whole scan first. Failing that, it cuts a piece along the query's own order, so that the phone can
+    /// Tries the whole scan first. Failing that, it cuts a piece along the query's own order, so that the client can
     /// pass rows on as they come; or along the index's; or at last along the primary key, which always makes progress.
     pub fn prove(mut self, budget: Budget, utmost: Budget, out: &mut Vec<u8>) -> Result<Gathered, ProveError> {
-        let (state, scan) = (self.state, self.demand.scan);
+        let (state, scan) = (self.state, self.requirement.scan);
         let table = state.catalogue().table(scan.table).ok_or(ProveError::Unanswerable("it names no table"))?;
         // A large scan costs more at every node and at every byte of text, so it gets fewer of both.
         let size = scan.size().max(32);
         let budget = Budget { nodes: self.nodes_max.min(budget.nodes * 32 / size), bytes: budget.bytes * 32 / size };
-        let index = choose::index(state, &self.demand)?;
+        let index = choose::index(state, &self.requirement)?;
 
         // The budget does not bound memory, since a segment of 100 KB may add only two seals to the proof.
         let opened_bytes = state.0.storage.budget().proof_bytes() as usize;
@@ -63,13 +63,13 @@ impl<'a> Piece<'a> {
         let by_query = scan.rows.iter().map(|rows| (index, &rows.order, roomy, opened_bytes));
         let last = (0, &by_primary_key, utmost, LAST_OPENED_BYTES_MAX);
         for (index, order, limit, opened_bytes_max) in by_query.chain([(index, &by_index, roomy, opened_bytes), last]) {
-            (self.demand.end, self.demand.last) = (None, None);
+            (self.requirement.end, self.requirement.last) = (None, None);
             // Each step releases what it has opened before the next begins.
             let tries = self.tries(index, opened_bytes_max);
-            let end = search::end_of_piece(&tries, &self.demand, order, budget, limit, opened_bytes / 2);
+            let end = search::end_of_piece(&tries, &self.requirement, order, budget, limit, opened_bytes / 2);
             drop(tries);
             let Some(end) = unless_over_budget(end)? else { continue };
-            self.demand.end = end;
+            self.requirement.end = end;
             // The search may read far more rows than the piece holds. The piece fits even if it shows them all.
             unless_over_budget(self.find_last(&self.tries(index, opened_bytes), limit).map(drop))?;
             let tries = self.tries(index, opened_bytes_max);
@@ -82,8 +82,8 @@ impl<'a> Piece<'a> {
 
     /// Finds the last row that the limit lets in, so that later ones can stay sealed.
     fn find_last<'t>(&mut self, tries: &'t [Trie], budget: Budget) -> Result<Survey<'t>, Stop> {
-        let (last, survey) = search::last_within_limit(tries, &self.demand, budget)?;
-        self.demand.last = last;
+        let (last, survey) = search::last_within_limit(tries, &self.requirement, budget)?;
+        self.requirement.last = last;
         Ok(survey)
     }
 
@@ -97,30 +97,30 @@ impl<'a> Piece<'a> {
         out: &mut Vec<u8>,
     ) -> Result<Gathered, Stop> {
         let (start, mut gathered) = (out.len(), Gathered::new());
-        let last = self.demand.last.as_ref().map(|last| last.position.clone());
-        wire::put(out, &PieceHead { index, end: self.demand.end.clone(), last });
+        let last = self.requirement.last.as_ref().map(|last| last.position.clone());
+        wire::put(out, &PieceHead { index, end: self.requirement.end.clone(), last });
         let mut left = Budget { bytes: start + budget.bytes, ..budget };
         for (n, trie) in tries.iter().enumerate() {
             let (writer, gathered) = (ProofWriter::new(trie.layout, out), self.gathers.then_some(&mut gathered));
-            let pruning = Pruning { trie, demand: &self.demand, left: &mut left, gathered, writer };
+            let pruning = Pruning { trie, requirement: &self.requirement, left: &mut left, gathered, writer };
             pruning.write(survey, survey.top(n)).inspect_err(|_| out.truncate(start))?;
             self.state.0.tries.path(trie.position).for_each(|sibling| out.extend_from_slice(&sibling.0));
         }
-        self.demand.scan.rows.iter().for_each(|rows| rows.arrange(&mut gathered));
+        self.requirement.scan.rows.iter().for_each(|rows| rows.arrange(&mut gathered));
         Ok(gathered)
     }
 
     /// Together they open at most about `opened_bytes_max`.
     fn tries(&self, index: u8, opened_bytes_max: usize) -> Vec<Trie<'a>> {
         let room = Rc::new(Cell::new(opened_bytes_max));
-        let (state, table) = (self.state, self.demand.scan.table);
+        let (state, table) = (self.state, self.requirement.scan.table);
         let open = |&era| {
             let position = state.0.schema.position(table, index, era);
             let walk = state.walk(position);
             let top = state.0.roots[position].node();
             Trie { layout: walk.shape().layout(), walk, top, era, position, room: room.clone(), counted: 0.into() }
         };
-        self.demand.eras().iter().map(open).collect()
+        self.requirement.eras().iter().map(open).collect()
     }
 }
 
@@ -163,9 +163,14 @@ impl Trie<'_> {
     }
 
     #[inline]
-    pub fn read<'n>(&self, node: Node<'n>, demand: &Demand, summary: &mut Summary<'n>) -> Result<(), Malformed> {
+    pub fn read<'n>(
+        &self,
+        node: Node<'n>,
+        requirement: &Requirement,
+        summary: &mut Summary<'n>,
+    ) -> Result<(), Malformed> {
         self.layout.read(&mut Reader(self.walk.summary(node)), summary)?;
-        demand.view_summary(self.era, summary);
+        requirement.view_summary(self.era, summary);
         Ok(())
     }
 }

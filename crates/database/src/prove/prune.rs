@@ -9,15 +9,15 @@ use super::{
     piece::{Gathered, Stop, Trie},
 };
 use troth_model::{
-    Demand, Match, Need, Place, Summary, Value,
+    Match, Need, Place, Requirement, Summary, Value,
     proof::{self, ProofWriter},
     row,
 };
-use troth_trie::{Node, Opened, Ration};
+use troth_trie::{Node, Opened, ReadBudget};
 
 pub struct Pruning<'a> {
     pub trie: &'a Trie<'a>,
-    pub demand: &'a Demand<'a>,
+    pub requirement: &'a Requirement<'a>,
     /// It stops once `left.nodes` are used up, or the reply is longer than `left.bytes`.
     pub left: &'a mut Budget,
     pub gathered: Option<&'a mut Gathered>,
@@ -36,7 +36,7 @@ struct Ahead<'a> {
 impl<'a> Pruning<'a> {
     /// `surveyed` is the trie's top in `survey`.
     pub fn write(mut self, survey: &Survey<'a>, surveyed: Option<&Reached<'a>>) -> Result<(), Stop> {
-        let Self { trie, demand, .. } = self;
+        let Self { trie, requirement, .. } = self;
         let Some(top) = trie.top else {
             self.left.nodes = self.left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;
             return Ok(self.writer.write(proof::Node::Empty)?);
@@ -55,9 +55,9 @@ impl<'a> Pruning<'a> {
                 Finding::AllShown => (Need::Everything, 0),
                 Finding::Shown(rows @ 1..) => (Need::Open, rows),
                 Finding::Shown(0) | Finding::Nothing => {
-                    trie.read(node, demand, &mut summary)?;
-                    let in_piece = *in_piece.get_or_insert_with(|| demand.in_piece(&summary));
-                    (demand.need_given(in_piece, trie.layout, &summary), 0)
+                    trie.read(node, requirement, &mut summary)?;
+                    let in_piece = *in_piece.get_or_insert_with(|| requirement.in_piece(&summary));
+                    (requirement.need_given(in_piece, trie.layout, &summary), 0)
                 }
             };
             match need {
@@ -104,7 +104,7 @@ impl<'a> Pruning<'a> {
     }
 
     fn gather_group(&mut self, summary: &Summary) {
-        if let (Some(gathered), Some(totals)) = (&mut self.gathered, self.demand.scan.only_totals()) {
+        if let (Some(gathered), Some(totals)) = (&mut self.gathered, self.requirement.scan.only_totals()) {
             gathered.extend(totals.of_summary(self.trie.layout, summary).map(|(key, _)| totals.key_as_row(&key)));
         }
     }
@@ -112,9 +112,9 @@ impl<'a> Pruning<'a> {
     fn gather_row(&mut self, bytes: &[u8]) -> Result<(), Stop> {
         let Some(gathered) = &mut self.gathered else { return Ok(()) };
         let mut row = row::decode(&self.trie.walk.shape().table, bytes)?;
-        self.demand.view_row(&mut row);
-        Ration::hold(bytes.len() + row.len() * size_of::<Value>())?;
-        match (self.demand.place(&row), self.demand.scan.only_totals()) {
+        self.requirement.view_row(&mut row);
+        ReadBudget::hold(bytes.len() + row.len() * size_of::<Value>())?;
+        match (self.requirement.place(&row), self.requirement.scan.only_totals()) {
             (Place::Shown, _) => gathered.push(row::values(&row)),
             (Place::Counted, Some(totals)) => gathered.push(totals.key_as_row(&totals.key_of(&row))),
             _ => {}

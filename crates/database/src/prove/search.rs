@@ -7,7 +7,7 @@ use super::{
 };
 use std::collections::BinaryHeap;
 use troth_model::{
-    ColumnId, Cursor, Demand, Match, Order, Place,
+    ColumnId, Cursor, Match, Order, Place, Requirement,
     row::{self, Cells},
     wire::Reader,
 };
@@ -19,18 +19,18 @@ const FEW_ROWS: u64 = 16;
 /// The last row that the scan's limit lets in, unless it lets in all; and what was learnt on the way.
 pub fn last_within_limit<'t>(
     tries: &'t [Trie<'t>],
-    demand: &Demand,
+    requirement: &Requirement,
     budget: Budget,
 ) -> Result<(Option<Cursor>, Survey<'t>), Stop> {
-    let Some((order, limit)) = demand.scan.rows.as_ref().and_then(|rows| Some((&rows.order, rows.limit?))) else {
+    let Some((order, limit)) = requirement.scan.rows.as_ref().and_then(|rows| Some((&rows.order, rows.limit?))) else {
         return Ok((None, Survey::default()));
     };
     let columns = &tries[0].walk.shape().table.columns;
-    let unused = (ColumnId::HIDDEN..columns.len()).rev().take_while(|&n| !demand.mentions(ColumnId(n as u8)));
+    let unused = (ColumnId::HIDDEN..columns.len()).rev().take_while(|&n| !requirement.mentions(ColumnId(n as u8)));
     let columns = &columns[..columns.len() - unused.count()];
 
     let (arena, mut row) = (Arena::with_capacity(512), Cells::new());
-    let mut frontier = Frontier::new(tries, demand, order, &arena)?;
+    let mut frontier = Frontier::new(tries, requirement, order, &arena)?;
     let mut best = Best { room: limit.max(1), rows: BinaryHeap::with_capacity(128) };
     while frontier.rows >= best.vacancies()
         && let Some((ranks, place, first)) = frontier.pop()
@@ -51,8 +51,8 @@ pub fn last_within_limit<'t>(
                 let Some(bytes) = bytes else { return Ok(()) };
                 frontier.spent.bytes += bytes.len();
                 row::read_columns(columns, &mut Reader(bytes), &mut row)?;
-                demand.view_row(&mut row);
-                if first.in_piece == Match::All || demand.place(&row) != Place::Outside {
+                requirement.view_row(&mut row);
+                if first.in_piece == Match::All || requirement.place(&row) != Place::Outside {
                     let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
                     best.offer(Candidate {
                         ranks: Ranks::new(arena.alloc_extend(ranks)),
@@ -114,7 +114,7 @@ impl<'a> Best<'a> {
 /// does not suit the order.
 pub fn end_of_piece(
     tries: &[Trie],
-    demand: &Demand,
+    requirement: &Requirement,
     order: &Order,
     budget: Budget,
     limit: Budget,
@@ -124,9 +124,10 @@ pub fn end_of_piece(
     if order.0.is_empty() || !tries.iter().all(is_summarised) {
         return Err(Stop::OverBudget);
     }
-    let seen = demand.scan.after.iter().filter(|seen| seen.order == *order).max_by(|a, b| a.ranks().cmp(b.ranks()));
+    let seen =
+        requirement.scan.after.iter().filter(|seen| seen.order == *order).max_by(|a, b| a.ranks().cmp(b.ranks()));
     let arena = Arena::new();
-    let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, demand, order, &arena)?, None);
+    let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, requirement, order, &arena)?, None);
     // Catching up may have reached many single rows, which then cost no further node.
     let mut rows = 0;
     while let Some((ranks, place, reached)) = frontier.pop() {

@@ -8,7 +8,7 @@ use crate::{
     transactions::{MEMBERS, key},
     validator::Validator,
 };
-use troth_database::{Allowance, Genesis};
+use troth_database::{Allowance, StateBuilder};
 use troth_model::{Committee, Founding, Header, Reply, SignedTransaction, TableId, Timestamp};
 
 pub struct Network {
@@ -22,7 +22,7 @@ impl Network {
         let mut schema = troth_sql::Schema::new();
         schema.read(schema_text).unwrap();
         let catalogue = schema.finish();
-        let add_members = |mut genesis: Genesis| {
+        let add_members = |mut genesis: StateBuilder| {
             for member in 0..MEMBERS {
                 genesis.add_key(member as i64, key(member).public()).unwrap();
             }

@@ -2,7 +2,7 @@
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
-use troth_database::{Database, Genesis, MemoryBudget, State};
+use troth_database::{Database, MemoryBudget, State, StateBuilder};
 use troth_model::Catalogue;
 use troth_model::Header;
 use troth_trie::MemoryStore;
@@ -16,9 +16,9 @@ pub struct Validator {
 
 impl Validator {
     /// `build` adds the rows, and finishes the state.
-    pub fn new(catalogue: &Catalogue, threads: usize, cache_bytes: u64, build: impl FnOnce(Genesis)) -> Self {
+    pub fn new(catalogue: &Catalogue, threads: usize, cache_bytes: u64, build: impl FnOnce(StateBuilder)) -> Self {
         let store = Arc::new(MemoryStore::default());
-        build(Genesis::new(store.clone(), catalogue.clone(), &std::env::temp_dir()).unwrap());
+        build(StateBuilder::new(store.clone(), catalogue.clone(), &std::env::temp_dir()).unwrap());
         let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(cache_bytes)).unwrap();
         Self { database, state, threads: ThreadPoolBuilder::new().num_threads(threads).build().unwrap(), store }
     }

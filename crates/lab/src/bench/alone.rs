@@ -27,15 +27,15 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_cli::Interrupt;
-use troth_database::{Genesis, StoreError};
+use troth_database::{StateBuilder, StoreError};
 use troth_model::{Catalogue, Datum};
 use troth_node::{CacheBytes, Limits};
-use troth_testkit::{Solo, workload::Ledger};
+use troth_testkit::{TestChain, workload::Ledger};
 use troth_trie::DiskStore;
 use usage::Memory;
 
 pub struct Alone {
-    solo: Solo,
+    test_chain: TestChain,
     ledger: Arc<Ledger>,
     /// How many of the ledger's writes the database holds, those of earlier runs included.
     writes: u64,
@@ -93,11 +93,11 @@ impl Alone {
     ) -> Result<Loaded, AloneError> {
         let began = Instant::now();
         let limits = troth_server::fit_to_memory(Limits::default(), 1, 1)?;
-        let fill = |genesis: &mut Genesis| {
+        let fill = |genesis: &mut StateBuilder| {
             genesis.limit_memory(limits.memory_bytes);
             openhand::fill(genesis, ledger, openhand::version_at_peak, interrupt)
         };
-        Solo::load(catalogue, Arc::new(DiskStore::open(folder)?), folder, fill)?;
+        TestChain::load(catalogue, Arc::new(DiskStore::open(folder)?), folder, fill)?;
         let rows = ledger.scale().rows as f64;
         Ok(Loaded {
             rows_per_s: rows / began.elapsed().as_secs_f64(),
@@ -113,11 +113,11 @@ impl Alone {
         limits.cache_bytes = cache_bytes.map_or(limits.cache_bytes, CacheBytes::Exactly);
         let began = Instant::now();
         let store = Arc::new(DiskStore::open(folder)?);
-        let solo = Solo::open(store, limits.memory_budget())?;
+        let test_chain = TestChain::open(store, limits.memory_budget())?;
         let seconds = began.elapsed().as_secs_f64();
 
         // Writes are executed in order and each leaves a receipt, so this holds even if the last run was killed.
-        let writes = count(&solo, "troth_receipts");
+        let writes = count(&test_chain, "troth_receipts");
         let started = Started {
             seconds,
             memory_bytes: Memory::now().resident_bytes,
@@ -126,13 +126,13 @@ impl Alone {
             cores: cores(),
             earlier_writes: writes,
         };
-        let entries = count(&solo, "entries");
-        Ok((Self { solo, ledger: ledger.into(), writes, entries, limits, folder: folder.into() }, started))
+        let entries = count(&test_chain, "entries");
+        Ok((Self { test_chain, ledger: ledger.into(), writes, entries, limits, folder: folder.into() }, started))
     }
 }
 
-fn count(solo: &Solo, table: &str) -> u64 {
-    match solo.select(&format!("SELECT COUNT(*) FROM {table}")).rows[0][..] {
+fn count(test_chain: &TestChain, table: &str) -> u64 {
+    match test_chain.select(&format!("SELECT COUNT(*) FROM {table}")).rows[0][..] {
         [Datum::Integer(count)] => count as u64,
         _ => unreachable!("a count is one integer"),
     }

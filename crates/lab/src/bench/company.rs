@@ -9,7 +9,7 @@ use super::{
 use crate::openhand::Keys;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_model::Network;
 
 /// Each of these requests holds a socket, and enough must be left for the ordinary load.
@@ -34,7 +34,7 @@ pub(super) enum Company {
 
 impl Company {
     pub async fn prepare(load: &Load, network: &Network, servers: &Servers, keys: &Keys) -> Result<Self, BenchError> {
-        let phone = Phone::new(servers, Limits::default());
+        let phone = LightClient::new(servers, Limits::default());
         Ok(match load.setting.stress {
             Stress::None => Self::None,
             Stress::Flood(per_s) => Self::Flood(Flood::prepare(network, keys.clone(), phone).await?, per_s),

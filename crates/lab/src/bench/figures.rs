@@ -2,7 +2,7 @@
 
 use super::{
     ReplySizeReport, RowCosts, Run, ServerCosts, ServerReport,
-    histogram::{Percentiles, Spread},
+    histogram::{Distribution, Percentiles},
     record::Failure,
     tally::{Calls, ClassTally, Tally},
 };
@@ -136,7 +136,7 @@ impl Figures {
         let machines = || run.watch.machines.iter();
         let load_cpu_s: f64 = machines().map(|machine| machine.cpu_s(&seconds)).sum();
         let cpu_shares = machines().map(|machine| machine.cpu_s(&seconds) / length / machine.cores as f64);
-        let mut gaps = Spread::default();
+        let mut gaps = Distribution::default();
         let dates = || tally.headers.values();
         dates().zip(dates().skip(1)).for_each(|(&before, after)| gaps.add_wait(Some(after.since(before))));
         let heights = tally.headers.first_key_value().zip(tally.headers.last_key_value());
@@ -159,7 +159,7 @@ impl Figures {
             writes,
             query_calls: CallReport::of(&tally.query_calls, queries.all.count, run.servers),
             write_calls: CallReport::of(&tally.write_calls, writes.count, run.servers),
-            header_age_ms: Spread::sum(tally.header_age.values()).percentiles(),
+            header_age_ms: Distribution::sum(tally.header_age.values()).percentiles(),
             each_server: (0..run.servers).map(|server| ServerReport::of(run, tally, server, &seconds)).collect(),
             visits: run.load.setting.visits.map(|_| VisitReport {
                 count: tally.visits,
@@ -217,7 +217,7 @@ fn thousandths(value: f64) -> f64 {
 }
 
 impl Requests {
-    pub(super) fn of(waits: &Spread) -> Self {
+    pub(super) fn of(waits: &Distribution) -> Self {
         Self { count: waits.count(), failed: waits.failures(), wait_ms: waits.percentiles() }
     }
 
@@ -236,7 +236,7 @@ impl Waits {
 
     fn of(ClassTally { waking, awake, open, connecting, share_of_wait_limit, .. }: &ClassTally) -> Self {
         Self {
-            all: Requests::of(&Spread::sum([waking, awake])),
+            all: Requests::of(&Distribution::sum([waking, awake])),
             waking: Requests::of(waking),
             awake: Requests::of(awake),
             connecting: Requests::of(connecting),

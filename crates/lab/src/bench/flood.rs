@@ -20,7 +20,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use troth_client::{HttpClient, Outcome, Phone};
+use troth_client::{HttpClient, LightClient, Outcome};
 use troth_model::{
     Datum, Ending, Height, Network, Receipt, Request, SignedTransaction, Statement, Submission, Timestamp, Transaction,
 };
@@ -62,7 +62,7 @@ pub struct FloodReport {
 pub(super) struct Flood {
     network: Network,
     keys: Keys,
-    phone: Phone,
+    phone: LightClient,
     http: HttpClient,
     /// Of the transactions that are to be the same whenever they are made.
     expiry: Timestamp,
@@ -94,7 +94,7 @@ fn payments(numbers: Range<u64>, charity: i64, fund: i64) -> String {
 }
 
 impl Flood {
-    pub async fn prepare(network: &Network, keys: Keys, phone: Phone) -> Result<Arc<Self>, BenchError> {
+    pub async fn prepare(network: &Network, keys: Keys, phone: LightClient) -> Result<Arc<Self>, BenchError> {
         let counters = Vec::from_iter((0..COUNTERS).map(|n| format!("({}, {FLOODER})", FIRST_COUNTER + n)));
         let sql = format!("INSERT INTO funds (id, charity) VALUES {}", counters.join(", "));
         super::set_up(&phone, keys.of(FLOODER), &sql).await?;
@@ -187,11 +187,11 @@ impl Flood {
     }
 }
 
-async fn others_funds(phone: &Phone) -> Result<Vec<Vec<Datum>>, OpenhandError> {
+async fn others_funds(phone: &LightClient) -> Result<Vec<Vec<Datum>>, OpenhandError> {
     Ok(openhand::ask(phone, &format!("SELECT * FROM funds WHERE charity <> {FLOODER} ORDER BY id")).await?.rows)
 }
 
-fn statements(phone: &Phone, sql: &str) -> Vec<Statement> {
+fn statements(phone: &LightClient, sql: &str) -> Vec<Statement> {
     match troth_sql::parse(sql, &[], &phone.catalogue()) {
         Ok(Command::Write(statements)) => statements,
         other => panic!("{sql:.200} is not a write: {other:?}"),

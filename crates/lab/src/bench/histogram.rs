@@ -4,9 +4,9 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use std::{ops::AddAssign, time::Duration};
 
-pub type Spread = Measurements<3>;
+pub type Distribution = Measurements<3>;
 /// For what is kept for every second.
-pub type RoughSpread = Measurements<2>;
+pub type RoughDistribution = Measurements<2>;
 
 /// Kept in thousandths, to so many significant digits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn failures_are_slower_than_any_answer() {
-        let mut waits = Spread::default();
+        let mut waits = Distribution::default();
         (0..995).for_each(|_| waits.add_wait(Some(Duration::from_millis(2))));
         (0..5).for_each(|_| waits.add_wait(None));
         assert_eq!(waits.percentiles(), Percentiles { p50: 2.0, p99: 2.0, worst: f64::INFINITY });
@@ -140,14 +140,14 @@ mod tests {
 
     #[test]
     fn saved_shares_add_up_to_the_whole() {
-        let (mut whole, mut shares) = (Spread::default(), [Spread::default(), Spread::default()]);
+        let (mut whole, mut shares) = (Distribution::default(), [Distribution::default(), Distribution::default()]);
         for n in 0..1000 {
             let wait = if n == 7 { f64::INFINITY } else { f64::from(n * n) };
             whole.add(wait);
             shares[usize::from(n > 900)].add(wait);
         }
-        let shares: [Spread; 2] = serde_json::from_str(&serde_json::to_string(&shares).unwrap()).unwrap();
-        let sum = Spread::sum(&shares);
+        let shares: [Distribution; 2] = serde_json::from_str(&serde_json::to_string(&shares).unwrap()).unwrap();
+        let sum = Distribution::sum(&shares);
         assert_eq!((sum.percentiles(), sum.count(), sum.failures()), (whole.percentiles(), 1000, 1));
     }
 }

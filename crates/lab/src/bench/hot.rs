@@ -6,14 +6,14 @@
 use super::{
     BenchError, Load, Percentiles,
     company::IN_FLIGHT_MAX,
-    histogram::Spread,
+    histogram::Distribution,
     pacer::{OVERFLOW, Pacer, Turn},
 };
 use crate::{openhand, openhand::Keys};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Instant};
-use troth_client::{Limits, Outcome, Phone, Servers, Transacted, Transaction, Unsent};
+use troth_client::{LightClient, Limits, Outcome, Servers, Transacted, Transaction, Unsent};
 use troth_model::{Datum, Ending, Reason, SecretKey};
 use troth_testkit::workload::Stream;
 
@@ -70,14 +70,14 @@ pub(super) struct HotFund {
     way: Way,
     load: Load,
     key: SecretKey,
-    phones: Vec<Phone>,
+    phones: Vec<LightClient>,
     record: Mutex<Record>,
 }
 
 #[derive(Default)]
 struct Record {
     report: HotReport,
-    waits: Spread,
+    waits: Distribution,
     committed: BTreeSet<u64>,
     /// These may or may not have committed.
     failed: BTreeSet<u64>,
@@ -104,7 +104,7 @@ fn insert(id: u64, kind: &str, amount: i128) -> String {
 impl HotFund {
     pub async fn prepare(way: Way, load: &Load, servers: &Servers, keys: &Keys) -> Result<Arc<Self>, BenchError> {
         let key = keys.of(OWNER);
-        let phones = Vec::from_iter((0..PHONES).map(|_| Phone::new(servers, Limits::default())));
+        let phones = Vec::from_iter((0..PHONES).map(|_| LightClient::new(servers, Limits::default())));
         // The fund loses one payment for every two writes, and runs dry when nine tenths have been made.
         let writes = load.hot_rows_per_s() * load.schedule.window().end.as_secs();
         let grant = insert(FIRST_ID, "donation", AMOUNT * i128::from(writes / 2 * 9 / 10));

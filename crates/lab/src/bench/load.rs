@@ -21,7 +21,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use troth_client::{Limits, Phone, Selected, Servers, Sighting};
+use troth_client::{LightClient, Limits, Selected, Servers, Sighting};
 use troth_testkit::workload::{Dice, Ledger, Question, Stream};
 
 /// Over all load machines. At peak a donor then asks every 4 s, and one of the charities' staff writes every 10 s.
@@ -46,9 +46,9 @@ pub struct Crowd {
     pub questions: Rates,
     pub writes: Rates,
     donors: Donors,
-    staff: Vec<Phone>,
+    staff: Vec<LightClient>,
     /// Holds a recent time reading for the phones that are to be awake already. It asks nothing itself.
-    timekeeper: Phone,
+    timekeeper: LightClient,
     /// Held by the first of the visitors' queries that wait for a socket, and how many those are.
     socket_queue: (tokio::sync::Mutex<()>, AtomicUsize),
     log: Arc<Log>,
@@ -56,13 +56,13 @@ pub struct Crowd {
 
 enum Donors {
     /// They stay for the whole run, and share connections. So one machine can hold many, and they learn as they go.
-    Residents(Vec<Phone>),
+    Residents(Vec<LightClient>),
     Visitors(Visitors<OwnClient>),
 }
 
 /// A client that shares only the checking of certificates with the others.
 struct OwnClient {
-    phone: Phone,
+    phone: LightClient,
     open_sockets: Arc<AtomicUsize>,
 }
 
@@ -88,7 +88,7 @@ impl Crowd {
             let log = log.clone();
             let servers = servers.watched(move |sighting| log.saw(work, sighting)).apart(idle_max);
             let here = in_all.div_ceil(load.setting.machines()).min(PHONES_OF_ONE_MACHINE_MAX);
-            (0..here).map(|_| Phone::new(&servers, load.setting.limits())).collect()
+            (0..here).map(|_| LightClient::new(&servers, load.setting.limits())).collect()
         };
         Arc::new(Self {
             donors: match load.setting.visits {
@@ -96,7 +96,7 @@ impl Crowd {
                 None => Donors::Residents(sharing_a_pool(DONORS, Work::Queries)),
             },
             staff: sharing_a_pool(STAFF, Work::Writes),
-            timekeeper: Phone::new(servers, Limits::default()),
+            timekeeper: LightClient::new(servers, Limits::default()),
             socket_queue: Default::default(),
             questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
             writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
@@ -159,7 +159,7 @@ impl Crowd {
         }
     }
 
-    async fn ask_as_resident(&self, phone: &Phone, wakes: bool, question: &Question) -> (Asker, Answer) {
+    async fn ask_as_resident(&self, phone: &LightClient, wakes: bool, question: &Question) -> (Asker, Answer) {
         let asker = Asker { woke: wakes, ..Asker::default() };
         if !self.sockets().have_room() {
             return (asker, Err(Failure::no_socket()));
@@ -208,7 +208,7 @@ impl Crowd {
             }
             log.saw(Work::Queries, sighting);
         });
-        OwnClient { phone: Phone::new(&servers.apart(usize::MAX), self.load.setting.limits()), open_sockets }
+        OwnClient { phone: LightClient::new(&servers.apart(usize::MAX), self.load.setting.limits()), open_sockets }
     }
 
     fn waiters_max(&self) -> usize {
@@ -245,7 +245,7 @@ impl Crowd {
         self.sockets().have_room()
     }
 
-    async fn answer(&self, phone: &Phone, question: &Question) -> Answer {
+    async fn answer(&self, phone: &LightClient, question: &Question) -> Answer {
         let answer = openhand::ask(phone, &question.sql()).await?;
         if answer.warrant.with_reading {
             self.timekeeper.share_time(phone);
@@ -274,7 +274,7 @@ impl Crowd {
     }
 
     /// This machine's phones take turns at its share of the requests.
-    fn whose_turn<'a>(&self, phones: &'a [Phone], n: u64) -> &'a Phone {
+    fn whose_turn<'a>(&self, phones: &'a [LightClient], n: u64) -> &'a LightClient {
         &phones[(n / self.load.setting.machines()) as usize % phones.len()]
     }
 }

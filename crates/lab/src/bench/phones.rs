@@ -3,7 +3,7 @@
 //! A phone starts, asks a few questions, and is killed. Every other time it also loses its home. A wait runs from
 //! typing the query to reading the verified answer, so it leaves out the start of the process.
 
-use super::{Load, Requests, Setting, histogram::Spread, pacer::Pacer, schedule::Rates};
+use super::{Load, Requests, Setting, histogram::Distribution, pacer::Pacer, schedule::Rates};
 use crate::throttle::{Link, Throttle, Throttled};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -65,8 +65,8 @@ pub struct PhoneSetup {
 pub struct PhoneTally {
     /// The second of each failure to start a phone's process, which is this machine's fault and no server's.
     not_started: Vec<usize>,
-    waits: [Spread; 4],
-    whole_share_of_wait_limit: Spread,
+    waits: [Distribution; 4],
+    whole_share_of_wait_limit: Distribution,
     first_failure: Option<String>,
 }
 

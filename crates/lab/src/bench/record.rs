@@ -2,7 +2,7 @@
 
 use super::{
     Schedule,
-    histogram::RoughSpread,
+    histogram::RoughDistribution,
     pacer::OVERFLOW,
     plain::{History, Sample},
     tally::{Tally, Work},
@@ -60,10 +60,10 @@ pub struct Record {
 pub struct Second {
     part: usize,
     /// The waits, in milliseconds, of the requests that were due in it. The class `whole` is left out.
-    pub open: RoughSpread,
-    pub connecting: RoughSpread,
-    pub writes: RoughSpread,
-    pub header_age: RoughSpread,
+    pub open: RoughDistribution,
+    pub connecting: RoughDistribution,
+    pub writes: RoughDistribution,
+    pub header_age: RoughDistribution,
     /// How many requests ended in it, whenever they were due. An answer that comes after the load has stopped adds
     /// nothing, or an overloaded cluster would seem to have kept up.
     pub answered: u64,
@@ -114,8 +114,8 @@ fn kind_of(error: &Error) -> &'static str {
 }
 
 impl Second {
-    pub fn queries(&self) -> RoughSpread {
-        RoughSpread::sum([&self.open, &self.connecting])
+    pub fn queries(&self) -> RoughDistribution {
+        RoughDistribution::sum([&self.open, &self.connecting])
     }
 
     fn add_answers(&mut self, server: usize, answers: u64, age_ms: u64) {

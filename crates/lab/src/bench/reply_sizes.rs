@@ -1,16 +1,16 @@
 //! The sizes of one class's replies, against the class's limits.
 
-use super::{Percentiles, histogram::Spread};
+use super::{Percentiles, histogram::Distribution};
 use serde::{Deserialize, Serialize};
 use std::ops::AddAssign;
 use troth_testkit::workload::{Class, Ids};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ReplySizes {
-    bytes: Spread,
+    bytes: Distribution,
     /// A limit depends on the size of the result, so each reply is recorded as a share of its own limits: the present
     /// ones at the median and at p99, and then the original ones.
-    shares: [Spread; 4],
+    shares: [Distribution; 4],
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -34,7 +34,7 @@ impl ReplySizes {
     }
 
     pub fn report(&self) -> ReplySizeReport {
-        let [median, tail, original_median, original_tail] = self.shares.each_ref().map(Spread::percentiles);
+        let [median, tail, original_median, original_tail] = self.shares.each_ref().map(Distribution::percentiles);
         ReplySizeReport {
             bytes: self.bytes.percentiles().rounded(),
             share_of_byte_limit: median.p50.max(tail.p99),

@@ -2,7 +2,7 @@
 
 use super::{
     Figures, FloodReport, HotReport, Load, Percentiles, PhoneReport, Requests, Run, ServerSecond, Stage, Waits,
-    histogram::RoughSpread, plain, plain::Verdict, tally::Tally,
+    histogram::RoughDistribution, plain, plain::Verdict, tally::Tally,
 };
 use serde::Serialize;
 use troth_testkit::workload::{Ids, Ledger};
@@ -157,7 +157,7 @@ impl Run {
 
     fn second(&self, at: usize) -> SecondReport {
         let (second, costs) = (&self.record.seconds[at], self.watch.server_costs(&(at..at + 1)).unwrap_or_default());
-        let waits = |waits: &RoughSpread| (waits.count() > 0).then(|| waits.percentiles());
+        let waits = |waits: &RoughDistribution| (waits.count() > 0).then(|| waits.percentiles());
         let machines = || self.watch.machines.iter();
         SecondReport {
             query_ms: waits(&second.queries()),

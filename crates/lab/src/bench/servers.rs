@@ -5,7 +5,7 @@
 
 use super::{
     Percentiles, Run,
-    histogram::Spread,
+    histogram::Distribution,
     tally::Tally,
     watch::{Status, growth},
 };
@@ -38,7 +38,7 @@ impl ServerReport {
     pub(super) fn of(run: &Run, tally: &Tally, server: usize, seconds: &Range<usize>) -> Self {
         let ages = tally.header_age.get(&server).cloned().unwrap_or_default();
         let percentiles = |value: &dyn Fn(usize) -> Option<u64>| {
-            let mut values = Spread::default();
+            let mut values = Distribution::default();
             seconds.clone().filter_map(value).for_each(|value| values.add(value as f64));
             values.percentiles().rounded()
         };

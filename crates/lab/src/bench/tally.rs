@@ -1,6 +1,6 @@
 //! What the phones saw in one part of a run. The tallies of several machines, or of several stages, add up.
 
-use super::{histogram::Spread, record::Asker, reply_sizes::ReplySizes};
+use super::{histogram::Distribution, record::Asker, reply_sizes::ReplySizes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
 use troth_client::{Fault, Selected, Sighting};
@@ -20,15 +20,15 @@ pub enum Work {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub classes: BTreeMap<Class, ClassTally>,
-    pub writes: Spread,
+    pub writes: Distribution,
     /// How long the requests that failed took to do so.
-    pub failing: Spread,
+    pub failing: Distribution,
     /// By the server that gave the answer.
-    pub header_age: BTreeMap<usize, Spread>,
-    pub lateness: Spread,
+    pub header_age: BTreeMap<usize, Distribution>,
+    pub lateness: Distribution,
     pub rerouted: u64,
     pub visits: u64,
-    pub thinking: Spread,
+    pub thinking: Distribution,
     /// Visitors that had to leave early, because this machine was short of sockets.
     pub visits_cut_short: u64,
     /// These three are of what happened in that part, whenever it was due.
@@ -40,12 +40,12 @@ pub struct Tally {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClassTally {
     /// The waits with a time reading, and those without.
-    pub waking: Spread,
-    pub awake: Spread,
+    pub waking: Distribution,
+    pub awake: Distribution,
     /// The same waits, by whether the client had an open connection.
-    pub open: Spread,
-    pub connecting: Spread,
-    pub share_of_wait_limit: Spread,
+    pub open: Distribution,
+    pub connecting: Distribution,
+    pub share_of_wait_limit: Distribution,
     /// A lineage has an allowance of its own, and is left out.
     pub sizes: ReplySizes,
 }
@@ -56,7 +56,7 @@ pub struct Calls {
     pub by_server: BTreeMap<usize, u64>,
     pub spare: u64,
     /// How long each 429 took to come.
-    pub busy: Spread,
+    pub busy: Distribution,
     pub connections: u64,
     /// Those that failed, by kind. A lie is found only later, and is not among them.
     pub failed_calls: BTreeMap<String, u64>,

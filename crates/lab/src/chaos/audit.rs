@@ -10,7 +10,7 @@ use crate::openhand::{self, OpenhandError};
 use futures_util::future::try_join_all;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
-use troth_client::{Phone, Servers};
+use troth_client::{LightClient, Servers};
 use troth_model::{Datum, Domain, Network, Timestamp, digest};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -34,7 +34,7 @@ pub async fn run(network: &Network, sent: &Sent, recorder: &Arc<Recorder>) -> Re
     Ok(())
 }
 
-async fn settle(phone: &Phone, sent: &Sent, open_until: Option<Timestamp>, recorder: &Recorder) -> Option<()> {
+async fn settle(phone: &LightClient, sent: &Sent, open_until: Option<Timestamp>, recorder: &Recorder) -> Option<()> {
     let now = openhand::ask(phone, &work::all_funds()).await.ok()?.warrant.header.header().time;
     if Some(now) <= open_until {
         return None;
@@ -55,7 +55,7 @@ fn receipt(row: &[Datum]) -> Option<(&[u8], Receipt)> {
     Some((id, Receipt { version: *version as i64, ending }))
 }
 
-async fn trace_chain(phone: &Phone, recorder: &Recorder) -> Result<(), OpenhandError> {
+async fn trace_chain(phone: &LightClient, recorder: &Recorder) -> Result<(), OpenhandError> {
     for row in openhand::ask(phone, "SELECT height, header FROM troth_headers").await?.rows {
         if let [Datum::Integer(height), Datum::Bytes(header)] = row.as_slice() {
             recorder.note(&Event::Chained { height: *height as u64, header: digest(Domain::Header, header) });

@@ -21,7 +21,7 @@ use std::{
 };
 use tempfile::TempDir;
 use tokio::{task::JoinSet, time::sleep};
-use troth_client::{Action, Limits, Outcome, Phone, Servers, Session};
+use troth_client::{Action, LightClient, Limits, Outcome, Servers, Session};
 use troth_model::{Datum, Network, SignedTransaction, TransactionId};
 use troth_testkit::workload::{Dice, Stream};
 
@@ -51,7 +51,7 @@ struct Shared {
 /// A phone that writes down what it asks and what it is told.
 pub struct Witness {
     client: u64,
-    phone: Phone,
+    phone: LightClient,
     strict: bool,
     recorder: Arc<Recorder>,
 }
@@ -134,7 +134,7 @@ impl Shared {
     fn open(&self, client: u64, dice: &mut Dice) -> io::Result<Witness> {
         let home: PathBuf = self.homes.path().join(client.to_string());
         let strict = dice.percent(STRICT_PERCENT);
-        let phone = Phone::new(&self.servers, limits(strict)).with_home(&home).map_err(io::Error::other)?;
+        let phone = LightClient::new(&self.servers, limits(strict)).with_home(&home).map_err(io::Error::other)?;
         phone.prefer(dice.below(self.servers.urls().len() as u64) as usize);
         Ok(Witness { client, phone, strict, recorder: self.recorder.clone() })
     }
@@ -209,11 +209,11 @@ impl Shared {
 impl Witness {
     /// A client of its own, with no home.
     pub fn new(servers: &Servers, recorder: &Arc<Recorder>) -> Self {
-        let phone = Phone::new(servers, limits(false));
+        let phone = LightClient::new(servers, limits(false));
         Self { client: rand::random(), phone, strict: false, recorder: recorder.clone() }
     }
 
-    pub fn phone(&self) -> &Phone {
+    pub fn phone(&self) -> &LightClient {
         &self.phone
     }
 

@@ -15,7 +15,7 @@ use troth_cli::cluster::local::PEER_PORT_OFFSET;
 use troth_model::Network;
 
 /// Dropping it stops the liars, and removes their file.
-struct Troupe {
+struct ClusterLiars {
     network_file: PathBuf,
     _liars: Liars,
     _runtime: Runtime,
@@ -27,10 +27,10 @@ pub fn check_role(text: &str) -> Result<String, <Role as FromStr>::Err> {
 
 pub fn start(dir: &Path, network: &Network, roles: &[String]) -> Result<Box<dyn AsRef<Path>>> {
     let roles = roles.iter().map(|role| role.parse()).collect::<Result<Vec<Role>, _>>().map_err(anyhow::Error::msg)?;
-    Ok(Box::new(Troupe::start(dir, network, &roles)?))
+    Ok(Box::new(ClusterLiars::start(dir, network, &roles)?))
 }
 
-impl Troupe {
+impl ClusterLiars {
     /// The liars take the ports after the last server's.
     fn start(dir: &Path, network: &Network, roles: &[Role]) -> Result<Self> {
         let has_room = network.servers.len() + roles.len() <= PEER_PORT_OFFSET.into();
@@ -47,13 +47,13 @@ impl Troupe {
     }
 }
 
-impl AsRef<Path> for Troupe {
+impl AsRef<Path> for ClusterLiars {
     fn as_ref(&self) -> &Path {
         &self.network_file
     }
 }
 
-impl Drop for Troupe {
+impl Drop for ClusterLiars {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.network_file);
     }

@@ -18,7 +18,7 @@ use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 use story::Story;
 use tokio::{runtime::Runtime, time::MissedTickBehavior};
 use troth_cli::Interrupt;
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_testkit::workload::{Entry, Ledger, Scale, Write};
 
 const SERVERS: usize = 12;
@@ -53,7 +53,7 @@ fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
     let binary = troth_cli::lab::troth_binary()?;
     let sandbox = Sandbox::start(&binary, &ledger, Rules::Safeguarded, SERVERS, interrupt)?;
     let (story, phone) =
-        (Story::new(&sandbox, now()), Phone::new(&Servers::new(sandbox.network())?, Limits::default()));
+        (Story::new(&sandbox, now()), LightClient::new(&Servers::new(sandbox.network())?, Limits::default()));
     let runtime = Runtime::new()?;
     runtime.spawn(keep_writing(ledger, phone.into(), sandbox.keys().clone()));
     runtime.block_on(async {
@@ -74,7 +74,7 @@ fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
 
 /// New rows are dated today, however long the demo is left running. A write that fails is let go, since the visitor
 /// is invited to kill servers.
-async fn keep_writing(ledger: Ledger, phone: Arc<Phone>, keys: Keys) {
+async fn keep_writing(ledger: Ledger, phone: Arc<LightClient>, keys: Keys) {
     let mut ticks = tokio::time::interval(Duration::from_secs(1) / WRITES_PER_S);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for n in 0.. {

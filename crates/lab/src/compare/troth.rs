@@ -17,8 +17,8 @@ use troth_cli::{
         local::{Cluster, ClusterError},
     },
 };
-use troth_client::{Limits, Phone, Servers};
-use troth_database::Genesis;
+use troth_client::{LightClient, Limits, Servers};
+use troth_database::StateBuilder;
 use troth_model::{Datum, Value};
 use troth_server::Plan;
 use troth_testkit::workload::Fund;
@@ -48,7 +48,7 @@ impl Troth {
     }
 }
 
-fn fill(genesis: &mut Genesis, work: &Work, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+fn fill(genesis: &mut StateBuilder, work: &Work, interrupt: &Interrupt) -> Result<(), OpenhandError> {
     let [funds, entries] = ["funds", "entries"].map(|name| genesis.catalogue().find(name).expect("it is declared").0);
     for id in 0..FUNDS as i64 {
         genesis.insert(funds, Fund { id, charity: id, name: String::new(), budget: 0 }.values())?;
@@ -72,10 +72,10 @@ fn set_cache(path: &Path) -> io::Result<()> {
 }
 
 impl Server for Troth {
-    type Client = Phone;
+    type Client = LightClient;
 
-    async fn connect(&self) -> Result<Phone, CompareError> {
-        Ok(Phone::new(&Servers::new(self.cluster.network()).map_err(ClusterError::from)?, Limits::default()))
+    async fn connect(&self) -> Result<LightClient, CompareError> {
+        Ok(LightClient::new(&Servers::new(self.cluster.network()).map_err(ClusterError::from)?, Limits::default()))
     }
 
     async fn pids(&self) -> Result<Vec<u32>, CompareError> {
@@ -83,7 +83,7 @@ impl Server for Troth {
     }
 }
 
-impl Client for Phone {
+impl Client for LightClient {
     const SERVER: &str = "Troth";
 
     async fn ask(&self, query: &Query) -> Result<Answer, CompareError> {

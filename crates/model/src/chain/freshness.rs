@@ -1,4 +1,4 @@
-//! How a phone learns the time without trusting its own clock, a block's date, or any one server.
+//! How a client learns the time without trusting its own clock, a block's date, or any one server.
 //!
 //! It sends a [`Nonce`]. The server gathers nonces under one Merkle root, and voters sign that root together with what
 //! their clocks say. None of them could have signed before the nonce was drawn.
@@ -10,7 +10,7 @@ use std::time::Duration;
 /// A voter waits out a block that is dated further than this ahead of its own clock.
 pub const CLOCK_SKEW_MAX: Duration = Duration::from_millis(500);
 
-/// How a phone will judge the age of a reply.
+/// How a client will judge the age of a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Freshness {
     /// By a reading that it already holds.

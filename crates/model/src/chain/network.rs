@@ -1,4 +1,4 @@
-//! How a network began, and so all that a phone must take on trust.
+//! How a network began, and so all that a client must take on trust.
 
 use crate::{Domain, Hash, Header, Height, PublicKey, Timestamp, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,4 +1,4 @@
-//! The one rule: which subtrees a proof may leave sealed. The server prunes by it, and the phone checks by it.
+//! The one rule: which subtrees a proof may leave sealed. The server prunes by it, and the client checks by it.
 
 use crate::{
     Bounds, Cell, ColumnId, Comparison, Condition, Cursor, Era, Height, Layout, Match, Scan, Summary, Version,
@@ -7,7 +7,7 @@ use crate::{
 
 /// All that decides what one piece of a scan must show.
 #[derive(Clone, Debug)]
-pub struct Demand<'a> {
+pub struct Requirement<'a> {
     pub scan: &'a Scan,
     /// Where the piece ends. `None` if it runs to the end of the scan.
     pub end: Option<Cursor>,
@@ -41,7 +41,7 @@ pub enum Place {
     Shown,
 }
 
-impl<'a> Demand<'a> {
+impl<'a> Requirement<'a> {
     /// `linked` is from [`Scan::linked`]. `past` is the height asked about, unless that is the header's own.
     pub fn new(scan: &'a Scan, linked: Condition, past: Option<Height>) -> Self {
         let horizon = past.map(Version::end_of);
@@ -159,6 +159,6 @@ impl<'a> Demand<'a> {
 #[test]
 fn the_last_transaction_of_a_full_block_is_part_of_its_height() {
     let scan = Scan::new(crate::TableId(0), Condition::TRUE);
-    let (demand, last) = (Demand::new(&scan, Condition::TRUE, Some(Height(1))), Version::end_of(Height(1)).0);
-    assert!(!demand.is_future(Cell::Int(last)) && demand.is_future(Cell::Int(last + 1)));
+    let (requirement, last) = (Requirement::new(&scan, Condition::TRUE, Some(Height(1))), Version::end_of(Height(1)).0);
+    assert!(!requirement.is_future(Cell::Int(last)) && requirement.is_future(Cell::Int(last + 1)));
 }

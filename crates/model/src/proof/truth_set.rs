@@ -1,7 +1,7 @@
 //! What a summary reveals of a condition: which of true, false and unknown it could be for the rows below.
 //!
 //! The answer may include a truth that no row has, but it must never leave out one that some row has. Everything that
-//! a phone believes about hidden rows rests on that.
+//! a client believes about hidden rows rests on that.
 
 use crate::{Bounds, Cell, Comparison, Condition, Summary, Value, like};
 use std::cmp::Ordering;
@@ -16,7 +16,7 @@ pub enum Match {
 }
 
 #[derive(Clone, Copy)]
-struct Could {
+struct TruthSet {
     be_true: bool,
     be_false: bool,
     be_unknown: bool,
@@ -38,7 +38,7 @@ impl Condition {
     }
 
     #[inline(always)]
-    fn could(&self, summary: &Summary) -> Could {
+    fn could(&self, summary: &Summary) -> TruthSet {
         // Nearly all that is judged compares integers, and is spared a call.
         if let Self::Compare(column, comparison, Value::Int(value)) = self
             && let Some(&Bounds { nulls: 0, least: Cell::Int(least), greatest: Cell::Int(greatest), .. }) =
@@ -49,19 +49,19 @@ impl Condition {
         self.could_in_general(summary)
     }
 
-    fn could_in_general(&self, summary: &Summary) -> Could {
+    fn could_in_general(&self, summary: &Summary) -> TruthSet {
         let column = match self {
-            Self::And(parts) => return parts.iter().fold(Could::TRUE, |all, part| all.and(part.could(summary))),
+            Self::And(parts) => return parts.iter().fold(TruthSet::TRUE, |all, part| all.and(part.could(summary))),
             Self::Or(parts) => {
-                return parts.iter().fold(Could::TRUE, |none, part| none.and(part.could(summary).not())).not();
+                return parts.iter().fold(TruthSet::TRUE, |none, part| none.and(part.could(summary).not())).not();
             }
             Self::Not(inner) => return inner.could(summary).not(),
-            Self::Formula(..) => return Could::ANYTHING,
-            Self::Compare(_, _, Value::Null) => return Could::UNKNOWN,
-            Self::In(_, values) if values.is_empty() => return Could::TRUE.not(),
+            Self::Formula(..) => return TruthSet::ANYTHING,
+            Self::Compare(_, _, Value::Null) => return TruthSet::UNKNOWN,
+            Self::In(_, values) if values.is_empty() => return TruthSet::TRUE.not(),
             Self::Compare(column, ..) | Self::In(column, _) | Self::IsNull(column) | Self::Like(column, _) => *column,
         };
-        let Some(bounds) = summary.bounds(column) else { return Could::ANYTHING };
+        let Some(bounds) = summary.bounds(column) else { return TruthSet::ANYTHING };
         let (has_nulls, has_values) = (bounds.nulls > 0, bounds.least != Cell::Null);
         let for_values = match self {
             Self::Compare(_, comparison, value) if has_values => {
@@ -69,43 +69,45 @@ impl Condition {
             }
             Self::In(_, values) if has_values => among(bounds, values),
             Self::Like(_, pattern) if has_values => resembles(bounds, pattern),
-            Self::IsNull(_) => return Could { be_true: has_nulls, be_false: has_values, be_unknown: false },
-            _ => return Could::UNKNOWN,
+            Self::IsNull(_) => return TruthSet { be_true: has_nulls, be_false: has_values, be_unknown: false },
+            _ => return TruthSet::UNKNOWN,
         };
-        Could { be_unknown: for_values.be_unknown || has_nulls, ..for_values }
+        TruthSet { be_unknown: for_values.be_unknown || has_nulls, ..for_values }
     }
 }
 
 #[inline(always)]
-fn compare<T: Ord>(least: T, greatest: T, comparison: Comparison, value: T) -> Could {
+fn compare<T: Ord>(least: T, greatest: T, comparison: Comparison, value: T) -> TruthSet {
     let (below, at, above) = (least < value, (least <= value) & (value <= greatest), greatest > value);
     let could_be = |truth| {
         let is = |ordering| comparison.holds(ordering) == truth;
         (below & is(Ordering::Less)) | (at & is(Ordering::Equal)) | (above & is(Ordering::Greater))
     };
-    Could { be_true: could_be(true), be_false: could_be(false), be_unknown: false }
+    TruthSet { be_true: could_be(true), be_false: could_be(false), be_unknown: false }
 }
 
-fn among(bounds: &Bounds, values: &[Value]) -> Could {
+fn among(bounds: &Bounds, values: &[Value]) -> TruthSet {
     let first_within = values.get(values.partition_point(|value| value.cell() < bounds.least));
     let hit = first_within.is_some_and(|value| value.cell() <= bounds.greatest);
     let miss = !hit || bounds.least != bounds.greatest;
     // With a NULL in the list, a value that is not found is unknown, not false.
     let lists_null = values[0] == Value::Null;
-    Could { be_true: hit, be_false: miss && !lists_null, be_unknown: miss && lists_null }
+    TruthSet { be_true: hit, be_false: miss && !lists_null, be_unknown: miss && lists_null }
 }
 
-fn resembles(bounds: &Bounds, pattern: &str) -> Could {
-    let (Cell::Bytes(least), Cell::Bytes(greatest)) = (bounds.least, bounds.greatest) else { return Could::ANYTHING };
+fn resembles(bounds: &Bounds, pattern: &str) -> TruthSet {
+    let (Cell::Bytes(least), Cell::Bytes(greatest)) = (bounds.least, bounds.greatest) else {
+        return TruthSet::ANYTHING;
+    };
     let (prefix, suffices) = like::prefix(pattern);
-    Could {
+    TruthSet {
         be_true: greatest >= prefix && (least < prefix || least.starts_with(prefix)),
         be_false: !(suffices && least.starts_with(prefix) && greatest.starts_with(prefix)),
         be_unknown: false,
     }
 }
 
-impl Could {
+impl TruthSet {
     const TRUE: Self = Self { be_true: true, be_false: false, be_unknown: false };
     const UNKNOWN: Self = Self { be_true: false, be_false: false, be_unknown: true };
     const ANYTHING: Self = Self { be_true: true, be_false: true, be_unknown: true };

@@ -129,7 +129,7 @@ impl Order {
 }
 
 impl Cursor {
-    /// Whether it may end a piece: it has a value for each sort, and is short enough for the phone to send back.
+    /// Whether it may end a piece: it has a value for each sort, and is short enough for the client to send back.
     pub fn is_well_formed(&self) -> bool {
         self.position.len() == self.order.0.len() && crate::wire::encode(self).len() <= 2048
     }

@@ -1,4 +1,4 @@
-//! The order of an index, as bytes. Only servers use keys: a phone knows hashes and summaries.
+//! The order of an index, as bytes. Only servers use keys: a client knows hashes and summaries.
 //!
 //! No key is a prefix of another, and every key ends in the primary key, so no two rows share one.
 

@@ -37,7 +37,7 @@ pub mod keys {
     pub const TABLE: TableId = TableId(2);
     pub const KEY: ColumnId = ColumnId(2);
     pub const MEMBER: ColumnId = ColumnId(3);
-    /// Whose phone holds the key. NULL for the member's own.
+    /// Whose client holds the key. NULL for the member's own.
     pub const STAFF: ColumnId = ColumnId(4);
     /// How many keys a member's staff may have at one time.
     pub const STAFF_KEYS_MAX: u32 = 1000;

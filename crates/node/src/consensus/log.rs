@@ -29,17 +29,17 @@ use std::{num::NonZeroUsize, sync::Arc};
 use troth_model::{Height, Timestamp};
 
 use super::{
-    FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
+    ConsensusContext, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, VIEWS_KEPT,
     double_sign::vote_tracker::Finalization,
 };
 use crate::{
-    Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, relay::Shelf, settings::millis,
+    Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, relay::ProposalBuffer, settings::millis,
 };
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
 
-/// The log delivers no further block while this many wait for the saver, which acknowledges them after each save.
+/// The log delivers no further block while this many wait for the checkpointer, which acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
 
 pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
@@ -51,11 +51,11 @@ impl Log {
     /// Opens the log, and starts to deliver final blocks to `follower`, from about where it last saved.
     pub async fn start(
         runtime: &Context<impl Engine, impl Machine>,
-        seat: &Seat,
+        seat: &ConsensusContext,
         follower: Orderer,
         peers: impl Provider<PublicKey = PeerKey>,
         blocker: impl Blocker<PublicKey = PeerKey>,
-        proposed: Shelf,
+        proposed: ProposalBuffer,
         missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(Self, Handle<()>), Error> {
         let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
@@ -102,14 +102,14 @@ impl Log {
             priority_responses: false,
         };
         let (to_peers, from_peers) = crate::p2p::limit_replies(runtime.child("reply_budget"), missing);
-        let clock = runtime.child("hedge").stretched(seat.stretch.clone());
+        let clock = runtime.child("hedge").dilated(seat.dilation.clone());
         let (watch, hedge, from_peers) = hedge(clock, seat, proposed.clone(), from_peers);
         let hedging = hedge.run(mailbox.clone(), to_peers.clone());
         runtime.child("hedging").spawn(|_| hedging);
-        let (stretch, timeout) = (seat.stretch.follower(), millis(seat.timing.fetch_timeout_ms));
+        let (dilation, timeout) = (seat.dilation.follower(), millis(seat.timing.fetch_timeout_ms));
         let clock = runtime.child("fetch_times");
-        let missing = time_fetches(clock, stretch.clone(), timeout, seat.faults, (to_peers, from_peers));
-        let backfill = resolver::p2p::init(runtime.child("backfill").stretched(stretch), config, missing);
+        let missing = time_fetches(clock, dilation.clone(), timeout, seat.faults, (to_peers, from_peers));
+        let backfill = resolver::p2p::init(runtime.child("backfill").dilated(dilation), config, missing);
 
         let (follower, acknowledge) = Deliveries::new(follower);
         runtime.child("deliveries").spawn(|_| acknowledge);
@@ -163,7 +163,7 @@ impl Log {
     }
 }
 
-pub(super) fn archive<C>(seat: &Seat, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+pub(super) fn archive<C>(seat: &ConsensusContext, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
     let name = seat.partition(name);
     prunable::Config {
         translator: EightCap,

@@ -21,7 +21,7 @@ use crate::{
     consensus::{UNSAVED_BLOCKS_MAX, has_room_for_batch},
 };
 
-pub struct Saver {
+pub struct Checkpointer {
     database: Database,
     savable: Savable,
     executed: mpsc::UnboundedReceiver<Exact>,
@@ -29,7 +29,7 @@ pub struct Saver {
     limits: Limits,
 }
 
-/// The executor's end of the saver.
+/// The executor's end of the checkpointer.
 pub struct Saving {
     database: Database,
     savable: Savable,
@@ -37,7 +37,7 @@ pub struct Saving {
     unsaved_bytes_max: usize,
 }
 
-/// The certifier's end of the saver: the states that may be saved.
+/// The certifier's end of the checkpointer: the states that may be saved.
 #[derive(Clone)]
 pub struct Savable(Arc<(Mutex<Offers>, Notify)>);
 
@@ -54,12 +54,12 @@ struct Offers {
     offered: (Height, bool),
     saved: Height,
     is_saving: bool,
-    /// How many executed blocks the saver has yet to acknowledge.
+    /// How many executed blocks the checkpointer has yet to acknowledge.
     unacknowledged: usize,
 }
 
 /// Saves after `interval`, or sooner once there are [`Limits::unsaved_bytes`].
-pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving, Savable, Saver) {
+pub fn checkpointer(database: Database, interval: Duration, limits: Limits) -> (Saving, Savable, Checkpointer) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
     let saved = database.checkpoint().height();
@@ -79,7 +79,7 @@ pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving,
     (
         Saving { database: database.clone(), savable: savable.clone(), executed: sender, unsaved_bytes_max },
         savable.clone(),
-        Saver { database, savable, executed: receiver, interval, limits },
+        Checkpointer { database, savable, executed: receiver, interval, limits },
     )
 }
 
@@ -104,7 +104,7 @@ impl Saving {
     /// what is unsaved by itself, and the window lets no further block have transactions.
     pub async fn then_acknowledge(&self, block: Exact, clock: &impl Clock) {
         self.savable.0.0.lock().unacknowledged += 1;
-        let _ = self.executed.send(block); // A saver that has failed is already stopping the server.
+        let _ = self.executed.send(block); // A checkpointer that has failed is already stopping the server.
         while self.database.unsaved_bytes() > self.unsaved_bytes_max && self.savable.has_work() {
             clock.sleep(Duration::from_millis(10)).await;
         }
@@ -167,7 +167,7 @@ impl Savable {
     }
 }
 
-impl Saver {
+impl Checkpointer {
     /// Blocks its thread while it saves.
     pub async fn run(mut self, clock: impl Clock) -> Result<(), Error> {
         loop {

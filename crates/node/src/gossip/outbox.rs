@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     block::{encoded_len, write_transactions},
-    mempool::Pending,
+    mempool::Mempool,
 };
 
 #[derive(Default)]
@@ -24,8 +24,8 @@ pub struct Outbox {
 
 impl Outbox {
     /// The next message, which has at most `room` bytes of transactions. Those that it completes count as gossiped.
-    pub fn next(&mut self, pending: &Pending, pace: &Pace, room: usize) -> Option<Vec<u8>> {
-        let mut lanes = pending.untold_by_lane(room);
+    pub fn next(&mut self, mempool: &Mempool, pace: &Pace, room: usize) -> Option<Vec<u8>> {
+        let mut lanes = mempool.ungossiped_by_lane(room);
         let lanes_before = lanes.len();
         lanes.retain(|(_, lane)| self.cut.as_ref().is_none_or(|(transaction, _)| lane[0] != *transaction));
         // It has left the mempool.
@@ -50,7 +50,7 @@ impl Outbox {
             None => batch,
         };
         told.extend(self.cut.take_if(|(_, cut)| cut.bytes_left() == 0).map(|(transaction, _)| transaction));
-        pending.note_told(&told);
+        mempool.note_told(&told);
         Some(message)
     }
 

@@ -14,7 +14,7 @@ use crate::{
     fixtures::{Waiting, transaction},
     mempool::tests::member,
     relay::tests::large,
-    service::proof_cache::SharedProofs,
+    service::proof_cache::ProofCache,
 };
 
 fn message(transactions: &[SignedTransaction]) -> Vec<u8> {
@@ -75,14 +75,14 @@ impl CheckedSender for Recorder {
     }
 }
 
-/// A mempool that has taken these from phones, each for the member with that number.
-fn mempool_of(transactions: impl IntoIterator<Item = (i64, SignedTransaction)>) -> Pending {
-    let pending = Pending::new(1 << 30, 4 << 20);
+/// A mempool that has taken these from clients, each for the member with that number.
+fn mempool_of(transactions: impl IntoIterator<Item = (i64, SignedTransaction)>) -> Mempool {
+    let mempool = Mempool::new(1 << 30, 4 << 20);
     for (number, one) in transactions {
-        pending.add(member(number), &one);
-        pending.note_untold(one.id());
+        mempool.add(member(number), &one);
+        mempool.note_ungossiped(one.id());
     }
-    pending
+    mempool
 }
 
 fn unlimited_pace() -> Pace {
@@ -90,10 +90,10 @@ fn unlimited_pace() -> Pace {
 }
 
 /// All the messages that gossip a mempool, if there is the same `room` for each.
-fn gossip_of(pending: &Pending, room: usize) -> Vec<Vec<u8>> {
+fn gossip_of(mempool: &Mempool, room: usize) -> Vec<Vec<u8>> {
     let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
-    let messages = Vec::from_iter(std::iter::from_fn(|| outbox.next(pending, &pace, room)));
-    assert!(!pending.has_untold() && messages.iter().all(|message| message.len() <= room + HEAD_BYTES_MAX));
+    let messages = Vec::from_iter(std::iter::from_fn(|| outbox.next(mempool, &pace, room)));
+    assert!(!mempool.has_ungossiped() && messages.iter().all(|message| message.len() <= room + HEAD_BYTES_MAX));
     messages
 }
 
@@ -131,23 +131,23 @@ fn a_transaction_that_has_lost_pieces_is_lost_and_spoils_no_other() {
 
 #[test]
 fn a_transaction_that_leaves_the_mempool_is_sent_no_further() {
-    let pending = mempool_of([(1, large(1)), (1, large(2))]);
+    let mempool = mempool_of([(1, large(1)), (1, large(2))]);
     let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
-    let first = outbox.next(&pending, &pace, 100_000).unwrap();
-    pending.evict(large(1).id());
-    let rest = std::iter::from_fn(|| outbox.next(&pending, &pace, 100_000));
+    let first = outbox.next(&mempool, &pace, 100_000).unwrap();
+    mempool.evict(large(1).id());
+    let rest = std::iter::from_fn(|| outbox.next(&mempool, &pace, 100_000));
     assert_eq!(received([first].into_iter().chain(rest)).unwrap(), [2]);
 }
 
 /// Peers may have no room for the lane, and keep only so much of this server's gossip besides.
 #[test]
 fn on_a_slow_link_a_lane_is_gossiped_no_further_ahead_of_its_blocks_than_peers_keep() {
-    let pending = mempool_of([(1, large(1)), (1, large(2)), (1, large(3)), (2, large(4))]);
-    pending.limit_untold(32 << 10);
+    let mempool = mempool_of([(1, large(1)), (1, large(2)), (1, large(3)), (2, large(4))]);
+    mempool.limit_ungossiped(32 << 10);
     let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
-    let mut gossip = || received(std::iter::from_fn(|| outbox.next(&pending, &pace, 100_000))).unwrap();
+    let mut gossip = || received(std::iter::from_fn(|| outbox.next(&mempool, &pace, 100_000))).unwrap();
     assert_eq!(gossip(), [1, 4, 2]);
-    pending.note_final(troth_model::Height(1), &[large(1)]);
+    mempool.note_final(troth_model::Height(1), &[large(1)]);
     assert_eq!(gossip(), [3]);
 }
 
@@ -167,9 +167,9 @@ fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
 /// Y5 in `docs/bugs.md`. A peer's budget for useless gossip rests on this.
 #[test]
 fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow() {
-    let pending = mempool_of((0..80).map(|number| (number, large(number as u64))));
-    let (service, inbox) = Service::new(Hash::default(), pending.clone(), Feed::new(0), SharedProofs::new(0));
-    let (gossip, peers) = (Gossip { service, pending, interval: Duration::from_millis(20) }, Recorder::default());
+    let mempool = mempool_of((0..80).map(|number| (number, large(number as u64))));
+    let (service, inbox) = Service::new(Hash::default(), mempool.clone(), Feed::new(0), ProofCache::new(0));
+    let (gossip, peers) = (Gossip { service, mempool, interval: Duration::from_millis(20) }, Recorder::default());
     deterministic::Runner::default().start(async |clock| {
         tokio::select! {
             biased;

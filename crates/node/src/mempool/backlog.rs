@@ -8,7 +8,7 @@
 const SETBACKS_MAX: u32 = 5;
 /// Or once this many have left it late ones at all.
 const LATE_BLOCKS_MAX: u32 = 40;
-/// It may then hold what blocks take from it in this many ticks, which is less than a phone waits for its receipt.
+/// It may then hold what blocks take from it in this many ticks, which is less than a client waits for its receipt.
 const LANE_TICKS: f64 = 15.0;
 /// And this many more, so that a few which missed their gossip hold up nobody.
 const STRAGGLERS: usize = 32;

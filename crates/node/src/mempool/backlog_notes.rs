@@ -8,7 +8,7 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{BacklogNote, BacklogProof, Committee, Founding, Hash, SecretKey, Signer, Timestamp, wire};
 
-use super::Pending;
+use super::Mempool;
 use crate::{
     PeerKey,
     runtime::{WallClock, now},
@@ -28,7 +28,7 @@ pub struct NoteExchange {
     committee: Committee,
     number: u16,
     key: SecretKey,
-    pending: Pending,
+    mempool: Mempool,
     published: BacklogNotes,
     latest: BTreeMap<u16, Arc<BacklogNote>>,
 }
@@ -40,13 +40,13 @@ impl BacklogNotes {
 }
 
 impl NoteExchange {
-    pub fn new(founding: &Founding, number: u16, key: &SecretKey, pending: Pending, published: BacklogNotes) -> Self {
+    pub fn new(founding: &Founding, number: u16, key: &SecretKey, mempool: Mempool, published: BacklogNotes) -> Self {
         Self {
             network: founding.id(),
             committee: founding.committee.clone(),
             number,
             key: key.clone(),
-            pending,
+            mempool,
             published,
             latest: BTreeMap::new(),
         }
@@ -62,7 +62,7 @@ impl NoteExchange {
             tokio::select! {
                 biased;
                 () = clock.sleep_until(next_tick) => {
-                    if let Some(note) = self.sign(self.pending.lately_backed_up(), now(&clock)) {
+                    if let Some(note) = self.sign(self.mempool.lately_backed_up(), now(&clock)) {
                         to_peers.send(Recipients::All, wire::encode(&*note), true);
                     }
                     self.publish(now(&clock));
@@ -124,7 +124,7 @@ mod tests {
         let keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
         let founding = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
-        let mut exchange = NoteExchange::new(&founding, 0, &keys[0], Pending::new(0, 0), BacklogNotes::default());
+        let mut exchange = NoteExchange::new(&founding, 0, &keys[0], Mempool::new(0, 0), BacklogNotes::default());
         let tell = |exchange: &mut NoteExchange, peer: usize, server: u16, key: usize, signers: &[Signer]| {
             let note = BacklogNote::sign(founding.id(), server, &keys[key], Timestamp(0), signers.into());
             exchange.hear(&keys[peer].public().0, &wire::encode(&note));

@@ -18,7 +18,7 @@ const WINDOW_BYTES_PER_BLOCK: usize = 8 << 10;
 const BACK_PRESSURE_PARTS: u64 = 8;
 
 #[derive(Clone)]
-pub struct Shares {
+pub struct BlockShares {
     member_work: u64,
     /// A member that has done less is far from its share.
     near_share: u64,
@@ -30,7 +30,7 @@ pub struct Shares {
     windows: BTreeMap<i64, usize>,
 }
 
-impl Shares {
+impl BlockShares {
     /// A member may do `member_work` in every block, and twice that after a rest.
     pub fn new(member_work: u64) -> Self {
         Self {
@@ -104,7 +104,7 @@ impl Shares {
 
 #[test]
 fn a_member_that_always_takes_all_it_may_settles_at_its_share() {
-    let mut shares = Shares::new(1000);
+    let mut shares = BlockShares::new(1000);
     let mut take = |overrun: u64| {
         let Allowance { member, used, .. } = shares.allowance(|_| {});
         let left = member.saturating_sub(used.get(&1).copied().unwrap_or(0));
@@ -116,7 +116,7 @@ fn a_member_that_always_takes_all_it_may_settles_at_its_share() {
 
 #[test]
 fn only_a_member_at_its_share_is_throttled_and_its_window_doubles_if_it_is_used() {
-    let mut shares = Shares::new(1000);
+    let mut shares = BlockShares::new(1000);
     let unfitted = [(1, 1 << 20), (2, 1 << 20), (3, 500)].into();
     shares.observe_bytes(&[(1, 1000), (2, 999), (3, 1000)].into(), &[(3, 1000)].into(), &unfitted);
     assert_eq!(*shares.windows(), [(1, WINDOW_BYTES_MIN)].into());

@@ -23,29 +23,29 @@ const SOON: u64 = 60_000;
 /// A server, and one branch of blocks that it has proposed, the oldest first.
 struct Fixture {
     orderer: Orderer,
-    pending: Pending,
+    mempool: Mempool,
     certified: Watermark,
     branch: Vec<Digested<Block>>,
 }
 
 impl Fixture {
     fn new() -> Self {
-        let pending = Pending::new(1 << 26, usize::MAX);
+        let mempool = Mempool::new(1 << 26, usize::MAX);
         let certified = Watermark::default();
         let (orderer, _) = Orderer::new(
             0,
             &Limits::default(),
-            pending.clone(),
+            mempool.clone(),
             certified.clone(),
             BackPressure::new(0, 4, 1),
             Height(0),
         );
-        Self { orderer, pending, certified, branch: vec![block(Head::first(&founding()), &[])] }
+        Self { orderer, mempool, certified, branch: vec![block(Head::first(&founding()), &[])] }
     }
 
     /// Adds `arrivals` to those pending, and leads the next round without waiting for the window.
     fn lead(&mut self, arrivals: &[SignedTransaction]) -> Vec<SignedTransaction> {
-        arrivals.iter().for_each(|one| _ = self.pending.add(member(0), one));
+        arrivals.iter().for_each(|one| _ = self.mempool.add(member(0), one));
         let parent = self.branch.last().unwrap();
         let view = parent.inner().head().view;
         let slot = Slot {
@@ -69,7 +69,7 @@ impl Fixture {
     fn flaw(&self, body: &[SignedTransaction], alter: fn(&mut Head)) -> Option<Flaw> {
         let mut head = Head { height: Height(1), time: Timestamp(1), ..Head::first(&founding()) };
         alter(&mut head);
-        validity::check(block(head, body).inner(), self.branch[0].inner(), &self.pending, &mut rand::rng()).err()
+        validity::check(block(head, body).inner(), self.branch[0].inner(), &self.mempool, &mut rand::rng()).err()
     }
 }
 
@@ -87,7 +87,7 @@ fn a_block_with_any_flaw_gets_no_vote() {
     let voter = Fixture::new();
     let [good] = some();
     // The voter has had the true transaction by gossip, which must not excuse the forged one.
-    voter.pending.add(member(0), &good);
+    voter.mempool.add(member(0), &good);
     assert_eq!(voter.flaw(&[forged(&good)], |_| {}), Some(Flaw::Signature));
     assert_eq!(voter.flaw(&[malformed()], |_| {}), Some(Flaw::Signature));
     assert_eq!(voter.flaw(&[], |head| head.time = Timestamp(0)), Some(Flaw::Time));
@@ -102,9 +102,9 @@ fn signatures_that_were_first_met_in_a_block_are_remembered_if_they_are_good() {
     let voter = Fixture::new();
     let [one, two] = some();
     assert_eq!(voter.flaw(&[one.clone(), forged(&two)], |_| {}), Some(Flaw::Signature));
-    assert!(!voter.pending.is_vouched(&one) && !voter.pending.is_vouched(&forged(&two)));
+    assert!(!voter.mempool.is_vouched(&one) && !voter.mempool.is_vouched(&forged(&two)));
     assert_eq!(voter.flaw(std::slice::from_ref(&one), |_| {}), None);
-    assert!(voter.pending.is_vouched(&one));
+    assert!(voter.mempool.is_vouched(&one));
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn a_transaction_is_proposed_once_on_each_branch_and_is_not_taken_again_once_fin
     leader.branch.truncate(1);
     assert_eq!(leader.lead(&[]), all);
     leader.finalize(1);
-    assert_eq!((leader.pending.len(), leader.pending.add(member(0), &all[0])), (0, Added::AlreadyHeld));
+    assert_eq!((leader.mempool.len(), leader.mempool.add(member(0), &all[0])), (0, Added::AlreadyHeld));
 }
 
 #[test]
@@ -143,10 +143,10 @@ fn a_transaction_that_did_not_fit_returns_to_its_place_unless_a_later_block_has_
     let [first, repeated, hopeless, newer] = some();
     leader.lead(&[first.clone(), repeated.clone(), hopeless.clone()]);
     leader.finalize(1);
-    leader.pending.add(member(0), &newer);
-    leader.pending.note_final(Height(2), std::slice::from_ref(&repeated));
+    leader.mempool.add(member(0), &newer);
+    leader.mempool.note_final(Height(2), std::slice::from_ref(&repeated));
     for (transaction, signer) in [(&first, Some(member(0))), (&repeated, Some(member(0))), (&hopeless, None)] {
-        leader.pending.note_left_out(Height(1), transaction, signer);
+        leader.mempool.note_left_out(Height(1), transaction, signer);
     }
     assert_eq!(leader.lead(&[]), [first, newer]);
 }
@@ -180,10 +180,10 @@ fn a_leader_orders_nothing_that_expires_before_its_block_is_dated() {
 
 #[test]
 fn a_server_that_lags_takes_no_replay_of_what_it_has_yet_to_execute() {
-    let pending = Fixture::new().pending;
-    let replay = |height| pending.add(member(0), &transaction(SOON + height));
-    (1..=60).for_each(|height| pending.note_final(Height(height), &[transaction(SOON + height)]));
-    pending.note_executed(Height(10));
+    let mempool = Fixture::new().mempool;
+    let replay = |height| mempool.add(member(0), &transaction(SOON + height));
+    (1..=60).for_each(|height| mempool.note_final(Height(height), &[transaction(SOON + height)]));
+    mempool.note_executed(Height(10));
     assert!((8..=60).all(|height| replay(height) == Added::AlreadyHeld));
     assert_eq!(replay(1), Added::New);
 }
@@ -213,9 +213,9 @@ fn a_suspended_leader_proposes_and_is_allowed_only_empty_blocks() {
 
 #[test]
 fn a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once() {
-    let pending = Pending::new(1 << 26, usize::MAX);
+    let mempool = Mempool::new(1 << 26, usize::MAX);
     let (mut orderer, mut queue) =
-        Orderer::new(0, &Limits::default(), pending, Watermark::default(), BackPressure::new(0, 4, 1), Height(0));
+        Orderer::new(0, &Limits::default(), mempool, Watermark::default(), BackPressure::new(0, 4, 1), Height(0));
     let body = [0, 1, 2, 3].map(|n| large(SOON + n));
     // The second burst finds the room that the first has given back.
     for burst in [1..65, 65..129] {
@@ -241,7 +241,7 @@ fn a_throttled_members_small_writes_hold_back_its_staffs_largest_for_only_some_s
     let throttled = || {
         let leader = Fixture::new();
         leader.orderer.0.shares.lock().observe_bytes(&[(0, u64::MAX)].into(), &BTreeMap::new(), &[(0, 1)].into());
-        leader.pending.add(Signer { member: 0, is_staff: true }, &largest);
+        leader.mempool.add(Signer { member: 0, is_staff: true }, &largest);
         leader
     };
     assert!(throttled().lead(&[]) == [largest.clone()], "alone, it need not wait");
@@ -273,16 +273,17 @@ fn a_throttled_lanes_small_writes_pass_its_large_one_which_goes_in_the_next_tria
 #[test]
 fn the_executor_knows_when_the_log_waits_for_a_save() {
     use commonware_runtime::{Runner, deterministic};
-    use troth_database::{Database, Genesis, MemoryBudget};
+    use troth_database::{Database, MemoryBudget, StateBuilder};
 
     for saved in 0..crate::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() as u64 {
         let (store, folder) = (Arc::new(troth_trie::MemoryStore::default()), tempfile::tempdir().unwrap());
-        Genesis::new(store.clone(), troth_sql::Schema::new().finish(), folder.path()).unwrap().finish().unwrap();
+        StateBuilder::new(store.clone(), troth_sql::Schema::new().finish(), folder.path()).unwrap().finish().unwrap();
         let (database, _) = Database::open(store, MemoryBudget::of_cache(1 << 24)).unwrap();
-        let (saving, _, _saver) = crate::execution::saver(database, std::time::Duration::ZERO, Limits::default());
-        let (pending, back_pressure) = (Pending::new(1 << 26, usize::MAX), BackPressure::new(0, 4, 1));
+        let (saving, _, _checkpointer) =
+            crate::execution::checkpointer(database, std::time::Duration::ZERO, Limits::default());
+        let (mempool, back_pressure) = (Mempool::new(1 << 26, usize::MAX), BackPressure::new(0, 4, 1));
         let (orderer, mut queue) =
-            Orderer::new(0, &Limits::default(), pending, Watermark::default(), back_pressure, Height(0));
+            Orderer::new(0, &Limits::default(), mempool, Watermark::default(), back_pressure, Height(0));
         let (mut log, acknowledging) = crate::consensus::Deliveries::new(orderer);
         let mut acknowledging = Box::pin(acknowledging);
         deterministic::Runner::default().start(async |clock| {

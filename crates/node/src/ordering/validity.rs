@@ -7,7 +7,7 @@ use rand::CryptoRng;
 use troth_database::work;
 use troth_model::SignedTransaction;
 
-use crate::{block::Block, mempool::Pending, signatures};
+use crate::{block::Block, mempool::Mempool, signatures};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {
@@ -21,7 +21,7 @@ pub enum Flaw {
     Signature,
 }
 
-pub fn check(block: &Block, parent: &Block, pending: &Pending, random: &mut impl CryptoRng) -> Result<(), Flaw> {
+pub fn check(block: &Block, parent: &Block, mempool: &Mempool, random: &mut impl CryptoRng) -> Result<(), Flaw> {
     if block.head().time <= parent.head().time {
         return Err(Flaw::Time);
     }
@@ -31,16 +31,16 @@ pub fn check(block: &Block, parent: &Block, pending: &Pending, random: &mut impl
     if block.transactions().iter().map(work::least).sum::<u64>() > work::BLOCK_MAX {
         return Err(Flaw::TooMuchWork);
     }
-    if are_signed(block.transactions(), pending, random) { Ok(()) } else { Err(Flaw::Signature) }
+    if are_signed(block.transactions(), mempool, random) { Ok(()) } else { Err(Flaw::Signature) }
 }
 
 /// Checks each signature at most once, whether it comes first by gossip or in a block.
-fn are_signed(transactions: &[SignedTransaction], pending: &Pending, random: &mut impl CryptoRng) -> bool {
-    let is_new = |one: &&SignedTransaction| !pending.holds(one) && !pending.is_vouched(one);
+fn are_signed(transactions: &[SignedTransaction], mempool: &Mempool, random: &mut impl CryptoRng) -> bool {
+    let is_new = |one: &&SignedTransaction| !mempool.holds(one) && !mempool.is_vouched(one);
     let new: Vec<_> = transactions.iter().filter(is_new).cloned().collect();
     let are_signed = signatures::all_good(&new, random);
     if are_signed && !new.is_empty() {
-        pending.vouch(new);
+        mempool.vouch(new);
     }
     are_signed
 }

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use troth_model::SignedTransaction;
 
-use super::messages::{List, Name, Salt};
+use super::messages::{CompactBlock, Name, Salt};
 use crate::{
     block::{BODY_BYTES_MAX, Head, encoded_len},
     gossip::Unchecked,
-    mempool::Pending,
+    mempool::Mempool,
 };
 
 /// Of the transactions whose ids begin alike, so many are tried for a name. Any other is asked for.
@@ -17,13 +17,13 @@ const OVERFLOW_TRIES_MAX: usize = 1 << 15;
 
 /// Where a server has the transactions that gossip brought.
 pub struct Stock {
-    pub pending: Pending,
+    pub mempool: Mempool,
     pub unchecked: Unchecked,
 }
 
 pub struct Gathering {
     /// What it carried has been taken out.
-    list: List,
+    list: CompactBlock,
     /// One for each name. No signature here counts as checked.
     found: Vec<Option<SignedTransaction>>,
     /// What those would take in a block.
@@ -33,7 +33,7 @@ pub struct Gathering {
 /// A list that comes to more than a block may hold is a lie, and its gathering is dropped at once.
 impl Gathering {
     /// What an `earlier` copy of the list has found is kept.
-    pub fn new(mut list: List, earlier: Option<Self>) -> Option<Self> {
+    pub fn new(mut list: CompactBlock, earlier: Option<Self>) -> Option<Self> {
         let carried = std::mem::take(&mut list.carried);
         let earlier = earlier.filter(|earlier| earlier.is_of(&list));
         let (found, bytes) =
@@ -45,7 +45,7 @@ impl Gathering {
     pub fn search(mut self, stock: &Stock, work: &mut usize) -> Option<Self> {
         // Taken first, or one that is being checked could slip from here to there unseen.
         let unchecked = stock.unchecked.batches();
-        self = self.fill(work, |name, salt| pick(stock.pending.among(name.ids(), TRIES_MAX).iter(), name, salt))?;
+        self = self.fill(work, |name, salt| pick(stock.mempool.among(name.ids(), TRIES_MAX).iter(), name, salt))?;
         if self.is_whole() {
             return Some(self);
         }
@@ -53,7 +53,7 @@ impl Gathering {
             .search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
     }
 
-    pub fn is_of(&self, list: &List) -> bool {
+    pub fn is_of(&self, list: &CompactBlock) -> bool {
         self.list.head == list.head && self.list.salt == list.salt && self.list.names == list.names
     }
 
@@ -86,7 +86,7 @@ impl Gathering {
         let tries = Cell::new(0);
         let filled = self.fill(&mut 0, |name, salt| {
             let alike =
-                (tries.get() < OVERFLOW_TRIES_MAX).then(|| stock.pending.overflow_among(name.ids(), TRIES_MAX))?;
+                (tries.get() < OVERFLOW_TRIES_MAX).then(|| stock.mempool.overflow_among(name.ids(), TRIES_MAX))?;
             tries.update(|tries| tries + alike.len().max(1));
             pick(alike.iter(), name, salt)
         });

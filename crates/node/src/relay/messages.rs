@@ -11,7 +11,7 @@ use crate::block::{Head, read_transactions, write_transactions};
 
 /// More than fit in a block.
 const NAMES_MAX: usize = 1 << 16;
-/// What a `List` may take beyond the transactions that it carries.
+/// What a `CompactBlock` may take beyond the transactions that it carries.
 pub const NAMES_BYTES_MAX: usize = 16 * NAMES_MAX;
 /// A view, and one bit for each name.
 pub const ASK_BYTES_MAX: usize = size_of::<u64>() + NAMES_MAX / 8;
@@ -30,7 +30,7 @@ pub struct Name {
 
 /// A block on the wire.
 #[derive(Clone)]
-pub struct List {
+pub struct CompactBlock {
     pub head: Head,
     pub salt: Salt,
     /// Of every transaction, in order.
@@ -65,7 +65,7 @@ impl Name {
     }
 }
 
-impl List {
+impl CompactBlock {
     /// Expiries are written as their distances from the first, which are short.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -105,7 +105,7 @@ impl List {
 pub fn whole_proposal(head: Head, transactions: &[SignedTransaction]) -> Vec<u8> {
     let salt = Salt::default();
     let names = transactions.iter().map(|one| Name::of(one, &salt)).collect();
-    List { head, salt, names, carried: transactions.into() }.encode()
+    CompactBlock { head, salt, names, carried: transactions.into() }.encode()
 }
 
 impl Ask {

@@ -6,21 +6,21 @@ use troth_model::SignedTransaction;
 
 use super::{
     ASKS_MAX,
-    messages::{Ask, List, Name, Salt},
+    messages::{Ask, CompactBlock, Name, Salt},
 };
 use crate::{
     PeerKey,
     block::{Block, Head},
 };
 
-pub struct Turn {
+pub struct OwnProposal {
     block: Digested<Block>,
     salt: Salt,
     names: Vec<Name>,
     answers: BTreeMap<PeerKey, u8>,
 }
 
-impl Turn {
+impl OwnProposal {
     pub fn new(block: Digested<Block>, salt: Salt) -> Self {
         let names = block.inner().transactions().iter().map(|one| Name::of(one, &salt)).collect();
         Self { block, salt, names, answers: BTreeMap::new() }
@@ -30,14 +30,14 @@ impl Turn {
         self.block.inner().head()
     }
 
-    pub fn list(&self, is_carried: impl Fn(usize, &SignedTransaction) -> bool) -> List {
+    pub fn list(&self, is_carried: impl Fn(usize, &SignedTransaction) -> bool) -> CompactBlock {
         let numbered = self.block.inner().transactions().iter().enumerate();
         let carried = numbered.filter(|&(place, one)| is_carried(place, one)).map(|(_, one)| one.clone()).collect();
-        List { head: self.head().clone(), salt: self.salt, names: self.names.clone(), carried }
+        CompactBlock { head: self.head().clone(), salt: self.salt, names: self.names.clone(), carried }
     }
 
     /// A few bytes ask for a whole block, so each peer is answered only as often as an honest one asks.
-    pub fn answer(&mut self, peer: &PeerKey, ask: &Ask) -> Option<List> {
+    pub fn answer(&mut self, peer: &PeerKey, ask: &Ask) -> Option<CompactBlock> {
         let view = self.head().view;
         let answers = self.answers.entry(peer.clone()).or_default();
         if ask.view != view || *answers == ASKS_MAX {

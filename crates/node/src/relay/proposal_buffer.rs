@@ -20,7 +20,7 @@ use crate::{PeerKey, block::Block};
 const BLOCKS_OF_EACH_LEADER: usize = 2;
 
 #[derive(Clone)]
-pub struct Shelf {
+pub struct ProposalBuffer {
     server: PeerKey,
     held: Arc<Mutex<Held>>,
     outbox: mpsc::UnboundedSender<Own>,
@@ -35,7 +35,7 @@ struct Held {
     waiting: Vec<(Digest, oneshot::Sender<Digested<Block>>)>,
 }
 
-impl Shelf {
+impl ProposalBuffer {
     pub fn new(server: PeerKey) -> (Self, mpsc::UnboundedReceiver<Own>) {
         let (outbox, own) = mpsc::unbounded_channel();
         (Self { server, held: Arc::default(), outbox }, own)
@@ -63,7 +63,7 @@ impl Held {
 }
 
 /// A block's commitment is its digest.
-impl Buffer<Standard<Block>> for Shelf {
+impl Buffer<Standard<Block>> for ProposalBuffer {
     type PublicKey = PeerKey;
 
     async fn find_by_digest(&self, digest: Digest) -> Option<Digested<Block>> {

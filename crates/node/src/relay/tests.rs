@@ -23,7 +23,7 @@ pub fn large(expiry: u64) -> SignedTransaction {
 /// One of four servers, in a round that is open.
 struct Voter {
     assembly: Assembly,
-    pending: Pending,
+    mempool: Mempool,
     unchecked: Unchecked,
     leader: PeerKey,
     chain: Chain,
@@ -32,13 +32,13 @@ struct Voter {
 impl Voter {
     fn holding(held: &[SignedTransaction]) -> Self {
         let chain = Chain { network: Hash::default(), ..Chain::new(&founding()).unwrap() };
-        let (pending, unchecked) = (Pending::new(1 << 24, usize::MAX), Unchecked::default());
-        held.iter().for_each(|one| _ = pending.add(member(0), one));
-        let assembly = Assembly::new(chain.clone(), Stock { pending: pending.clone(), unchecked: unchecked.clone() });
-        Self { assembly, pending, unchecked, leader: chain.leader(VIEW).clone(), chain }
+        let (mempool, unchecked) = (Mempool::new(1 << 24, usize::MAX), Unchecked::default());
+        held.iter().for_each(|one| _ = mempool.add(member(0), one));
+        let assembly = Assembly::new(chain.clone(), Stock { mempool: mempool.clone(), unchecked: unchecked.clone() });
+        Self { assembly, mempool, unchecked, leader: chain.leader(VIEW).clone(), chain }
     }
 
-    fn hear_list(&mut self, list: &List) -> Option<Step> {
+    fn hear_list(&mut self, list: &CompactBlock) -> Option<Step> {
         self.assembly.hear_list(&self.leader, &list.encode(), VIEW)
     }
 }
@@ -48,14 +48,14 @@ fn some(count: u64) -> Vec<SignedTransaction> {
 }
 
 /// A leader's turn, and its list with nothing carried.
-fn lead(candidates: &[SignedTransaction]) -> (Turn, List) {
+fn lead(candidates: &[SignedTransaction]) -> (OwnProposal, CompactBlock) {
     let turn = turn(VIEW, candidates);
     let list = turn.list(|_, _| false);
     (turn, list)
 }
 
 /// The leader's answer to what must be an ask.
-fn answer(turn: &mut Turn, step: Option<Step>) -> List {
+fn answer(turn: &mut OwnProposal, step: Option<Step>) -> CompactBlock {
     let Some(Step::Ask(peer, ask)) = step else { panic!("{step:?}") };
     turn.answer(&peer, &Ask::decode(&ask.encode()).unwrap()).unwrap()
 }
@@ -82,7 +82,7 @@ fn a_voter_is_sent_just_what_it_lacks_or_holds_with_another_signature() {
     let again = answer(&mut turn, voter.hear_list(&list));
     assert_eq!(again.carried, all[..2]);
     // What was found may be gone by the time of the answer.
-    voter.pending.remove(&all);
+    voter.mempool.remove(&all);
     assert_eq!(delivered(voter.hear_list(&again)), all);
 }
 
@@ -94,7 +94,7 @@ fn gossip_counts_before_it_is_checked_and_if_it_comes_before_the_answer() {
     let _batch = voter.unchecked.add(voter.leader.clone(), vec![forged(&all[1]), all[1].clone()], room);
     assert_eq!(answer(&mut turn, voter.hear_list(&list)).carried, all[2..]);
     assert!(voter.assembly.is_waiting() && voter.assembly.retry().is_none());
-    voter.pending.add(member(0), &all[2]);
+    voter.mempool.add(member(0), &all[2]);
     assert_eq!(delivered(voter.assembly.retry()), all);
     assert!(!voter.assembly.is_waiting());
 }
@@ -104,7 +104,7 @@ fn a_wrong_find_costs_one_ask() {
     let all = some(3);
     let variant = [all[0].clone(), forged(&all[1]), all[2].clone()];
     let (mut voter, (mut turn, _)) = (Voter::holding(&variant), lead(&all));
-    let misleading = List { head: turn.head().clone(), ..lead(&variant).1 };
+    let misleading = CompactBlock { head: turn.head().clone(), ..lead(&variant).1 };
     let whole = answer(&mut turn, voter.hear_list(&misleading));
     assert_eq!(delivered(voter.hear_list(&whole)), all);
 }
@@ -114,7 +114,7 @@ fn no_lie_makes_a_block_that_is_not_its_heads_or_more_than_two_asks() {
     let all = some(3);
     let (resigned, reordered) = ([&all[..2], &[forged(&all[2])]].concat(), [&all[1..], &all[..1]].concat());
     for listed in [resigned, reordered, vec![all[0].clone(), all[2].clone()], Vec::new(), some(4)] {
-        let list = List { head: lead(&all).1.head, ..lead(&listed).0.list(|_, _| true) };
+        let list = CompactBlock { head: lead(&all).1.head, ..lead(&listed).0.list(|_, _| true) };
         let mut voter = Voter::holding(&all);
         let steps = Vec::from_iter((0..10).filter_map(|_| voter.hear_list(&list)));
         assert!(matches!(steps[..], [Step::Ask(..), Step::Ask(..)]), "{steps:?}");
@@ -138,7 +138,7 @@ fn no_more_than_a_block_is_kept_of_a_list_that_never_becomes_whole() {
         let mut voter = Voter::holding(&[]);
         voter.hear_list(&bare);
         voter.hear_list(&carrying(0..5));
-        all[held].iter().for_each(|one| _ = voter.pending.add(member(0), one));
+        all[held].iter().for_each(|one| _ = voter.mempool.add(member(0), one));
         voter.hear_list(&carrying(second));
         assert_eq!(voter.assembly.is_waiting(), is_kept);
     }
@@ -170,7 +170,7 @@ fn searching_ends_once_it_has_cost_too_much_and_the_answer_still_counts() {
         let (mut voter, (mut turn, list)) = (Voter::holding(&[]), lead(&all));
         let whole = answer(&mut turn, voter.hear_list(&list));
         assert!((0..3).all(|_| voter.assembly.retry().is_none()));
-        voter.pending.add(member(0), &all[0]);
+        voter.mempool.add(member(0), &all[0]);
         assert_eq!(voter.assembly.retry().is_some(), is_found);
         assert_eq!(voter.hear_list(&whole).is_some(), !is_found);
     }
@@ -178,7 +178,7 @@ fn searching_ends_once_it_has_cost_too_much_and_the_answer_still_counts() {
 
 #[test]
 fn a_flooded_channel_starves_no_other() {
-    let (peer, kinds) = (Voter::holding(&[]).leader, [Kind::List, Kind::Ask]);
+    let (peer, kinds) = (Voter::holding(&[]).leader, [Kind::CompactBlock, Kind::Ask]);
     let heard = by_turns(kinds.map(|kind| (kind, Waiting(vec![(peer.clone(), Vec::new()); 9].into()))));
     let mut heard = heard.map(|(kind, _)| kind);
     assert_eq!([(); 6].map(|()| heard.next().now_or_never().flatten().unwrap())[..], kinds.repeat(3));
@@ -218,7 +218,7 @@ fn no_damage_to_a_message_makes_another_body() {
         let mut flipped = message.clone();
         flipped[place] ^= 0x81;
         for list in [&flipped[..], &message[..place]] {
-            let stock = Stock { pending: voter.pending.clone(), unchecked: Unchecked::default() };
+            let stock = Stock { mempool: voter.mempool.clone(), unchecked: Unchecked::default() };
             voter.assembly = Assembly::new(voter.chain.clone(), stock);
             if let step @ Some(Step::Deliver(..)) = voter.assembly.hear_list(&voter.leader, list, VIEW) {
                 assert_eq!(delivered(step), all);

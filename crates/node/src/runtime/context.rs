@@ -19,7 +19,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::{LogFailure, Processor, Stretch, WallClock};
+use super::{Dilation, LogFailure, Processor, WallClock};
 use crate::{Step, VoteRecord};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
@@ -91,12 +91,12 @@ pub struct Context<E, M> {
     machine: Arc<M>,
     log_failure: LogFailure,
     reads_log: bool,
-    stretch: Option<Stretch>,
+    dilation: Option<Dilation>,
 }
 
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
-        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, stretch: None }
+        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, dilation: None }
     }
 
     pub fn machine(&self) -> &M {
@@ -115,8 +115,8 @@ impl<E: Engine, M: Machine> Context<E, M> {
     /// Gives this context and its children a clock that runs as slowly as `stretch` says.
     ///
     /// A sleep keeps the length that it began with. The engine's loops work theirs out again after every event.
-    pub(crate) fn stretched(self, stretch: Stretch) -> Self {
-        Self { stretch: Some(stretch), ..self }
+    pub(crate) fn dilated(self, dilation: Dilation) -> Self {
+        Self { dilation: Some(dilation), ..self }
     }
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
@@ -177,11 +177,11 @@ impl<E: Engine, M: Machine> Context<E, M> {
 impl<E: Engine, M: Machine> Clock for Context<E, M> {
     fn current(&self) -> SystemTime {
         let real = || self.machine.monotonic_time();
-        self.stretch.as_ref().map_or_else(real, |stretch| stretch.shown(real))
+        self.dilation.as_ref().map_or_else(real, |dilation| dilation.shown(real))
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
-        self.engine.sleep(self.stretch.as_ref().map_or(duration, |stretch| stretch.lengthen(duration)))
+        self.engine.sleep(self.dilation.as_ref().map_or(duration, |dilation| dilation.lengthen(duration)))
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
@@ -223,7 +223,7 @@ impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
             machine: self.machine.clone(),
             log_failure: self.log_failure.clone(),
             reads_log: self.reads_log,
-            stretch: self.stretch.clone(),
+            dilation: self.dilation.clone(),
         }
     }
 
@@ -247,9 +247,9 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { engine, machine, log_failure, reads_log, stretch } = self;
+        let Self { engine, machine, log_failure, reads_log, dilation } = self;
         engine.spawn(move |engine| {
-            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log, stretch });
+            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation });
             if !reads_log {
                 return Either::Left(task);
             }

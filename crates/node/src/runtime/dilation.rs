@@ -7,7 +7,7 @@ use std::{
 };
 
 #[derive(Clone)]
-pub struct Stretch(Arc<Mutex<Setting>>);
+pub struct Dilation(Arc<Mutex<Setting>>);
 
 struct Setting {
     percent: u32,
@@ -16,10 +16,10 @@ struct Setting {
     /// What the monotonic clock and this one showed when either was set.
     real: SystemTime,
     shown: SystemTime,
-    follower: Option<Stretch>,
+    follower: Option<Dilation>,
 }
 
-impl Stretch {
+impl Dilation {
     /// At this setting the clock keeps pace with the monotonic one.
     pub const NONE: u32 = 100;
 
@@ -61,7 +61,7 @@ impl Stretch {
     }
 }
 
-impl Default for Stretch {
+impl Default for Dilation {
     fn default() -> Self {
         let (percent, least_percent) = (Self::NONE, Self::NONE);
         Self(Arc::new(Setting { percent, least_percent, real: UNIX_EPOCH, shown: UNIX_EPOCH, follower: None }.into()))
@@ -74,6 +74,6 @@ impl Setting {
     }
 
     fn shown_at(&self, real: SystemTime) -> SystemTime {
-        self.shown + real.duration_since(self.real).unwrap_or_default() * Stretch::NONE / self.applied_percent()
+        self.shown + real.duration_since(self.real).unwrap_or_default() * Dilation::NONE / self.applied_percent()
     }
 }

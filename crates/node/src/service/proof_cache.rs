@@ -1,4 +1,4 @@
-//! The proofs of popular queries under one header, which phones that ask the same can share.
+//! The proofs of popular queries under one header, which clients that ask the same can share.
 //!
 //! Most queries are never asked again, and keeping their proofs would cost more than the rest save. So a proof is kept
 //! only if its query has been seen before, under this header or an earlier one.
@@ -19,7 +19,7 @@ const QUERIES_SEEN: usize = 4096;
 /// Of one query and its proofs.
 const ENTRY_BYTES_MAX: usize = 64 << 10;
 
-pub struct SharedProofs {
+pub struct ProofCache {
     /// The same for all headers.
     seen: Arc<Seen>,
     kept: Mutex<Kept>,
@@ -37,7 +37,7 @@ struct Kept {
     bytes: usize,
 }
 
-impl SharedProofs {
+impl ProofCache {
     pub fn new(bytes_max: usize) -> Self {
         let seen = Seen { hasher: Default::default(), marks: [const { AtomicU32::new(0) }; _], bytes_max };
         Self { seen: seen.into(), kept: Mutex::default() }
@@ -91,7 +91,7 @@ mod tests {
     use troth_model::{Header, Height};
 
     /// The reply to query `n`, if a new proof would be 1,000 of `byte`: which byte it is made of.
-    fn ask(shared: &SharedProofs, n: u64, byte: u8) -> u8 {
+    fn ask(shared: &ProofCache, n: u64, byte: u8) -> u8 {
         let (mut out, prove) = (vec![0xff], |out: &mut Vec<u8>| std::io::Write::write_all(out, &[byte; 1000]));
         shared.write(&Header::query(Height(n)), &mut out, prove).unwrap();
         assert_eq!((out[0], &out[1..]), (0xff, &[out[1]; 1000][..]));
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_proof_is_shared_only_by_the_same_query_under_the_same_header() {
-        let shared = SharedProofs::new(1 << 20);
+        let shared = ProofCache::new(1 << 20);
         assert_eq!([1, 2, 3].map(|byte| ask(&shared, 7, byte)), [1, 2, 2]);
         let next = shared.next();
         assert_eq!([4, 5].map(|byte| ask(&next, 7, byte)), [4, 4]);
@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn no_more_is_kept_than_is_allowed() {
-        let shared = SharedProofs::new(1500);
+        let shared = ProofCache::new(1500);
         assert_eq!([7, 8].map(|n| [1, 2, 3].map(|byte| ask(&shared, n, byte))), [[1, 2, 2], [1, 2, 3]]);
     }
 }

@@ -8,7 +8,7 @@ use troth_model::{Timestamp, TransactionId};
 use crate::Refusal;
 
 #[derive(Default)]
-pub struct Settling(Mutex<Waits>);
+pub struct ReceiptWaiters(Mutex<Waits>);
 
 #[derive(Default)]
 struct Waits {
@@ -25,9 +25,9 @@ struct Wait<'a> {
 }
 
 /// Forgets an id that nobody waits for any more, since anyone may begin to wait for any id.
-struct Tidier<'a>(&'a Settling, TransactionId);
+struct Tidier<'a>(&'a ReceiptWaiters, TransactionId);
 
-impl Settling {
+impl ReceiptWaiters {
     /// It misses no [`Self::wake`] after this call, so look at the newest state between calling and awaiting.
     pub fn wait_for(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> {
         let end = self.0.lock().awaited.entry(id).or_default().subscribe();
@@ -70,8 +70,8 @@ impl Wait<'_> {
 
 impl Drop for Tidier<'_> {
     fn drop(&mut self) {
-        let Self(settling, id) = self;
-        let awaited = &mut settling.0.lock().awaited;
+        let Self(receipt_waiters, id) = self;
+        let awaited = &mut receipt_waiters.0.lock().awaited;
         if awaited.get(id).is_some_and(watch::Sender::is_closed) {
             awaited.remove(id);
         }
@@ -87,25 +87,27 @@ mod tests {
     #[test]
     fn a_waiter_wakes_once_its_transaction_is_in_a_published_state_or_has_expired() {
         let ids = [30, 20, 21].map(|expiry| TransactionId::new(Hash::default(), Timestamp(expiry), Hash::default()));
-        let settling = Settling::default();
-        settling.note_included([ids[0]].into_iter());
-        let waits = [ids[0], ids[0], ids[1], ids[2]].map(|id| settling.wait_for(id).map(Result::unwrap).shared());
+        let receipt_waiters = ReceiptWaiters::default();
+        receipt_waiters.note_included([ids[0]].into_iter());
+        let waits =
+            [ids[0], ids[0], ids[1], ids[2]].map(|id| receipt_waiters.wait_for(id).map(Result::unwrap).shared());
         let woken = || waits.clone().map(|wait| wait.now_or_never().is_some());
         assert_eq!(woken(), [false; 4]);
-        settling.wake(Timestamp(20));
+        receipt_waiters.wake(Timestamp(20));
         assert_eq!(woken(), [true, true, false, false]);
-        settling.wake(Timestamp(21));
+        receipt_waiters.wake(Timestamp(21));
         assert_eq!(woken(), [true, true, true, false]);
     }
 
     #[test]
     fn a_wait_counts_before_it_is_awaited_and_ends_no_other_when_it_is_dropped() {
-        let (settling, id) = (Settling::default(), TransactionId::new(Hash::default(), Timestamp(1), Hash::default()));
-        let (wait, forgers) = (settling.wait_for(id), settling.wait_for(id));
+        let (receipt_waiters, id) =
+            (ReceiptWaiters::default(), TransactionId::new(Hash::default(), Timestamp(1), Hash::default()));
+        let (wait, forgers) = (receipt_waiters.wait_for(id), receipt_waiters.wait_for(id));
         drop(forgers);
-        settling.turn_away(id);
+        receipt_waiters.turn_away(id);
         assert!(matches!(wait.now_or_never(), Some(Err(Refusal::NotTaken))));
-        drop(settling.wait_for(id));
-        assert!(settling.0.lock().awaited.is_empty());
+        drop(receipt_waiters.wait_for(id));
+        assert!(receipt_waiters.0.lock().awaited.is_empty());
     }
 }

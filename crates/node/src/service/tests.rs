@@ -1,6 +1,6 @@
 //! What can happen between the screening of a transaction and the end of its signature check.
 
-use troth_database::{Allowance, Database, Genesis, MemoryBudget};
+use troth_database::{Allowance, Database, MemoryBudget, StateBuilder};
 use troth_model::{Founding, SecretKey, Statement, Transaction};
 use troth_trie::MemoryStore;
 
@@ -20,12 +20,12 @@ impl Fixture {
     fn new() -> Self {
         let (member, catalogue) = (SecretKey::from_seed([7; 32]), troth_sql::Schema::new().finish());
         let (store, folder) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
-        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
+        let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
         genesis.add_key(0, member.public()).unwrap();
         let founding = Founding { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
         let (database, state) = Database::open(store, MemoryBudget::of_cache(1 << 24)).unwrap();
-        let pending = Pending::new(1 << 20, usize::MAX);
-        let (service, _) = Service::new(founding.id(), pending, Feed::new(0), SharedProofs::new(0));
+        let mempool = Mempool::new(1 << 20, usize::MAX);
+        let (service, _) = Service::new(founding.id(), mempool, Feed::new(0), ProofCache::new(0));
         service.publish(founding.header(), &[], state.clone());
         Self { service, database, header: founding.header(), state, member }
     }
@@ -37,14 +37,14 @@ impl Fixture {
 
     fn execute(&mut self, block: &[SignedTransaction]) {
         let (height, time) = (self.header.height.next(), Timestamp(self.header.time.0 + 1));
-        self.service.0.pending.note_final(height, block);
+        self.service.0.mempool.note_final(height, block);
         let executed = self.database.propose(&self.state, &self.header, time, block, &Allowance::WHOLE).unwrap();
         assert!(executed.left_out.is_empty());
         self.header = Header { height, time, state: executed.state.root(), ..self.header.clone() };
         self.state = executed.state;
         self.database.finalize(&self.state, &self.header);
         self.service.note_executed(&self.header, &self.state);
-        self.service.0.pending.note_executed(height);
+        self.service.0.mempool.note_executed(height);
     }
 }
 

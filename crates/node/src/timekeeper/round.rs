@@ -12,8 +12,8 @@ use super::peers::Plan;
 /// How long a narrow stamp waits for better ones, if fewer than 2f + 1 servers answer.
 const RESERVE_TIME: Duration = Duration::from_millis(500);
 
-/// The leaf of a phone's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
-pub struct Wish {
+/// The leaf of a client's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
+pub struct StampRequest {
     pub leaf: Hash,
     pub is_strict: bool,
     pub reading: oneshot::Sender<TimeReading>,
@@ -32,7 +32,7 @@ pub struct Round {
     began: Timestamp,
     batch: Tree,
     /// Those that are not granted yet, with their positions in the batch.
-    wishes: Vec<(usize, Wish)>,
+    wishes: Vec<(usize, StampRequest)>,
     /// At most one of each server, earliest first.
     stamps: Vec<Stamp>,
     /// Those that cover less of the past than this server's would, and so are used only for want of better.
@@ -40,7 +40,7 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(wishes: Vec<Wish>, plan: Plan, began: Timestamp, started: SystemTime) -> Self {
+    pub fn new(wishes: Vec<StampRequest>, plan: Plan, began: Timestamp, started: SystemTime) -> Self {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         let Plan { mut first, patience, rest: mut unasked } = plan;
         if wishes.iter().any(|wish| wish.is_strict) {
@@ -106,7 +106,7 @@ impl Round {
             let Some(mut stamps) = self.stamps.windows(needed).find(agree).map(<[Stamp]>::to_vec) else { continue };
             stamps.sort_by_key(|stamp| stamp.server);
             for (position, wish) in self.wishes.extract_if(.., |(_, wish)| wish.is_strict == is_strict) {
-                drop(wish.reading.send(TimeReading::new(&self.batch, position, stamps.clone()))); // The phone may have left.
+                drop(wish.reading.send(TimeReading::new(&self.batch, position, stamps.clone()))); // The client may have left.
             }
         }
     }

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
-use troth_database::{Database, Genesis, MemoryBudget, State};
+use troth_database::{Database, MemoryBudget, State, StateBuilder};
 use troth_model::{
     Committee, FORMAT, Founding, Freshness, Hash, Height, Nonce, Receipt, Request, SecretKey, Signature,
     SignedTransaction, Submission, Timestamp, Transaction, Value, wire,
@@ -28,10 +28,10 @@ use troth_node::{
     feed::Feed,
     fixtures::{Waiting, whole_list},
     gossip::{Gossip, Unchecked},
-    mempool::Pending,
+    mempool::Mempool,
     ordering::{BackPressure, Orderer},
     relay::{Assembly, Step, Stock},
-    service::{Inbox, proof_cache::SharedProofs},
+    service::{Inbox, proof_cache::ProofCache},
 };
 
 pub const VIEW: u64 = 1;
@@ -43,7 +43,7 @@ const EXPIRY: Timestamp = Timestamp(60_000);
 pub struct Victim {
     state: State,
     chain: Chain,
-    pending: Pending,
+    mempool: Mempool,
     service: Service,
     inbox: Inbox,
     address: SocketAddr,
@@ -76,7 +76,7 @@ impl Victim {
         let table = catalogue.find("entries").unwrap().0;
         let store = Arc::new(MemoryStore::default());
         let folder = tempfile::tempdir().unwrap();
-        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
+        let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
         genesis.add_key(0, member().public()).unwrap();
         for id in 0..ROWS {
             let row = [id.into(), (id % 100).into(), (id * 7919 % 10_007).into(), Value::Bytes(vec![b'a'; 40])];
@@ -85,8 +85,8 @@ impl Victim {
         let founding = Founding { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
         let (_, state) = Database::open(store, MemoryBudget::of_cache(256 << 20)).unwrap();
 
-        let pending = Pending::new(Limits::default().pending_bytes, usize::MAX);
-        let (service, inbox) = Service::new(founding.id(), pending.clone(), Feed::new(0), SharedProofs::new(0));
+        let mempool = Mempool::new(Limits::default().pending_bytes, usize::MAX);
+        let (service, inbox) = Service::new(founding.id(), mempool.clone(), Feed::new(0), ProofCache::new(0));
         service.publish(founding.header(), &[], state.clone());
         let acceptor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = acceptor.block_on(async { http::Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
@@ -104,7 +104,7 @@ impl Victim {
             Limits::default(),
         ));
         let chain = Chain::new(&founding).unwrap();
-        Self { state, chain, pending, service, inbox, address, threads, _acceptor: acceptor, _folder: folder }
+        Self { state, chain, mempool, service, inbox, address, threads, _acceptor: acceptor, _folder: folder }
     }
 
     pub fn measure(&mut self, input: &Input) -> Cost {
@@ -118,7 +118,7 @@ impl Victim {
             Target::Block => self.block(&forgeries(input, 4 << 20)),
             Target::List => self.relay(&input.bytes),
         };
-        self.pending.expire(EXPIRY);
+        self.mempool.expire(EXPIRY);
         while self.inbox.news.try_recv().is_ok() || self.inbox.wishes.try_recv().is_ok() {}
         cost
     }
@@ -170,7 +170,7 @@ impl Victim {
 
     /// The held memory is that of the message as it waits to be checked.
     fn gossip(&self, message: Vec<u8>) -> Cost {
-        let gossip = Gossip { service: self.service.clone(), pending: self.pending.clone(), interval: Duration::ZERO };
+        let gossip = Gossip { service: self.service.clone(), mempool: self.mempool.clone(), interval: Duration::ZERO };
         let peers = Waiting([(self.chain.leader(VIEW).clone(), message.clone())].into());
         deterministic::Runner::default().start(async |runtime| {
             let (checker, heard) = mpsc::unbounded_channel();
@@ -191,12 +191,12 @@ impl Victim {
 
     /// The held memory is what the relay keeps for the leader's turn.
     fn relay(&self, message: &[u8]) -> Cost {
-        let stock = Stock { pending: self.pending.clone(), unchecked: Unchecked::default() };
+        let stock = Stock { mempool: self.mempool.clone(), unchecked: Unchecked::default() };
         let mut assembly = Assembly::new(self.chain.clone(), stock);
         let (orderer, _) = Orderer::new(
             0,
             &Limits::default(),
-            self.pending.clone(),
+            self.mempool.clone(),
             Watermark::default(),
             BackPressure::new(0, 4, 1),
             Height(0),

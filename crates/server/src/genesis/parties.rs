@@ -9,7 +9,7 @@ use std::{
     path::Path,
     time::{Duration, UNIX_EPOCH},
 };
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
 
 use super::{Addresses, Draft, build_state, parse_addresses, settings};
@@ -77,7 +77,7 @@ impl Parties {
     pub fn found<E: From<Error>>(
         &self,
         dir: &Path,
-        first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<Network, E> {
         let draft = Draft::beside(dir)?;
         let tries = self.build(draft.temporary.path(), draft.temporary.path(), first_rows)?;
@@ -91,7 +91,7 @@ impl Parties {
     pub fn check<E: From<Error>>(
         &self,
         network: &Network,
-        first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<(), E> {
         let scratch = tempfile::tempdir().map_err(cannot("write in", &std::env::temp_dir()))?;
         self.rebuild(network, scratch.path(), scratch.path(), first_rows)
@@ -103,7 +103,7 @@ impl Parties {
         dir: &Path,
         network: &Network,
         key: SecretKey,
-        first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<usize, E> {
         let number = self.committee.0.binary_search(&key.public()).map_err(|_| Error::Outsider(key.public()))?;
         let draft = Draft::beside(dir)?;
@@ -122,7 +122,7 @@ impl Parties {
         given: &Network,
         dir: &Path,
         scratch: &Path,
-        first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<(), E> {
         let require = |is_agreed: bool, part| is_agreed.then_some(()).ok_or(Error::NotAgreed(part));
         let agreed = self.network(given.founding.time, given.founding.tries);
@@ -140,7 +140,7 @@ impl Parties {
         &self,
         dir: &Path,
         scratch: &Path,
-        first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+        first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<Hash, E> {
         let Agreement { catalogue, members, .. } = &self.agreement;
         build_state(&dir.join(folder::STATE), scratch, catalogue.clone(), members, first_rows)

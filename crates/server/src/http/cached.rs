@@ -1,4 +1,4 @@
-//! A query as a GET, whose reply an ordinary HTTP cache may keep. The phone checks it as it would any other.
+//! A query as a GET, whose reply an ordinary HTTP cache may keep. The client checks it as it would any other.
 
 use axum::{
     Extension,

@@ -1,4 +1,4 @@
-//! The life of a client's connection: its place in the [`Table`], its [`Turns`] at a thread, and its requests.
+//! The life of a client's connection: its place in the [`ConnectionTable`], its [`Scheduler`] at a thread, and its requests.
 
 use axum::{Router, body::Body, extract::Request, http::Method, response::Response};
 use hyper::{body::Incoming, service::Service};
@@ -8,13 +8,13 @@ use tokio::{io::Interest, runtime::Handle, sync::Semaphore, time::timeout};
 
 use super::{
     admission::{
-        address_prefix::Subscriber,
-        connection_table::{Slot, Table},
+        address_prefix::AddressPrefix,
+        connection_table::{ConnectionTable, Slot},
         fair_queue::{Class, Source},
         listener::Listener,
         policy::{IDLE_TIME_MAX, NEWCOMER_WAIT_MAX, STALL_TIME_MAX},
         pool::WaitingFor,
-        scheduler::{Caller, Turns},
+        scheduler::{Caller, Scheduler},
     },
     bodies, cors, idle,
     idle::{Activity, Change, Unfinished},
@@ -43,7 +43,7 @@ struct Door {
 
 struct Connection {
     door: Arc<Door>,
-    subscriber: Subscriber,
+    address_prefix: AddressPrefix,
     caller: Arc<Caller>,
     slot: Slot,
 }
@@ -57,20 +57,21 @@ pub async fn serve(
     limits: Limits,
 ) {
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
-    let table = Table::new(&limits, sockets, desks.len(), validators.as_ref().map_or(0, Validators::count));
+    let table = ConnectionTable::new(&limits, sockets, desks.len(), validators.as_ref().map_or(0, Validators::count));
     let sockets = Arc::new(Semaphore::new(sockets));
     let door = || Door {
         acceptor: listener.acceptor(),
         routes: TowerToHyperService::new(routes.clone()),
         validators: validators.clone(),
     };
-    let desks = Vec::from_iter(desks.iter().map(|desk| (desk, Arc::new(door()), Turns::start(desk))));
-    for (desk, door, turns) in desks.iter().cycle() {
+    let desks =
+        Vec::from_iter(desks.iter().map(|io_thread| (io_thread, Arc::new(door()), Scheduler::start(io_thread))));
+    for (io_thread, door, turns) in desks.iter().cycle() {
         let permit = sockets.clone().acquire_owned().await;
-        let (socket, subscriber) = listener.accept(&table.newcomers).await;
-        let caller = Caller::new(turns, Source::of(subscriber));
-        let connection = Arc::new(Connection { door: door.clone(), subscriber, caller, slot: table.admit() });
-        desk.spawn(async move {
+        let (socket, address_prefix) = listener.accept(&table.newcomers).await;
+        let caller = Caller::new(turns, Source::of(address_prefix));
+        let connection = Arc::new(Connection { door: door.clone(), address_prefix, caller, slot: table.admit() });
+        io_thread.spawn(async move {
             let serving = pin!(connection.serve(socket));
             tokio::select! {
                 biased;
@@ -100,7 +101,7 @@ impl Connection {
         let socket = tokio::net::TcpStream::from_std(socket)?;
         // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
         timeout(IDLE_TIME_MAX, socket.readable()).await??;
-        let counted = self.slot.note_waiting_for_first_turn(self.subscriber);
+        let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
         timeout(NEWCOMER_WAIT_MAX, self.caller.turn()).await?;
         drop(counted);
         if socket.ready(Interest::READABLE).await?.is_read_closed() {

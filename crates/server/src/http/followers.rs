@@ -65,7 +65,7 @@ pub async fn blocks(
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
     let service = api.service.clone();
-    let reply = api.lanes.run(&admission.caller, pages, move || excerpt.prove(from, &service));
+    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, &service));
     // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
     let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
     Ok(([(CACHE_CONTROL, "no-store")], reply))

@@ -17,12 +17,12 @@ use tokio::{
 };
 use troth_client::{Call, Certifier, Fault, Servers};
 use troth_model::{Catalogue, Freshness, Hash, Malformed, Order, Reply, Request, Submission, Timestamp, system};
-use troth_verify::{Findings, Rejection};
+use troth_verify::{Rejection, ScanResults};
 
 use super::{
     EncodedRequest,
     admission::{fair_queue::Source, scheduler::Caller},
-    worker_pools::Lanes,
+    worker_pools::WorkerPools,
 };
 use crate::sockets;
 use troth_node::{Refusal, Service, service::LAG_MAX};
@@ -95,7 +95,7 @@ struct Cut {
 
 impl Cut {
     /// `None` if the reply is whole, or goes well on along cursors that the client has already.
-    fn if_doubtful(request: &Request, Findings { pieces, .. }: &Findings) -> Option<Self> {
+    fn if_doubtful(request: &Request, ScanResults { pieces, .. }: &ScanResults) -> Option<Self> {
         let orders = Vec::from_iter(pieces.iter().map(|piece| Some(piece.end.as_ref()?.order.clone())));
         let progress_bytes = pieces.iter().map(|piece| piece.cost.progress_bytes).sum();
         let goes_on = orders.iter().zip(&request.query.scans).all(|(order, scan)| {
@@ -142,7 +142,7 @@ impl Forwarder {
     pub async fn ask(
         &self,
         service: &Service,
-        (lanes, caller): (&Lanes, &Caller),
+        (worker_pools, caller): (&WorkerPools, &Caller),
         request: &EncodedRequest,
         transaction: Option<&[u8]>,
     ) -> Option<Vec<u8>> {
@@ -150,7 +150,7 @@ impl Forwarder {
         let _turn = timeout(TURN_WAIT, turns.acquire(caller.source)).await.ok()??;
         let faults = self.peers.certifier().trust().committee().faults();
         let earliest = || Timestamp(service.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
-        let ask = |peer| self.ask_peer(peer, earliest(), service, (lanes, caller), request, transaction);
+        let ask = |peer| self.ask_peer(peer, earliest(), service, (worker_pools, caller), request, transaction);
         let (mut asked, mut cuts) = (Vec::new(), Vec::<(usize, Cut)>::new());
         loop {
             let mut peers = service.peers_at(earliest());
@@ -180,7 +180,7 @@ impl Forwarder {
         peer: usize,
         earliest: Timestamp,
         service: &Service,
-        (lanes, caller): (&Lanes, &Caller),
+        (worker_pools, caller): (&WorkerPools, &Caller),
         request: &EncodedRequest,
         transaction: Option<&[u8]>,
     ) -> Option<(Vec<u8>, Option<Cut>)> {
@@ -201,9 +201,9 @@ impl Forwarder {
             let check =
                 move || Ok(checked(peers.certifier(), own.state.catalogue(), &request.decode()?, earliest, &body));
             let checked: Result<_, Refusal> = if large_turn.is_some() {
-                lanes.run_costly(caller, check).await
+                worker_pools.run_costly(caller, check).await
             } else {
-                lanes.run(caller, 0, check).await
+                worker_pools.run(caller, 0, check).await
             };
             reply = checked.ok()?;
         }

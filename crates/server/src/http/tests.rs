@@ -2,15 +2,15 @@
 
 use futures::FutureExt;
 use std::sync::mpsc;
-use troth_database::{Database, Genesis, MemoryBudget};
+use troth_database::{Database, MemoryBudget, StateBuilder};
 use troth_model::{Catalogue, Committee, Founding, Header, system};
 use troth_trie::MemoryStore;
 
 use super::{
-    admission::scheduler::{Caller, Turns},
+    admission::scheduler::{Caller, Scheduler},
     *,
 };
-use troth_node::{feed::Feed, fixtures::transaction, mempool::Pending, service::proof_cache::SharedProofs};
+use troth_node::{feed::Feed, fixtures::transaction, mempool::Mempool, service::proof_cache::ProofCache};
 
 const NOW: Timestamp = Timestamp(1000);
 
@@ -18,20 +18,20 @@ fn api(threads: &Threads) -> Arc<Api> {
     let store = Arc::new(MemoryStore::default());
     let folder = tempfile::tempdir().unwrap();
     let catalogue = Catalogue::new(system::tables().to_vec());
-    let mut genesis = Genesis::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
+    let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
     genesis.add_key(0, transaction(0).signer()).unwrap();
     let tries = genesis.finish().unwrap().tries();
     let committee = Committee(vec![transaction(0).signer()]);
     let header = Founding { time: NOW, committee, catalogue: catalogue.hash(), tries }.header();
     let (service, _) =
-        Service::new(Hash::default(), Pending::new(1 << 20, usize::MAX), Feed::new(0), SharedProofs::new(0));
+        Service::new(Hash::default(), Mempool::new(1 << 20, usize::MAX), Feed::new(0), ProofCache::new(0));
     service.publish(header, &[], Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().1);
     Arc::new(Api {
         acceptor: Acceptor::Plain,
         service,
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
-        lanes: Lanes::new(&threads.handles()),
-        state_sync: Lane::new(&threads.handles().state_sync, 1),
+        worker_pools: WorkerPools::new(&threads.handles()),
+        state_sync: WorkerPool::new(&threads.handles().state_sync, 1),
         log_turn: Arc::default(),
         forwarder: None,
         server: Some(0),
@@ -47,7 +47,7 @@ fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
 }
 
 fn admission() -> Extension<Admission> {
-    let turns = Turns::start(&tokio::runtime::Handle::current());
+    let turns = Scheduler::start(&tokio::runtime::Handle::current());
     Extension(Admission { validator: None, caller: Caller::new(&turns, Source::numbered(0)) })
 }
 

@@ -1,4 +1,4 @@
-//! The threads that serve phones. However many queries come, they take no more than these threads' share of the cores.
+//! The threads that serve clients. However many queries come, they take no more than these threads' share of the cores.
 
 use std::{io, thread, time::Duration};
 use tokio::{
@@ -13,7 +13,7 @@ use troth_node::scheduling;
 pub const COLD_THREADS: usize = 32;
 
 pub struct Threads {
-    desks: Vec<Desk>,
+    desks: Vec<IoThread>,
     cold: Runtime,
     cold_threads: usize,
     costly: Runtime,
@@ -21,7 +21,7 @@ pub struct Threads {
 }
 
 /// A connection stays with one thread. Threads that share work wake each other for every request.
-struct Desk {
+struct IoThread {
     handle: Handle,
     /// Dropping it ends the thread.
     stop: oneshot::Sender<()>,
@@ -47,7 +47,7 @@ impl Threads {
         };
         let cold_threads = COLD_THREADS.min(cold_threads_max);
         Ok(Self {
-            desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
+            desks: (0..cores).map(|_| IoThread::start()).collect::<Result<_, _>>()?,
             cold: pool("cold", cold_threads, || ())?,
             cold_threads,
             costly: pool("costly", cores, || scheduling::give_way(COSTLY_NICENESS))?,
@@ -57,7 +57,7 @@ impl Threads {
 
     pub fn handles(&self) -> Handles {
         Handles {
-            desks: self.desks.iter().map(|desk| desk.handle.clone()).collect(),
+            desks: self.desks.iter().map(|io_thread| io_thread.handle.clone()).collect(),
             cold: self.cold.handle().clone(),
             cold_threads: self.cold_threads,
             costly: self.costly.handle().clone(),
@@ -67,7 +67,7 @@ impl Threads {
 
     /// Like dropping them, but it waits for the desks, and only so long for the lanes.
     pub fn stop(self, wait: Duration) {
-        for Desk { stop, thread, .. } in self.desks {
+        for IoThread { stop, thread, .. } in self.desks {
             drop(stop);
             let _ = thread.join(); // It cannot have panicked: the runtime catches what its tasks do.
         }
@@ -75,7 +75,7 @@ impl Threads {
     }
 }
 
-impl Desk {
+impl IoThread {
     fn start() -> io::Result<Self> {
         // Work that another thread has woken would otherwise get one turn in 31.
         let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;

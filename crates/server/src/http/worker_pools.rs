@@ -1,8 +1,8 @@
 //! Which thread reads the state for a request, so that neither a cold nor a costly one holds up the rest.
 //!
 //! Nobody knows what a query will need, and handing one over costs as much as proving it. So each is tried on the thread
-//! that received it, within a ration. One that runs short starts again in a lane for those that wait for the disk, or in
-//! one for those that need many pages. Each lane has a [`Queue`] of its own. See `journal/serving.md`.
+//! that received it, within a read budget. One that runs short starts again in a lane for those that wait for the disk, or in
+//! one for those that need many pages. Each lane has a [`FairQueue`] of its own. See `journal/serving.md`.
 
 use parking_lot::Mutex;
 use std::{
@@ -12,11 +12,11 @@ use std::{
 };
 use tokio::{runtime::Handle, sync::oneshot};
 use troth_model::{Query, Scan};
-use troth_trie::{Ration, Shortage};
+use troth_trie::{ReadBudget, Shortage};
 
 use super::{
     admission::{
-        fair_queue::{Class, Queue, Source},
+        fair_queue::{Class, FairQueue, Source},
         policy::{CHEAP_PAGES, FEW_ROWS, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
         scheduler::Caller,
     },
@@ -24,15 +24,15 @@ use super::{
 };
 use troth_node::Refusal;
 
-pub struct Lanes {
-    cold: Arc<Lane>,
-    costly: Arc<Lane>,
+pub struct WorkerPools {
+    cold: Arc<WorkerPool>,
+    costly: Arc<WorkerPool>,
 }
 
 /// Threads that take their work from one queue.
-pub struct Lane {
+pub struct WorkerPool {
     threads: Handle,
-    queue: Queue<Box<dyn FnOnce() + Send>>,
+    queue: FairQueue<Box<dyn FnOnce() + Send>>,
     idle_threads: Mutex<usize>,
 }
 
@@ -46,10 +46,10 @@ pub fn cheap_pages(query: &Query) -> usize {
     pages * USUAL_SCAN_SIZE / query.scans.iter().map(Scan::size).fold(USUAL_SCAN_SIZE, usize::max)
 }
 
-impl Lanes {
+impl WorkerPools {
     pub fn new(threads: &Handles) -> Arc<Self> {
-        let cold = Lane::new(&threads.cold, threads.cold_threads);
-        let costly = Lane::new(&threads.costly, threads.desks.len());
+        let cold = WorkerPool::new(&threads.cold, threads.cold_threads);
+        let costly = WorkerPool::new(&threads.costly, threads.desks.len());
         Arc::new(Self { cold, costly })
     }
 
@@ -62,9 +62,9 @@ impl Lanes {
     ) -> Result<T, Refusal> {
         // Otherwise a flood could line up requests that all wait for the next block, and then take the thread at once.
         caller.turn().await;
-        let (outcome, work) = match attempt(Ration { pages, may_wait: false }, &work) {
+        let (outcome, work) = match attempt(ReadBudget { pages, may_wait: false }, &work) {
             Err(Shortage::Disk) => {
-                let again = move || (attempt(Ration { pages, may_wait: true }, &work), work);
+                let again = move || (attempt(ReadBudget { pages, may_wait: true }, &work), work);
                 self.cold.run(caller.source, caller.class(), again).await?
             }
             outcome => (outcome, work),
@@ -85,14 +85,14 @@ impl Lanes {
     }
 }
 
-fn attempt<T>(ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
-    let (done, spent) = ration.run(work);
+fn attempt<T>(read_budget: ReadBudget, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
+    let (done, spent) = read_budget.run(work);
     spent.short_of.map_or(Ok(done), Err)
 }
 
-impl Lane {
+impl WorkerPool {
     pub fn new(threads: &Handle, count: usize) -> Arc<Self> {
-        Arc::new(Self { threads: threads.clone(), queue: Queue::new(), idle_threads: count.into() })
+        Arc::new(Self { threads: threads.clone(), queue: FairQueue::new(), idle_threads: count.into() })
     }
 
     /// Work whose caller hangs up while it waits is never begun.

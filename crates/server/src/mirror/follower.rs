@@ -4,7 +4,7 @@ use std::{sync::mpsc as sync, thread, time::Instant};
 use tokio::sync::mpsc;
 use troth_database::{Database, State};
 use troth_model::{Header, Timestamp};
-use troth_verify::Certified;
+use troth_verify::CertifiedHeader;
 
 use troth_node::{
     Error, Limits, Service, Timing,
@@ -49,7 +49,7 @@ impl Follower {
         while let Some(Run { blocks, last_header, newest }) = runs.blocking_recv() {
             for block in &blocks {
                 if let Err(fork) = Error::unless_same_block(last.header(), block.head().parent) {
-                    // What it has executed may be on no other disk. A saver that has failed says why.
+                    // What it has executed may be on no other disk. A checkpointer that has failed says why.
                     let _ = saves.send(());
                     return Err(fork);
                 }
@@ -73,18 +73,18 @@ impl Follower {
                 match is_saving {
                     Ok(()) => (saved_at, unsaved_blocks) = (Instant::now(), 0),
                     Err(sync::TrySendError::Full(())) => {}
-                    Err(sync::TrySendError::Disconnected(())) => return Ok(()), // The saver says why.
+                    Err(sync::TrySendError::Disconnected(())) => return Ok(()), // The checkpointer says why.
                 }
             }
         }
-        // So that the next start has less to pull. A saver that has failed says why.
+        // So that the next start has less to pull. A checkpointer that has failed says why.
         let _ = (unsaved_blocks > 0).then(|| saves.send(()));
         Ok(())
     }
 
     /// Answers from `last` on, if its certificate is at hand. A mirror that lags gets runs that end short of their
     /// `newest` headers, so it keeps one that is `ahead`, to answer under when it gets there.
-    fn publish(&self, last: &Replica, newest: &Certified, ahead: &mut Option<Certified>) {
+    fn publish(&self, last: &Replica, newest: &CertifiedHeader, ahead: &mut Option<CertifiedHeader>) {
         let certified =
             [ahead.as_ref(), Some(newest)].into_iter().flatten().find(|one| *one.header() == *last.header());
         // A stale upstream has no header that is dated after the start.

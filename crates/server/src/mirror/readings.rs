@@ -1,7 +1,7 @@
 //! Time readings at a mirror, which has no key to stamp with.
 //!
-//! It gathers its phones' nonces under one root, as a voter does, and hands that root to an upstream as a single leaf.
-//! A phone's path then leads through both batches, and it cannot tell that there were two.
+//! It gathers its clients' nonces under one root, as a voter does, and hands that root to an upstream as a single leaf.
+//! A client's path then leads through both batches, and it cannot tell that there were two.
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
@@ -16,7 +16,7 @@ use super::Upstreams;
 use troth_node::{
     Service,
     clock_check::PROBE_LAG_MAX,
-    timekeeper::{BATCH_MAX, Wish},
+    timekeeper::{BATCH_MAX, StampRequest},
 };
 
 /// The pause after each batch. However many nonces come, upstreams get at most two roots in this time, one of them strict.
@@ -27,7 +27,7 @@ const WAITING_PER_BEAT: usize = 64;
 const PATIENCE: Duration = Duration::from_millis(250);
 /// So that one root never becomes many calls. Those that fail come last for the next batch.
 const ASKED_MAX: usize = 4;
-/// After this long the phones are told that there is no reading. One takes the sum of the round trips through every mirror
+/// After this long the clients are told that there is no reading. One takes the sum of the round trips through every mirror
 /// on the way, and from the voter to its peers.
 const TIME_MAX: Duration = Duration::from_secs(8);
 /// After this long they get a reading that does not cover the mirror's header, if there is one. It still tells the time.
@@ -42,7 +42,7 @@ struct Relay {
     disfavoured: parking_lot::Mutex<Vec<Instant>>,
 }
 
-pub async fn relay(upstreams: Upstreams, service: Service, mut wishes: mpsc::Receiver<Wish>) {
+pub async fn relay(upstreams: Upstreams, service: Service, mut wishes: mpsc::Receiver<StampRequest>) {
     let disfavoured = vec![Instant::now(); upstreams.count()].into();
     let (relay, mut batch) = (Arc::new(Relay { upstreams, service, disfavoured }), Vec::new());
     while wishes.recv_many(&mut batch, BATCH_MAX).await > 0 {
@@ -58,20 +58,20 @@ pub async fn relay(upstreams: Upstreams, service: Service, mut wishes: mpsc::Rec
 }
 
 impl Relay {
-    async fn grant(self: Arc<Self>, wishes: Vec<Wish>, is_strict: bool) {
+    async fn grant(self: Arc<Self>, wishes: Vec<StampRequest>, is_strict: bool) {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         let Some(upper) = self.read(batch.hash(), is_strict, TimeReading::PATH_MAX - batch.path(0).count()).await
         else {
             return;
         };
         for (position, wish) in wishes.into_iter().enumerate() {
-            drop(wish.reading.send(upper.below(&batch, position))); // The phone may have left.
+            drop(wish.reading.send(upper.below(&batch, position))); // The client may have left.
         }
     }
 
     /// The first true reading of `root` that has no more than `path_max` hashes, and covers this mirror's newest header.
     ///
-    /// A phone goes by the stamp that covers least, so an upstream's own stamp could have it refuse every header.
+    /// A client goes by the stamp that covers least, so an upstream's own stamp could have it refuse every header.
     async fn read(&self, root: Hash, is_strict: bool, path_max: usize) -> Option<TimeReading> {
         let (order, mut calls, began) = (self.order(), FuturesUnordered::new(), Instant::now());
         let (date, mut narrow) = (self.service.newest().ok().map(|newest| newest.header.time), None);
@@ -106,7 +106,7 @@ impl Relay {
         let target = if is_strict { "/v1/time?strict" } else { "/v1/time" };
         let reply = servers.send(Call::new(server, target.into(), root.0.into())).await.ok()?;
         let reading: TimeReading = wire::decode(&reply.body, 1 << 20, "time reading").ok()?;
-        // A phone would blame this mirror for passing on a false one.
+        // A client would blame this mirror for passing on a false one.
         let trust = servers.certifier().trust();
         trust.check_leaf(root, &reading).ok()?;
         (reading.path.len() <= path_max && (!is_strict || trust.is_strict(&reading))).then_some((server, reading))

@@ -10,7 +10,7 @@ use tokio::{
     task::{JoinSet, block_in_place},
 };
 use troth_model::{Header, Height};
-use troth_verify::Certified;
+use troth_verify::CertifiedHeader;
 
 use super::{Puller, Upstreams};
 use crate::state_sync::FrameFile;
@@ -21,7 +21,7 @@ const FILE_NAME: &str = "spool";
 pub struct Spool {
     /// Each frame is the height that was asked for, and the upstream's reply.
     reader: FrameFile,
-    newest: Arc<Mutex<Option<Certified>>>,
+    newest: Arc<Mutex<Option<CertifiedHeader>>>,
     /// Dropping this ends the pulling.
     _pulling: JoinSet<()>,
 }
@@ -32,7 +32,7 @@ impl Spool {
         let (path, seed) = (dir.join(FILE_NAME), rand::random());
         let (mut writer, reader) = (FrameFile::open(&path, seed)?, FrameFile::open(&path, seed)?);
         fs::remove_file(&path)?;
-        let (newest, mut pulling) = (Arc::<Mutex<Option<Certified>>>::default(), JoinSet::new());
+        let (newest, mut pulling) = (Arc::<Mutex<Option<CertifiedHeader>>>::default(), JoinSet::new());
         let ((replies, mut pulled), noted) = (mpsc::channel(1), newest.clone());
         pulling.spawn(async { drop(puller.run(replies, |run, from, reply| (run.newest, from, reply)).await) });
         pulling.spawn(async move {

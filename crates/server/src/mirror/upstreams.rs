@@ -7,7 +7,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_model::{Header, Height, Network, Timestamp};
 
 use crate::state_sync;
@@ -17,18 +17,18 @@ use troth_node::Error;
 pub struct Upstreams {
     pub servers: Servers,
     /// The one that was first with the latest block, and so is probably near.
-    pub quickest: Choice,
+    pub quickest: UpstreamSelector,
 }
 
 /// One of the upstreams, by its place in the list.
 #[derive(Clone)]
-pub struct Choice(Arc<AtomicUsize>);
+pub struct UpstreamSelector(Arc<AtomicUsize>);
 
 impl Upstreams {
     pub fn new(network: &Network) -> Result<Self, Error> {
         let servers = Servers::new(network)?;
         // At random, so that mirrors spread over the voters.
-        let quickest = Choice::new(rand::random_range(0..servers.urls().len()));
+        let quickest = UpstreamSelector::new(rand::random_range(0..servers.urls().len()));
         Ok(Self { servers, quickest })
     }
 
@@ -43,9 +43,9 @@ impl Upstreams {
     /// Asks until one of them proves the header at `height`. Also returns the network's time, so that a mirror needs
     /// no clock of its own.
     pub async fn header(&self, height: Height) -> Result<(Header, Timestamp), Error> {
-        let phone = Phone::new(&self.servers, Limits::default());
+        let light_client = LightClient::new(&self.servers, Limits::default());
         loop {
-            match phone.header(height).await.map(|accepted| (accepted.value.into_inner(), accepted.warrant)) {
+            match light_client.header(height).await.map(|accepted| (accepted.value.into_inner(), accepted.warrant)) {
                 Ok((Some(header), warrant)) => return Ok((header, warrant.header.header().time.after(warrant.age))),
                 Ok((None, _)) => {
                     tracing::warn!("this mirror's state is at height {height}, which no upstream has reached")
@@ -59,12 +59,12 @@ impl Upstreams {
 
     /// Asks until one of them proves a recent header.
     pub async fn newest(&self) -> Result<Header, Error> {
-        let (phone, query) = (Phone::new(&self.servers, Limits::default()), Header::query(Height(0)));
-        Ok(state_sync::ask_until_proven(&phone, &query).await?.warrant.header.header().clone())
+        let (light_client, query) = (LightClient::new(&self.servers, Limits::default()), Header::query(Height(0)));
+        Ok(state_sync::ask_until_proven(&light_client, &query).await?.warrant.header.header().clone())
     }
 }
 
-impl Choice {
+impl UpstreamSelector {
     pub fn new(upstream: usize) -> Self {
         Self(Arc::new(upstream.into()))
     }

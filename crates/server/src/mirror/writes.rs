@@ -1,7 +1,7 @@
-//! Writes at a mirror. It passes each on as any phone would, and proves the receipt from its own state.
+//! Writes at a mirror. It passes each on as any client would, and proves the receipt from its own state.
 //!
 //! The service has checked the signature and the member's share, so no forgery or flood reaches a voter through here.
-//! If the upstreams will not take a write, its phone is refused too, and not left waiting for a receipt.
+//! If the upstreams will not take a write, its client is refused too, and not left waiting for a receipt.
 
 use std::{
     collections::BTreeMap,
@@ -15,23 +15,23 @@ use tokio::{
     sync::{Semaphore, mpsc},
     time::timeout,
 };
-use troth_client::{Fault, Limits, Outcome, Phone, Servers, Sighting};
+use troth_client::{Fault, LightClient, Limits, Outcome, Servers, Sighting};
 use troth_model::{SignedTransaction, TransactionId};
 
-use super::{Upstreams, upstreams::Choice};
+use super::{Upstreams, upstreams::UpstreamSelector};
 use crate::sockets;
 use troth_node::{
     Service,
-    mempool::{Pending, TICK},
+    mempool::{Mempool, TICK},
 };
 
-/// If the phone still cares after this long, it sends the transaction again.
+/// If the client still cares after this long, it sends the transaction again.
 const TRYING_TIME: Duration = Duration::from_secs(10);
 
 pub async fn relay(
     upstreams: Upstreams,
     service: Service,
-    pending: Pending,
+    mempool: Mempool,
     mut news: mpsc::Receiver<SignedTransaction>,
     sockets_max: usize,
 ) {
@@ -39,39 +39,40 @@ pub async fn relay(
     let at_once = (sockets::for_writes().min(sockets_max) / upstreams.count()).max(2);
     let (turns, mut turns_by_member) = (Arc::new(Semaphore::new(at_once)), BTreeMap::new());
     let limits = Limits { timeout: TRYING_TIME, ..Limits::default() };
-    // A phone for each write, since replies to one phone overtake each other. They share a reading, and whom to ask first.
-    let (clock, reliable) = (Arc::new(Phone::new(&upstreams.servers, limits)), Choice::new(upstreams.quickest.get()));
+    // A client for each write, since replies to one client overtake each other. They share a reading, and whom to ask first.
+    let (clock, reliable) =
+        (Arc::new(LightClient::new(&upstreams.servers, limits)), UpstreamSelector::new(upstreams.quickest.get()));
     let mut ticks = tokio::time::interval(TICK);
     loop {
         let transaction = tokio::select! {
             _ = ticks.tick() => {
-                pending.tick();
+                mempool.tick();
                 continue;
             }
             Some(transaction) = news.recv() => transaction,
         };
-        let member = pending.signer_of(transaction.id()).map(|signer| signer.member);
+        let member = mempool.signer_of(transaction.id()).map(|signer| signer.member);
         let own_turns = turns_by_member.entry(member).or_insert_with(|| Arc::new(Semaphore::new(at_once / 2))).clone();
         let (upstreams, turns) = (upstreams.clone(), turns.clone());
-        let (clock, reliable, service, pending) = (clock.clone(), reliable.clone(), service.clone(), pending.clone());
+        let (clock, reliable, service, mempool) = (clock.clone(), reliable.clone(), service.clone(), mempool.clone());
         tokio::spawn(async move {
             let Ok(_turn) = timeout(TRYING_TIME, async { (own_turns.acquire().await, turns.acquire().await) }).await
             else {
-                pending.remove([&transaction]);
+                mempool.remove([&transaction]);
                 return service.turn_away(transaction.id());
             };
             // Boxed, so that a write takes little memory while it waits for its turn.
-            let phone =
-                Box::new(Phone::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits));
-            phone.share_time(&clock);
-            phone.prefer(reliable.get());
-            let outcome = Box::pin(phone.submit(&transaction)).await;
-            // First, so that a phone which sends it again is not taken to be waiting for this attempt.
-            pending.remove([&transaction]);
+            let light_client =
+                Box::new(LightClient::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits));
+            light_client.share_time(&clock);
+            light_client.prefer(reliable.get());
+            let outcome = Box::pin(light_client.submit(&transaction)).await;
+            // First, so that a client which sends it again is not taken to be waiting for this attempt.
+            mempool.remove([&transaction]);
             match outcome {
                 Outcome::Included { warrant, .. } => {
                     reliable.set(warrant.server);
-                    clock.share_time(&phone);
+                    clock.share_time(&light_client);
                 }
                 Outcome::Expired(_) => {}
                 Outcome::Unknown(_) => service.turn_away(transaction.id()),

@@ -3,7 +3,7 @@
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use troth_client::{Call, Phone, Servers};
+use troth_client::{Call, LightClient, Servers};
 use troth_model::{Founding, Height, wire};
 
 use super::part;
@@ -102,9 +102,9 @@ async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height)
     }
     // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked first.
     // Any other could say for ever, under an old header, that the height has not been reached, so that is no answer.
-    let phone = Phone::new(peers, part::of_any_age());
-    phone.prefer(server);
-    let proven = phone.reached_header(anchor.header.height).await.ok()?;
+    let light_client = LightClient::new(peers, part::of_any_age());
+    light_client.prefer(server);
+    let proven = light_client.reached_header(anchor.header.height).await.ok()?;
     let certificate = proven.warrant.header.certificate().into();
     (proven.value.into_inner()? == anchor.header).then_some(Offer { anchor, certificate })
 }

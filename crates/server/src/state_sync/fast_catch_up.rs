@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
-use troth_client::{Phone, Servers};
+use troth_client::{LightClient, Servers};
 use troth_model::{Founding, Height};
 
 use super::{
@@ -34,7 +34,7 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Watches a running server for a replay that is not worth finishing.
-pub struct Lookout {
+pub struct CatchUpMonitor {
     pub dir: PathBuf,
     pub peers: Servers,
     pub founding: Founding,
@@ -43,7 +43,7 @@ pub struct Lookout {
     pub gain: Duration,
 }
 
-impl Lookout {
+impl CatchUpMonitor {
     /// Returns how long the replay would take, once there is a plan to [`take`] instead.
     pub async fn watch(self, has_just_fetched: bool) -> Duration {
         // A crash may have left one. Any error comes again, and is told, when a plan is saved.
@@ -118,9 +118,10 @@ async fn prepare(
     attempts: &Attempts,
 ) -> Result<(Height, bool), Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
-    let (own, phone) = (own_state(dir, limits, None).await?, Phone::new(peers, troth_client::Limits::default()));
+    let (own, light_client) =
+        (own_state(dir, limits, None).await?, LightClient::new(peers, troth_client::Limits::default()));
     let (height, history) = (plan.header.height, OwnHistory::new(&own, attempts));
-    timeout(PATIENCE, check_history(&phone, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
+    timeout(PATIENCE, check_history(&light_client, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
     let fetched = Arc::<AtomicU64>::default();
     let rows = tokio::select! {
         done = plan.download(peers, work, limits, fetched.clone(), troth_client::Limits::default()) => done?,

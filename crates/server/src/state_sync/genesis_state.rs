@@ -14,14 +14,14 @@ use tokio::{
     time::{sleep, timeout},
 };
 use troth_client::{Call, Servers};
-use troth_database::Genesis;
+use troth_database::StateBuilder;
 use troth_model::{
     Catalogue, Condition, Founding, Height, Moment, Order, Query, Reply, Request, Rows, Scan, TableId, Versions, row,
 };
 use troth_trie::DiskStore;
 use troth_verify::Piece;
 
-use super::{TimeShares, Turn, anchor, plan::NEW_BLOCK_WAIT, remove, repair::may_follow};
+use super::{PeerSelector, Turn, anchor, plan::NEW_BLOCK_WAIT, remove, repair::may_follow};
 use troth_node::{Error, Limits};
 
 /// How long a peer has for one page, at first and at most. It doubles whenever that peer runs out of time.
@@ -43,15 +43,20 @@ pub async fn offered(peers: &Servers, founding: Option<&Founding>, least: Height
 }
 
 /// Empties the folder `work`, and sorts all the rows for a state in it.
-pub async fn download(peers: &Servers, founding: &Founding, work: &Path, limits: &Limits) -> Result<Genesis, Error> {
+pub async fn download(
+    peers: &Servers,
+    founding: &Founding,
+    work: &Path,
+    limits: &Limits,
+) -> Result<StateBuilder, Error> {
     tracing::info!("fetching the first state from peers");
-    let catalogue = troth_client::Phone::new(peers, troth_client::Limits::default()).catalogue();
+    let catalogue = troth_client::LightClient::new(peers, troth_client::Limits::default()).catalogue();
     remove(work)?;
-    let mut genesis = Genesis::new(Arc::new(DiskStore::open(&work.join("state"))?), (*catalogue).clone(), work)?;
+    let mut genesis = StateBuilder::new(Arc::new(DiskStore::open(&work.join("state"))?), (*catalogue).clone(), work)?;
     genesis.limit_memory(limits.memory_bytes);
     let validators = peers.urls().len().min(founding.committee.0.len());
     let (mut shares, mut patience, began) =
-        (TimeShares::new(validators), vec![PAGE_WAITS.0; validators], Instant::now());
+        (PeerSelector::new(validators), vec![PAGE_WAITS.0; validators], Instant::now());
     for mut scan in whole_tables(&catalogue) {
         loop {
             let turn @ Turn { peer, .. } = shares.begin(began.elapsed());
@@ -82,7 +87,7 @@ pub fn whole_tables(catalogue: &Catalogue) -> Vec<Scan> {
     (0..).map(TableId).zip(catalogue.tables()).map(whole).collect()
 }
 
-pub fn restore(genesis: &mut Genesis, table: TableId, page: &Piece) -> Result<(), Error> {
+pub fn restore(genesis: &mut StateBuilder, table: TableId, page: &Piece) -> Result<(), Error> {
     Ok(page.rows.iter().try_for_each(|values| genesis.restore(table, &row::encode(&row::cells(values))))?)
 }
 

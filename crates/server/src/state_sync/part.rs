@@ -15,14 +15,14 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{sync::mpsc, task::block_in_place};
-use troth_client::{Accepted, Limits, Phone, Servers};
+use troth_client::{Accepted, LightClient, Limits, Servers};
 use troth_model::{
     Catalogue, ColumnId, Comparison, Condition, Cursor, Height, Measure, Moment, Order, Query, Rows, Scan, TableId,
     Tally, Totals, Value, Versions, row,
 };
-use troth_verify::{Findings, Verified};
+use troth_verify::{ScanResults, Verified};
 
-use super::{TimeShares, frames::FrameFile};
+use super::{PeerSelector, frames::FrameFile};
 use crate::folder::cannot;
 use edges::Extent;
 use scale::Scale;
@@ -66,7 +66,7 @@ pub struct Sink {
 #[derive(Clone)]
 pub struct Sources {
     peers: Servers,
-    shares: Arc<Mutex<TimeShares>>,
+    shares: Arc<Mutex<PeerSelector>>,
     began: Instant,
     /// How often the size of the next piece is halved.
     halvings: Arc<AtomicU8>,
@@ -74,27 +74,27 @@ pub struct Sources {
 
 impl Sources {
     pub fn new(peers: &Servers) -> Self {
-        let shares = Arc::new(TimeShares::new(peers.urls().len()).into());
+        let shares = Arc::new(PeerSelector::new(peers.urls().len()).into());
         Self { peers: peers.clone(), shares, began: Instant::now(), halvings: Arc::default() }
     }
 
     /// Also returns how often the size of the piece was halved.
-    async fn ask(&self, phone: &Phone, height: Height, scan: Scan) -> Result<(Findings, u8), Error> {
+    async fn ask(&self, light_client: &LightClient, height: Height, scan: Scan) -> Result<(ScanResults, u8), Error> {
         let turn = self.shares.lock().begin(self.began.elapsed());
-        phone.prefer(turn.peer);
+        light_client.prefer(turn.peer);
         let query = &Query { as_of: Moment::Height(height), scans: vec![scan] };
-        let (accepted, halvings) = until_proven(|| self.ask_once(phone, query)).await?;
+        let (accepted, halvings) = until_proven(|| self.ask_once(light_client, query)).await?;
         self.shares.lock().end(turn, accepted.warrant.server, self.began.elapsed());
         Ok((accepted.value.into_inner(), halvings))
     }
 
     async fn ask_once(
         &self,
-        phone: &Phone,
+        light_client: &LightClient,
         query: &Query,
-    ) -> Result<(Accepted<Verified<Findings>>, u8), troth_client::Error> {
+    ) -> Result<(Accepted<Verified<ScanResults>>, u8), troth_client::Error> {
         let (halvings, began) = (self.halvings.load(Ordering::Relaxed), Instant::now());
-        let result = phone.ask_halved(query, halvings).await;
+        let result = light_client.ask_halved(query, halvings).await;
         let halve = |times: u8| _ = self.halvings.fetch_max(HALVINGS_MAX.min(halvings + times), Ordering::Relaxed);
         match &result {
             Err(troth_client::Error::Timeout(_)) => halve(HALVINGS_AFTER_TIMEOUT),
@@ -114,13 +114,15 @@ impl Part {
     /// Parts that cover every table, and about how many rows they hold. Cuts in poor places cost only time.
     /// It counts its queries in `answered`.
     pub async fn all(
-        phone: &Phone,
+        light_client: &LightClient,
         catalogue: &Catalogue,
         height: Height,
         answered: &AtomicU64,
     ) -> Result<(Vec<Self>, u64), Error> {
         let ask = |scan| async move {
-            ask(phone, Moment::Height(height), scan).await.inspect(|_| _ = answered.fetch_add(1, Ordering::Relaxed))
+            ask(light_client, Moment::Height(height), scan)
+                .await
+                .inspect(|_| _ = answered.fetch_add(1, Ordering::Relaxed))
         };
         let (mut parts, mut rows) = (Vec::new(), 0);
         for (id, table) in (0..).map(TableId).zip(catalogue.tables()) {
@@ -165,13 +167,13 @@ impl Part {
         let rows = Some(Rows { order: self.order.clone(), limit: None });
         let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition.clone()) };
         let mut file = on_disk(|| FrameFile::open(&path, seed)).await.map_err(cannot("open", &path))?;
-        let mut phone = Phone::new(&sources.peers, limits);
+        let mut light_client = LightClient::new(&sources.peers, limits);
         loop {
             let stored = on_disk(|| file.read()).await.map_err(cannot("read", &path))?;
             let mut piece = match stored {
                 Some(piece) => piece,
                 None => {
-                    let piece = self.next_piece(&sources, &mut phone, &mut limits, height, &scan).await?;
+                    let piece = self.next_piece(&sources, &mut light_client, &mut limits, height, &scan).await?;
                     on_disk(|| file.append(&piece)).await.map_err(cannot("write", &path))?;
                     piece
                 }
@@ -190,7 +192,7 @@ impl Part {
     async fn next_piece(
         &self,
         sources: &Sources,
-        phone: &mut Phone,
+        light_client: &mut LightClient,
         limits: &mut Limits,
         height: Height,
         scan: &Scan,
@@ -198,23 +200,23 @@ impl Part {
         loop {
             if sources.halvings.load(Ordering::Relaxed) > 0 && limits.patience < SLOW_LINK_PATIENCE {
                 limits.patience = SLOW_LINK_PATIENCE;
-                *phone = Phone::new(&sources.peers, *limits);
+                *light_client = LightClient::new(&sources.peers, *limits);
             }
-            let (mut found, halvings) = sources.ask(phone, height, scan.clone()).await?;
+            let (mut found, halvings) = sources.ask(light_client, height, scan.clone()).await?;
             let found = found.pieces.remove(0);
             // An honest peer cuts along the primary key, and beyond the last cursor. Any other cursor would make every
             // later piece costlier, so another peer is drawn.
             let is_next = |end: &Cursor| end.order == self.order && scan.after.iter().all(|last| end.passes(last));
             if !found.end.iter().all(is_next) {
                 *limits = more_patient(*limits);
-                *phone = Phone::new(&sources.peers, *limits);
+                *light_client = LightClient::new(&sources.peers, *limits);
                 continue;
             }
             let rows: Vec<_> = found.rows.into_iter().map(|values| row::encode(&row::cells(&values))).collect();
             // Otherwise one peer could hold up the part with pieces that are true but nearly empty.
             if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN >> halvings && found.end.is_some() {
                 *limits = more_patient(*limits);
-                *phone = Phone::new(&sources.peers, *limits);
+                *light_client = LightClient::new(&sources.peers, *limits);
             }
             return Ok(Piece { rows, end: found.end });
         }
@@ -233,7 +235,7 @@ pub fn of_any_age() -> Limits {
     Limits { undated: true, ..Limits::default() }
 }
 
-/// A new phone asks further peers as soon as the first is late, and takes the first reply. An empty piece is quick to
+/// A new client asks further peers as soon as the first is late, and takes the first reply. An empty piece is quick to
 /// make, so a liar would win every such race. Each piece of little use therefore doubles the first peer's head start.
 pub fn more_patient(limits: Limits) -> Limits {
     Limits { patience: PATIENCE_MAX.min(2 * limits.patience), ..limits }
@@ -247,23 +249,26 @@ pub fn survey(table: TableId, column: Option<ColumnId>) -> Scan {
 }
 
 /// How many rows a [`survey`] of a column found, and its least and greatest values, unless it found no row.
-fn extremes(found: &Findings) -> Option<(u64, &Value, &Value)> {
+fn extremes(found: &ScanResults) -> Option<(u64, &Value, &Value)> {
     let all = found.pieces[0].groups.values().next()?;
     let [Tally::Min(least), Tally::Max(greatest)] = &all.tallies[..] else { return None };
     Some((all.rows, least, greatest))
 }
 
-fn extent(found: &Findings, scale: &Scale) -> Option<Extent> {
+fn extent(found: &ScanResults, scale: &Scale) -> Option<Extent> {
     let (rows, least, greatest) = extremes(found)?;
     Some(Extent { rows, least: scale.position_of(least)?, greatest: scale.position_of(greatest)? })
 }
 
-pub async fn ask(phone: &Phone, as_of: Moment, scan: Scan) -> Result<Verified<Findings>, Error> {
-    Ok(ask_until_proven(phone, &Query { as_of, scans: vec![scan] }).await?.value)
+pub async fn ask(light_client: &LightClient, as_of: Moment, scan: Scan) -> Result<Verified<ScanResults>, Error> {
+    Ok(ask_until_proven(light_client, &Query { as_of, scans: vec![scan] }).await?.value)
 }
 
-pub async fn ask_until_proven(phone: &Phone, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
-    until_proven(|| phone.ask(query)).await
+pub async fn ask_until_proven(
+    light_client: &LightClient,
+    query: &Query,
+) -> Result<Accepted<Verified<ScanResults>>, Error> {
+    until_proven(|| light_client.ask(query)).await
 }
 
 async fn until_proven<T, F: Future<Output = Result<T, troth_client::Error>>>(ask: impl Fn() -> F) -> Result<T, Error> {

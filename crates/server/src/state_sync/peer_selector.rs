@@ -8,8 +8,8 @@ use std::time::Duration;
 /// What a request counts as while it is under way, beside its age. It spreads requests that begin together.
 const DEPOSIT: Duration = Duration::from_millis(100);
 
-/// All times are by one steady clock.
-pub struct TimeShares {
+/// All times are by one monotonic clock.
+pub struct PeerSelector {
     /// By peer, the time that its finished requests took.
     spent: Vec<Duration>,
     open: Vec<Turn>,
@@ -22,7 +22,7 @@ pub struct Turn {
     began: Duration,
 }
 
-impl TimeShares {
+impl PeerSelector {
     pub fn new(peers: usize) -> Self {
         Self { spent: vec![Duration::ZERO; peers], open: Vec::new() }
     }
@@ -51,7 +51,7 @@ impl TimeShares {
 
 #[test]
 fn requests_that_hang_take_no_more_than_their_peers_share_of_the_lanes() {
-    let (mut shares, step) = (TimeShares::new(4), Duration::from_millis(50));
+    let (mut shares, step) = (PeerSelector::new(4), Duration::from_millis(50));
     let mut lanes = Vec::from_iter((0..8).map(|_| shares.begin(Duration::ZERO)));
     for now in (1..180).map(|steps| steps * step) {
         for lane in lanes.iter_mut().filter(|lane| lane.peer != 0) {

@@ -14,8 +14,8 @@ use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
 };
-use troth_client::{Phone, Servers};
-use troth_database::{Genesis, GenesisError};
+use troth_client::{LightClient, Servers};
+use troth_database::{StateBuilder, StateBuilderError};
 use troth_model::{Catalogue, Founding, Header, Height, Moment, wire};
 use troth_trie::DiskStore;
 use xxhash_rust::xxh3::xxh3_64;
@@ -69,16 +69,16 @@ impl Plan {
         least: Height,
         own: &OwnHistory,
     ) -> Result<Self, Error> {
-        let phone = Phone::new(peers, troth_client::Limits::default());
-        let mut newest = new_block(&phone).await?;
+        let light_client = LightClient::new(peers, troth_client::Limits::default());
+        let mut newest = new_block(&light_client).await?;
         while founding.is_none() && newest.height < least {
-            newest = new_block(&phone).await?;
+            newest = new_block(&light_client).await?;
         }
         let offer = match founding {
             Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
             None => Offer { anchor: Anchor { header: newest, finalization: Vec::new() }, certificate: Vec::new() },
         };
-        Self::at(&phone, offer, least, own, &AtomicU64::new(0)).await
+        Self::at(&light_client, offer, least, own, &AtomicU64::new(0)).await
     }
 
     /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
@@ -106,27 +106,27 @@ impl Plan {
         own: &OwnHistory,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
-        let (phone, no_rows) = (Phone::new(peers, part::of_any_age()), AtomicU64::new(0));
+        let (light_client, no_rows) = (LightClient::new(peers, part::of_any_age()), AtomicU64::new(0));
         loop {
             let height = offer.height();
             offer = tokio::select! {
-                plan = Self::at(&phone, offer, least, own, answered) => return plan,
+                plan = Self::at(&light_client, offer, least, own, answered) => return plan,
                 lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
             };
         }
     }
 
     async fn at(
-        phone: &Phone,
+        light_client: &LightClient,
         offer: Offer,
         least: Height,
         own: &OwnHistory,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
-        let catalogue = phone.catalogue();
-        let (parts, rows) = Part::all(phone, &catalogue, header.height, answered).await?;
-        check_history(phone, own, header.height).await?;
+        let catalogue = light_client.catalogue();
+        let (parts, rows) = Part::all(light_client, &catalogue, header.height, answered).await?;
+        check_history(light_client, own, header.height).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
     }
 
@@ -156,7 +156,7 @@ impl Plan {
         limits: &Limits,
         fetched: Arc<AtomicU64>,
         asking: troth_client::Limits,
-    ) -> Result<Genesis, Error> {
+    ) -> Result<StateBuilder, Error> {
         tracing::info!(height = %self.header.height, rows = self.rows, parts = self.parts.len(), "fetching a snapshot from peers");
         let mut genesis = self.empty_state(work)?;
         genesis.limit_memory(limits.memory_bytes);
@@ -179,11 +179,12 @@ impl Plan {
         tokio::select! { done = both => done.map(|(genesis, ())| genesis), never = report => never }
     }
 
-    fn empty_state(&self, work: &Path) -> Result<Genesis, Error> {
+    fn empty_state(&self, work: &Path) -> Result<StateBuilder, Error> {
         let built = work.join("state");
         remove(&built)?;
-        let catalogue = Catalogue::decode(&self.catalogue).map_err(|damage| GenesisError::Rule(damage.to_string()))?;
-        Ok(Genesis::new(Arc::new(DiskStore::open(&built)?), catalogue, work)?)
+        let catalogue =
+            Catalogue::decode(&self.catalogue).map_err(|damage| StateBuilderError::Rule(damage.to_string()))?;
+        Ok(StateBuilder::new(Arc::new(DiskStore::open(&built)?), catalogue, work)?)
     }
 
     async fn fetch_parts(
@@ -214,7 +215,7 @@ impl Plan {
     }
 
     /// Builds and saves the state in `work`, from what [`Self::download`] returned.
-    pub async fn build(self, mut genesis: Genesis, work: PathBuf) -> Result<(), Error> {
+    pub async fn build(self, mut genesis: StateBuilder, work: PathBuf) -> Result<(), Error> {
         tracing::info!("fetched all rows");
         let tenths_told = AtomicU64::new(0);
         genesis.on_progress(move |done, all| {
@@ -225,7 +226,7 @@ impl Plan {
         blocking(move || {
             let outcome = genesis.finish_with_certificate(&self.header, &self.finalization, &self.certificate);
             // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
-            if matches!(outcome, Err(GenesisError::Rule(_))) {
+            if matches!(outcome, Err(StateBuilderError::Rule(_))) {
                 remove(&work.join(FILE_NAME))?;
             }
             Ok(outcome.map(drop)?)
@@ -235,18 +236,18 @@ impl Plan {
 }
 
 /// Fails if the peers that offer a snapshot at `height` have another history.
-pub async fn check_history(phone: &Phone, own: &OwnHistory, height: Height) -> Result<(), Error> {
+pub async fn check_history(light_client: &LightClient, own: &OwnHistory, height: Height) -> Result<(), Error> {
     for block in own.blocks_for(height) {
-        check_block(phone, block).await?;
+        check_block(light_client, block).await?;
     }
     Ok(())
 }
 
 /// Waits until the peers prove their header at the height of `own`, and fails if that is of another block.
-async fn check_block(phone: &Phone, own: FinalBlock) -> Result<(), Error> {
+async fn check_block(light_client: &LightClient, own: FinalBlock) -> Result<(), Error> {
     loop {
         // An old reply truly says that there is no such block yet, and a liar could replay one sooner than any peer answers.
-        match phone.reached_header(own.height).await.map(|accepted| accepted.value.into_inner()) {
+        match light_client.reached_header(own.height).await.map(|accepted| accepted.value.into_inner()) {
             Ok(proven) => return Error::unless_same_hash(own, proven.expect("the height has been reached").block),
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
             Err(error) => tracing::warn!(
@@ -260,12 +261,12 @@ async fn check_block(phone: &Phone, own: FinalBlock) -> Result<(), Error> {
 
 /// Waits for a block that is dated after this moment, and so is later than any that this server's log has delivered.
 /// The peers say what time it is, since this machine's clock may be wrong.
-pub async fn new_block(phone: &Phone) -> Result<Header, Error> {
+pub async fn new_block(light_client: &LightClient) -> Result<Header, Error> {
     let mut began = None;
     loop {
-        let found = part::ask(phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
+        let found = part::ask(light_client, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
         if began.is_none() {
-            began = phone.time().await.ok();
+            began = light_client.time().await.ok();
         }
         if began.is_some_and(|began| found.header().header().time > began) {
             return Ok(found.header().header().clone());
@@ -283,8 +284,9 @@ pub async fn no_help(peers: &Servers, founding: Option<&Founding>, least: Height
 
 /// Takes [`HELP_WAIT`] to tell.
 async fn stands_still(peers: &Servers) -> bool {
-    let phone = Phone::new(peers, troth_client::Limits::default());
-    let (new, ()) = tokio::join!(tokio::time::timeout(HELP_WAIT, new_block(&phone)), tokio::time::sleep(HELP_WAIT));
+    let light_client = LightClient::new(peers, troth_client::Limits::default());
+    let (new, ()) =
+        tokio::join!(tokio::time::timeout(HELP_WAIT, new_block(&light_client)), tokio::time::sleep(HELP_WAIT));
     !matches!(new, Ok(Ok(_)))
 }
 

@@ -9,7 +9,7 @@
 
 use commonware_runtime::{Runner, tokio as engine};
 use std::{fs, path::Path, sync::Arc};
-use troth_database::{Database, Genesis, ProveError, StoreError};
+use troth_database::{Database, ProveError, StateBuilder, StoreError};
 use troth_model::{Founding, Header, HeaderId, Height, Moment, Query, Reply, Request, wire::Reader};
 use troth_trie::DiskStore;
 use troth_verify::Validators;
@@ -21,7 +21,9 @@ use crate::{
     genesis::{copy_tree, sync_tree},
     ownership,
 };
-use troth_node::{Anchor, Error, Limits, block::Block, consensus::Seat, execution::Replica, server::check_network};
+use troth_node::{
+    Anchor, Error, Limits, block::Block, consensus::ConsensusContext, execution::Replica, server::check_network,
+};
 
 type Archives = troth_node::consensus::Archives<engine::Context>;
 
@@ -48,7 +50,7 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
     let has_folder = exists(&data)?;
     // Only the volume for the data may have the room.
     let work = if has_folder { &data } else { dir }.join(REBUILDING);
-    let seat = Seat::new(founding, &key, settings.timing, limits)?;
+    let seat = ConsensusContext::new(founding, &key, settings.timing, limits)?;
     remove(&work)?;
     let rebuilt = rebuild(backup, &work, founding, &seat, &limits).and_then(|rebuilt| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
@@ -61,7 +63,13 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
     rebuilt.and_then(|rebuilt| remove(&work).map(|()| rebuilt)).inspect_err(|_| drop(remove(&work)))
 }
 
-fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits: &Limits) -> Result<Rebuilt, Error> {
+fn rebuild(
+    backup: &Path,
+    work: &Path,
+    founding: &Founding,
+    seat: &ConsensusContext,
+    limits: &Limits,
+) -> Result<Rebuilt, Error> {
     // Opening a state or a log can change it, so both are copied.
     let (old_state, old_log) = (work.join("old-state"), work.join("old-log"));
     fs::create_dir_all(&old_state).map_err(cannot("create", &old_state))?;
@@ -91,7 +99,8 @@ fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits:
     let is_proven = certified >= backup_height;
 
     let (new_state, new_log) = (work.join(STATE), work.join(LOG));
-    let mut genesis = Genesis::new(Arc::new(DiskStore::open(&new_state)?), replica.state().catalogue().clone(), work)?;
+    let mut genesis =
+        StateBuilder::new(Arc::new(DiskStore::open(&new_state)?), replica.state().catalogue().clone(), work)?;
     genesis.limit_memory(limits.memory_bytes);
     copy_rows(&replica, anchor.header.height, &mut genesis)?;
     drop((replica, database));
@@ -104,7 +113,11 @@ fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits:
     Ok(Rebuilt { header: anchor.header, backup_height, is_proven })
 }
 
-fn with_log<T>(folder: &Path, seat: &Seat, work: impl AsyncFnOnce(Archives) -> Result<T, Error>) -> Result<T, Error> {
+fn with_log<T>(
+    folder: &Path,
+    seat: &ConsensusContext,
+    work: impl AsyncFnOnce(Archives) -> Result<T, Error>,
+) -> Result<T, Error> {
     let (config, mut ended) = (engine::Config::new().with_storage_directory(folder), None);
     let work = async |runtime| work(Archives::open(&runtime, seat).await?).await;
     diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(work)))?;
@@ -172,7 +185,7 @@ fn certified_height(
 }
 
 /// Reads every version of every row as of `height`, by the queries that a state sync sends.
-fn copy_rows(replica: &Replica, height: Height, genesis: &mut Genesis) -> Result<(), Error> {
+fn copy_rows(replica: &Replica, height: Height, genesis: &mut StateBuilder) -> Result<(), Error> {
     let (header, state) = (replica.header(), replica.state());
     let (head, catalogue) = (Reply::head(header, &[]), state.catalogue());
     for mut scan in genesis_state::whole_tables(catalogue) {

@@ -23,7 +23,7 @@ use tokio::{
     task::block_in_place,
     time::{sleep, timeout},
 };
-use troth_client::{Call, Limits, Phone, Servers};
+use troth_client::{Call, LightClient, Limits, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
 use troth_model::{Catalogue, Cursor, Founding, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
 use troth_trie::DiskStore;
@@ -115,7 +115,7 @@ pub async fn repair(
             &ended
         {
             tracing::info!("the repair will be given up once peers prove a new block, because {why}");
-            plan::new_block(&Phone::new(peers, Limits::default())).await?;
+            plan::new_block(&LightClient::new(peers, Limits::default())).await?;
         }
         ended
     };
@@ -166,13 +166,14 @@ struct Fetcher<'a> {
 impl Fetcher<'_> {
     /// The segment's own seal vouches for the rows, so a header of any age will do. A repair therefore also works while
     /// the chain stands still for want of this server.
-    fn phone(&self, limits: Limits) -> Phone {
-        Phone::new(self.peers, Limits { undated: true, ..limits })
+    fn light_client(&self, limits: Limits) -> LightClient {
+        LightClient::new(self.peers, Limits { undated: true, ..limits })
     }
 
     /// Peers that are down are a reason to wait, since a state sync would need them too. Returns one peer's newest height.
     async fn wait_for(&self, moment: Moment) -> Result<Height, Error> {
-        let found = part::ask(&self.phone(Limits::default()), moment, part::survey(system::keys::TABLE, None)).await?;
+        let found =
+            part::ask(&self.light_client(Limits::default()), moment, part::survey(system::keys::TABLE, None)).await?;
         Ok(found.header().header().height)
     }
 
@@ -295,9 +296,9 @@ impl Fetcher<'_> {
         let (mut lost, mut limits) = (Vec::new(), Limits::default());
         loop {
             // Each page draws its own peer.
-            let phone = self.phone(limits);
+            let light_client = self.light_client(limits);
             limits = part::more_patient(limits);
-            let accepted = timeout(PAGE_WAIT, part::ask_until_proven(&phone, &query)).await;
+            let accepted = timeout(PAGE_WAIT, part::ask_until_proven(&light_client, &query)).await;
             let accepted = accepted.map_err(|_| RepairError::Unanswered)??;
             self.wire_bytes.fetch_add(accepted.warrant.wire_bytes, Relaxed);
             let page = accepted.value.into_inner().pieces.remove(0);
@@ -305,7 +306,7 @@ impl Fetcher<'_> {
             if self.rows.fetch_add(cost, Relaxed) + cost > self.rows_max {
                 return Err(RepairError::TooManyRows);
             }
-            if page.end.as_ref().is_some_and(|end| !may_follow(end, &query.scans[0], &phone.catalogue())) {
+            if page.end.as_ref().is_some_and(|end| !may_follow(end, &query.scans[0], &light_client.catalogue())) {
                 continue;
             }
             lost.extend(self.lost_among(&page.rows, damage));

@@ -21,14 +21,14 @@ fn founded() -> TempDir {
 }
 
 fn allows_second_history(dir: &Path) -> bool {
-    Voted::read(dir).unwrap().allows_second_history()
+    VoteRecordFolder::read(dir).unwrap().allows_second_history()
 }
 
 /// What a start finds. It then casts a vote in each of `views`.
 fn start(root: &TempDir, views: &[u64]) -> VoteRecord {
     let dir = root.path().join("net/server");
     let _claim = Claim::take(&dir).unwrap();
-    let (mut voted, found) = Voted::open(&dir, false).unwrap();
+    let (mut voted, found) = VoteRecordFolder::open(&dir, false).unwrap();
     views.iter().for_each(|&view| voted.record(vote(view)).unwrap());
     found
 }
@@ -104,7 +104,7 @@ fn nor_does_that_copy_once_the_old_folder_has_voted_again() {
 fn a_word_overrules_a_note_for_good() {
     let root = founded();
     start(&root, &[1, 2]);
-    let mut voted = Voted::read(&root.path().join("net/server")).unwrap();
+    let mut voted = VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     voted.note.take().unwrap().write((0, 0));
     voted.write(vote(2), true).unwrap();
     assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
@@ -124,11 +124,14 @@ fn the_record_outlasts_its_data_and_ordinary_work_around_it() {
 fn a_known_takeover_outlasts_votes_and_the_data_and_is_no_ground_for_doubt() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let mut voted = Voted::open(&dir, false).unwrap().0;
+    let mut voted = VoteRecordFolder::open(&dir, false).unwrap().0;
     [7, 12].into_iter().for_each(|view| voted.record_takeover(view).unwrap());
     voted.record_doubt().and_then(|()| voted.record(vote(13))).unwrap();
     shell(&root, "rm -r net/server/data");
-    assert_eq!((start(&root, &[]), Voted::read(&dir).unwrap().takeover()), (VoteRecord::Last(vote(13)), Some(12)));
+    assert_eq!(
+        (start(&root, &[]), VoteRecordFolder::read(&dir).unwrap().takeover()),
+        (VoteRecord::Last(vote(13)), Some(12))
+    );
 }
 
 #[test]
@@ -147,16 +150,16 @@ fn a_folder_that_is_copied_or_renamed_before_its_first_start_has_no_record() {
 fn where_every_start_is_a_restore_a_word_holds_for_one_start() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let start = || Voted::open(&dir, true).unwrap().1;
+    let start = || VoteRecordFolder::open(&dir, true).unwrap().1;
     assert_eq!(start(), VoteRecord::Doubtful);
-    Voted::read(&dir).unwrap().write(vote(5), true).unwrap();
+    VoteRecordFolder::read(&dir).unwrap().write(vote(5), true).unwrap();
     assert_eq!([start(), start()], [VoteRecord::Last(vote(5)), VoteRecord::Doubtful]);
 }
 
 #[test]
 fn a_bound_on_liars_lasts_until_the_next_vote_and_no_copy_keeps_it() {
     let root = founded();
-    let read = || Voted::read(&root.path().join("net/server")).unwrap();
+    let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     start(&root, &[1, 2]);
     read().write(vote(2), true).unwrap();
     [0, 1].into_iter().for_each(|liars| read().bound_liars(liars).unwrap());
@@ -176,11 +179,11 @@ fn a_bound_on_liars_lasts_until_the_next_vote_and_no_copy_keeps_it() {
 fn so_does_the_word_for_a_second_history() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let give = || Voted::read(&dir).unwrap().write_bound(SECOND_HISTORY).unwrap();
+    let give = || VoteRecordFolder::read(&dir).unwrap().write_bound(SECOND_HISTORY).unwrap();
     start(&root, &[1, 2]);
     give();
     assert_eq!((start(&root, &[]), allows_second_history(&dir)), (VoteRecord::Last(vote(2)), true));
-    assert_eq!(Voted::read(&dir).unwrap().liars_max(), None);
+    assert_eq!(VoteRecordFolder::read(&dir).unwrap().liars_max(), None);
     shell(&root, "cp -a net/server old");
     start(&root, &[3]);
     assert!(!allows_second_history(&dir));
@@ -198,7 +201,7 @@ fn so_does_the_word_for_a_second_history() {
 fn taking_back_the_word_for_a_second_history_leaves_a_doubt() {
     for starts_between in [false, true] {
         let root = founded();
-        let read = || Voted::read(&root.path().join("net/server")).unwrap();
+        let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
         start(&root, &[1, 2]);
         read().vouch(true).unwrap();
         if starts_between {
@@ -213,7 +216,7 @@ fn taking_back_the_word_for_a_second_history_leaves_a_doubt() {
 #[test]
 fn a_plain_vouching_does_not_replace_the_word_for_a_second_history() {
     let root = founded();
-    let read = || Voted::read(&root.path().join("net/server")).unwrap();
+    let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     start(&root, &[1, 2]);
     read().vouch(true).unwrap();
     assert!(read().vouch(false).unwrap_err().to_string().contains("troth disk restored"));
@@ -224,7 +227,7 @@ fn a_plain_vouching_does_not_replace_the_word_for_a_second_history() {
 #[test]
 fn nor_does_a_folder_that_is_moved_aside_and_put_back() {
     let root = founded();
-    let read = || Voted::read(&root.path().join("net/server")).unwrap();
+    let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     start(&root, &[1, 2]);
     read().bound_liars(0).unwrap();
     shell(&root, "mv net/server old; cp -a old net/server");
@@ -240,8 +243,8 @@ fn nor_does_a_folder_that_is_moved_aside_and_put_back() {
 fn where_every_start_is_a_restore_a_bound_holds_for_one_start() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let start = || Voted::open(&dir, true).unwrap().0.liars_max();
-    Voted::read(&dir).unwrap().bound_liars(0).unwrap();
+    let start = || VoteRecordFolder::open(&dir, true).unwrap().0.liars_max();
+    VoteRecordFolder::read(&dir).unwrap().bound_liars(0).unwrap();
     assert_eq!([start(), start()], [Some(0), None]);
 }
 
@@ -256,12 +259,12 @@ fn a_second_raises_the_record_and_ends_neither_a_doubt_nor_a_bound() {
     for (loss, record) in stories {
         let root = founded();
         let dir = root.path().join("net/server");
-        let read = || Voted::read(&dir).unwrap();
+        let read = || VoteRecordFolder::read(&dir).unwrap();
         start(&root, &[1, 2]);
         shell(&root, loss);
         start(&root, &[]);
         read().bound_liars(0).unwrap();
-        let mut voted = Voted::open(&dir, false).unwrap().0;
+        let mut voted = VoteRecordFolder::open(&dir, false).unwrap().0;
         [6, 7, 6].into_iter().for_each(|view| voted.record_second(vote(view)).unwrap());
         assert_eq!((start(&root, &[]), read().liars_max()), (record, Some(0)), "{loss}");
         assert_eq!(read().genuine().map(|(_, mark)| mark.vote), Some(vote(7)), "{loss}");
@@ -277,17 +280,17 @@ fn a_second_raises_the_record_and_ends_neither_a_doubt_nor_a_bound() {
 fn no_rollback_brings_back_a_word_that_a_start_has_used() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let mark = || Voted::read(&dir).unwrap().genuine().unwrap().0.to_owned();
-    Voted::read(&dir).unwrap().write(vote(5), true).unwrap();
+    let mark = || VoteRecordFolder::read(&dir).unwrap().genuine().unwrap().0.to_owned();
+    VoteRecordFolder::read(&dir).unwrap().write(vote(5), true).unwrap();
     let snapshot = mark();
-    let (mut voted, found) = Voted::open(&dir, true).unwrap();
+    let (mut voted, found) = VoteRecordFolder::open(&dir, true).unwrap();
     assert_eq!(found, VoteRecord::Last(vote(5)));
     voted.record(vote(9)).unwrap();
     // Nor does a later word count for the older disk.
     for is_vouched_again in [false, true] {
-        Voted::read(&dir).unwrap().write(vote(9), is_vouched_again).unwrap();
+        VoteRecordFolder::read(&dir).unwrap().write(vote(9), is_vouched_again).unwrap();
         fs::rename(mark(), &snapshot).unwrap();
-        assert_eq!(Voted::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
+        assert_eq!(VoteRecordFolder::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
     }
 }
 
@@ -295,12 +298,12 @@ fn no_rollback_brings_back_a_word_that_a_start_has_used() {
 fn no_rollback_brings_back_a_bound_that_a_start_has_used() {
     let root = founded();
     let dir = root.path().join("net/server");
-    Voted::read(&dir).unwrap().bound_liars(0).unwrap();
+    VoteRecordFolder::read(&dir).unwrap().bound_liars(0).unwrap();
     shell(&root, "mkdir snapshot; mv net/server/voted/liars-* snapshot");
-    Voted::open(&dir, true).unwrap();
+    VoteRecordFolder::open(&dir, true).unwrap();
     shell(&root, "mv snapshot/* net/server/voted");
-    assert_eq!(Voted::read(&dir).unwrap().liars_max(), Some(0));
-    assert_eq!(Voted::open(&dir, true).unwrap().0.liars_max(), None);
+    assert_eq!(VoteRecordFolder::read(&dir).unwrap().liars_max(), Some(0));
+    assert_eq!(VoteRecordFolder::open(&dir, true).unwrap().0.liars_max(), None);
 }
 
 fn give_key(dir: &Path) {
@@ -321,7 +324,7 @@ fn founded_with_key() -> TempDir {
 fn an_unused_word_does_not_overrule_the_note_of_a_copy_that_has_run_since() {
     let (root, elsewhere) = (founded_with_key(), TempDir::new().unwrap());
     start(&root, &[1, 2]);
-    Voted::read(&root.path().join("net/server")).unwrap().write(vote(2), true).unwrap();
+    VoteRecordFolder::read(&root.path().join("net/server")).unwrap().write(vote(2), true).unwrap();
     shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
     start(&elsewhere, &[3]);
     assert_eq!(start(&root, &[]), VoteRecord::Doubtful);
@@ -342,9 +345,9 @@ fn what_root_says_of_a_server_is_left_to_the_servers_user() {
         let root = TempDir::new().unwrap();
         shell(&root, "mkdir server; chown 65534 server");
         let dir = root.path().join("server");
-        Voted::read(&dir).unwrap().bound_liars(0).unwrap();
+        VoteRecordFolder::read(&dir).unwrap().bound_liars(0).unwrap();
         shell(&root, "test -z \"$(find server -type d ! -user 65534)\"");
-        assert_eq!(Voted::open(&dir, true).unwrap().0.liars_max(), Some(0));
+        assert_eq!(VoteRecordFolder::open(&dir, true).unwrap().0.liars_max(), Some(0));
     }
 }
 
@@ -353,11 +356,11 @@ fn what_root_says_of_a_server_is_left_to_the_servers_user() {
 fn nothing_in_shared_memory_can_block_a_vouching() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let mut voted = Voted::read(&dir).unwrap();
+    let mut voted = VoteRecordFolder::read(&dir).unwrap();
     let token = voted.vouch_token.path.clone();
     fs::create_dir(&token).unwrap();
     voted.write(vote(5), true).unwrap();
-    let found = Voted::open(&dir, true).unwrap().1;
+    let found = VoteRecordFolder::open(&dir, true).unwrap().1;
     fs::remove_dir(token).unwrap();
     assert_eq!(found, VoteRecord::Last(vote(5)), "a stranger has blocked the vouching");
 }
@@ -367,7 +370,7 @@ fn nothing_in_shared_memory_can_block_a_vouching() {
 fn no_link_brings_back_a_token_that_a_start_has_used() {
     let root = founded();
     let dir = root.path().join("net/server");
-    let mut voted = Voted::read(&dir).unwrap();
+    let mut voted = VoteRecordFolder::read(&dir).unwrap();
     voted.write(vote(5), true).unwrap();
     let snapshot = voted.genuine().unwrap().0.to_owned();
     let prefix = voted.vouch_token.path.display().to_string();
@@ -376,11 +379,11 @@ fn no_link_brings_back_a_token_that_a_start_has_used() {
     let kept = TempDir::new_in(SHARED_MEMORY).unwrap();
     drop(fs::hard_link(&token, kept.path().join("link")));
 
-    let (mut voted, _) = Voted::open(&dir, true).unwrap();
+    let (mut voted, _) = VoteRecordFolder::open(&dir, true).unwrap();
     voted.record(vote(9)).unwrap();
     fs::rename(voted.genuine().unwrap().0, snapshot).unwrap();
     drop(fs::rename(kept.path().join("link"), &token));
-    assert_eq!(Voted::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
+    assert_eq!(VoteRecordFolder::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
 }
 
 #[test]
@@ -390,9 +393,9 @@ fn a_word_becomes_a_takeover_before_it_is_used_up() {
     start(&root, &[1, 2]);
     // A second word must not raise it, or the folder would take its copy's next takeover for its own.
     for takeover in [2, 2] {
-        Voted::read(&dir).unwrap().write(vote(2), true).unwrap();
+        VoteRecordFolder::read(&dir).unwrap().write(vote(2), true).unwrap();
         assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
-        assert_eq!(Voted::read(&dir).unwrap().takeover(), Some(takeover));
+        assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), Some(takeover));
     }
 }
 
@@ -400,7 +403,7 @@ fn a_word_becomes_a_takeover_before_it_is_used_up() {
 fn of_the_copies_on_one_machine_only_the_last_to_start_may_sign() {
     let (root, elsewhere) = (founded_with_key(), TempDir::new().unwrap());
     let run = |root: &TempDir| {
-        let mut voted = Voted::open(&root.path().join("net/server"), false).unwrap().0;
+        let mut voted = VoteRecordFolder::open(&root.path().join("net/server"), false).unwrap().0;
         voted.note_start().unwrap();
         voted
     };
@@ -419,7 +422,7 @@ fn of_the_copies_on_one_machine_only_the_last_to_start_may_sign() {
 #[test]
 fn a_process_that_a_peer_has_told_of_a_copy_stays_replaced_through_a_state_sync() {
     let root = founded_with_key();
-    let mut voted = Voted::open(&root.path().join("net/server"), false).unwrap().0;
+    let mut voted = VoteRecordFolder::open(&root.path().join("net/server"), false).unwrap().0;
     voted.note_start().unwrap();
     voted.record_doubt().unwrap();
     assert!(!voted.has_later_start(), "an old folder that is started again may take over");
@@ -434,14 +437,14 @@ fn a_process_that_a_peer_has_told_of_a_copy_stays_replaced_through_a_state_sync(
 fn a_takeover_is_not_known_in_another_network_or_history() {
     let root = founded_with_key();
     let dir = root.path().join("net/server");
-    Voted::read(&dir).unwrap().record_takeover(900).unwrap();
+    VoteRecordFolder::read(&dir).unwrap().record_takeover(900).unwrap();
     give_key(&dir);
-    let mut voted = Voted::read(&dir).unwrap();
+    let mut voted = VoteRecordFolder::read(&dir).unwrap();
     assert_eq!(voted.takeover(), None);
     voted.record_takeover(7).unwrap();
-    assert_eq!(Voted::read(&dir).unwrap().takeover(), Some(7));
+    assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), Some(7));
     voted.begin_second_history().unwrap();
-    assert_eq!(Voted::read(&dir).unwrap().takeover(), None);
+    assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), None);
 }
 
 /// The server may not write to a file that root has made. Not even root can write to this one.
@@ -449,5 +452,5 @@ fn a_takeover_is_not_known_in_another_network_or_history() {
 fn a_doubt_that_is_there_already_is_not_written_again() {
     let root = founded();
     shell(&root, "mkdir net/server/voted/restored");
-    assert_eq!(Voted::open(&root.path().join("net/server"), true).unwrap().1, VoteRecord::Doubtful);
+    assert_eq!(VoteRecordFolder::open(&root.path().join("net/server"), true).unwrap().1, VoteRecord::Doubtful);
 }

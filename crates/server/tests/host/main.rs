@@ -19,7 +19,7 @@ use troth_model::{
 };
 use troth_node::Error;
 use troth_server::{Addresses, Plan, Status, found, run};
-use troth_verify::Trust;
+use troth_verify::TrustAnchor;
 
 /// A network of one server and one member, with the server's ports held.
 struct Fixture {
@@ -110,9 +110,9 @@ impl Fixture {
         Submission { transaction: transaction.bytes().into(), request: self.request(transaction, Height(0)) }.encode()
     }
 
-    /// Submits a transaction again and again, as a phone would, until a reply proves its fate.
+    /// Submits a transaction again and again, as a client would, until a reply proves its fate.
     fn fate(&self, transaction: &SignedTransaction) -> Option<Receipt> {
-        let trust = Trust::new(&self.network).unwrap();
+        let trust = TrustAnchor::new(&self.network).unwrap();
         loop {
             let (_, bytes) = self.http("POST /v1/submit", &self.submission(transaction)).unwrap();
             let reply = Reply::decode(&bytes).unwrap();

@@ -1,4 +1,4 @@
-//! Whatever the phone's own clocks say.
+//! Whatever the client's own clocks say.
 
 use crate::*;
 use troth_model::{Coverage, Nonce, SecretKey};
@@ -6,7 +6,7 @@ use troth_model::{Coverage, Nonce, SecretKey};
 const KINDS: usize = 6;
 
 /// Answers from `old`. The liars hold the keys of servers 9 to 11, and can have any nonce stamped by the others.
-fn lie(kind: usize, old: &Solo, request: &Request, time: Timestamp) -> Vec<u8> {
+fn lie(kind: usize, old: &TestChain, request: &Request, time: Timestamp) -> Vec<u8> {
     let (then, bytes) = (old.header().time, old.serve(request, time).unwrap());
     let (reply, Some(nonce)) = (Reply::decode(&bytes).unwrap(), request.freshness.nonce()) else { return bytes };
     let with_honest = |honest| old.reading(nonce, &[(0, honest), (9, then), (10, then), (11, then)]);
@@ -27,7 +27,7 @@ fn lie(kind: usize, old: &Solo, request: &Request, time: Timestamp) -> Vec<u8> {
 }
 
 /// The network, and the same a week later, when it has one note.
-fn a_week_apart() -> (Solo, Solo) {
+fn a_week_apart() -> (TestChain, TestChain) {
     let (old, mut new) = (chain(5), chain(5));
     new.commit_at(old.header().time.after(WEEK), &[]);
     new.write(0, "INSERT INTO notes VALUES (1)");
@@ -35,13 +35,13 @@ fn a_week_apart() -> (Solo, Solo) {
 }
 
 /// Twelve liars get nothing accepted, and one honest server among eleven is enough.
-fn assert_current(old: &Solo, new: &Solo, phone: impl Fn() -> Handset) {
+fn assert_current(old: &TestChain, new: &TestChain, light_client: impl Fn() -> TestClient) {
     for kind in 0..KINDS {
-        let refused = phone().ask(notes(old), |_, request, time| lie(kind, old, request, time));
+        let refused = light_client().ask(notes(old), |_, request, time| lie(kind, old, request, time));
         assert_eq!(refused.expect_err("a week-old answer was accepted").failures().len(), 12);
     }
     for honest in 0..12 {
-        let answer = phone().ask(notes(old), |server, request, time| match server == honest {
+        let answer = light_client().ask(notes(old), |server, request, time| match server == honest {
             true => new.serve(request, time).unwrap(),
             false => lie(server, old, request, time),
         });
@@ -49,15 +49,15 @@ fn assert_current(old: &Solo, new: &Solo, phone: impl Fn() -> Handset) {
         assert_eq!((answer.warrant.server, answer.value.pieces[0].rows.len()), (honest, 1));
         assert!(answer.warrant.age < 5 * SECOND);
     }
-    let mut phone = phone();
-    phone.ask_of(notes(new), new).unwrap();
-    assert_eq!(nonces(&phone), [true], "its first query takes one round trip");
+    let mut light_client = light_client();
+    light_client.ask_of(notes(new), new).unwrap();
+    assert_eq!(nonces(&light_client), [true], "its first query takes one round trip");
 }
 
-fn with_wall(solo: &Solo, wall: Timestamp) -> Handset {
-    let mut phone = Handset::new(solo, 12, Limits::default());
-    phone.now.wall = wall;
-    phone
+fn with_wall(test_chain: &TestChain, wall: Timestamp) -> TestClient {
+    let mut light_client = TestClient::new(test_chain, 12, Limits::default());
+    light_client.now.wall = wall;
+    light_client
 }
 
 #[test]
@@ -76,10 +76,10 @@ fn a_phone_whose_clock_is_a_day_fast() {
 fn a_phone_whose_steady_clock_stopped_for_a_week() {
     let (old, new) = a_week_apart();
     assert_current(&old, &new, || {
-        let mut phone = with_wall(&old, old.header().time);
-        phone.ask_of(notes(&old), &old).unwrap();
-        phone.sleep(WEEK + SECOND);
-        phone
+        let mut light_client = with_wall(&old, old.header().time);
+        light_client.ask_of(notes(&old), &old).unwrap();
+        light_client.sleep(WEEK + SECOND);
+        light_client
     });
 }
 
@@ -87,30 +87,30 @@ fn a_phone_whose_steady_clock_stopped_for_a_week() {
 fn a_phone_whose_clocks_both_stopped_and_that_knows_that_it_woke() {
     let (old, new) = a_week_apart();
     assert_current(&old, &new, || {
-        let mut phone = with_wall(&old, old.header().time);
-        phone.ask_of(notes(&old), &old).unwrap();
-        phone.time = new.header().time;
-        phone.client.resume();
-        phone
+        let mut light_client = with_wall(&old, old.header().time);
+        light_client.ask_of(notes(&old), &old).unwrap();
+        light_client.time = new.header().time;
+        light_client.client.resume();
+        light_client
     });
 }
 
-fn frozen_for_a_week(old: &Solo, new: &Solo, limits: Limits) -> Handset {
-    let mut phone = Handset::new(old, 12, limits);
-    phone.ask_of(notes(old), old).unwrap();
-    phone.time = new.header().time;
-    phone
+fn frozen_for_a_week(old: &TestChain, new: &TestChain, limits: Limits) -> TestClient {
+    let mut light_client = TestClient::new(old, 12, limits);
+    light_client.ask_of(notes(old), old).unwrap();
+    light_client.time = new.header().time;
+    light_client
 }
 
 #[test]
 fn a_phone_whose_clocks_both_stopped_and_that_does_not_know_it() {
     let (old, new) = a_week_apart();
-    let phone = || frozen_for_a_week(&old, &new, Limits::default());
-    assert_current(&old, &new, phone);
-    assert!(phone().ask_of(new.header().height, &old).is_err(), "that block was said not to exist");
+    let light_client = || frozen_for_a_week(&old, &new, Limits::default());
+    assert_current(&old, &new, light_client);
+    assert!(light_client().ask_of(new.header().height, &old).is_err(), "that block was said not to exist");
 }
 
-/// A known issue. To such a phone, the liar's reply is just what an honest cache would have sent a week ago.
+/// A known issue. To such a client, the liar's reply is just what an honest cache would have sent a week ago.
 #[test]
 #[should_panic(expected = "a week-old answer was accepted")]
 fn a_phone_that_uses_caches_and_whose_clocks_both_stopped() {
@@ -118,63 +118,65 @@ fn a_phone_that_uses_caches_and_whose_clocks_both_stopped() {
     assert_current(&old, &new, || frozen_for_a_week(&old, &new, Limits { cached: true, ..Limits::default() }));
 }
 
-/// Only such a phone judges an answer about the present by a reading that it holds.
-fn with_caches(solo: &Solo) -> Handset {
-    Handset::new(solo, 1, Limits { cached: true, ..Limits::default() })
+/// Only such a client judges an answer about the present by a reading that it holds.
+fn with_caches(test_chain: &TestChain) -> TestClient {
+    TestClient::new(test_chain, 1, Limits { cached: true, ..Limits::default() })
 }
 
 /// A known issue, and a cost of the fix of K9. A reading now stands in for a nonce only for as long as the limit on age.
 #[test]
 #[should_panic(expected = "left: [true]\n right: [false]")]
 fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
-    assert_a_reading_lasts(Limits::default().max_age, |phone| phone.wait(299 * SECOND));
+    assert_a_reading_lasts(Limits::default().max_age, |light_client| light_client.wait(299 * SECOND));
 }
 
 #[test]
 fn a_reading_lasts_for_the_limit_on_age_and_five_minutes_at_most() {
-    assert_a_reading_lasts(Limits::default().max_age, |phone| phone.wait(9 * SECOND));
-    assert_a_reading_lasts(600 * SECOND, |phone| phone.wait(299 * SECOND));
+    assert_a_reading_lasts(Limits::default().max_age, |light_client| light_client.wait(9 * SECOND));
+    assert_a_reading_lasts(600 * SECOND, |light_client| light_client.wait(299 * SECOND));
 }
 
-fn assert_a_reading_lasts(max_age: Duration, longest_wait: fn(&mut Handset)) {
-    let after = |passing: fn(&mut Handset)| {
-        let mut solo = chain(1);
-        let mut phone = Handset::new(&solo, 1, Limits { cached: true, max_age, ..Limits::default() });
-        phone.ask_of(notes(&solo), &solo).unwrap();
-        passing(&mut phone);
-        solo.commit_at(phone.time, &[]);
-        phone.ask_of(notes(&solo), &solo).unwrap();
-        nonces(&phone)
+fn assert_a_reading_lasts(max_age: Duration, longest_wait: fn(&mut TestClient)) {
+    let after = |passing: fn(&mut TestClient)| {
+        let mut test_chain = chain(1);
+        let mut light_client = TestClient::new(&test_chain, 1, Limits { cached: true, max_age, ..Limits::default() });
+        light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
+        passing(&mut light_client);
+        test_chain.commit_at(light_client.time, &[]);
+        light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
+        nonces(&light_client)
     };
     assert_eq!(after(longest_wait), [false]);
-    assert_eq!(after(|phone| phone.wait(301 * SECOND)), [true]);
-    assert_eq!(after(|phone| phone.sleep(SECOND / 2)), [false]);
-    assert_eq!(after(|phone| phone.sleep(2 * SECOND)), [true]);
-    assert_eq!(after(|phone| phone.now.wall.0 -= 2000), [true]);
+    assert_eq!(after(|light_client| light_client.wait(301 * SECOND)), [true]);
+    assert_eq!(after(|light_client| light_client.sleep(SECOND / 2)), [false]);
+    assert_eq!(after(|light_client| light_client.sleep(2 * SECOND)), [true]);
+    assert_eq!(after(|light_client| light_client.now.wall.0 -= 2000), [true]);
     // Both clocks stood still, and a header from what seems the future gives that away.
-    assert_eq!(after(|phone| phone.time = phone.time.after(DAY)), [false, true]);
+    assert_eq!(after(|light_client| light_client.time = light_client.time.after(DAY)), [false, true]);
 }
 
 #[test]
 fn a_reading_that_a_liar_made_late_costs_one_more_round_trip_and_blames_nobody() {
-    let solo = chain(1);
-    let mut phone = with_caches(&solo);
-    phone.ask(notes(&solo), |_, request, time| solo.serve(request, time.after(9 * SECOND)).unwrap()).unwrap();
-    phone.wait(2 * SECOND);
-    let warrant = phone.ask_of(notes(&solo), &solo).unwrap().warrant;
-    assert_eq!((nonces(&phone), warrant.failures), (vec![false, true], Vec::new()));
-    assert_eq!(warrant.age, 2 * SECOND + 3 * Handset::ROUND_TRIP);
+    let test_chain = chain(1);
+    let mut light_client = with_caches(&test_chain);
+    light_client
+        .ask(notes(&test_chain), |_, request, time| test_chain.serve(request, time.after(9 * SECOND)).unwrap())
+        .unwrap();
+    light_client.wait(2 * SECOND);
+    let warrant = light_client.ask_of(notes(&test_chain), &test_chain).unwrap().warrant;
+    assert_eq!((nonces(&light_client), warrant.failures), (vec![false, true], Vec::new()));
+    assert_eq!(warrant.age, 2 * SECOND + 3 * TestClient::ROUND_TRIP);
 
-    phone.wait(8 * SECOND);
-    assert!(matches!(fault(phone.ask_of(notes(&solo), &solo)), Fault::TooOld { .. }));
-    assert_eq!(nonces(&phone)[..2], [false, true]);
+    light_client.wait(8 * SECOND);
+    assert!(matches!(fault(light_client.ask_of(notes(&test_chain), &test_chain)), Fault::TooOld { .. }));
+    assert_eq!(nonces(&light_client)[..2], [false, true]);
 }
 
 /// The honest stamp says that clocks may have lost time. The three liars' stamps cover everything.
 #[test]
 fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading() {
-    let solo = chain(5);
-    let (date, full) = (solo.header().time, Coverage::FULL);
+    let test_chain = chain(5);
+    let (date, full) = (test_chain.header().time, Coverage::FULL);
     let earlier = |ms| Timestamp(date.0 - ms);
     let stories = [
         (Coverage { from: date, ..full }, Some(Duration::ZERO)),
@@ -183,12 +185,15 @@ fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading()
         (Coverage { until: earlier(60_000), ..full }, None),
     ];
     for (honest, least_age) in stories {
-        let mut phone = Handset::new(&solo, 1, Limits { cached: true, max_age: 60 * SECOND, ..Limits::default() });
+        let mut light_client =
+            TestClient::new(&test_chain, 1, Limits { cached: true, max_age: 60 * SECOND, ..Limits::default() });
         for _ in 0..2 {
-            let answer = phone.ask(notes(&solo), |_, request, time| {
-                let (bytes, times) = (solo.serve(request, time).unwrap(), [0, 9, 10, 11].map(|server| (server, time)));
+            let answer = light_client.ask(notes(&test_chain), |_, request, time| {
+                let (bytes, times) =
+                    (test_chain.serve(request, time).unwrap(), [0, 9, 10, 11].map(|server| (server, time)));
                 let covers = |server| if server == 0 { honest } else { full };
-                let reading = request.freshness.nonce().map(|nonce| solo.reading_that_covers(nonce, &times, covers));
+                let reading =
+                    request.freshness.nonce().map(|nonce| test_chain.reading_that_covers(nonce, &times, covers));
                 Reply { reading, ..Reply::decode(&bytes).unwrap() }.encode()
             });
             match least_age {
@@ -202,44 +207,45 @@ fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading()
 /// Only a new reading would say that the clocks have been put right since this header was signed.
 #[test]
 fn a_phone_that_uses_caches_notices_clocks_that_were_fast() {
-    let mut solo = chain(1);
-    let mut phone = with_caches(&solo);
-    phone.ask_of(notes(&solo), &solo).unwrap();
-    solo.commit_at(phone.time.after(20 * SECOND), &[]);
-    phone.wait(20 * SECOND);
-    let answer = phone.ask_of(notes(&solo), &solo);
-    assert!(answer.is_err() || nonces(&phone).contains(&true), "a header of 20 s ago passes for a new one");
+    let mut test_chain = chain(1);
+    let mut light_client = with_caches(&test_chain);
+    light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
+    test_chain.commit_at(light_client.time.after(20 * SECOND), &[]);
+    light_client.wait(20 * SECOND);
+    let answer = light_client.ask_of(notes(&test_chain), &test_chain);
+    assert!(answer.is_err() || nonces(&light_client).contains(&true), "a header of 20 s ago passes for a new one");
 }
 
 /// Fast clocks may have signed this header just after the reading. A slow reply must not stretch the limit either.
 #[test]
 fn an_answer_from_a_cache_is_no_newer_than_the_reading_that_dates_it() {
-    for (waited, has_nonce) in [(8 * SECOND, vec![false]), (10 * SECOND - Handset::ROUND_TRIP, vec![false, true])] {
-        let mut solo = chain(1);
-        let mut phone = with_caches(&solo);
-        phone.ask_of(notes(&solo), &solo).unwrap();
-        solo.commit_at(phone.time.after(waited), &[]);
-        phone.wait(waited);
-        let age = phone.ask_of(notes(&solo), &solo).unwrap().warrant.age;
-        assert_eq!(nonces(&phone), has_nonce);
+    for (waited, has_nonce) in [(8 * SECOND, vec![false]), (10 * SECOND - TestClient::ROUND_TRIP, vec![false, true])] {
+        let mut test_chain = chain(1);
+        let mut light_client = with_caches(&test_chain);
+        light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
+        test_chain.commit_at(light_client.time.after(waited), &[]);
+        light_client.wait(waited);
+        let age = light_client.ask_of(notes(&test_chain), &test_chain).unwrap().warrant.age;
+        assert_eq!(nonces(&light_client), has_nonce);
         assert!(has_nonce.contains(&true) || age >= waited, "it claims to be {age:?} old");
     }
 }
 
 #[test]
 fn a_strict_read_takes_only_a_header_from_after_it_began() {
-    let mut solo = chain(1);
-    let (query, mut phone) = (notes(&solo), Handset::new(&solo, 1, Limits { strict: true, ..Limits::default() }));
-    let mut after = |phone: &mut Handset, millis| {
-        phone.wait(2 * SECOND);
-        phone.ask(query.clone(), |_, request, time| {
-            solo.commit_at(time.after(Duration::from_millis(millis)), &[]);
-            solo.serve(request, time).unwrap()
+    let mut test_chain = chain(1);
+    let (query, mut light_client) =
+        (notes(&test_chain), TestClient::new(&test_chain, 1, Limits { strict: true, ..Limits::default() }));
+    let mut after = |light_client: &mut TestClient, millis| {
+        light_client.wait(2 * SECOND);
+        light_client.ask(query.clone(), |_, request, time| {
+            test_chain.commit_at(time.after(Duration::from_millis(millis)), &[]);
+            test_chain.serve(request, time).unwrap()
         })
     };
     for _ in 0..2 {
-        assert_eq!(fault(after(&mut phone, 1000)), Rejection::NotStrict.into());
-        assert!(after(&mut phone, 1001).is_ok());
+        assert_eq!(fault(after(&mut light_client, 1000)), Rejection::NotStrict.into());
+        assert!(after(&mut light_client, 1001).is_ok());
     }
 }
 
@@ -247,12 +253,13 @@ fn a_strict_read_takes_only_a_header_from_after_it_began() {
 #[test]
 fn a_strict_read_takes_no_reading_of_fewer_than_seven_stamps() {
     for stamps in 4..=7 {
-        let mut solo = chain(1);
-        let mut phone = Handset::new(&solo, 1, Limits { strict: true, ..Limits::default() });
-        let answer = phone.ask(notes(&solo), |_, request, time| {
-            solo.commit_at(time.after(Duration::from_millis(1001)), &[]);
-            let (bytes, times) = (solo.serve(request, time).unwrap(), Vec::from_iter((0..stamps).map(|n| (n, time))));
-            let reading = Some(solo.reading(request.freshness.nonce().unwrap(), &times));
+        let mut test_chain = chain(1);
+        let mut light_client = TestClient::new(&test_chain, 1, Limits { strict: true, ..Limits::default() });
+        let answer = light_client.ask(notes(&test_chain), |_, request, time| {
+            test_chain.commit_at(time.after(Duration::from_millis(1001)), &[]);
+            let (bytes, times) =
+                (test_chain.serve(request, time).unwrap(), Vec::from_iter((0..stamps).map(|n| (n, time))));
+            let reading = Some(test_chain.reading(request.freshness.nonce().unwrap(), &times));
             Reply { reading, ..Reply::decode(&bytes).unwrap() }.encode()
         });
         assert_eq!(answer.is_ok(), stamps == 7, "{stamps} stamps");
@@ -261,28 +268,29 @@ fn a_strict_read_takes_no_reading_of_fewer_than_seven_stamps() {
 
 #[test]
 fn an_expiry_counts_from_the_networks_time_even_while_it_makes_no_blocks() {
-    let solo = chain(1);
-    let mut phone = with_wall(&solo, solo.header().time.after(DAY));
-    phone.wait(600 * SECOND);
-    assert_eq!(phone.client.time(phone.now), None);
-    phone.ask_of(troth_model::Height(0), &solo).unwrap();
-    let time = phone.client.time(phone.now).unwrap();
-    let expiry = phone.client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), time, [0; 16]).unwrap().id().expiry;
-    assert!(time == phone.time && (5 * SECOND..=60 * SECOND).contains(&expiry.since(time)));
+    let test_chain = chain(1);
+    let mut light_client = with_wall(&test_chain, test_chain.header().time.after(DAY));
+    light_client.wait(600 * SECOND);
+    assert_eq!(light_client.client.time(light_client.now), None);
+    light_client.ask_of(troth_model::Height(0), &test_chain).unwrap();
+    let time = light_client.client.time(light_client.now).unwrap();
+    let expiry =
+        light_client.client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), time, [0; 16]).unwrap().id().expiry;
+    assert!(time == light_client.time && (5 * SECOND..=60 * SECOND).contains(&expiry.since(time)));
 }
 
 /// P9. On slow disks a header is already old when it is certified.
 #[test]
 fn a_receipt_is_taken_under_an_old_header_and_its_absence_is_not() {
-    let mut solo = chain(5);
-    let [sent, unsent] = [(); 2].map(|()| solo.sign(&Solo::key(0), Vec::new()));
-    solo.commit(std::slice::from_ref(&sent));
+    let mut test_chain = chain(5);
+    let [sent, unsent] = [(); 2].map(|()| test_chain.sign(&TestChain::key(0), Vec::new()));
+    test_chain.commit(std::slice::from_ref(&sent));
     let late = || {
-        let mut phone = Handset::new(&solo, 1, Limits::default());
-        phone.wait(20 * SECOND);
-        phone
+        let mut light_client = TestClient::new(&test_chain, 1, Limits::default());
+        light_client.wait(20 * SECOND);
+        light_client
     };
-    let answer = late().ask_of(sent.id(), &solo).unwrap();
+    let answer = late().ask_of(sent.id(), &test_chain).unwrap();
     assert!(answer.value.is_some() && answer.warrant.age >= 20 * SECOND);
-    assert!(matches!(fault(late().ask_of(unsent.id(), &solo)), Fault::TooOld { .. }));
+    assert!(matches!(fault(late().ask_of(unsent.id(), &test_chain)), Fault::TooOld { .. }));
 }

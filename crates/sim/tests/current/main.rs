@@ -1,4 +1,4 @@
-//! A phone gets a current answer or none: the real client and the real database, with clocks that a test sets.
+//! A client gets a current answer or none: the real client and the real database, with clocks that a test sets.
 
 mod catching_up;
 mod clocks;
@@ -9,7 +9,7 @@ mod waits;
 use std::time::Duration;
 use troth_client::{Error, Fault, Limits};
 use troth_model::{Freshness, Query, Reply, Request, Timestamp};
-use troth_testkit::{Handset, Solo, forgery::specimen};
+use troth_testkit::{TestChain, TestClient, forgery::specimen};
 use troth_verify::Rejection;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -17,26 +17,26 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A network with this many blocks. Each call makes the same one.
-fn chain(blocks: u64) -> Solo {
-    let mut solo = Solo::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
-    solo.idle(blocks - 1);
-    solo
+fn chain(blocks: u64) -> TestChain {
+    let mut test_chain = TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
+    test_chain.idle(blocks - 1);
+    test_chain
 }
 
-fn notes(solo: &Solo) -> Query {
-    specimen::query(solo, "SELECT * FROM notes")
+fn notes(test_chain: &TestChain) -> Query {
+    specimen::query(test_chain, "SELECT * FROM notes")
 }
 
-/// A phone that has had one answer from its one server.
-fn awake(solo: &Solo) -> Handset {
-    let mut phone = Handset::new(solo, 1, Limits::default());
-    phone.ask_of(notes(solo), solo).unwrap();
-    phone
+/// A client that has had one answer from its one server.
+fn awake(test_chain: &TestChain) -> TestClient {
+    let mut light_client = TestClient::new(test_chain, 1, Limits::default());
+    light_client.ask_of(notes(test_chain), test_chain).unwrap();
+    light_client
 }
 
-/// Whether each call of the phone's latest errand carried a nonce.
-fn nonces(phone: &Handset) -> Vec<bool> {
-    phone.requests.iter().map(|request| request.freshness != Freshness::Known).collect()
+/// Whether each call of the client's latest request carried a nonce.
+fn nonces(light_client: &TestClient) -> Vec<bool> {
+    light_client.requests.iter().map(|request| request.freshness != Freshness::Known).collect()
 }
 
 fn fault<T: std::fmt::Debug>(result: Result<T, Error>) -> Fault {

@@ -4,11 +4,11 @@ use crate::*;
 use troth_model::{Height, Nonce};
 use troth_node::Refusal;
 use troth_sim::Simulation;
-use troth_verify::Trust;
+use troth_verify::TrustAnchor;
 
 /// Sends `count` nonces to server 0 at once, and checks the readings. Returns how long they took.
 async fn read(simulation: &Simulation, count: u16) -> Result<Duration, Refusal> {
-    let (trust, sent) = (Trust::new(simulation.network()).unwrap(), simulation.now());
+    let (trust, sent) = (TrustAnchor::new(simulation.network()).unwrap(), simulation.now());
     let nonce = |n: u16| Nonce(std::array::from_fn(|byte| (sent.0 << 16 | u64::from(n)).to_le_bytes()[byte % 8]));
     let mut stamped = Vec::<troth_verify::Stamped>::new();
     for (n, reading) in Vec::from_iter((0..count).map(|n| (n, simulation.service(0).read_time(nonce(n))))) {
@@ -70,7 +70,7 @@ fn three_faulty_signers_can_neither_stop_a_reading_nor_move_it_far() {
             read_promptly(simulation, story).await;
         }
         for server in 1..=3 {
-            simulation.stamp_as(server, Solo::key(0), 0).await;
+            simulation.stamp_as(server, TestChain::key(0), 0).await;
         }
         read_promptly(simulation, "bad signatures").await;
     });

@@ -127,7 +127,7 @@ impl Story {
                 (Self::ThreeFallSilent, 3 | 6 | 9, 0)
                 | (Self::FiveFallSilent, 3, 0)
                 | (Self::FiveFallSilent, 1 | 4 | 7 | 10, 2_000) => simulation.withhold_stamps(server).await,
-                (Self::BadSignatures, 3 | 6 | 9, 0) => simulation.stamp_as(server, Solo::key(0), 0).await,
+                (Self::BadSignatures, 3 | 6 | 9, 0) => simulation.stamp_as(server, TestChain::key(0), 0).await,
                 (Self::WrongTimes, 3 | 6 | 9, 0) => stamp([900, -900, 700][server / 3 - 1]).await,
                 (Self::Lapses(period), 3 | 6 | 9, _) if ms.is_multiple_of(period) => {
                     simulation.withhold_stamps(server).await

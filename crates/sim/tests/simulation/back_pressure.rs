@@ -2,7 +2,7 @@
 
 use crate::{SECOND, commit, known_issues::commits_within};
 use std::time::Duration;
-use troth_sim::{Load, Simulation, Speed, Treachery};
+use troth_sim::{Load, Misbehaviour, Simulation, Speed};
 
 /// The slow machine executes 7,000 rows a second, which is well over the peak. One member takes its whole share of
 /// work for three minutes. A write must then finish within a client's timeout, although the quorum needs the slow server.
@@ -34,12 +34,12 @@ fn a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import() {
 const LEAST_ROW_US: u64 = 100;
 
 /// Server 3 is the slow one, and server 1 commits the `treachery`.
-async fn start_with_one_slow(simulation: &mut Simulation, slow_row_us: u64, treachery: Option<Treachery>) {
+async fn start_with_one_slow(simulation: &mut Simulation, slow_row_us: u64, misbehaviour: Option<Misbehaviour>) {
     for (server, row_us) in [15, 15, 15, slow_row_us].into_iter().enumerate() {
         let row_time = Duration::from_micros(row_us);
         simulation.set_speed(server, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
-        match treachery.filter(|_| server == 1) {
-            Some(treachery) => simulation.start_as(server, treachery).await,
+        match misbehaviour.filter(|_| server == 1) {
+            Some(misbehaviour) => simulation.start_as(server, misbehaviour).await,
             None => simulation.start(server).await,
         }
     }
@@ -77,7 +77,7 @@ fn many_members_together_do_not_leave_the_least_machine_behind() {
 #[test]
 fn nor_does_a_leader_that_ignores_the_back_pressure() {
     Simulation::run_unstarted(86, 4, async |simulation| {
-        start_with_one_slow(simulation, LEAST_ROW_US, Some(Treachery::CostlyBlocks)).await;
+        start_with_one_slow(simulation, LEAST_ROW_US, Some(Misbehaviour::CostlyBlocks)).await;
         let lag = flood(simulation, &[0, 1]).await;
         assert!(lag < 15 * SECOND, "{lag:?}");
         simulation.kill(1).await;
@@ -89,7 +89,7 @@ fn nor_does_a_leader_that_ignores_the_back_pressure() {
 #[test]
 fn nor_does_such_a_leader_with_forty_members() {
     Simulation::run_unstarted(86, 4, async |simulation| {
-        start_with_one_slow(simulation, LEAST_ROW_US, Some(Treachery::CostlyBlocks)).await;
+        start_with_one_slow(simulation, LEAST_ROW_US, Some(Misbehaviour::CostlyBlocks)).await;
         let lag = flood_by(40, simulation, &[0, 1]).await;
         assert!(lag < 7 * SECOND, "{lag:?}");
     });
@@ -111,19 +111,19 @@ fn a_crash_does_not_stop_writes_beside_a_machine_below_the_least() {
 /// They make that claim to half of the honest servers, so the other half know of it only by warnings.
 #[test]
 fn servers_that_claim_to_lag_cost_no_round_and_no_write_at_the_peak() {
-    let (faulty_servers, treachery) = (&[1, 5, 9], Some(Treachery::ClaimsToLag));
+    let (faulty_servers, misbehaviour) = (&[1, 5, 9], Some(Misbehaviour::ClaimsToLag));
     let (row_time, length) = (Duration::from_micros(30), 30 * SECOND);
     let report =
-        Load { faulty_servers, treachery, row_time, rows_per_transaction: 100, length, ..Load::default() }.run();
+        Load { faulty_servers, misbehaviour, row_time, rows_per_transaction: 100, length, ..Load::default() }.run();
     assert_eq!((report.failed_share, report.lost_round_share), (0.0, 0.0), "{report}");
     assert!(report.write_latency.p99 < 3 * SECOND && report.rows_per_second > 4800.0, "{report}");
 }
 
 #[test]
 fn a_liar_cannot_have_honest_leaders_refused_by_claiming_to_lag_to_their_voters() {
-    let (faulty_servers, treachery) = (&[1, 5, 9], Some(Treachery::ClaimsToLag));
+    let (faulty_servers, misbehaviour) = (&[1, 5, 9], Some(Misbehaviour::ClaimsToLag));
     let (row_time, length, rows_per_second) = (Duration::from_micros(10), 40 * SECOND, 30_000.0);
-    let load = Load { faulty_servers, treachery, row_time, rows_per_transaction: 2000, length, ..Load::default() };
+    let load = Load { faulty_servers, misbehaviour, row_time, rows_per_transaction: 2000, length, ..Load::default() };
     let report = Load { rows_per_second, ..load }.run();
     assert!(report.lost_round_share == 0.0 && report.rows_per_second > 5000.0, "{report}");
 }

@@ -4,14 +4,14 @@ use crate::{SECOND, assert_kept, commit, committed, height};
 use std::time::Duration;
 use troth_model::{Hash, Header, Height};
 use troth_node::{Error, Refusal};
-use troth_sim::{Meddling, Misdeed, Simulation, Speed, Treachery};
+use troth_sim::{Misbehaviour, NetworkFault, Simulation, Speed, Violation};
 
 #[test]
 fn a_server_that_has_missed_signatures_is_sent_them_again_though_the_chain_has_stopped_for_it() {
     Simulation::run(40, 4, async |simulation| {
         commit(simulation, 0, 1).await;
         simulation.kill(3).await;
-        simulation.meddle(Some(Meddling::NoHeadersTo(2)));
+        simulation.meddle(Some(NetworkFault::NoHeadersTo(2)));
         // Server 2 cannot vote for a third block with transactions, and the others cannot take back their votes for it.
         let notes = Vec::from_iter((2..12).map(|id| simulation.note(id)));
         for note in &notes {
@@ -26,7 +26,7 @@ fn a_server_that_has_missed_signatures_is_sent_them_again_though_the_chain_has_s
         for note in &notes {
             committed(simulation, 2, note).await;
         }
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -42,7 +42,9 @@ fn a_server_that_computes_another_header_stops_answering_and_recovers_by_state_s
         let failure = simulation.failure(3).await;
         assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
         assert!(matches!(service.newest(), Err(Refusal::CatchingUp)));
-        assert!(simulation.misdeeds().iter().all(|one| matches!(one, Misdeed::SignedAnotherHeader { server: 3, .. })));
+        assert!(
+            simulation.violations().iter().all(|one| matches!(one, Violation::SignedAnotherHeader { server: 3, .. }))
+        );
 
         let missed = commit(simulation, 0, 2).await;
         simulation.wait(SECOND).await;
@@ -62,7 +64,7 @@ fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
         simulation.wait(SECOND).await;
         let (service, last) = (simulation.service(3).clone(), height(simulation, 3));
         for server in 0..3 {
-            simulation.start_as(server, Treachery::FalseRoots).await;
+            simulation.start_as(server, Misbehaviour::FalseRoots).await;
         }
         let failure = loop {
             assert!(service.newest().ok().is_none_or(|newest| newest.header.height.0 == last));
@@ -79,7 +81,7 @@ fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
 #[test]
 fn a_transaction_that_a_leader_orders_without_allowing_for_it_is_included_by_the_next() {
     Simulation::run_unstarted(42, 4, async |simulation| {
-        simulation.start_as(0, Treachery::AllowsNoWork).await;
+        simulation.start_as(0, Misbehaviour::AllowsNoWork).await;
         for server in 1..4 {
             simulation.start(server).await;
         }
@@ -111,7 +113,7 @@ fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind
         }
         assert!(simulation.last_vote(3).view > last.view + 16);
         assert!(simulation.service(3).is_behind() && !simulation.service(0).is_behind());
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -121,9 +123,9 @@ fn the_chain_resumes_when_the_only_server_with_a_certificate_and_the_newest_fina
         commit(simulation, 0, 1).await;
         simulation.kill(3).await;
         // Only server 0 gets a certificate for the first of these blocks, and only it learns that the second is final.
-        simulation.meddle(Some(Meddling::NoHeadersFrom(0)));
+        simulation.meddle(Some(NetworkFault::NoHeadersFrom(0)));
         commit(simulation, 0, 2).await;
-        simulation.meddle(Some(Meddling::NoHeadersOrFinalityFrom(0)));
+        simulation.meddle(Some(NetworkFault::NoHeadersOrFinalityFrom(0)));
         for id in 3..8 {
             simulation.service(0).offer(simulation.note(id)).unwrap();
             simulation.wait(2 * SECOND).await;
@@ -137,7 +139,7 @@ fn the_chain_resumes_when_the_only_server_with_a_certificate_and_the_newest_fina
         simulation.wait(20 * SECOND).await;
         assert!(height(simulation, 1) > stuck + 20, "the chain stands at {}", height(simulation, 1));
         commit(simulation, 1, 8).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -157,7 +159,7 @@ fn a_restarted_server_that_is_over_64_blocks_behind_in_execution_still_votes() {
         }
         assert!(simulation.last_vote(3).view > last.view + 16);
         assert!(simulation.service(3).executed_view() + 64 < simulation.service(0).executed_view());
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -165,7 +167,7 @@ fn a_restarted_server_that_is_over_64_blocks_behind_in_execution_still_votes() {
 fn a_certificate_that_one_server_has_reaches_the_others_in_one_hop() {
     Simulation::run(46, 4, async |simulation| {
         commit(simulation, 3, 1).await;
-        simulation.meddle(Some(Meddling::NoSignaturesTo(3)));
+        simulation.meddle(Some(NetworkFault::NoSignaturesTo(3)));
         for _ in 0..20 {
             let next = height(simulation, 0) + 1;
             simulation.service(0).reached(Height(next)).await;
@@ -180,7 +182,7 @@ fn a_certificate_that_one_server_has_reaches_the_others_in_one_hop() {
 fn a_server_that_has_executed_far_beyond_its_certificates_takes_no_replays() {
     Simulation::run(47, 4, async |simulation| {
         commit(simulation, 3, 0).await;
-        simulation.meddle(Some(Meddling::NoHeadersTo(3)));
+        simulation.meddle(Some(NetworkFault::NoHeadersTo(3)));
         let notes = Vec::from_iter((1..20).map(|id| simulation.note(id)));
         for note in &notes {
             simulation.service(0).offer(note.clone()).unwrap();

@@ -2,7 +2,7 @@
 
 use crate::{SECOND, commit};
 use std::time::Duration;
-use troth_sim::{LastVote, Meddling, Misdeed, Simulation};
+use troth_sim::{LastVote, NetworkFault, Simulation, Violation};
 
 async fn until_vote(simulation: &Simulation, server: usize, is_awaited: impl Fn(LastVote) -> bool) {
     while !is_awaited(simulation.last_vote(server)) {
@@ -10,8 +10,8 @@ async fn until_vote(simulation: &Simulation, server: usize, is_awaited: impl Fn(
     }
 }
 
-fn voted_twice(misdeeds: &[Misdeed]) -> bool {
-    matches!(misdeeds, [Misdeed::VotedTwice { server: 3, .. }, ..])
+fn voted_twice(violations: &[Violation]) -> bool {
+    matches!(violations, [Violation::VotedTwice { server: 3, .. }, ..])
 }
 
 #[test]
@@ -30,20 +30,20 @@ fn a_server_catches_up_before_any_vote_even_if_the_chain_waits_for_it() {
             assert!(simulation.service(3).executed_view() >= missed);
             simulation.kill(0).await;
             commit(simulation, 3, 2).await;
-            assert_eq!(simulation.misdeeds(), []);
+            assert_eq!(simulation.violations(), []);
         });
     }
 }
 
 /// Server 3 votes to finalise a block, unheard, and forgets it. Once it is back, the chain stands still for `stall`.
-fn misdeeds_after_an_unseen_vote(stall: Duration) -> Vec<Misdeed> {
+fn misdeeds_after_an_unseen_vote(stall: Duration) -> Vec<Violation> {
     Simulation::run(31, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         until_vote(simulation, 3, |vote| vote.view % 4 == 1 && vote.is_final).await;
         until_vote(simulation, 3, |vote| !vote.is_final).await;
         let old = simulation.backup(3);
         simulation.wait(Duration::from_millis(20)).await;
-        simulation.meddle(Some(Meddling::InquiriesOnly));
+        simulation.meddle(Some(NetworkFault::InquiriesOnly));
         until_vote(simulation, 3, |vote| vote.is_final).await;
         simulation.kill(3).await;
         simulation.replace_disk(3, old);
@@ -51,7 +51,7 @@ fn misdeeds_after_an_unseen_vote(stall: Duration) -> Vec<Misdeed> {
         simulation.wait(stall).await;
         simulation.meddle(None);
         commit(simulation, 3, 2).await;
-        simulation.misdeeds()
+        simulation.violations()
     })
 }
 
@@ -63,7 +63,7 @@ fn a_lost_vote_needs_no_witness_unless_the_chain_stands_still() {
 
 /// Server 3 gives up a round that the others could finalise with its help. No certificate holds that vote. All lose power
 /// `delay` after it, and server 3 comes back without it.
-fn misdeeds_after_a_lone_vote(delay: Duration, notebooks_are_lost: bool) -> Vec<Misdeed> {
+fn misdeeds_after_a_lone_vote(delay: Duration, notebooks_are_lost: bool) -> Vec<Violation> {
     Simulation::run(32, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         until_vote(simulation, 3, |vote| vote.view % 4 == 3).await;
@@ -93,7 +93,7 @@ fn misdeeds_after_a_lone_vote(delay: Duration, notebooks_are_lost: bool) -> Vec<
         simulation.wait(10 * SECOND).await;
         simulation.start(0).await;
         commit(simulation, 3, 2).await;
-        simulation.misdeeds()
+        simulation.violations()
     })
 }
 
@@ -116,9 +116,9 @@ fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
         simulation.crash(&[0, 3], 0.0).await;
         simulation.replace_disk(3, old);
         let last = simulation.last_vote(3);
-        for meddling in [None, Some(Meddling::BlankInquiriesOnly)] {
+        for network_fault in [None, Some(NetworkFault::BlankInquiriesOnly)] {
             simulation.kill(3).await;
-            simulation.meddle(meddling);
+            simulation.meddle(network_fault);
             simulation.start(3).await;
             // It decides only once it has caught up. Each time that it asks the dead server for a block costs it 2 s.
             while simulation.service(3).executed_view() < simulation.service(1).executed_view() {

@@ -3,7 +3,7 @@
 use crate::{SECOND, commit};
 use std::{collections::BTreeSet, fs, sync::Arc};
 use troth_model::Height;
-use troth_sim::{Load, Simulation, Treachery};
+use troth_sim::{Load, Misbehaviour, Simulation};
 
 /// The leaders that the servers name in warnings with these `words`, while `story` runs.
 fn leaders_named(words: &str, story: impl FnOnce()) -> BTreeSet<usize> {
@@ -16,27 +16,27 @@ fn leaders_named(words: &str, story: impl FnOnce()) -> BTreeSet<usize> {
 
 #[test]
 fn three_leaders_in_a_row_that_equivocate_or_stall_are_passed_over_and_named() {
-    for treachery in [Treachery::Equivocates, Treachery::Stalls].map(Some) {
+    for misbehaviour in [Misbehaviour::Equivocates, Misbehaviour::Stalls].map(Some) {
         let load = Load {
             rows_per_second: 200.0,
             length: 10 * SECOND,
             faulty_servers: &[9, 10, 11],
-            treachery,
+            misbehaviour,
             ..Load::default()
         };
         let named = leaders_named("keeps losing its rounds", || {
             // Three timeouts in a row would take over 3 s.
             let report = load.run();
-            assert!(report.write_latency.p99 < 5 * SECOND / 2, "{treachery:?}: {report}");
+            assert!(report.write_latency.p99 < 5 * SECOND / 2, "{misbehaviour:?}: {report}");
         });
-        assert_eq!(named, [9, 10, 11].into(), "{treachery:?}");
+        assert_eq!(named, [9, 10, 11].into(), "{misbehaviour:?}");
     }
 }
 
 #[test]
 fn a_leader_that_orders_junk_is_named_and_gets_no_more_of_it_into_the_chain() {
     let story = async |simulation: &mut Simulation| {
-        simulation.start_as(0, Treachery::OrdersJunk).await;
+        simulation.start_as(0, Misbehaviour::OrdersJunk).await;
         for server in 1..4 {
             simulation.start(server).await;
         }
@@ -50,7 +50,7 @@ fn a_leader_that_orders_junk_is_named_and_gets_no_more_of_it_into_the_chain() {
         }
         assert_eq!(junk_blocks, 1);
         commit(simulation, 1, 1).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     };
     assert_eq!(leaders_named("has ordered junk", || Simulation::run_unstarted(44, 4, story)), [0].into());
 }

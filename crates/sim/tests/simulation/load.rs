@@ -2,7 +2,7 @@
 
 use crate::SECOND;
 use std::time::Duration;
-use troth_sim::{Load, Treachery};
+use troth_sim::{Load, Misbehaviour};
 
 fn short(row_us: u64) -> Load {
     Load { row_time: Duration::from_micros(row_us), rows_per_transaction: 100, length: 5 * SECOND, ..Load::default() }
@@ -23,7 +23,7 @@ fn slow_machines_cannot_because_execution_takes_simulated_time() {
 
 #[test]
 fn leaders_that_order_the_costliest_work_cost_no_round_and_no_honest_write() {
-    let treachery = Some(Treachery::CostlyBlocks);
-    let report = Load { rows_per_second: 2000.0, faulty_servers: &[1, 5, 9], treachery, ..short(120) }.run();
+    let misbehaviour = Some(Misbehaviour::CostlyBlocks);
+    let report = Load { rows_per_second: 2000.0, faulty_servers: &[1, 5, 9], misbehaviour, ..short(120) }.run();
     assert_eq!((report.failed_share, report.lost_round_share), (0.0, 0.0), "{report}");
 }

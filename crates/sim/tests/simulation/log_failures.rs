@@ -26,7 +26,7 @@ async fn assert_resumes(simulation: &mut Simulation, receipts: &[Receipt]) {
     assert_kept(simulation, 0..1, receipts).await;
     simulation.kill(1).await;
     commit(simulation, 0, -1).await;
-    assert_eq!(simulation.misdeeds(), []);
+    assert_eq!(simulation.violations(), []);
 }
 
 /// The fault strikes once, so a server that tried again would carry on.

@@ -4,7 +4,7 @@ use crate::{SECOND, assert_kept, commit, height};
 use std::ops::Range;
 use troth_model::{Height, Receipt};
 use troth_node::Error;
-use troth_sim::{Disk, Meddling, Simulation};
+use troth_sim::{Disk, NetworkFault, Simulation};
 
 type Loss = fn(&mut Simulation, usize, Disk);
 
@@ -51,7 +51,7 @@ async fn give_word(simulation: &mut Simulation, servers: Range<usize>, liars: us
 async fn assert_recovers(simulation: &Simulation, servers: Range<usize>, confirmed: Receipt) {
     assert!(goes_on(simulation, 4).await, "the chain has not resumed");
     assert_kept(simulation, servers, &[confirmed]).await;
-    assert_eq!((simulation.misdeeds(), simulation.pardon().await), (vec![], vec![]));
+    assert_eq!((simulation.violations(), simulation.pardon().await), (vec![], vec![]));
 }
 
 fn assert_outlives(lost: Range<usize>, loss: Loss) {
@@ -231,7 +231,7 @@ fn a_server_is_not_banned_for_seconding_a_round_that_it_had_voted_to_finalise() 
         simulation.crash(&[9, 10, 11], 0.0).await;
         simulation.wait(5 * SECOND).await;
         let old = simulation.backup(8);
-        simulation.meddle(Some(Meddling::NoHeadersFrom(8)));
+        simulation.meddle(Some(NetworkFault::NoHeadersFrom(8)));
         for id in 12..52 {
             simulation.service(0).offer(simulation.note(id)).unwrap();
             simulation.wait(SECOND / 2).await;
@@ -302,7 +302,7 @@ fn a_server_that_has_seconded_does_not_pass_for_one_that_has_lost_nothing() {
             simulation.start(server).await;
         }
         simulation.wait(30 * SECOND).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
 
         // A second has not used up the operators' word.
         simulation.kill(1).await;

@@ -1,4 +1,4 @@
-//! The real server, in simulated time. Every receipt here is checked by the phone's verifier.
+//! The real server, in simulated time. Every receipt here is checked by the client's verifier.
 
 mod back_pressure;
 mod certification;

@@ -4,7 +4,7 @@ use crate::{SECOND, assert_kept, commit, committed, height};
 use std::time::Duration;
 use troth_model::Height;
 use troth_node::{Error, Limits, Refusal};
-use troth_sim::{Disk, LOAD_MEMBERS, LastVote, Meddling, Misdeed, Simulation};
+use troth_sim::{Disk, LOAD_MEMBERS, LastVote, NetworkFault, Simulation, Violation};
 
 #[derive(Clone, Copy, Debug)]
 enum Loss {
@@ -21,14 +21,15 @@ async fn until_vote(simulation: &Simulation, is_awaited: impl Fn(LastVote) -> bo
 }
 
 /// Server 3 votes to finalise a block, and forgets it. When it is back, nothing tells it how that round ended.
-fn misdeeds_after(loss: Loss, meanwhile: Meddling) -> Vec<Misdeed> {
+fn misdeeds_after(loss: Loss, meanwhile: NetworkFault) -> Vec<Violation> {
     // Chance decides which of the others saw that round become final, and blank answers keep it from the rest.
-    let could_not_know = |misdeed: &Misdeed| {
-        matches!(*misdeed, Misdeed::VotedWhileBehind { server: 0..3, executed_view, final_view }
-            if meanwhile == Meddling::BlankInquiriesOnly && final_view == executed_view + 1)
+    let could_not_know = |violation: &Violation| {
+        matches!(*violation, Violation::VotedWhileBehind { server: 0..3, executed_view, final_view }
+            if meanwhile == NetworkFault::BlankInquiriesOnly && final_view == executed_view + 1)
     };
-    let misdeeds =
-        |simulation: &Simulation| Vec::from_iter(simulation.misdeeds().into_iter().filter(|one| !could_not_know(one)));
+    let violations = |simulation: &Simulation| {
+        Vec::from_iter(simulation.violations().into_iter().filter(|one| !could_not_know(one)))
+    };
     Simulation::run(20, 4, async |simulation| {
         let before = commit(simulation, 3, 1).await;
         let old = simulation.backup(3);
@@ -37,7 +38,7 @@ fn misdeeds_after(loss: Loss, meanwhile: Meddling) -> Vec<Misdeed> {
         until_vote(simulation, |vote| !vote.is_final).await;
         let recent = simulation.backup(3);
         until_vote(simulation, |vote| vote.is_final).await;
-        simulation.meddle(Some(Meddling::InquiriesOnly));
+        simulation.meddle(Some(NetworkFault::InquiriesOnly));
         simulation.kill(3).await;
         match loss {
             Loss::LastVote => simulation.replace_disk(3, recent),
@@ -61,31 +62,31 @@ fn misdeeds_after(loss: Loss, meanwhile: Meddling) -> Vec<Misdeed> {
         assert!(matches!(simulation.receipt(3, before.id), Err(Refusal::CatchingUp)));
 
         simulation.meddle(None);
-        if misdeeds(simulation).is_empty() {
+        if violations(simulation).is_empty() {
             assert_kept(simulation, 3..4, &[before]).await;
             simulation.wait(2 * SECOND).await;
             simulation.kill(0).await;
             commit(simulation, 3, 2).await;
         }
-        misdeeds(simulation)
+        violations(simulation)
     })
 }
 
 #[test]
 fn a_server_that_has_forgotten_votes_never_contradicts_them() {
     for loss in [Loss::ManyRounds, Loss::Everything, Loss::LastVote] {
-        assert_eq!(misdeeds_after(loss, Meddling::InquiriesOnly), [], "{loss:?}");
+        assert_eq!(misdeeds_after(loss, NetworkFault::InquiriesOnly), [], "{loss:?}");
     }
 }
 
 #[test]
 fn with_its_gate_held_open_it_would() {
     // Blank answers cannot open the gate of a server whose disk was empty.
-    assert_eq!(misdeeds_after(Loss::Everything, Meddling::BlankInquiriesOnly), []);
+    assert_eq!(misdeeds_after(Loss::Everything, NetworkFault::BlankInquiriesOnly), []);
     for loss in [Loss::ManyRounds, Loss::LastVote] {
-        let mut misdeeds = misdeeds_after(loss, Meddling::BlankInquiriesOnly);
-        misdeeds.retain(|misdeed| !matches!(misdeed, Misdeed::VotedWhileBehind { server: 3, .. }));
-        assert!(matches!(misdeeds[..], [Misdeed::VotedTwice { server: 3, .. }, ..]), "{loss:?}: {misdeeds:?}");
+        let mut violations = misdeeds_after(loss, NetworkFault::BlankInquiriesOnly);
+        violations.retain(|violation| !matches!(violation, Violation::VotedWhileBehind { server: 3, .. }));
+        assert!(matches!(violations[..], [Violation::VotedTwice { server: 3, .. }, ..]), "{loss:?}: {violations:?}");
     }
 }
 
@@ -133,7 +134,7 @@ fn a_log_older_than_the_state_calls_for_a_snapshot() {
         simulation.take_snapshot(3, 0);
         simulation.start(3).await;
         assert_kept(simulation, 3..4, &[forgotten]).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -166,7 +167,7 @@ fn restarts_while_the_chain_is_stopped_silence_nobody() {
         simulation.wait(3 * SECOND).await;
         simulation.start(8).await;
         assert_kept(simulation, 0..9, &[before]).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 

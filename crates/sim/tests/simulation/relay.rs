@@ -5,7 +5,7 @@ use sha2::{Digest, Sha512};
 use std::time::Duration;
 use troth_model::{Height, SecretKey, Signature, SignedTransaction, Statement, TableId, Transaction, Value};
 use troth_node::Limits;
-use troth_sim::{Meddling, Simulation, Speed};
+use troth_sim::{NetworkFault, Simulation, Speed};
 
 use crate::{assert_kept, commit, committed};
 
@@ -54,7 +54,7 @@ fn voters_that_keep_no_gossip_lose_no_round_though_no_quorum_can_do_without_them
 fn voters_whom_leaders_leave_short_fetch_the_blocks_and_still_lead() {
     Simulation::run_unstarted(22, 12, async |simulation| {
         start_with_room_in(simulation, 9).await;
-        simulation.meddle(Some(Meddling::NoAsks));
+        simulation.meddle(Some(NetworkFault::NoAsks));
         load(simulation, 9).await;
         let newest = simulation.service(0).newest().unwrap().header.height;
         simulation.service(11).reached(newest).await;

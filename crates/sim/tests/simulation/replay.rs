@@ -3,7 +3,7 @@
 use crate::{SECOND, assert_kept, commit, height};
 use troth_model::Height;
 use troth_node::{Error, Limits};
-use troth_sim::{Meddling, Simulation, Treachery};
+use troth_sim::{Misbehaviour, NetworkFault, Simulation};
 
 #[test]
 fn missed_blocks_are_fetched_many_at_a_time_though_a_peer_is_dead_and_another_supplies_none() {
@@ -12,7 +12,7 @@ fn missed_blocks_are_fetched_many_at_a_time_though_a_peer_is_dead_and_another_su
         simulation.crash(&[0, 1], 0.0).await;
         simulation.service(3).reached(Height(300)).await;
         simulation.kill(2).await;
-        simulation.start_as(2, Treachery::Stalls).await;
+        simulation.start_as(2, Misbehaviour::Stalls).await;
 
         let began = simulation.now();
         simulation.start(0).await;
@@ -47,7 +47,7 @@ fn a_server_that_has_skipped_blocks_votes_at_once_if_the_chain_has_stopped_for_i
         simulation.start(3).await;
         assert_kept(simulation, 3..4, &[missed]).await;
         assert!(simulation.service(3).far_behind().is_none());
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -127,7 +127,7 @@ fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_a
         simulation.take_snapshot(3, 1);
         simulation.start(3).await;
         assert_kept(simulation, 1..4, &[missed]).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -141,7 +141,7 @@ fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() 
             simulation.start_with(server, limits).await;
         }
         simulation.service(0).reached(Height(400)).await;
-        simulation.meddle(Some(Meddling::NoOldBlocksFrom(2)));
+        simulation.meddle(Some(NetworkFault::NoOldBlocksFrom(2)));
         simulation.start(3).await;
         let (began, service) = (simulation.now(), simulation.service(3).clone());
         let (mut doled_at, mut executed) = (began, service.executed_view());
@@ -151,7 +151,7 @@ fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() 
                 (doled_at, executed) = (simulation.now(), service.executed_view());
             }
             let is_due = simulation.now().since(doled_at) > 20 * SECOND;
-            simulation.meddle((!is_due).then_some(Meddling::NoOldBlocksFrom(2)));
+            simulation.meddle((!is_due).then_some(NetworkFault::NoOldBlocksFrom(2)));
             simulation.wait(SECOND / 200).await;
             match simulation.take_failure(3) {
                 Some(failure) => return assert!(matches!(failure, Error::FarBehind(_)), "{failure}"),
@@ -177,13 +177,13 @@ fn a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other() {
         simulation.wait(5 * SECOND).await;
         simulation.take_snapshot(3, 0);
         simulation.service(0).reached(Height(480)).await;
-        simulation.meddle(Some(Meddling::NoOldBlocksFrom(2)));
+        simulation.meddle(Some(NetworkFault::NoOldBlocksFrom(2)));
         simulation.start(3).await;
         let (began, first_view) = (simulation.now(), simulation.service(0).executed_view());
         while simulation.now().since(began) < 120 * SECOND {
             let [chain, executed] = [0, 3].map(|server| simulation.service(server).executed_view());
             let is_due = executed < 64 + (chain - first_view) * 5 / 4;
-            simulation.meddle((!is_due).then_some(Meddling::NoOldBlocksFrom(2)));
+            simulation.meddle((!is_due).then_some(NetworkFault::NoOldBlocksFrom(2)));
             simulation.wait(SECOND / 200).await;
             let failure = simulation.take_failure(3);
             assert!(failure.is_none(), "it has turned to another snapshot: {}", failure.unwrap());

@@ -3,7 +3,7 @@
 use crate::{SECOND, assert_kept, commit};
 use std::{ops::Range, time::Duration};
 use troth_client::Restore;
-use troth_sim::{Disk, Meddling, Misdeed, Simulation};
+use troth_sim::{Disk, NetworkFault, Simulation, Violation};
 
 #[derive(Clone, Copy, Debug)]
 enum Way {
@@ -116,9 +116,8 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
             simulation.start(server).await;
         }
         simulation.wait(10 * SECOND).await;
-        let is_restored =
-            |misdeed: &Misdeed| matches!(misdeed, Misdeed::VotedTwice { server, .. } if restored.contains(server));
-        assert!(!simulation.misdeeds().iter().any(is_restored), "{way:?}: {:?}", simulation.misdeeds());
+        let is_restored = |violation: &Violation| matches!(violation, Violation::VotedTwice { server, .. } if restored.contains(server));
+        assert!(!simulation.violations().iter().any(is_restored), "{way:?}: {:?}", simulation.violations());
     });
 }
 
@@ -316,7 +315,7 @@ fn a_running_server_that_hears_only_a_liar_stops_voting_too() {
 #[test]
 fn a_liars_false_grants_do_not_extend_the_originals_lease() {
     Simulation::run_unstarted(72, 4, async |simulation| {
-        simulation.meddle(Some(Meddling::FalseGrantsFrom(2)));
+        simulation.meddle(Some(NetworkFault::FalseGrantsFrom(2)));
         replace_a_running_server(simulation).await;
         let copys_view = simulation.last_vote(3).view;
         simulation.route(|peer, _| peer == 2);
@@ -335,7 +334,7 @@ fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
         }
         let start_copy = simulation.start_before_a_copy(3).await;
         commit(simulation, 0, 1).await;
-        simulation.meddle(Some(Meddling::NoTakeovers));
+        simulation.meddle(Some(NetworkFault::NoTakeovers));
         simulation.route(|_, is_inquiry| !is_inquiry);
         let copy = start_copy(simulation, Disk::in_doubt);
         simulation.wait(SECOND).await;
@@ -347,7 +346,7 @@ fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
         // No peer sees the original's vote in the next round.
         let seen_view = simulation.recorded_view(3);
         simulation.route(|_, _| false);
-        simulation.meddle(Some(Meddling::NoVotes));
+        simulation.meddle(Some(NetworkFault::NoVotes));
         simulation.wait(10 * SECOND).await;
         assert!(simulation.recorded_view(3) > seen_view);
         assert!(copy.restore().is_some(), "the copy has voted in a round of its original");
@@ -374,7 +373,7 @@ fn a_paused_original_enters_no_round_of_a_copy_that_was_vouched_for() {
         simulation.route(|_, _| false);
         simulation.reconnect(1).await;
         until(simulation, || (1..3).any(|peer| simulation.last_vote(peer).view > paused_in)).await;
-        simulation.meddle(Some(Meddling::NoVotes));
+        simulation.meddle(Some(NetworkFault::NoVotes));
 
         start_copy(simulation, Disk::vouched_for);
         until(simulation, || simulation.last_vote(3).view > paused_in).await;
@@ -452,7 +451,7 @@ fn a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again()
             simulation.start(server).await;
         }
         simulation.wait(10 * SECOND).await;
-        assert!(!simulation.misdeeds().contains(&Misdeed::VotedTwice { server: 1, view: 1 }), "it has voted twice");
+        assert!(!simulation.violations().contains(&Violation::VotedTwice { server: 1, view: 1 }), "it has voted twice");
     });
 }
 
@@ -476,20 +475,20 @@ fn a_vote_that_nobody_heard_is_not_contradicted() {
             until(simulation, || !simulation.last_vote(3).is_final).await;
             let old = simulation.backup(3);
             simulation.wait(Duration::from_millis(20)).await;
-            simulation.meddle(Some(Meddling::InquiriesOnly));
+            simulation.meddle(Some(NetworkFault::InquiriesOnly));
             until(simulation, || simulation.last_vote(3).is_final).await;
             simulation.kill(3).await;
             lose(simulation, old);
             simulation.start(3).await;
             simulation.wait(5 * SECOND).await;
-            assert_eq!(simulation.misdeeds(), [], "loss {number}");
+            assert_eq!(simulation.violations(), [], "loss {number}");
             assert!(simulation.service(3).restore().is_some(), "loss {number}");
 
             simulation.meddle(None);
             until(simulation, || simulation.service(3).restore().is_none()).await;
             simulation.kill(0).await;
             commit(simulation, 3, 2).await;
-            assert_eq!(simulation.misdeeds(), [], "loss {number}");
+            assert_eq!(simulation.violations(), [], "loss {number}");
         });
     }
 }
@@ -500,7 +499,7 @@ fn a_vote_that_nobody_heard_is_not_contradicted() {
 fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
     Simulation::run(67, 12, async |simulation| {
         let before = commit(simulation, 0, 1).await;
-        simulation.meddle(Some(Meddling::InquiriesOnly));
+        simulation.meddle(Some(NetworkFault::InquiriesOnly));
         simulation.wait(SECOND).await;
         simulation.crash(&[8, 9, 10, 11], 0.0).await;
         for server in 8..12 {
@@ -522,7 +521,7 @@ fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
         }
         assert_kept(simulation, 0..12, &[before]).await;
         until(simulation, || (8..12).all(|server| simulation.service(server).restore().is_none())).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -586,7 +585,7 @@ fn twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk() {
             () = simulation.wait(60 * SECOND) => panic!("no write has committed for a minute"),
         }
         assert_kept(simulation, 0..9, &[confirmed]).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 

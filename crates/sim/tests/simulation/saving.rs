@@ -3,7 +3,7 @@
 use crate::{SECOND, assert_kept, commit, committed, height};
 use troth_model::Height;
 use troth_node::{Error, Limits, Refusal};
-use troth_sim::{Meddling, Simulation};
+use troth_sim::{NetworkFault, Simulation};
 use troth_trie::StoreError;
 
 /// If a block divides the executors, operators start a mended binary, which must meet that block again.
@@ -16,7 +16,7 @@ fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
                 simulation.start_with(server, limits).await;
             }
             let before = commit(simulation, 0, 1).await;
-            simulation.meddle(Some(Meddling::NoHeaders));
+            simulation.meddle(Some(NetworkFault::NoHeaders));
             simulation.wait(SECOND).await;
             let (certified, note) = ([0, 1, 2, 3].map(|server| height(simulation, server)), simulation.note(2));
             simulation.service(0).offer(note.clone()).unwrap();
@@ -31,7 +31,7 @@ fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
             }
             let after = committed(simulation, 0, &note).await;
             assert_kept(simulation, 0..3, &[before, after]).await;
-            assert_eq!(simulation.misdeeds(), []);
+            assert_eq!(simulation.violations(), []);
         });
     }
 }
@@ -97,7 +97,7 @@ fn a_late_certificate_leaves_no_executor_paused() {
                 simulation.start_with(server, Limits { unsaved_bytes: 20_000, ..Limits::default() }).await;
             }
             commit(simulation, 0, 1).await;
-            simulation.meddle(Some(Meddling::NoHeadersTo(3)));
+            simulation.meddle(Some(NetworkFault::NoHeadersTo(3)));
             simulation.wait(3 * SECOND / 2).await;
             (2..400).for_each(|id| simulation.service(0).offer(simulation.note(id)).unwrap());
             simulation.wait(SECOND + SECOND / 7 * step).await;
@@ -128,7 +128,7 @@ fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
             simulation.start(server).await;
         }
         assert_kept(simulation, 0..3, &[confirmed]).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -161,7 +161,7 @@ fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
         simulation.crash(&[0, 1, 2, 3], 0.0).await;
         let saved = simulation.saved_height(3);
         assert!((50..400).contains(&saved.0), "{saved}");
-        simulation.meddle(Some(Meddling::NoHeaders));
+        simulation.meddle(Some(NetworkFault::NoHeaders));
         simulation.start(0).await;
         simulation.start(3).await;
         simulation.wait(30 * SECOND).await;
@@ -172,7 +172,7 @@ fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
         simulation.take_snapshot(1, 3);
         simulation.start(1).await;
         commit(simulation, 1, 2).await;
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 
@@ -206,7 +206,7 @@ fn the_block_log_stops_growing_while_no_certificate_comes() {
             simulation.start_with(server, limits).await;
         }
         commit(simulation, 0, 1).await;
-        simulation.meddle(Some(Meddling::NoHeaders));
+        simulation.meddle(Some(NetworkFault::NoHeaders));
         let files_after = async |wait| {
             simulation.wait(wait).await;
             simulation.log_files(0, "-blocks-").len()
@@ -226,7 +226,7 @@ fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
                 simulation.start_with(server, limits).await;
             }
             let before = commit(simulation, 0, 1).await;
-            simulation.meddle(Some(Meddling::NoHeaders));
+            simulation.meddle(Some(NetworkFault::NoHeaders));
             simulation.kill(2).await;
             let note = simulation.note(2);
             simulation.service(0).offer(note.clone()).unwrap();
@@ -245,7 +245,7 @@ fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
             let during = committed(simulation, 0, &note).await;
             let after = commit(simulation, 2, 3).await;
             assert_kept(simulation, 2..3, &[before, during, after]).await;
-            assert_eq!(simulation.misdeeds(), []);
+            assert_eq!(simulation.violations(), []);
         });
     }
 }

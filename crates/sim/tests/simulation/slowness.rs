@@ -3,7 +3,7 @@
 use crate::{SECOND, commit, height};
 use std::time::Duration;
 use troth_model::Nonce;
-use troth_sim::{Meddling, Simulation};
+use troth_sim::{NetworkFault, Simulation};
 
 async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
     tokio::select! {
@@ -112,7 +112,7 @@ fn renewals_of_the_lease_alone_bring_the_chain_through_a_power_loss_with_f_dead(
     for servers in [1, 2, 3, 4, 7, 12] {
         Simulation::run(85, servers, async |simulation| {
             commit(simulation, 0, 1).await;
-            simulation.meddle(Some(Meddling::OnlyRenewals));
+            simulation.meddle(Some(NetworkFault::OnlyRenewals));
             for id in 2..5 {
                 simulation.wait(Duration::from_millis(70 * id as u64)).await;
                 let left = servers - (servers - 1) / 3;
@@ -132,7 +132,7 @@ fn the_chain_moves_while_f_servers_withhold_their_grants_and_f_others_are_slow()
     for (servers, liars, slow) in [(4, &[1][..], 3..4), (12, &[1, 4, 7], 9..12)] {
         Simulation::run(86, servers, async |simulation| {
             commit(simulation, 0, 1).await;
-            simulation.meddle(Some(Meddling::NoGrantsFrom(liars)));
+            simulation.meddle(Some(NetworkFault::NoGrantsFrom(liars)));
             for server in slow {
                 simulation.delay_links_of(server, 2 * SECOND).await;
             }
@@ -210,16 +210,16 @@ fn a_restarted_server_catches_up_over_round_trips_of_over_two_seconds() {
 fn assert_timeouts_shrink_although_blocks_are_withheld(servers: usize, by: &'static [usize]) {
     Simulation::run(83, servers, async |simulation| {
         commit(simulation, 0, 1).await;
-        simulation.meddle(Some(Meddling::BlocksWithheld { by, others_supply: false }));
+        simulation.meddle(Some(NetworkFault::BlocksWithheld { by, others_supply: false }));
         simulation.wait(15 * SECOND).await;
-        simulation.meddle(Some(Meddling::BlocksWithheld { by, others_supply: true }));
+        simulation.meddle(Some(NetworkFault::BlocksWithheld { by, others_supply: true }));
         simulation.wait(100 * SECOND).await;
         let before = height(simulation, 0);
         simulation.wait(20 * SECOND).await;
         let blocks = height(simulation, 0) - before;
         // With the shortest timeouts a faulty leader's round takes about a second, and an honest one's under half of that.
         assert!(blocks >= 25, "{blocks} blocks were made in 20 s");
-        assert_eq!(simulation.misdeeds(), []);
+        assert_eq!(simulation.violations(), []);
     });
 }
 

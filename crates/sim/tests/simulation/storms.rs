@@ -4,7 +4,7 @@
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
 use troth_sim::{
-    Age, Counts, Meddling, Treachery, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores,
+    Age, Counts, Misbehaviour, NetworkFault, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores,
 };
 
 const STORMS_AT_ONCE: usize = 8;
@@ -39,11 +39,11 @@ fn with_lost_disks_among_12() {
     weather("with_lost_disks_among_12", 2, |seed| storm_of_lost_disks(seed, 12, None).0);
 }
 
-/// In the other storms traitors say that they do not vote, so no server that is in doubt takes their word.
+/// In the other storms Byzantine nodes say that they do not vote, so no server that is in doubt takes their word.
 #[test]
 fn with_false_witnesses_among_12() {
     weather("with_false_witnesses_among_12", 2, |seed| {
-        storm_of_lost_disks(seed, 12, Some(Meddling::TraitorsPassForWhole)).0
+        storm_of_lost_disks(seed, 12, Some(NetworkFault::TraitorsPassForWhole)).0
     });
 }
 
@@ -97,7 +97,7 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
     let failures: String = storms.into_iter().filter_map(Result::err).collect();
     assert!(failures.is_empty(), "some storms broke a promise. To replay them:\n{failures}");
     if count >= 40 {
-        let traitors = Treachery::ALL.map(|treachery| format!("traitor: {treachery:?}"));
+        let byzantine_nodes = Misbehaviour::ALL.map(|misbehaviour| format!("traitor: {misbehaviour:?}"));
         let others = [
             "CrashAll",
             "RollBack",
@@ -109,7 +109,7 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
             "confirmed writes",
         ]
         .map(String::from);
-        for what in traitors.into_iter().chain(others) {
+        for what in byzantine_nodes.into_iter().chain(others) {
             assert!(counts.get(&what) > Some(&0), "these storms had no {what}");
         }
     }

@@ -2,10 +2,10 @@
 
 use crate::*;
 use troth_model::{Nonce, TimeReading};
-use troth_verify::Trust;
+use troth_verify::TrustAnchor;
 
 async fn read(simulation: &Simulation, server: usize) -> Option<TimeReading> {
-    let (trust, nonce) = (Trust::new(simulation.network()).unwrap(), Nonce([0; 32]));
+    let (trust, nonce) = (TrustAnchor::new(simulation.network()).unwrap(), Nonce([0; 32]));
     let reading = simulation.service(server).read_time_strictly(nonce).await.ok()?;
     trust.check_time(nonce, &reading).unwrap();
     Some(reading)

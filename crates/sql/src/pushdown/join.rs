@@ -66,7 +66,7 @@ fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool) -> bo
     let fits =
         |condition: &Condition| condition.size() <= room && wire::encode(condition).len() <= 64 * condition.size();
     let Some(condition) = lowered.filter(fits) else { return false };
-    // In a scan it would have every row proven. The phone can apply it to groups, which summaries prove.
+    // In a scan it would have every row proven. The client can apply it to groups, which summaries prove.
     let is_taken = !(wants_groups && defeats_summaries(&condition));
     if is_taken { conditions } else { &mut source.left_to_phone }.push(condition);
     is_taken
@@ -120,7 +120,7 @@ fn copy_across_keys(filters: &mut Vec<Formula>) {
     filters.extend(copies.collect::<Vec<_>>());
 }
 
-/// A phone has no statistics, so tables are read as written unless the conditions plainly favour a later one.
+/// A client has no statistics, so tables are read as written unless the conditions plainly favour a later one.
 fn start_with_narrowest(sources: &mut [Source], tables: &mut [&Table], filters: &[Formula]) {
     let narrowest = (0..sources.len()).rev().max_by_key(|&n| narrowness(&sources[n], tables[n]));
     for n in 0..sources.len() {

@@ -30,7 +30,7 @@ pub fn want_rows(plan: &mut Plan, tables: &[&Table]) {
     let orders: Vec<_> =
         plan.sources.iter().zip(tables).map(|(source, table)| order_within(&plan.order, source, table)).collect();
     match (&mut plan.sources[..], &orders[..]) {
-        // If some of these rows are dropped later, the phone asks for the next ones.
+        // If some of these rows are dropped later, the client asks for the next ones.
         ([first, ..], [Some(order), ..]) => {
             first.scan.rows = Some(Rows { order: order.clone(), limit });
             plan.read_in_order = true;
@@ -57,7 +57,7 @@ fn order_within(keys: &[SortKey], source: &Source, table: &Table) -> Option<Orde
     Some(Order::total(keys.iter().map(sort).collect::<Option<Vec<_>>>()?, table, source.scan.versions))
 }
 
-/// Ends the phone's order in every table's primary key, so that how the rows were cut into pieces decides nothing.
+/// Ends the client's order in every table's primary key, so that how the rows were cut into pieces decides nothing.
 fn break_ties(plan: &mut Plan, tables: &[&Table]) {
     let mut sources: Vec<_> = plan.sources.iter().zip(tables).collect();
     // The key of a table that is asked for in order must come first, as it does in that scan.

@@ -1,4 +1,4 @@
-//! Which rows can be on a full page, if the phone sorted them by something that no scan can be ordered by.
+//! Which rows can be on a full page, if the client sorted them by something that no scan can be ordered by.
 
 use troth_model::{Comparison, Condition, Operator};
 

@@ -24,7 +24,7 @@ use std::{
     process::ExitCode,
     time::{Duration, Instant},
 };
-use troth_testkit::{Solo, forgery::Insider};
+use troth_testkit::{TestChain, forgery::Insider};
 use troth_verify::AnswerBudget;
 
 #[global_allocator]
@@ -62,8 +62,8 @@ fn main() -> ExitCode {
     let worst = if let Some(seconds) = number(0) {
         search(Duration::from_secs(seconds), number(1).unwrap_or(0))
     } else if let Some(case) = Case::parse(&arguments.join(" ")) {
-        let solo = world::database(&case);
-        let cost = measure(&Insider::new(&solo), &case, 3);
+        let test_chain = world::database(&case);
+        let cost = measure(&Insider::new(&test_chain), &case, 3);
         cost.iter().for_each(|cost| println!("{cost}"));
         cost.map_or(0.0, |cost| cost.scores()[0])
     } else {
@@ -85,8 +85,8 @@ fn search(time: Duration, seed: u64) -> f64 {
             Some((parent, _)) => parent.mutated(&Gene::ALL, &mut random),
             None => Case::random(&mut random),
         });
-        let solo = world::database(&case);
-        let insider = Insider::new(&solo);
+        let test_chain = world::database(&case);
+        let insider = Insider::new(&test_chain);
         for _ in 0..REPLIES_PER_TABLE {
             let is_record = |cost: &Cost, score: usize, worst: &BTreeMap<_, (Case, Cost)>| {
                 let record = worst.get(&(case[Gene::Reply], score));
@@ -114,8 +114,8 @@ fn search(time: Duration, seed: u64) -> f64 {
 
 /// The quickest of `runs`. `None` if the case makes no reply.
 fn measure(insider: &Insider, case: &Case, runs: usize) -> Option<Cost> {
-    let solo: &Solo = insider.solo;
-    let blank = solo.answer(world::QUERIES[case[Gene::Query]], AnswerBudget::default());
+    let test_chain: &TestChain = insider.test_chain;
+    let blank = test_chain.answer(world::QUERIES[case[Gene::Query]], AnswerBudget::default());
     let query = blank.next_query()?;
     let reply = reply::make(insider, query, case)?;
     let run = |_| {
@@ -123,7 +123,7 @@ fn measure(insider: &Insider, case: &Case, runs: usize) -> Option<Cost> {
         ALLOCATOR.reset_peak_usage();
         let bytes_before = ALLOCATOR.current_usage();
         let time_before = cpu_time();
-        let is_accepted = solo.check(query, &reply).map(|findings| answer.accept(findings)).is_ok();
+        let is_accepted = test_chain.check(query, &reply).map(|findings| answer.accept(findings)).is_ok();
         drop(answer.take_rows());
         let time = cpu_time() - time_before;
         Cost { reply_bytes: reply.len(), time, peak_bytes: ALLOCATOR.peak_usage() - bytes_before, is_accepted }

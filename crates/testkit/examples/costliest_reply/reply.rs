@@ -16,9 +16,9 @@ pub const KINDS: [&str; 4] =
 
 /// `None` if it cannot be sent.
 pub fn make(insider: &Insider, query: &Query, case: &Case) -> Option<Vec<u8>> {
-    let solo = insider.solo;
+    let test_chain = insider.test_chain;
     if case[Gene::Reply] == 0 {
-        return solo.reply(query).ok();
+        return test_chain.reply(query).ok();
     }
     let wide = wide_table();
     // An empty page is quick to prove. Once nothing in it is sealed, it is true whatever its cursors are.
@@ -28,7 +28,7 @@ pub fn make(insider: &Insider, query: &Query, case: &Case) -> Option<Vec<u8>> {
     reply.pieces.iter_mut().for_each(|piece| piece.head.end = cursor(case));
     if case[Gene::Reply] == 3 {
         let tables = vec![wide.clone(); usize::from(TABLE.0) + 1];
-        reply.catalogue = [&solo.state().tries().0[..], &wire::encode(&tables)].concat();
+        reply.catalogue = [&test_chain.state().tries().0[..], &wire::encode(&tables)].concat();
         reply.trie().table = &wide;
         reply.trie().layout = wide.indexes[0].layout(Era::Live);
     }

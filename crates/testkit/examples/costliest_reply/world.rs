@@ -4,7 +4,7 @@ use crate::case::{Case, Gene};
 use std::iter::repeat_n;
 use troth_database::Budget;
 use troth_model::{TableId, Value, proof::NODES_MAX};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 pub const TABLE: TableId = TableId(3);
 /// One reply must be able to hold the whole table.
@@ -24,7 +24,7 @@ pub const QUERIES: [&str; 11] = [
     "SELECT a.id FROM t a JOIN t b ON a.n = b.n JOIN t c ON c.n = b.n WHERE a.words < c.words",
 ];
 
-pub fn database(case: &Case) -> Solo {
+pub fn database(case: &Case) -> TestChain {
     let columns = case[Gene::Columns];
     let names = Vec::from_iter((0..columns).map(|n| format!("c{n}")));
     let declared: String = names.iter().map(|name| format!(", {name} BYTEA")).collect();
@@ -53,8 +53,8 @@ pub fn database(case: &Case) -> Solo {
     // A node with a long seal counts as several.
     let weight = 1 + (2 * case[Gene::Key] + 32 * columns * case[Gene::Summarised]) / 1024;
     let rows = case[Gene::Rows].min(TABLE_BYTES_MAX / row_bytes).min(NODES_MAX / 2 / weight);
-    let solo = Solo::with_rows(&schema, |genesis| (0..rows).try_for_each(|n| genesis.insert(TABLE, row(n))));
-    let mut solo = solo.expect("the rows fit the schema");
-    solo.budget = Budget { nodes: NODES_MAX, bytes: 2 * TABLE_BYTES_MAX };
-    solo
+    let test_chain = TestChain::with_rows(&schema, |genesis| (0..rows).try_for_each(|n| genesis.insert(TABLE, row(n))));
+    let mut test_chain = test_chain.expect("the rows fit the schema");
+    test_chain.budget = Budget { nodes: NODES_MAX, bytes: 2 * TABLE_BYTES_MAX };
+    test_chain
 }

@@ -12,12 +12,12 @@ use troth_verify::{AnswerBudget, AnswerError};
 const AMPLE: usize = 1 << 20;
 
 /// Once its bytes run out, every choice is the plainest.
-pub struct Whim<'a, 'b> {
+pub struct FuzzInput<'a, 'b> {
     insider: &'a Insider<'a>,
     bytes: &'b [u8],
 }
 
-impl<'a, 'b> Whim<'a, 'b> {
+impl<'a, 'b> FuzzInput<'a, 'b> {
     pub fn new(insider: &'a Insider<'a>, bytes: &'b [u8]) -> Self {
         Self { insider, bytes }
     }
@@ -40,22 +40,22 @@ impl<'a, 'b> Whim<'a, 'b> {
     pub fn try_an_answer(&mut self) -> usize {
         let (insider, sql) = (self.insider, self.pick(&specimen::QUESTIONS));
         let budget = AnswerBudget { memory_bytes: self.pick(&[AMPLE, 4000, 2000]), ..AnswerBudget::default() };
-        let mut same_whim = Self { ..*self };
-        let (mut answer, mut replies) = (specimen::answer(insider.solo, sql, budget), 0);
+        let mut same_fuzz_input = Self { ..*self };
+        let (mut answer, mut replies) = (specimen::answer(insider.test_chain, sql, budget), 0);
         while let Some(query) = answer.next_query() {
             let odd = insider.check(query, &insider.prove(query, |scan| self.head(scan)).encode());
-            let findings = odd.unwrap_or_else(|_| insider.solo.ask(query));
+            let findings = odd.unwrap_or_else(|_| insider.test_chain.ask(query));
             replies += 1;
             match answer.accept(findings) {
                 Err(AnswerError::TooLarge(_)) => return replies,
                 accepted => accepted.expect(sql),
             }
         }
-        let (mut rows, mut truth) = (answer.take_rows(), insider.solo.select(&specimen::spelt_out(sql)).rows);
+        let (mut rows, mut truth) = (answer.take_rows(), insider.test_chain.select(&specimen::spelt_out(sql)).rows);
         // A phone's budget cannot be set from JavaScript, and a smaller one leads to other queries.
         if budget.memory_bytes == AMPLE {
-            wasm_twin::assert_selects(insider.solo, &specimen::spelt_out(sql), Ok(&rows), |request| {
-                same_whim.serve(request)
+            wasm_twin::assert_selects(insider.test_chain, &specimen::spelt_out(sql), Ok(&rows), |request| {
+                same_fuzz_input.serve(request)
             });
         }
         if !sql.contains("ORDER BY") {
@@ -69,8 +69,8 @@ impl<'a, 'b> Whim<'a, 'b> {
 
     /// An odd reply if that is believed, and otherwise the honest one.
     fn serve(&mut self, request: &Request) -> Option<Vec<u8>> {
-        let (insider, solo, query) = (self.insider, self.insider.solo, &request.query);
-        let honest = solo.serve(request, solo.header().time).ok()?;
+        let (insider, test_chain, query) = (self.insider, self.insider.test_chain, &request.query);
+        let honest = test_chain.serve(request, test_chain.header().time).ok()?;
         let reading = Reply::decode(&honest).ok()?.reading;
         let odd = Forgery { reading, ..insider.prove(query, |scan| self.head(scan)) }.encode();
         Some(if insider.check(query, &odd).is_ok() { odd } else { honest })
@@ -78,7 +78,7 @@ impl<'a, 'b> Whim<'a, 'b> {
 
     /// Any that a phone may send, not only those that SQL gives rise to.
     pub fn query(&mut self) -> Query {
-        let header = self.insider.solo.header();
+        let header = self.insider.test_chain.header();
         let past = Height(self.below(header.height.0 as usize + 1) as u64);
         let as_of = self.pick(&[Moment::Now, Moment::Height(past), Moment::Time(Timestamp(header.time.0 - 600))]);
         Query { as_of, scans: (0..=self.below(2) as u8).map(|earlier| self.scan(earlier)).collect() }
@@ -92,7 +92,8 @@ impl<'a, 'b> Whim<'a, 'b> {
         scan.after = (0..self.pick(&[0, 0, 1, 2])).map(|_| self.cursor(table)).collect();
         if !self.one_in(3) {
             let sorts = self.order().0;
-            let order = Order::total(sorts, self.insider.solo.catalogue().table(table).expect("it exists"), versions);
+            let order =
+                Order::total(sorts, self.insider.test_chain.catalogue().table(table).expect("it exists"), versions);
             scan.rows = Some(Rows { order, limit: self.below(5).checked_sub(1).map(|limit| limit as u64) });
         }
         if scan.rows.is_none() || self.one_in(3) {
@@ -125,7 +126,7 @@ impl<'a, 'b> Whim<'a, 'b> {
 
     /// All that a server is free to choose.
     fn head(&mut self, scan: &Scan) -> PieceHead {
-        let indexes = self.insider.solo.catalogue().table(scan.table).expect("it exists").indexes.len();
+        let indexes = self.insider.test_chain.catalogue().table(scan.table).expect("it exists").indexes.len();
         let (index, wanted) = (self.below(indexes) as u8, scan.rows.as_ref());
         let end = match (self.below(3), wanted) {
             (0, _) => None,

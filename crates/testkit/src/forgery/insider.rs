@@ -4,18 +4,18 @@
 //! can make the choices that the real one never would.
 
 use super::{Forgery, Node, PieceProof, Pruned};
-use crate::Solo;
+use crate::TestChain;
 use std::collections::BTreeMap;
 use troth_model::{
-    Cell, ColumnId, Condition, Cursor, Demand, Era, Group, Height, Moment, Need, Order, Query, Rows, Scan, Summary,
-    TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers, wire::Reader,
+    Cell, ColumnId, Condition, Cursor, Era, Group, Height, Moment, Need, Order, Query, Requirement, Rows, Scan,
+    Summary, TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers, wire::Reader,
 };
 use troth_trie::rule;
-use troth_verify::{Findings, Piece, Rejection, Verified};
+use troth_verify::{Piece, Rejection, ScanResults, Verified};
 
 /// For tables small enough that one reply holds each.
 pub struct Insider<'a> {
-    pub solo: &'a Solo,
+    pub test_chain: &'a TestChain,
     /// For each table, every version of every row.
     rows: Vec<Vec<Vec<Value>>>,
     /// In the catalogue's order, with nothing sealed.
@@ -25,12 +25,12 @@ pub struct Insider<'a> {
 }
 
 impl<'a> Insider<'a> {
-    pub fn new(solo: &'a Solo) -> Self {
-        let catalogue = solo.catalogue();
+    pub fn new(test_chain: &'a TestChain) -> Self {
+        let catalogue = test_chain.catalogue();
         let everything = |table| {
             let rows = Some(Rows { order: Order(Vec::new()), limit: None });
             let scan = Scan { versions: Versions::All, rows, ..Scan::new(TableId(table), Condition::TRUE) };
-            solo.ask(&Query { as_of: Moment::Now, scans: vec![scan] }).into_inner().pieces.remove(0).rows
+            test_chain.ask(&Query { as_of: Moment::Now, scans: vec![scan] }).into_inner().pieces.remove(0).rows
         };
         let rows: Vec<_> = (0..catalogue.tables().len() as u16).map(everything).collect();
 
@@ -49,19 +49,19 @@ impl<'a> Insider<'a> {
             tries.push(trie);
         }
         let all = state::tries(&tries.iter().map(|trie| state::trie_hash(&trie.seal_of(0))).collect::<Vec<_>>());
-        assert_eq!(all.hash(), solo.state().tries(), "these rows make the state");
+        assert_eq!(all.hash(), test_chain.state().tries(), "these rows make the state");
         tries.iter_mut().enumerate().for_each(|(position, trie)| trie.path = all.path(position).collect());
 
-        let header = solo.header().clone();
-        let certificate = solo.certificate(&header, "_HEADER", &Solo::QUORUM);
+        let header = test_chain.header().clone();
+        let certificate = test_chain.certificate(&header, "_HEADER", &TestChain::QUORUM);
         let (reading, catalogue, lineage, pieces) = Default::default();
-        Self { solo, rows, tries, blank: Forgery { reading, header, certificate, catalogue, lineage, pieces } }
+        Self { test_chain, rows, tries, blank: Forgery { reading, header, certificate, catalogue, lineage, pieces } }
     }
 
     /// What the real prover sends.
     pub fn honest(&self, query: &Query) -> Forgery<'a> {
-        let reply = self.solo.reply(query).expect("the query can be answered");
-        Forgery::read(query, self.solo.catalogue(), &reply).expect("an honest reply decodes")
+        let reply = self.test_chain.reply(query).expect("the query can be answered");
+        Forgery::read(query, self.test_chain.catalogue(), &reply).expect("an honest reply decodes")
     }
 
     /// A reply whose pieces have the heads that `choose` gives, and which seals all that the rule then allows.
@@ -69,14 +69,14 @@ impl<'a> Insider<'a> {
         let (mut forgery, as_of) = (self.blank.clone(), self.as_of(query.as_of));
         if let Moment::Time(time) = query.as_of {
             let scan = Scan::last_header_by(time);
-            forgery.pieces.push(self.prune(Demand::new(&scan, Condition::TRUE, None), choose(&scan)));
+            forgery.pieces.push(self.prune(Requirement::new(&scan, Condition::TRUE, None), choose(&scan)));
         }
         let mut earlier = Vec::<Vec<Vec<Value>>>::new();
         for scan in &query.scans {
             let (head, past) = (choose(scan), Some(as_of).filter(|&as_of| as_of < forgery.header.height));
             let linked = scan.linked(|source| earlier.get(source).map_or(&[], Vec::as_slice));
             earlier.push(rows_to_link(scan, self.scan(scan, as_of, &earlier, head.end.clone())));
-            forgery.pieces.push(self.prune(Demand::new(scan, linked, past), head));
+            forgery.pieces.push(self.prune(Requirement::new(scan, linked, past), head));
         }
         forgery
     }
@@ -92,9 +92,9 @@ impl<'a> Insider<'a> {
     }
 
     /// What a phone makes of `reply`. Panics if it believes anything that a plain scan does not show.
-    pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<Findings>, Rejection> {
-        let findings = self.solo.check(query, reply)?;
-        assert_eq!(findings.header().header(), self.solo.header(), "another header was believed");
+    pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<ScanResults>, Rejection> {
+        let findings = self.test_chain.check(query, reply)?;
+        assert_eq!(findings.header().header(), self.test_chain.header(), "another header was believed");
         assert_eq!(findings.as_of, self.as_of(query.as_of), "another height was believed: {query:?}");
         assert_eq!(findings.pieces.len(), query.scans.len());
         let mut earlier = Vec::new();
@@ -122,7 +122,7 @@ impl<'a> Insider<'a> {
         }
     }
 
-    /// Looks at each row in turn. It uses no summary, and nothing of [`Demand`].
+    /// Looks at each row in turn. It uses no summary, and nothing of [`Requirement`].
     fn scan(&self, scan: &Scan, as_of: Height, earlier: &[Vec<Vec<Value>>], end: Option<Cursor>) -> Piece {
         let (mut rows, mut groups) = (Vec::new(), BTreeMap::<_, Group>::new());
         let (since, until, horizon) = (ColumnId::SINCE.index(), ColumnId::UNTIL.index(), Version::end_of(as_of).0);
@@ -155,25 +155,25 @@ impl<'a> Insider<'a> {
         Piece { rows, groups, end, ..Piece::default() }
     }
 
-    fn prune(&self, mut demand: Demand, head: PieceHead) -> PieceProof<'a> {
-        let order = demand.scan.rows.as_ref().map(|rows| rows.order.clone());
-        demand.last = order.zip(head.last.clone()).map(|(order, position)| Cursor { order, position });
-        demand.end = head.end.clone();
+    fn prune(&self, mut requirement: Requirement, head: PieceHead) -> PieceProof<'a> {
+        let order = requirement.scan.rows.as_ref().map(|rows| rows.order.clone());
+        requirement.last = order.zip(head.last.clone()).map(|(order, position)| Cursor { order, position });
+        requirement.end = head.end.clone();
         let trie = |&era| {
-            let id = troth_model::TrieId { table: demand.scan.table, index: head.index, era };
-            let (mut trie, mut at) = (self.tries[self.solo.catalogue().position(id)].clone(), 0);
+            let id = troth_model::TrieId { table: requirement.scan.table, index: head.index, era };
+            let (mut trie, mut at) = (self.tries[self.test_chain.catalogue().position(id)].clone(), 0);
             while at < trie.nodes.len() && trie.nodes[at] != Node::Empty {
                 let (seal, mut summary) = (trie.seal_of(at), Summary::default());
                 trie.layout.read(&mut Reader(seal::summary(&seal)), &mut summary).expect("a true seal decodes");
-                demand.view_summary(era, &mut summary);
-                if matches!(demand.need(trie.layout, &summary), Need::Nothing | Need::Summary) {
+                requirement.view_summary(era, &mut summary);
+                if matches!(requirement.need(trie.layout, &summary), Need::Nothing | Need::Summary) {
                     trie.seal(at);
                 }
                 at += 1;
             }
             trie
         };
-        PieceProof { tries: demand.eras().iter().map(trie).collect(), head }
+        PieceProof { tries: requirement.eras().iter().map(trie).collect(), head }
     }
 }
 

@@ -1,7 +1,7 @@
 //! A database small enough to try every lie on, and awkward enough to be worth it: NULLs, ties, extreme numbers,
 //! the edges of months and bands, text too long for a summary, old versions and an empty table.
 
-use crate::Solo;
+use crate::TestChain;
 use troth_model::{Ending, Query};
 use troth_verify::{Answer, AnswerBudget};
 
@@ -69,19 +69,19 @@ pub const QUESTIONS: [&str; 33] = [
 ];
 
 /// At height 6. The same every time, to the last bit.
-pub fn database() -> Solo {
-    let mut solo = Solo::new(SCHEMA);
-    WRITES.iter().for_each(|sql| assert_eq!(solo.write(0, &spelt_out(sql)), Ending::Committed));
-    solo
+pub fn database() -> TestChain {
+    let mut test_chain = TestChain::new(SCHEMA);
+    WRITES.iter().for_each(|sql| assert_eq!(test_chain.write(0, &spelt_out(sql)), Ending::Committed));
+    test_chain
 }
 
-pub fn answer(solo: &Solo, sql: &str, budget: AnswerBudget) -> Answer {
-    solo.answer(&spelt_out(sql), budget)
+pub fn answer(test_chain: &TestChain, sql: &str, budget: AnswerBudget) -> Answer {
+    test_chain.answer(&spelt_out(sql), budget)
 }
 
 /// What a phone first asks for `sql`.
-pub fn query(solo: &Solo, sql: &str) -> Query {
-    answer(solo, sql, AnswerBudget::default()).next_query().expect("it takes a reply").clone()
+pub fn query(test_chain: &TestChain, sql: &str) -> Query {
+    answer(test_chain, sql, AnswerBudget::default()).next_query().expect("it takes a reply").clone()
 }
 
 pub fn spelt_out(sql: &str) -> String {

@@ -1,8 +1,8 @@
-//! A client's [`Session`], answered by a [`Solo`].
+//! A client's [`Session`], answered by a [`TestChain`].
 
-use super::Solo;
+use super::TestChain;
 use std::time::Duration;
-use troth_client::{Accepted, Action, Intent, Invalid, Session, Warrant};
+use troth_client::{Accepted, Action, Invalid, Session, TransactionBody, Warrant};
 use troth_model::{Datum, Height};
 
 /// What one statement came to.
@@ -14,10 +14,10 @@ pub enum Ran {
         as_of: Height,
     },
     /// Nothing is written until the caller signs and commits this.
-    Commit(Intent),
+    Commit(TransactionBody),
 }
 
-impl Solo {
+impl TestChain {
     pub fn run(&self, session: &mut Session, sql: &str) -> Result<Ran, Invalid> {
         let mut reading = match session.read(sql, &[], self.catalogue())? {
             Action::Nothing => return Ok(Ran::Nothing),

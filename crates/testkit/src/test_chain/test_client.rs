@@ -1,37 +1,37 @@
 //! The real client with clocks that a test sets, and servers that are plain functions.
 
-use super::Solo;
-use crate::wasm_twin::{self, Phone};
+use super::TestChain;
+use crate::wasm_twin::{self, WasmClient};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use troth_client::{
-    Accepted, Action, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Memory, Now, Page,
-    Question, Reading, Session, Step,
+    Accepted, Action, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PagedQuery, Question,
+    RequestTask, Session, Step, TrustedState,
 };
 use troth_model::{Datum, Request, Timestamp};
 use troth_verify::Verified;
 
-pub struct Handset {
+pub struct TestClient {
     pub client: Client,
     /// What its own clocks say.
     pub now: Now,
     /// The true time.
     pub time: Timestamp,
-    /// Those of its latest errand.
+    /// Those of its latest request.
     pub requests: Vec<Request>,
     certifier: Arc<Certifier>,
     timeout: Duration,
-    twin: Option<Phone>,
+    twin: Option<WasmClient>,
 }
 
-impl Handset {
+impl TestClient {
     pub const ROUND_TRIP: Duration = Duration::from_millis(50);
 
     /// A new phone at the time of the newest header, with its clocks right. It knows the addresses of `servers` servers.
-    pub fn new(solo: &Solo, servers: usize, limits: Limits) -> Self {
-        let certifier = Arc::new(Certifier::new(&solo.network).expect("the network is sound"));
-        let (seed, time) = (rand::random(), solo.header().time);
+    pub fn new(test_chain: &TestChain, servers: usize, limits: Limits) -> Self {
+        let certifier = Arc::new(Certifier::new(&test_chain.network).expect("the network is sound"));
+        let (seed, time) = (rand::random(), test_chain.header().time);
         let client = Client::new(certifier.clone(), servers, limits, seed);
-        let twin = Phone::new(&solo.network, servers, limits, seed);
+        let twin = WasmClient::new(&test_chain.network, servers, limits, seed);
         Self {
             client,
             now: Now { wall: time, steady: Duration::ZERO },
@@ -55,7 +55,7 @@ impl Handset {
     }
 
     pub fn recall(&mut self, stored: &[u8]) {
-        self.client.recall(Memory::decode(stored, &self.certifier).expect("it was stored by a phone"));
+        self.client.recall(TrustedState::decode(stored, &self.certifier).expect("it was stored by a phone"));
     }
 
     pub fn wait(&mut self, time: Duration) {
@@ -63,7 +63,7 @@ impl Handset {
         self.sleep(time);
     }
 
-    /// The steady clock stops, and nobody tells the client.
+    /// The monotonic clock stops, and nobody tells the client.
     pub fn sleep(&mut self, time: Duration) {
         (self.now.wall, self.time) = (self.now.wall.after(time), self.time.after(time));
     }
@@ -74,32 +74,32 @@ impl Handset {
         question: Q,
         servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        self.run(Errand::new(question, &self.client, self.now), servers)
+        self.run(RequestTask::new(question, &self.client, self.now), servers)
     }
 
-    /// The same, for an errand that is made already.
+    /// The same, for a request that is made already.
     pub fn run<Q: Question>(
         &mut self,
-        mut errand: Errand<Q>,
+        mut task: RequestTask<Q>,
         mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let mut event = Event::Wake;
         self.requests.clear();
         loop {
-            event = match errand.step(&mut self.client, self.now, event) {
+            event = match task.step(&mut self.client, self.now, event) {
                 Step::Done(result) => return result,
                 Step::Wait { call: None, until } => {
                     self.wait(until.saturating_sub(self.now.steady));
                     Event::Wake
                 }
-                Step::Wait { call: Some(call), .. } => self.exchange(&mut errand, call, &mut servers),
+                Step::Wait { call: Some(call), .. } => self.exchange(&mut task, call, &mut servers),
             };
         }
     }
 
     fn exchange<Q: Question>(
         &mut self,
-        errand: &mut Errand<Q>,
+        task: &mut RequestTask<Q>,
         call: Call,
         mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
     ) -> Event {
@@ -111,7 +111,7 @@ impl Handset {
         let result = if body.len() > call.bytes_max {
             Err(Fault::Endless)
         } else {
-            errand.hear(body.len());
+            task.hear(body.len());
             Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() })
         };
         Event::Returned { server: call.server, result }
@@ -162,36 +162,36 @@ impl Handset {
     /// As in the twin, calls that overlap are answered one at a time and in order, and no timer fires while one is open.
     fn next_page(
         &mut self,
-        reading: &mut Reading,
+        reading: &mut PagedQuery,
         mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
     ) -> Result<Page, Error> {
-        reading.forget_errands();
+        reading.forget_tasks();
         self.requests.clear();
         let mut ready = VecDeque::new();
         let mut waiting = Vec::new();
         loop {
-            while let Some((request, errand)) = reading.next_errand(self.timeout, &mut self.client, self.now)? {
-                ready.push_back((request, errand, Event::Wake));
+            while let Some((request, task)) = reading.next_task(self.timeout, &mut self.client, self.now)? {
+                ready.push_back((request, task, Event::Wake));
             }
-            let Some((request, mut errand, event)) = ready.pop_front() else {
+            let Some((request, mut task, event)) = ready.pop_front() else {
                 let due = |(_, _, call, until): &(_, _, Option<Call>, Duration)| call.is_none().then_some(*until);
                 let first = (0..waiting.len()).min_by_key(|&place| due(&waiting[place]));
-                let (request, mut errand, call, until) = waiting.remove(first.expect("an errand is under way"));
+                let (request, mut task, call, until) = waiting.remove(first.expect("an errand is under way"));
                 let event = match call {
-                    Some(call) => self.exchange(&mut errand, call, &mut servers),
+                    Some(call) => self.exchange(&mut task, call, &mut servers),
                     None => {
                         self.wait(until.saturating_sub(self.now.steady));
                         Event::Wake
                     }
                 };
-                ready.push_back((request, errand, event));
+                ready.push_back((request, task, event));
                 continue;
             };
-            match errand.step(&mut self.client, self.now, event) {
-                Step::Wait { call, until } => waiting.push((request, errand, call, until)),
+            match task.step(&mut self.client, self.now, event) {
+                Step::Wait { call, until } => waiting.push((request, task, call, until)),
                 Step::Done(result) => {
                     let catalogue = self.client.memory().catalogue();
-                    if let Some(page) = reading.end_errand(request, result, catalogue, self.now.steady)? {
+                    if let Some(page) = reading.end_task(request, result, catalogue, self.now.steady)? {
                         return Ok(page);
                     }
                 }
@@ -200,7 +200,11 @@ impl Handset {
     }
 
     /// Every server answers truthfully from `solo`.
-    pub fn ask_of<Q: Question>(&mut self, question: Q, solo: &Solo) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        self.ask(question, |_, request, time| solo.serve(request, time).expect("the query is answerable"))
+    pub fn ask_of<Q: Question>(
+        &mut self,
+        question: Q,
+        test_chain: &TestChain,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        self.ask(question, |_, request, time| test_chain.serve(request, time).expect("the query is answerable"))
     }
 }

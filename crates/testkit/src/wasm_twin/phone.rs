@@ -1,15 +1,15 @@
 //! The whole wasm phone, from SQL to rows, with clocks that a test sets and servers that are plain functions.
 
 use super::{assert_agrees, node::Core};
-use crate::{Handset, Solo};
+use crate::{TestChain, TestClient};
 use serde_json::{Value as Json, json};
 use std::{fmt::Display, time::Duration};
 use troth_client::{Error, Limits, Now};
 use troth_model::{Datum, Network, Request};
 
-pub struct Phone(Core);
+pub struct WasmClient(Core);
 
-impl Phone {
+impl WasmClient {
     /// `None` unless `TROTH_TWIN` is set. Of the `limits` it takes those that JavaScript can set.
     pub fn new(network: &Network, servers: usize, limits: Limits, seed: [u8; 32]) -> Option<Self> {
         Core::new(network, servers, limits, seed).map(Self)
@@ -33,7 +33,7 @@ impl Phone {
         let mut said = self.0.send("select", json!([sql]));
         while let Some(server) = said["call"].as_u64() {
             let reply = servers(server as usize, &Request::decode(&bytes(&said["body"])).expect("it is a query"));
-            said = self.0.send("reply", json!([Handset::ROUND_TRIP.as_millis() as u64, reply.map(hex::encode)]));
+            said = self.0.send("reply", json!([TestClient::ROUND_TRIP.as_millis() as u64, reply.map(hex::encode)]));
         }
         said
     }
@@ -41,14 +41,14 @@ impl Phone {
 
 /// Panics unless a wasm phone whose one `server` answers from `solo` comes to the same end as the native one.
 pub fn assert_selects(
-    solo: &Solo,
+    test_chain: &TestChain,
     sql: &str,
     native: Result<&[Vec<Datum>], &dyn Display>,
     mut server: impl FnMut(&Request) -> Option<Vec<u8>>,
 ) {
     // One phone for each header, since a test may go back in time, or make two histories.
     let limits = Limits { max_age: Duration::MAX, ..Limits::default() };
-    if let Some(phone) = Phone::new(&solo.network, 1, limits, solo.header().hash().0) {
+    if let Some(phone) = WasmClient::new(&test_chain.network, 1, limits, test_chain.header().hash().0) {
         let native = native.map_or_else(|error| json!({ "error": error.to_string() }), |rows| ending(Ok(rows)));
         assert_agrees(&native, &phone.select(sql, |_, request| server(request)), sql);
     }

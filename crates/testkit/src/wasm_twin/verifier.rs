@@ -7,26 +7,26 @@ use troth_model::{
     Group, Hash, Header, Height, Network, Nonce, Query, Receipt, Reply, Request, Tally, TimeReading, TransactionId,
     Value, wire,
 };
-use troth_verify::{Certified, Findings, Fork, Piece, Rejection, Stamped, Trust, Verified};
+use troth_verify::{CertifiedHeader, Fork, Piece, Rejection, ScanResults, Stamped, TrustAnchor, Verified};
 
 /// `troth_verify`, with its twin if there is one. Each method gives the native verdict.
 #[derive(Clone, Debug)]
 pub struct Verifier {
-    trust: Trust,
+    trust: TrustAnchor,
     twin: Option<Core>,
 }
 
 impl Verifier {
     pub fn new(network: &Network) -> Result<Self, Rejection> {
-        let (trust, twin) = (Trust::new(network), Core::new(network, 1, Limits::default(), [0; 32]));
+        let (trust, twin) = (TrustAnchor::new(network), Core::new(network, 1, Limits::default(), [0; 32]));
         hold(&twin, "network", Default::default, trust, |trust| json!(trust.id())).map(|trust| Self { trust, twin })
     }
 
-    pub fn trust(&self) -> &Trust {
+    pub fn trust(&self) -> &TrustAnchor {
         &self.trust
     }
 
-    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<Certified, Rejection> {
+    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<CertifiedHeader, Rejection> {
         let case = || [Vec::new(), Reply::new(header.clone(), certificate, &[], &[]).encode()];
         hold(&self.twin, "header", case, self.trust.certify(header.clone(), certificate), |one| json!(one.signers()))
     }
@@ -36,8 +36,8 @@ impl Verifier {
         &self,
         query: &Query,
         reply: &[u8],
-        known: Option<&Certified>,
-    ) -> Result<Verified<Findings>, Rejection> {
+        known: Option<&CertifiedHeader>,
+    ) -> Result<Verified<ScanResults>, Rejection> {
         let verdict = || {
             let Reply { header, certificate, catalogue, proofs, .. } = Reply::decode(reply)?;
             let header = known.cloned().map_or_else(|| self.trust.certify(header, certificate), Ok)?;
@@ -51,7 +51,7 @@ impl Verifier {
     pub fn check_receipt(
         &self,
         id: TransactionId,
-        header: &Certified,
+        header: &CertifiedHeader,
         proofs: &[u8],
     ) -> Result<Option<Receipt>, Rejection> {
         let verdict = troth_verify::receipt(id, header, self.trust.catalogue(), proofs).map(Verified::into_inner);
@@ -92,7 +92,7 @@ fn hold<T>(
 }
 
 /// As docs/vectors.json has them.
-pub fn show(findings: &Findings) -> Json {
+pub fn show(findings: &ScanResults) -> Json {
     let value = |value: &Value| match value {
         Value::Null => Json::Null,
         Value::Int(n) => json!(n.to_string()),

@@ -18,7 +18,7 @@ use crate::{
 use troth_database::Budget;
 use troth_model::{Datum, Ending, Height, Query, Reason, Request, Version};
 use troth_sql::{Command, Plan};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 use troth_verify::{Answer, AnswerBudget, AnswerError};
 
 pub const QUERIES: u64 = 50;
@@ -32,7 +32,7 @@ const CHANGES_ALWAYS_ALLOWED: u64 = 50;
 struct Case {
     dice: Dice,
     tables: Vec<Table>,
-    solo: Solo,
+    test_chain: TestChain,
     mirror: Mirror,
     coverage: Coverage,
     story: Story,
@@ -72,7 +72,7 @@ impl Case {
             coverage.count(Feature::FoundedEmpty, tables[n].known.is_empty().into());
             coverage.count(Feature::FoundedWithThousands, (tables[n].known.len() >= 2000).into());
         }
-        let solo = Solo::with_rows(&schema.troth, |genesis| {
+        let test_chain = TestChain::with_rows(&schema.troth, |genesis| {
             tables.iter().try_for_each(|table| {
                 let place = genesis.catalogue().tables().iter().position(|known| known.name == table.name);
                 let id = troth_model::TableId(place.expect("it was declared") as u16);
@@ -82,11 +82,11 @@ impl Case {
                     .try_for_each(|row| genesis.insert(id, Vec::from_iter(row.iter().map(values::stored))))
             })
         });
-        Self { solo: solo.expect("SQLite took these rows"), dice, tables, mirror, coverage, story }
+        Self { test_chain: test_chain.expect("SQLite took these rows"), dice, tables, mirror, coverage, story }
     }
 
     fn author(&self, is_query: bool) -> Author<'_> {
-        Author::new(&self.dice, self.solo.header().height.0 as i64, is_query)
+        Author::new(&self.dice, self.test_chain.header().height.0 as i64, is_query)
     }
 
     fn commit_a_block(&mut self) {
@@ -94,17 +94,17 @@ impl Case {
         for _ in 0..self.dice.within(0..=4) {
             let statements = Vec::from_iter((0..self.dice.pick(&[1, 1, 1, 2, 4])).map(|_| self.statement()));
             let (member, text) = (self.dice.below(4) as u8, Sql::join(statements.clone(), ";\n").troth);
-            signed.push(self.solo.sign(&Solo::key(member), self.solo.statements(&text)));
+            signed.push(self.test_chain.sign(&TestChain::key(member), self.test_chain.statements(&text)));
             members_and_texts.push((member, statements));
         }
-        assert_eq!(self.solo.commit(&signed), [], "the block left a transaction out");
+        assert_eq!(self.test_chain.commit(&signed), [], "the block left a transaction out");
         if self.dice.percent(20) {
-            self.solo.database.save().expect("the store works");
+            self.test_chain.database.save().expect("the store works");
         }
 
         for (position, ((member, statements), signed)) in (0..).zip(members_and_texts.iter().zip(&signed)) {
-            let ending = self.solo.receipt(signed.id()).expect("it was included").ending;
-            let version = Version::new(self.solo.header().height, position);
+            let ending = self.test_chain.receipt(signed.id()).expect("it was included").ending;
+            let version = Version::new(self.test_chain.header().height, position);
             let texts: Vec<_> = statements.iter().map(|statement| statement.sqlite.as_str()).collect();
             let feature = match (&ending, self.mirror.attempt(version.0, *member, &texts)) {
                 (Ending::Committed, Some(_)) if self.mirror.met_overflow() != Overflow::Certain => Feature::Committed,
@@ -138,7 +138,7 @@ impl Case {
         let select = author.select(&self.tables, &self.mirror);
         let (parameters, used) = (author.parameters.into_inner(), author.used);
         self.story.doing = format!("{} with {parameters:?}", select.sql.troth);
-        let plan = match troth_sql::parse(&select.sql.troth, &parameters, self.solo.catalogue()) {
+        let plan = match troth_sql::parse(&select.sql.troth, &parameters, self.test_chain.catalogue()) {
             Ok(Command::Select(plan)) => plan,
             other => panic!("{other:?}"),
         };
@@ -182,7 +182,7 @@ impl Case {
                 blocks_left -= 1;
                 used.note(Feature::WritesBetweenPages);
             }
-            self.solo.budget = if is_stingy { self.small_budget() } else { Budget::DEFAULT };
+            self.test_chain.budget = if is_stingy { self.small_budget() } else { Budget::DEFAULT };
             match answer.accept(self.page(query)) {
                 Err(AnswerError::TooLarge(_)) if small_memory.is_some() && !select.streams => return None,
                 accepted => accepted.expect("the answer is within the phone's budget"),
@@ -207,16 +207,16 @@ impl Case {
     }
 
     fn over_the_wire(&self, query: &Query) -> Query {
-        let (floor, catalogue) = (Height(0), self.solo.catalogue().hash());
+        let (floor, catalogue) = (Height(0), self.test_chain.catalogue().hash());
         Request::decode(&Request::new(floor, catalogue, query.clone()).encode()).expect("servers read it").query
     }
 
     /// Among ties SQL allows many pages, but Troth promises one, however servers cut their pieces.
     fn assert_servers_cannot_choose(&mut self, rows: &[Vec<Datum>], plan: Plan, height: Height) {
-        self.solo.budget = Budget::DEFAULT;
+        self.test_chain.budget = Budget::DEFAULT;
         let mut again = Answer::new(plan, AnswerBudget::default()).pinned_at(height);
         while let Some(query) = again.next_query() {
-            again.accept(self.solo.ask(query)).expect("the answer is within the phone's budget");
+            again.accept(self.test_chain.ask(query)).expect("the answer is within the phone's budget");
         }
         assert!(again.take_rows() == rows, "the page depends on how it was cut into pieces");
     }

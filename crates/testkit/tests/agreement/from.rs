@@ -8,7 +8,7 @@ use crate::{
     schema::Table,
     values::Kind,
 };
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 /// A join on very many equal values has millions of rows, too many to compare. Phones with little memory stand in for that.
 const JOINED_ROWS_MAX: i64 = 6000;
@@ -49,7 +49,7 @@ impl<'a> Author<'a> {
     }
 
     fn moment(&self) -> (i64, String) {
-        let blocks_a_second = (1000 / Solo::BLOCK_INTERVAL.as_millis()) as i64;
+        let blocks_a_second = (1000 / TestChain::BLOCK_INTERVAL.as_millis()) as i64;
         match self.dice.below(100) {
             0..25 => {
                 let height = self.dice.within(0..=self.height);
@@ -57,7 +57,7 @@ impl<'a> Author<'a> {
             }
             25..35 => {
                 let seconds = self.dice.within(0..=(self.height - 1) / blocks_a_second);
-                let time = self.given(Kind::Time, &(Solo::FOUNDED.int() / 1000 + seconds).into());
+                let time = self.given(Kind::Time, &(TestChain::FOUNDED.int() / 1000 + seconds).into());
                 (seconds * blocks_a_second, format!(" FOR SYSTEM_TIME AS OF {}", time.troth))
             }
             _ => (self.height, String::new()),

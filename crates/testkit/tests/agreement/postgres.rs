@@ -9,7 +9,7 @@ use oracle::{Answer, Counts, Engine, Failure, Outcome, Server, Statement, oid};
 use std::{iter, sync::Mutex, thread};
 use troth_model::{Datum, Ending, Type};
 use troth_sql::{Command, Constants, Heading, Kind, Plan, Schema, SqlError};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 use troth_verify::AnswerBudget;
 
 const STATEMENTS_IN_CI: u64 = 20_000;
@@ -29,7 +29,7 @@ fn answers_and_errors_agree_with_postgresql() {
         for seed in iter::from_fn(|| seeds.lock().unwrap().next()) {
             let mut case = oracle::Case::new(seed, &mut postgres, &counts);
             let schema = case.create_tables(|text| Schema::new().read(text).map_err(Failure::of));
-            case.run(&mut Solo::new(&schema), STATEMENTS_IN_A_CASE, WRITES_PERCENT);
+            case.run(&mut TestChain::new(&schema), STATEMENTS_IN_A_CASE, WRITES_PERCENT);
         }
     };
     thread::scope(|scope| (0..CASES_AT_ONCE).for_each(|_| drop(scope.spawn(work))));
@@ -50,7 +50,7 @@ const KINDS: [(u32, Kind); 11] = [
     (oid::TIMESTAMPTZ, Kind::TIME),
 ];
 
-impl Engine for Solo {
+impl Engine for TestChain {
     fn run(&mut self, Statement { text, parameters }: &Statement) -> Outcome {
         let kind_of = |wanted| KINDS.iter().find(|(oid, _)| *oid == wanted).map(|(_, kind)| kind.clone());
         let declared = Vec::from_iter(parameters.iter().map(|(oid, _)| kind_of(*oid)));
@@ -78,7 +78,7 @@ impl Engine for Solo {
         {
             Command::Select(plan) => select(self, plan),
             Command::Write(statements) => {
-                let signed = self.sign(&Solo::key(0), statements);
+                let signed = self.sign(&TestChain::key(0), statements);
                 assert_eq!(self.commit(std::slice::from_ref(&signed)), [], "{text}");
                 match self.receipt(signed.id()).expect("it was included").ending {
                     Ending::Committed => Ok(Answer::default()),
@@ -94,10 +94,10 @@ fn refusal(error: SqlError) -> Failure {
     Failure::of(error.problem)
 }
 
-fn select(solo: &Solo, plan: Plan) -> Outcome {
+fn select(test_chain: &TestChain, plan: Plan) -> Outcome {
     let mut pages = troth_verify::Answer::new(plan, AnswerBudget::default());
     while let Some(query) = pages.next_query() {
-        pages.accept(solo.ask(query)).map_err(Failure::of)?;
+        pages.accept(test_chain.ask(query)).map_err(Failure::of)?;
     }
     let rows = pages.take_rows();
     Ok(answer(pages.columns(), &rows))

@@ -1,39 +1,39 @@
 //! The past, proven under the newest header.
 
 use troth_model::Height;
-use troth_testkit::{Solo, openhand};
+use troth_testkit::{TestChain, openhand};
 
 use crate::{begin, commit, expect, shown};
 
 /// Blocks are a quarter of a second apart, so height 4 is dated 1800000001.
-fn corrected_ledger() -> Solo {
-    let mut solo = Solo::new(openhand::SCHEMA);
-    commit(&mut solo, 1, "INSERT INTO funds VALUES (1, 1, 'water', 10), (2, 1, 'wells', 20)");
+fn corrected_ledger() -> TestChain {
+    let mut test_chain = TestChain::new(openhand::SCHEMA);
+    commit(&mut test_chain, 1, "INSERT INTO funds VALUES (1, 1, 'water', 10), (2, 1, 'wells', 20)");
     commit(
-        &mut solo,
+        &mut test_chain,
         2,
         "INSERT INTO funds VALUES (3, 2, 'books', 30); INSERT INTO entries VALUES (1, 2, 3, 'payment', 5, 0)",
     );
-    commit(&mut solo, 1, "UPDATE funds SET budget = budget + 1 WHERE id = 1; DELETE FROM funds WHERE id = 2");
-    commit(&mut solo, 2, "UPDATE funds SET name = 'school' WHERE id = 3");
-    commit(&mut solo, 1, "UPDATE funds SET budget = 0 WHERE id = 1");
-    assert_eq!(solo.header().height, Height(6));
-    solo
+    commit(&mut test_chain, 1, "UPDATE funds SET budget = budget + 1 WHERE id = 1; DELETE FROM funds WHERE id = 2");
+    commit(&mut test_chain, 2, "UPDATE funds SET name = 'school' WHERE id = 3");
+    commit(&mut test_chain, 1, "UPDATE funds SET budget = 0 WHERE id = 1");
+    assert_eq!(test_chain.header().height, Height(6));
+    test_chain
 }
 
 #[test]
 fn a_query_may_be_as_of_any_height_or_time() {
-    let mut solo = corrected_ledger();
+    let mut test_chain = corrected_ledger();
     for (moment, funds) in [
         ("AS OF HEIGHT 0", ""),
         ("AS OF HEIGHT 3", "water 10; wells 20; books 30"),
         ("AS OF HEIGHT 6", "water 0; school 30"),
         ("AS OF '2027-01-15T08:00:01Z'", "water 11; books 30"),
     ] {
-        expect(&mut solo, &format!("SELECT name, budget FROM funds FOR SYSTEM_TIME {moment} ORDER BY id"), funds);
+        expect(&mut test_chain, &format!("SELECT name, budget FROM funds FOR SYSTEM_TIME {moment} ORDER BY id"), funds);
     }
-    expect(&mut solo, "SELECT sum(budget) FROM funds AS OF HEIGHT 3", "60");
-    expect(&mut solo, "SELECT name, amount FROM entries AS OF HEIGHT 4 JOIN funds f ON f.id = fund", "books 5");
+    expect(&mut test_chain, "SELECT sum(budget) FROM funds AS OF HEIGHT 3", "60");
+    expect(&mut test_chain, "SELECT name, amount FROM entries AS OF HEIGHT 4 JOIN funds f ON f.id = fund", "books 5");
 }
 
 #[test]
@@ -59,10 +59,11 @@ fn a_block_s_changes_are_the_versions_that_began_or_ended_in_it() {
 
 #[test]
 fn a_pinned_answer_shows_its_height_unless_it_names_another() {
-    let solo = corrected_ledger();
+    let test_chain = corrected_ledger();
     for (moment, height, budget) in [("", 4, "11"), ("AS OF HEIGHT 2", 2, "10")] {
-        let mut answer = begin(&solo, &format!("SELECT budget FROM funds {moment} WHERE id = 1")).pinned_at(Height(4));
-        answer.accept(solo.ask(answer.next_query().unwrap())).unwrap();
+        let mut answer =
+            begin(&test_chain, &format!("SELECT budget FROM funds {moment} WHERE id = 1")).pinned_at(Height(4));
+        answer.accept(test_chain.ask(answer.next_query().unwrap())).unwrap();
         assert_eq!((answer.as_of(), shown(&answer.take_rows()).as_str()), (Some(Height(height)), budget));
     }
 }

@@ -13,18 +13,18 @@ mod transactions;
 
 use troth_database::Budget;
 use troth_model::{Datum, Ending};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 use troth_verify::{Answer, AnswerBudget};
 
 /// So little that even a handful of rows comes in several pieces.
 const STINGY: Budget = Budget { nodes: 12, bytes: 1 << 20 };
 
-fn commit(solo: &mut Solo, member: u8, sql: &str) {
-    assert_eq!(solo.write(member, sql), Ending::Committed, "{sql}");
+fn commit(test_chain: &mut TestChain, member: u8, sql: &str) {
+    assert_eq!(test_chain.write(member, sql), Ending::Committed, "{sql}");
 }
 
-fn begin(solo: &Solo, sql: &str) -> Answer {
-    solo.answer(sql, AnswerBudget::default())
+fn begin(test_chain: &TestChain, sql: &str) -> Answer {
+    test_chain.answer(sql, AnswerBudget::default())
 }
 
 /// Values are parted by spaces, and rows by `; `. Times at midnight are shown as days.
@@ -37,9 +37,9 @@ fn shown(rows: &[Vec<Datum>]) -> String {
 
 /// However the server cuts the answer, it must be the same.
 #[track_caller]
-fn expect(solo: &mut Solo, sql: &str, expected: &str) {
+fn expect(test_chain: &mut TestChain, sql: &str, expected: &str) {
     for budget in [STINGY, Budget::DEFAULT] {
-        solo.budget = budget;
-        assert_eq!(shown(&solo.select(sql).rows), expected, "{sql}\nwithin {budget:?}");
+        test_chain.budget = budget;
+        assert_eq!(shown(&test_chain.select(sql).rows), expected, "{sql}\nwithin {budget:?}");
     }
 }

@@ -1,8 +1,8 @@
 //! Overflow and division by zero fail a write, wherever it evaluates them.
 
-use troth_database::GenesisError;
+use troth_database::StateBuilderError;
 use troth_model::{Ending, Reason, TableId, Undefined, Undefined::*};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 const TABLE: &str = "CREATE TABLE t (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT, c BIGINT);";
 const LARGEST: i64 = i64::MAX;
@@ -15,8 +15,8 @@ enum Outcome {
 }
 use Outcome::*;
 
-fn outcome(solo: &mut Solo, sql: &str) -> Outcome {
-    match solo.write(1, sql) {
+fn outcome(test_chain: &mut TestChain, sql: &str) -> Outcome {
+    match test_chain.write(1, sql) {
         Ending::Committed => Committed,
         Ending::Rejected(
             Reason::CheckViolation { .. } | Reason::GroupViolation { .. } | Reason::GuardFailed { .. },
@@ -67,10 +67,14 @@ fn a_check_fails_where_it_does_in_postgresql() {
         ("a / b < c", "5, 0, NULL", Error(DivisionByZero)),
         ("c + a / b < 2", "5, 0, NULL", Error(DivisionByZero)),
     ] {
-        let mut solo = Solo::new(&format!("{TABLE} ALTER TABLE t ADD CHECK ({check})"));
-        assert_eq!(outcome(&mut solo, &format!("INSERT INTO t VALUES (1, {values})")), expected, "{check}: {values}");
+        let mut test_chain = TestChain::new(&format!("{TABLE} ALTER TABLE t ADD CHECK ({check})"));
+        assert_eq!(
+            outcome(&mut test_chain, &format!("INSERT INTO t VALUES (1, {values})")),
+            expected,
+            "{check}: {values}"
+        );
         let update = format!("INSERT INTO t VALUES (2); UPDATE t SET {} WHERE id = 2", assignments(values));
-        assert_eq!(outcome(&mut solo, &update), expected, "{check}: {update}");
+        assert_eq!(outcome(&mut test_chain, &update), expected, "{check}: {update}");
     }
 }
 
@@ -83,8 +87,9 @@ fn assignments(values: &str) -> String {
 fn the_rows_of_the_genesis_state_are_held_to_the_same() {
     let load = |rule: &str| {
         let row = [1, 5, 0, 0].map(Into::into);
-        let loaded = Solo::with_rows(&format!("{TABLE} ALTER TABLE t ADD {rule}"), |rows| rows.insert(TableId(3), row));
-        loaded.err().as_ref().map(GenesisError::to_string).unwrap_or_default()
+        let loaded =
+            TestChain::with_rows(&format!("{TABLE} ALTER TABLE t ADD {rule}"), |rows| rows.insert(TableId(3), row));
+        loaded.err().as_ref().map(StateBuilderError::to_string).unwrap_or_default()
     };
     assert_eq!(load("CHECK (a / b < 2)"), "t_check: the arithmetic divides by zero for the row with id = 1");
     assert!(load("FOR EACH (c) CHECK (count(*) FILTER (WHERE a / b > 2) = 0)").contains("divides by zero"));
@@ -92,14 +97,14 @@ fn the_rows_of_the_genesis_state_are_held_to_the_same() {
 
 #[test]
 fn a_row_cannot_hide_from_a_rule_over_groups() {
-    let mut solo = Solo::new(&format!(
+    let mut test_chain = TestChain::new(&format!(
         "{TABLE} ALTER TABLE t ADD FOR EACH (c) CHECK (count(*) FILTER (WHERE a * a * b > 100) = 0);
          ALTER TABLE t ADD FOR EACH (c) CHECK (count(*) / count(b) < 9)"
     ));
-    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (1, 2, 2, 0)"), Committed);
-    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (2, 20, 2, 0)"), Violation);
-    assert_eq!(outcome(&mut solo, &format!("INSERT INTO t VALUES (2, {LARGEST}, 9, 0)")), Error(Overflow));
-    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (2, 0, NULL, 1)"), Error(DivisionByZero));
+    assert_eq!(outcome(&mut test_chain, "INSERT INTO t VALUES (1, 2, 2, 0)"), Committed);
+    assert_eq!(outcome(&mut test_chain, "INSERT INTO t VALUES (2, 20, 2, 0)"), Violation);
+    assert_eq!(outcome(&mut test_chain, &format!("INSERT INTO t VALUES (2, {LARGEST}, 9, 0)")), Error(Overflow));
+    assert_eq!(outcome(&mut test_chain, "INSERT INTO t VALUES (2, 0, NULL, 1)"), Error(DivisionByZero));
 }
 
 /// Summaries prune different rows in each index, and one row is found by its key without them.
@@ -107,8 +112,8 @@ fn a_row_cannot_hide_from_a_rule_over_groups() {
 fn a_write_or_a_guard_fails_for_the_same_rows_whichever_index_finds_them() {
     let rows: Vec<_> = (0..300).map(|id| format!("({id}, 100, {}, {})", i64::from(id != 150), id % 10)).collect();
     for index in ["", "CREATE INDEX ON t (c) INCLUDE (a, b)", "CREATE INDEX ON t (b) INCLUDE (a, c)"] {
-        let mut solo = Solo::new(&format!("{TABLE} {index}"));
-        assert_eq!(outcome(&mut solo, &format!("INSERT INTO t VALUES {}", rows.join(", "))), Committed);
+        let mut test_chain = TestChain::new(&format!("{TABLE} {index}"));
+        assert_eq!(outcome(&mut test_chain, &format!("INSERT INTO t VALUES {}", rows.join(", "))), Committed);
         for (condition, fails) in [
             ("a / b > 1", true),
             ("a / b > 1 AND id = 150", true),
@@ -131,7 +136,7 @@ fn a_write_or_a_guard_fails_for_the_same_rows_whichever_index_finds_them() {
                 // The last guard undoes the statement, so that each finds the same rows.
                 let undone = format!("{sql}; ASSERT (SELECT count(*) FROM t) < 0");
                 let expected = if fails { Error(DivisionByZero) } else { Violation };
-                assert_eq!(outcome(&mut solo, &undone), expected, "{sql} with {index:?}");
+                assert_eq!(outcome(&mut test_chain, &undone), expected, "{sql} with {index:?}");
             }
         }
     }
@@ -139,22 +144,22 @@ fn a_write_or_a_guard_fails_for_the_same_rows_whichever_index_finds_them() {
 
 #[test]
 fn arithmetic_on_a_narrow_column_overflows_at_its_own_width() {
-    let mut solo = Solo::new("CREATE TABLE t (id INT PRIMARY KEY, a INT CHECK (a * a >= 0), b BIGINT)");
-    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (1, 70000)"), Error(Overflow));
-    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (1, 40000)"), Committed);
-    assert_eq!(outcome(&mut solo, "UPDATE t SET b = a * 70000"), Error(Overflow));
-    assert_eq!(outcome(&mut solo, "DELETE FROM t WHERE a * 70000 > 0"), Error(Overflow));
-    assert_eq!(outcome(&mut solo, "UPDATE t SET b = a::bigint * 70000"), Committed);
+    let mut test_chain = TestChain::new("CREATE TABLE t (id INT PRIMARY KEY, a INT CHECK (a * a >= 0), b BIGINT)");
+    assert_eq!(outcome(&mut test_chain, "INSERT INTO t VALUES (1, 70000)"), Error(Overflow));
+    assert_eq!(outcome(&mut test_chain, "INSERT INTO t VALUES (1, 40000)"), Committed);
+    assert_eq!(outcome(&mut test_chain, "UPDATE t SET b = a * 70000"), Error(Overflow));
+    assert_eq!(outcome(&mut test_chain, "DELETE FROM t WHERE a * 70000 > 0"), Error(Overflow));
+    assert_eq!(outcome(&mut test_chain, "UPDATE t SET b = a::bigint * 70000"), Committed);
 }
 
 #[test]
 fn no_step_of_an_assignment_or_a_guard_may_overflow() {
-    let mut solo = Solo::new(TABLE);
-    assert_eq!(outcome(&mut solo, &format!("INSERT INTO t VALUES (1, {LARGEST}, 0, 2)")), Committed);
-    assert_eq!(outcome(&mut solo, "UPDATE t SET b = a * c / c"), Error(Overflow));
-    assert_eq!(outcome(&mut solo, "UPDATE t SET b = a / b"), Error(DivisionByZero));
-    assert_eq!(outcome(&mut solo, "ASSERT NOT EXISTS (SELECT 1 FROM t WHERE a * a * a > 100)"), Error(Overflow));
+    let mut test_chain = TestChain::new(TABLE);
+    assert_eq!(outcome(&mut test_chain, &format!("INSERT INTO t VALUES (1, {LARGEST}, 0, 2)")), Committed);
+    assert_eq!(outcome(&mut test_chain, "UPDATE t SET b = a * c / c"), Error(Overflow));
+    assert_eq!(outcome(&mut test_chain, "UPDATE t SET b = a / b"), Error(DivisionByZero));
+    assert_eq!(outcome(&mut test_chain, "ASSERT NOT EXISTS (SELECT 1 FROM t WHERE a * a * a > 100)"), Error(Overflow));
     // A sum is wider than a column, as in PostgreSQL.
-    assert_eq!(outcome(&mut solo, "ASSERT (SELECT sum(a) * 2 FROM t) > 0"), Committed);
-    assert_eq!(outcome(&mut solo, "ASSERT (SELECT sum(a) * sum(a) * sum(a) FROM t) > 0"), Error(Overflow));
+    assert_eq!(outcome(&mut test_chain, "ASSERT (SELECT sum(a) * 2 FROM t) > 0"), Committed);
+    assert_eq!(outcome(&mut test_chain, "ASSERT (SELECT sum(a) * sum(a) * sum(a) FROM t) > 0"), Error(Overflow));
 }

@@ -4,13 +4,13 @@ use troth_model::{
     Balance, Catalogue, Claim, ColumnId, Comparison, Condition, Expression, Figure, Measure, Rule, RuleKind, Table,
     TableId, system::keys,
 };
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 const OWN: TableId = TableId(3);
 const ID: ColumnId = ColumnId(2);
 
 fn is_accepted(change: impl FnOnce(&mut Table)) -> bool {
-    let mut tables = Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY)").catalogue().tables().to_vec();
+    let mut tables = TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)").catalogue().tables().to_vec();
     change(&mut tables[usize::from(OWN.0)]);
     Catalogue::decode(Catalogue::new(tables).bytes()).is_ok()
 }

@@ -1,13 +1,13 @@
 //! A history in which some transaction ends for each reason. Its schema has every kind of type, index and rule, so its
 //! root pins their encodings too.
 
-use troth_client::Intent;
+use troth_client::TransactionBody;
 use troth_database::Quota;
 use troth_model::{
     ColumnId, Condition, Consent, Expression, Height, PublicKey, Range, Reads, Reason, Receipt, SecretKey, Statement,
     TableId, Value, system,
 };
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 const SCHEMA: &str = "
     CREATE TYPE mood AS ENUM ('sad', 'glad');
@@ -25,21 +25,21 @@ const TYPED: TableId = TableId(5);
 const MEMBER: u8 = 1;
 
 pub struct History {
-    pub solo: Solo,
+    pub test_chain: TestChain,
     pub receipts: Vec<Receipt>,
 }
 
 impl History {
     pub fn new() -> Self {
         let quota = |member| Quota { bytes: if member == 0 { 1 } else { 1 << 30 }, bytes_per_day: 1000 };
-        let mut history = Self { solo: Solo::with_quotas(SCHEMA, quota), receipts: Vec::new() };
+        let mut history = Self { test_chain: TestChain::with_quotas(SCHEMA, quota), receipts: Vec::new() };
         history.break_constraints();
         history.pass_limits();
         history.write_by_hand();
         history.read_first();
         history.manage_keys();
         history.replace_a_key();
-        ["committed", "over_quota"].into_iter().for_each(|code| history.send(code, &Solo::key(0), Vec::new()));
+        ["committed", "over_quota"].into_iter().for_each(|code| history.send(code, &TestChain::key(0), Vec::new()));
         history
     }
 
@@ -95,40 +95,40 @@ impl History {
             ("text_too_long", account(1.into(), "sixsix".into())),
             ("nul_in_text", account(1.into(), "a\0b".into())),
         ] {
-            self.send(code, &Solo::key(MEMBER), vec![statement]);
+            self.send(code, &TestChain::key(MEMBER), vec![statement]);
         }
     }
 
     fn read_first(&mut self) {
-        let read = |height, table| Intent {
+        let read = |height, table| TransactionBody {
             reads: Some(Reads {
                 height: Height(height),
                 ranges: vec![Range { table, condition: Condition::TRUE, last: None }],
             }),
             statements: Vec::new(),
         };
-        self.send("conflict", &Solo::key(MEMBER), read(1, ACCOUNTS));
-        self.send("conflict", &Solo::key(MEMBER), read(1, system::headers::TABLE));
-        self.send("future_read", &Solo::key(MEMBER), read(9999, ACCOUNTS));
+        self.send("conflict", &TestChain::key(MEMBER), read(1, ACCOUNTS));
+        self.send("conflict", &TestChain::key(MEMBER), read(1, system::headers::TABLE));
+        self.send("future_read", &TestChain::key(MEMBER), read(9999, ACCOUNTS));
     }
 
     fn manage_keys(&mut self) {
         let staff = SecretKey::from_seed([100; 32]);
         let revoke = format!("REVOKE KEY '{}'", staff.public());
-        let network = self.solo.network.id;
+        let network = self.test_chain.network.id;
         let grant = |key: &SecretKey, name: &str| Statement::Authorise {
             key: key.public(),
             name: name.into(),
             proof: key.prove_possession(network, MEMBER.into()),
         };
         let unproven = |key| Statement::Authorise { key, name: "Ana".into(), proof: staff.sign(b"") };
-        let own = Solo::key(MEMBER);
+        let own = TestChain::key(MEMBER);
         self.send("key_name_too_long", &own, vec![grant(&staff, &"n".repeat(300))]);
         self.send("weak_key", &own, vec![unproven(PublicKey([0; 32]))]);
         self.send("key_not_proven", &own, vec![unproven(staff.public())]);
         self.send("committed", &own, vec![grant(&staff, "Ana")]);
         self.send("key_taken", &own, vec![grant(&staff, "Ana")]);
-        self.send("not_member_key", &staff, self.solo.statements(&revoke));
+        self.send("not_member_key", &staff, self.test_chain.statements(&revoke));
         self.sql("committed", &revoke);
         self.sql("not_staff_key", &revoke);
         self.send("key_revoked", &own, vec![grant(&staff, "Ana")]);
@@ -144,12 +144,14 @@ impl History {
     }
 
     fn replace_a_key(&mut self) {
-        let (network, old, new) = (self.solo.network.id, Solo::key(2).public(), Solo::key(200).public());
+        let (network, old, new) =
+            (self.test_chain.network.id, TestChain::key(2).public(), TestChain::key(200).public());
         let replace = |members| {
-            let consents = (0..members).map(|member| Consent::new(&Solo::key(member), network, old, new)).collect();
+            let consents =
+                (0..members).map(|member| Consent::new(&TestChain::key(member), network, old, new)).collect();
             Statement::Replace { old, new, consents }
         };
-        let own = Solo::key(MEMBER);
+        let own = TestChain::key(MEMBER);
         self.send("too_few_consents", &own, vec![replace(26)]);
         self.send("replacement_not_alone", &own, vec![replace(27), replace(27)]);
         self.send("committed", &own, vec![replace(27)]);
@@ -157,14 +159,14 @@ impl History {
     }
 
     fn sql(&mut self, code: &str, sql: &str) {
-        self.send(code, &Solo::key(MEMBER), self.solo.statements(sql));
+        self.send(code, &TestChain::key(MEMBER), self.test_chain.statements(sql));
     }
 
     /// Runs one transaction in a block of its own. `code` is the reason that it must end for, or "committed".
-    fn send(&mut self, code: &str, key: &SecretKey, intent: impl Into<Intent>) {
-        let transaction = self.solo.sign(key, intent);
-        assert_eq!(self.solo.commit(std::slice::from_ref(&transaction)), []);
-        let receipt = self.solo.receipt(transaction.id()).unwrap();
+    fn send(&mut self, code: &str, key: &SecretKey, intent: impl Into<TransactionBody>) {
+        let transaction = self.test_chain.sign(key, intent);
+        assert_eq!(self.test_chain.commit(std::slice::from_ref(&transaction)), []);
+        let receipt = self.test_chain.receipt(transaction.id()).unwrap();
         assert_eq!(receipt.ending.reason().map_or("committed", Reason::code), code, "{receipt:?}");
         self.receipts.push(receipt);
     }

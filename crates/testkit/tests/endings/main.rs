@@ -14,12 +14,12 @@ const ROOT: &str = "00544fd87db07276a44df6d9be1ff09edaf9df3a747d4b186f1ba5f5e34f
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {
-    let History { solo, receipts } = History::new();
+    let History { test_chain, receipts } = History::new();
     let seen: BTreeSet<_> = receipts.iter().filter_map(|receipt| receipt.ending.reason()).map(Reason::code).collect();
     let missing: Vec<_> = given_codes().filter(|(_, code)| !seen.contains(code)).collect();
     assert_eq!(missing, [], "add a transaction that ends for each of these reasons to the history");
     assert!(receipts.iter().any(|receipt| receipt.ending == Ending::Committed));
-    assert_eq!(solo.state().root().to_string(), ROOT);
+    assert_eq!(test_chain.state().root().to_string(), ROOT);
 }
 
 #[test]
@@ -44,11 +44,11 @@ fn a_receipt_holds_no_sentence_and_is_small() {
 
 #[test]
 fn sql_finds_receipts_by_code_table_and_constraint() {
-    let History { solo, .. } = History::new();
+    let History { test_chain, .. } = History::new();
     let sql = "SELECT ending, table_name, constraint_name, count(*) FROM troth_receipts \
                WHERE reason = 'unique_violation' GROUP BY 1, 2, 3 ORDER BY 3";
     let shown = |row: &Vec<_>| row.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ");
-    let rows: Vec<_> = solo.select(sql).rows.iter().map(shown).collect();
+    let rows: Vec<_> = test_chain.select(sql).rows.iter().map(shown).collect();
     assert_eq!(
         rows,
         ["rejected accounts accounts_name_key 1", "rejected accounts accounts_pkey 1", "rejected typed typed_pkey 1"]
@@ -71,14 +71,14 @@ fn a_message_shows_each_value_as_its_type() {
 
 #[test]
 fn a_client_still_learns_the_ending_if_the_reason_is_newer_than_it() {
-    let History { solo, mut receipts } = History::new();
+    let History { test_chain, mut receipts } = History::new();
     let known = receipts.pop().unwrap();
     let newer =
         Receipt { ending: Ending::Rejected(Reason::Unrecognized { code: Name::new("not_invented_yet") }), ..known };
     let mut detail = Vec::new();
     let mut row = newer.to_row(Timestamp(0), &mut detail);
     row[receipts::DETAIL.index()] = troth_model::Cell::Bytes(&[200, 1, 2, 3]);
-    assert_eq!(Receipt::from_row(solo.network.id, &row).as_ref(), Some(&newer));
+    assert_eq!(Receipt::from_row(test_chain.network.id, &row).as_ref(), Some(&newer));
 }
 
 /// The tags and codes that a validator can give, which are all but that of `Reason::Unrecognized`.

@@ -62,7 +62,7 @@ fn a_false_catalogue_is_refused_before_any_proof_is_read_by_it() {
     table.columns = vec![Column::required("c", Type::Bytes); 128];
     table.add_index("i", &[], &Vec::from_iter((0..128).map(ColumnId)));
     let layout = table.indexes[0].layout(Era::Live).clone();
-    let catalogue = [&SOLO.state().tries().0[..], &wire::encode(&vec![table; 8])].concat();
+    let catalogue = [&TEST_CHAIN.state().tries().0[..], &wire::encode(&vec![table; 8])].concat();
 
     let mut proofs = wire::encode(&PieceHead::default());
     let seal = [&[0; 32][..], &[1], &[0, 0x80, 0x80, 0x04].repeat(layout.slots.len())].concat();
@@ -72,10 +72,10 @@ fn a_false_catalogue_is_refused_before_any_proof_is_read_by_it() {
     }
     drop(writer);
 
-    let query = specimen::query(&SOLO, AUDIT);
-    let honest = SOLO.reply(&query).unwrap();
+    let query = specimen::query(&TEST_CHAIN, AUDIT);
+    let honest = TEST_CHAIN.reply(&query).unwrap();
     let reply = Reply { catalogue: &catalogue, proofs: &proofs, ..Reply::decode(&honest).unwrap() };
-    assert_eq!(SOLO.check(&query, &reply.encode()).unwrap_err(), Rejection::WrongCatalogue);
+    assert_eq!(TEST_CHAIN.check(&query, &reply.encode()).unwrap_err(), Rejection::WrongCatalogue);
 }
 
 /// A seal that hides a wanted row would be refused as incomplete, if the query were evaluated on it.
@@ -85,7 +85,7 @@ fn the_query_is_not_evaluated_on_a_proof_whose_root_is_wrong() {
         let at = place_of(forgery, 3);
         let mut forged = Vec::new();
         let Node::Row(bytes) = forgery.trie().nodes[at].clone() else { panic!("it is a row") };
-        let row = row::decode(SOLO.catalogue().find("entries").unwrap().1, &bytes).unwrap();
+        let row = row::decode(TEST_CHAIN.catalogue().find("entries").unwrap().1, &bytes).unwrap();
         seal::leaf(forgery.trie().layout, b"other bytes", &row, &mut forged);
         forgery.trie().nodes[at] = Node::Sealed(forged);
     });
@@ -96,7 +96,7 @@ fn the_query_is_not_evaluated_on_a_proof_whose_root_is_wrong() {
 #[test]
 fn no_catalogue_can_make_small_rows_costly() {
     let with_entries = |edit: &dyn Fn(&Table) -> Vec<u8>| {
-        let (entries, catalogue) = (SOLO.catalogue().find("entries").unwrap().1, SOLO.catalogue().bytes());
+        let (entries, catalogue) = (TEST_CHAIN.catalogue().find("entries").unwrap().1, TEST_CHAIN.catalogue().bytes());
         let old = wire::encode(entries);
         let at = catalogue.windows(old.len()).position(|bytes| bytes == old).unwrap();
         Catalogue::decode(&[&catalogue[..at], &edit(entries), &catalogue[at + old.len()..]].concat()).map(drop)

@@ -2,11 +2,11 @@
 
 use crate::*;
 use troth_model::{Cursor, Order, Reply, Scan, Sort, Value, proof::PieceHead, row};
-use troth_testkit::forgery::{Node, Whim, specimen::QUESTIONS};
+use troth_testkit::forgery::{FuzzInput, Node, specimen::QUESTIONS};
 
 /// Each question's first query, and then the second page of each that a cut at the id 3 leaves.
 fn queries() -> Vec<Query> {
-    let first = QUESTIONS.map(|sql| specimen::query(&SOLO, sql));
+    let first = QUESTIONS.map(|sql| specimen::query(&TEST_CHAIN, sql));
     let second = first.clone().map(|mut query| {
         query.scans[0].resume(Cursor { order: Order(vec![Sort::ascending(ID)]), position: vec![3.into()] });
         query
@@ -20,7 +20,7 @@ fn proofs(query: &Query) -> impl Iterator<Item = Forgery<'static>> {
 }
 
 fn indexes(scan: &Scan) -> u8 {
-    SOLO.catalogue().table(scan.table).unwrap().indexes.len() as u8
+    TEST_CHAIN.catalogue().table(scan.table).unwrap().indexes.len() as u8
 }
 
 /// The place of every row in `order`, each start of such a place, and the places just beside.
@@ -176,24 +176,24 @@ fn choice_of_the_end() {
     }
 }
 
-fn whims(count: u64, mut attempt: impl FnMut(&mut Whim)) {
+fn whims(count: u64, mut attempt: impl FnMut(&mut FuzzInput)) {
     for seed in 0..count {
         let mut bytes = [0; 300];
         blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
-        attempt(&mut Whim::new(&INSIDER, &bytes));
+        attempt(&mut FuzzInput::new(&INSIDER, &bytes));
     }
 }
 
 #[test]
 fn sort_of_query_with_lies_at_random() {
     let mut accepted = [0, 0];
-    whims(10_000, |whim| accepted[usize::from(whim.try_a_reply())] += 1);
+    whims(10_000, |fuzz_input| accepted[usize::from(fuzz_input.try_a_reply())] += 1);
     assert!(accepted.iter().all(|&count| count > 2000), "{accepted:?}");
 }
 
 #[test]
 fn way_of_cutting_an_answer_gives_the_same_rows() {
     let mut replies = 0;
-    whims(4000, |whim| replies += whim.try_an_answer());
+    whims(4000, |fuzz_input| replies += fuzz_input.try_an_answer());
     assert!(replies > 8000, "{replies}");
 }

@@ -3,11 +3,11 @@
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use troth_model::{Ending, Moment, row};
-use troth_testkit::forgery::{Insider, Whim, specimen};
+use troth_testkit::forgery::{FuzzInput, Insider, specimen};
 
 #[test]
 fn the_prover_shows_just_what_the_rule_demands() {
-    let (mut solo, mut dice) = (specimen::database(), StdRng::seed_from_u64(1));
+    let (mut test_chain, mut dice) = (specimen::database(), StdRng::seed_from_u64(1));
     // Enough rows for several pages, with many ties.
     let entry = |id: usize| {
         let (fund, amount, day) = (dice.random_range(7..10), dice.random_range(0..40) * 250, dice.random_range(1..29));
@@ -15,12 +15,12 @@ fn the_prover_shows_just_what_the_rule_demands() {
     };
     let insert = format!("INSERT INTO entries VALUES {}", Vec::from_iter((100..400).map(entry)).join(", "));
     for sql in [&insert, "UPDATE entries SET amount = NULL WHERE amount BETWEEN 4000 AND 5000"] {
-        assert_eq!(solo.write(0, sql), Ending::Committed);
+        assert_eq!(test_chain.write(0, sql), Ending::Committed);
     }
 
-    let (insider, mut full_pages) = (Insider::new(&solo), 0);
+    let (insider, mut full_pages) = (Insider::new(&test_chain), 0);
     for _ in 0..1500 {
-        let mut query = Whim::new(&insider, &dice.random::<[u8; 128]>()).query();
+        let mut query = FuzzInput::new(&insider, &dice.random::<[u8; 128]>()).query();
         for rows in query.scans.iter_mut().filter_map(|scan| scan.rows.as_mut()) {
             rows.limit = rows.limit.map(|few| 1 + few * dice.random_range(0..40));
         }

@@ -12,20 +12,20 @@ mod timely;
 use std::{iter::repeat_n, sync::LazyLock};
 use troth_model::{Cell, ColumnId, Query};
 use troth_testkit::{
-    Solo,
+    TestChain,
     forgery::{Forgery, Insider, Node, specimen},
 };
 use troth_verify::Rejection;
 
-static SOLO: LazyLock<Solo> = LazyLock::new(specimen::database);
-static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&SOLO));
+static TEST_CHAIN: LazyLock<TestChain> = LazyLock::new(specimen::database);
+static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&TEST_CHAIN));
 
 const ID: ColumnId = ColumnId(2);
 const AMOUNT: ColumnId = ColumnId(4);
 
 /// The query for `sql`, and its honest reply.
 fn asked(sql: &str) -> (Query, Forgery<'static>) {
-    let query = specimen::query(&SOLO, sql);
+    let query = specimen::query(&TEST_CHAIN, sql);
     let honest = INSIDER.honest(&query);
     INSIDER.check(&query, &honest.encode()).expect("the truth is believed");
     (query, honest)

@@ -188,7 +188,7 @@ fn no_09_limits_options_or_another_format_carried_in_the_proof() {
     for position in [Vec::new(), vec![Value::Bytes(vec![0; 2048])]] {
         assert_eq!(refusal(&query, &INSIDER.prove(&query, cut_at(cut(position)))), Malformed("cursor").into());
     }
-    let at_a_time = Query { as_of: Moment::Time(Timestamp(SOLO.header().time.0 - 1)), ..query };
+    let at_a_time = Query { as_of: Moment::Time(Timestamp(TEST_CHAIN.header().time.0 - 1)), ..query };
     let earlier = INSIDER.prove(&at_a_time, cut_at(cut(vec![2.into()])));
     assert_eq!(refusal(&at_a_time, &earlier), Malformed("proof: a lookup was cut into pages").into());
 }
@@ -229,9 +229,9 @@ fn no_11_another_index_table_era_or_schema_and_a_steered_join() {
     assert_eq!(refusal(&asked(ids).0, &history), Rejection::WrongRoot);
     refusal(&query, &asked(ids).1);
 
-    let mut tables = SOLO.catalogue().tables().to_vec();
+    let mut tables = TEST_CHAIN.catalogue().tables().to_vec();
     tables[4].columns[AMOUNT.index()].name = "fund".into();
-    let renamed = [&SOLO.state().tries().0[..], &wire::encode(&tables)].concat();
+    let renamed = [&TEST_CHAIN.state().tries().0[..], &wire::encode(&tables)].concat();
     assert_eq!(refusal_of(AUDIT, |forgery| forgery.catalogue = renamed), Rejection::WrongCatalogue);
 
     let other_fund = asked(&JOIN.replace("= 4", "= 8")).1.pieces.remove(1);
@@ -241,26 +241,27 @@ fn no_11_another_index_table_era_or_schema_and_a_steered_join() {
 #[test]
 fn no_12_a_true_proof_whose_root_is_not_the_signed_one_above_all_of_a_receipt() {
     let mut later = specimen::database();
-    let transaction = later.sign(&Solo::key(0), later.statements("DELETE FROM entries WHERE id = 3"));
+    let transaction = later.sign(&TestChain::key(0), later.statements("DELETE FROM entries WHERE id = 3"));
     later.commit(std::slice::from_ref(&transaction));
-    let signed = SOLO.ask(&asked(AUDIT).0).header().clone();
-    let receipt_in =
-        |reply: &[u8], id| SOLO.verifier.check_receipt(id, &signed, Reply::decode(reply).unwrap().proofs).map(drop);
+    let signed = TEST_CHAIN.ask(&asked(AUDIT).0).header().clone();
+    let receipt_in = |reply: &[u8], id| {
+        TEST_CHAIN.verifier.check_receipt(id, &signed, Reply::decode(reply).unwrap().proofs).map(drop)
+    };
     let (id, lookup) = (transaction.id(), Receipt::query(transaction.id()));
-    assert_eq!(receipt_in(&SOLO.reply(&lookup).unwrap(), id), Ok(()));
+    assert_eq!(receipt_in(&TEST_CHAIN.reply(&lookup).unwrap(), id), Ok(()));
     assert_eq!(receipt_in(&later.reply(&lookup).unwrap(), id), Err(Rejection::WrongRoot));
 
     // "Never included", by a piece that ends before the receipt.
-    let included = Receipt::from_row(SOLO.network.id, &row::cells(&INSIDER.rows(receipts::TABLE)[0])).unwrap().id;
+    let included = Receipt::from_row(TEST_CHAIN.network.id, &row::cells(&INSIDER.rows(receipts::TABLE)[0])).unwrap().id;
     let end = Cursor { order: Order(vec![Sort::ascending(receipts::EXPIRY_MS)]), position: vec![0.into()] };
     let cut =
         INSIDER.prove(&Receipt::query(included), |_| PieceHead { end: Some(end.clone()), ..PieceHead::default() });
     assert_eq!(receipt_in(&cut.encode(), included), Err(Malformed("proof: a lookup was cut into pages").into()));
-    let other = SOLO.reply(&Receipt::query(TransactionId { expiry: Timestamp(0), ..included })).unwrap();
+    let other = TEST_CHAIN.reply(&Receipt::query(TransactionId { expiry: Timestamp(0), ..included })).unwrap();
     assert_incomplete(receipt_in(&other, included).unwrap_err());
 
     // The later state, under a header that nobody signed.
-    let mut unsigned = Forgery::read(&lookup, SOLO.catalogue(), &later.reply(&lookup).unwrap()).unwrap();
+    let mut unsigned = Forgery::read(&lookup, TEST_CHAIN.catalogue(), &later.reply(&lookup).unwrap()).unwrap();
     unsigned.certificate = signed.certificate().to_vec();
     assert_eq!(refusal(&lookup, &unsigned), Rejection::OtherHeader);
 }
@@ -269,7 +270,7 @@ fn no_12_a_true_proof_whose_root_is_not_the_signed_one_above_all_of_a_receipt() 
 #[test]
 fn no_13_an_unused_leaf_and_a_path_of_another_length() {
     let (query, mut forgery) = asked(AUDIT);
-    assert!(!SOLO.catalogue().trie_count().is_power_of_two(), "the tree has unused leaves");
+    assert!(!TEST_CHAIN.catalogue().trie_count().is_power_of_two(), "the tree has unused leaves");
     // An empty trie's path leads past the unused leaves.
     *forgery.trie() = asked("SELECT * FROM nothing").1.trie().clone();
     assert_eq!(refusal(&query, &forgery), Rejection::WrongRoot);
@@ -298,15 +299,15 @@ fn no_14_history_rewritten_in_the_middle() {
 
 #[test]
 fn no_15_another_identity() {
-    let other = Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
-    let query = specimen::query(&SOLO, "SELECT * FROM troth_keys");
+    let other = TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    let query = specimen::query(&TEST_CHAIN, "SELECT * FROM troth_keys");
     let refused = INSIDER.check(&query, &other.reply(&query).unwrap()).unwrap_err();
     assert_eq!(refused, Rejection::OtherNetwork(other.network.id));
 
     let is_bad = |network: Network| matches!(Verifier::new(&network), Err(Rejection::BadNetwork(_)));
-    assert!(is_bad(Network { founding: other.network.founding.clone(), ..SOLO.network.clone() }));
-    assert!(is_bad(Network { id: other.network.id, ..SOLO.network.clone() }));
-    assert!(is_bad(Network { catalogue: other.network.catalogue.clone(), ..SOLO.network.clone() }));
+    assert!(is_bad(Network { founding: other.network.founding.clone(), ..TEST_CHAIN.network.clone() }));
+    assert!(is_bad(Network { id: other.network.id, ..TEST_CHAIN.network.clone() }));
+    assert!(is_bad(Network { catalogue: other.network.catalogue.clone(), ..TEST_CHAIN.network.clone() }));
 }
 
 /// See also `costly`.
@@ -336,33 +337,33 @@ fn no_16_trailing_bytes_deep_nesting_huge_lengths_and_counts_that_wrap() {
 /// A repeated signer and a quorum short by one are in `plain`.
 #[test]
 fn no_17_a_wrong_epoch_chain_or_vote_a_stranger_and_a_key_that_anyone_can_sign_for() {
-    let certify = |solo: &Solo, header: &Header, kind| {
-        SOLO.verifier.certify(header.clone(), &solo.certificate(header, kind, &Solo::QUORUM)).map(drop)
+    let certify = |test_chain: &TestChain, header: &Header, kind| {
+        TEST_CHAIN.verifier.certify(header.clone(), &test_chain.certificate(header, kind, &TestChain::QUORUM)).map(drop)
     };
-    let header = SOLO.header();
-    assert_eq!(certify(&SOLO, header, "_HEADER"), Ok(()));
-    assert_eq!(certify(&SOLO, header, "_FINALIZE"), Err(Rejection::BadSignature(0)));
-    assert_eq!(certify(&SOLO, &Header { epoch: 1, ..header.clone() }, "_HEADER"), Err(Rejection::OtherEpoch(1)));
+    let header = TEST_CHAIN.header();
+    assert_eq!(certify(&TEST_CHAIN, header, "_HEADER"), Ok(()));
+    assert_eq!(certify(&TEST_CHAIN, header, "_FINALIZE"), Err(Rejection::BadSignature(0)));
+    assert_eq!(certify(&TEST_CHAIN, &Header { epoch: 1, ..header.clone() }, "_HEADER"), Err(Rejection::OtherEpoch(1)));
     // The same twelve keys, voting on another network.
-    assert_eq!(certify(&Solo::new(""), header, "_HEADER"), Err(Rejection::BadSignature(0)));
+    assert_eq!(certify(&TestChain::new(""), header, "_HEADER"), Err(Rejection::BadSignature(0)));
 
-    let mut stranger = SOLO.certificate(header, "_HEADER", &Solo::QUORUM);
+    let mut stranger = TEST_CHAIN.certificate(header, "_HEADER", &TestChain::QUORUM);
     let second_byte_of_signers = stranger.len() - 9 * 64 - 1;
     stranger[second_byte_of_signers] = 1 << (12 - 8);
-    let refused = SOLO.verifier.certify(header.clone(), &stranger).unwrap_err();
+    let refused = TEST_CHAIN.verifier.certify(header.clone(), &stranger).unwrap_err();
     assert_eq!(refused, Malformed("certificate: its list of signers").into());
 
-    let keys = &SOLO.network.founding.committee.0;
+    let keys = &TEST_CHAIN.network.founding.committee.0;
     for committee in [vec![], vec![keys[0]; 2], vec![keys[1], keys[0]], vec![PublicKey([0; 32]), keys[0]]] {
-        let founding = Founding { committee: Committee(committee), ..SOLO.network.founding.clone() };
-        assert!(Verifier::new(&Network { id: founding.id(), founding, ..SOLO.network.clone() }).is_err());
+        let founding = Founding { committee: Committee(committee), ..TEST_CHAIN.network.founding.clone() };
+        assert!(Verifier::new(&Network { id: founding.id(), founding, ..TEST_CHAIN.network.clone() }).is_err());
     }
 }
 
 /// `every::bit_of_a_header_or_certificate` shows that no field is unsigned.
 #[test]
 fn no_18_a_true_signature_under_another_name_and_an_altered_time() {
-    let swapped = SOLO.certificate(SOLO.header(), "_HEADER", &[0, 1, 2, 3, 4, 5, 6, 8, 7]);
+    let swapped = TEST_CHAIN.certificate(TEST_CHAIN.header(), "_HEADER", &[0, 1, 2, 3, 4, 5, 6, 8, 7]);
     assert_eq!(refusal_of(AUDIT, |forgery| forgery.certificate = swapped), Rejection::BadSignature(7));
     assert_eq!(refusal_of(AUDIT, |forgery| forgery.header.time.0 += 1), Rejection::OtherHeader);
 }
@@ -372,13 +373,13 @@ fn no_19_heights_mixed_across_pages_and_a_page_replayed() {
     let (first, _) = asked("SELECT * FROM entries");
     let mut later = specimen::database();
     later.write(0, "DELETE FROM entries WHERE id = 12");
-    let next_page = Query { as_of: Moment::Height(SOLO.header().height), ..first.clone() };
+    let next_page = Query { as_of: Moment::Height(TEST_CHAIN.header().height), ..first.clone() };
     assert!(later.check(&next_page, &later.reply(&first).unwrap()).is_err());
-    assert_eq!(later.ask(&next_page).pieces[0].rows, SOLO.ask(&first).pieces[0].rows);
+    assert_eq!(later.ask(&next_page).pieces[0].rows, TEST_CHAIN.ask(&first).pieces[0].rows);
 
     // An older header cannot speak for a moment that it has not seen the end of.
-    let height = SOLO.header().height;
-    for as_of in [Moment::Height(Height(height.0 + 1)), Moment::Time(SOLO.header().time)] {
+    let height = TEST_CHAIN.header().height;
+    for as_of in [Moment::Height(Height(height.0 + 1)), Moment::Time(TEST_CHAIN.header().time)] {
         assert_eq!(refusal(&Query { as_of, ..first.clone() }, &INSIDER.honest(&first)), Rejection::NotYet(height));
     }
 
@@ -393,15 +394,18 @@ fn no_19_heights_mixed_across_pages_and_a_page_replayed() {
 /// wide are in `tests/hostile.rs`.
 #[test]
 fn no_20_keys_ground_to_deepen_a_path() {
-    let mut solo = Solo::new("CREATE TABLE t (id BYTEA PRIMARY KEY)");
+    let mut test_chain = TestChain::new("CREATE TABLE t (id BYTEA PRIMARY KEY)");
     let key = |bit: usize| format!("x'{}{:02x}'", "ff".repeat(bit / 8), !(0x80u8 >> (bit % 8)));
     for bits in (0..8 * 255).collect::<Vec<_>>().chunks(500) {
         let rows: Vec<_> = bits.iter().map(|&bit| format!("({})", key(bit))).collect();
-        let ending = solo.write(0, &format!("INSERT INTO t VALUES {}", rows.join(", ")));
+        let ending = test_chain.write(0, &format!("INSERT INTO t VALUES {}", rows.join(", ")));
         assert_eq!(ending, troth_model::Ending::Committed);
     }
-    let deepest = solo.select(&format!("SELECT * FROM t WHERE id = {}", key(8 * 255 - 1)));
+    let deepest = test_chain.select(&format!("SELECT * FROM t WHERE id = {}", key(8 * 255 - 1)));
     assert_eq!(deepest.rows.len(), 1);
-    assert_eq!(solo.select("SELECT * FROM t").rows.len(), 8 * 255);
-    assert_ne!(solo.write(0, &format!("INSERT INTO t VALUES ({})", key(8 * 255))), troth_model::Ending::Committed);
+    assert_eq!(test_chain.select("SELECT * FROM t").rows.len(), 8 * 255);
+    assert_ne!(
+        test_chain.write(0, &format!("INSERT INTO t VALUES ({})", key(8 * 255))),
+        troth_model::Ending::Committed
+    );
 }

@@ -9,7 +9,7 @@ use troth_model::{
     row, seal, state,
     wire::{self, Reader},
 };
-use troth_testkit::{Handset, forgery::specimen::QUESTIONS, wasm_twin};
+use troth_testkit::{TestClient, forgery::specimen::QUESTIONS, wasm_twin};
 
 const WRAP: u64 = 1 << 32;
 const ONLY_TABLE: TableId = TableId(3);
@@ -47,7 +47,7 @@ fn no_length_in_a_proof_is_cut_down_to_32_bits() {
 fn nor_is_one_in_a_reading_a_certificate_a_catalogue_or_a_lineage() {
     let (query, freshness) = (asked("SELECT * FROM nothing").0, Freshness::Nonce(Nonce([1; 32])));
     let request = Request { catching_up: true, freshness, ..Request::new(Height(1), Default::default(), query) };
-    let bytes = SOLO.serve(&request, Solo::FOUNDED).unwrap();
+    let bytes = TEST_CHAIN.serve(&request, TestChain::FOUNDED).unwrap();
     let reply = Reply::decode(&bytes).unwrap();
     assert!(reply.reading.is_some() && !reply.catalogue.is_empty() && !reply.lineage.is_empty());
     let refused = each_length_widened(&bytes, 0).filter(|forged| INSIDER.check(&request.query, forged).is_err());
@@ -56,8 +56,8 @@ fn nor_is_one_in_a_reading_a_certificate_a_catalogue_or_a_lineage() {
 
 /// The error if the SQL is refused. The wasm phone must refuse it in the same words.
 fn select(sql: &str) -> Result<Vec<Vec<Datum>>, String> {
-    let Err(error) = troth_sql::parse(sql, &[], SOLO.catalogue()) else { return Ok(SOLO.select(sql).rows) };
-    wasm_twin::assert_selects(&SOLO, sql, Err(&error), |_| panic!("the wasm phone took {sql:.200}"));
+    let Err(error) = troth_sql::parse(sql, &[], TEST_CHAIN.catalogue()) else { return Ok(TEST_CHAIN.select(sql).rows) };
+    wasm_twin::assert_selects(&TEST_CHAIN, sql, Err(&error), |_| panic!("the wasm phone took {sql:.200}"));
     Err(error.problem)
 }
 
@@ -111,17 +111,17 @@ fn a_long_text_is_not_copied_over_and_over() {
 
 /// How a phone ends `sql` if a quorum vouches for a trie of `nodes`, far in the future. No real state could hold some
 /// of these, but they are the most that the verifier lets through.
-fn vouched(solo: &Solo, sql: &str, nodes: Vec<Node>) -> Result<Vec<Vec<Datum>>, Error> {
-    let (query, catalogue) = (specimen::query(solo, sql), solo.catalogue());
-    let mut forgery = Forgery::read(&query, catalogue, &solo.reply(&query).unwrap()).unwrap();
+fn vouched(test_chain: &TestChain, sql: &str, nodes: Vec<Node>) -> Result<Vec<Vec<Datum>>, Error> {
+    let (query, catalogue) = (specimen::query(test_chain, sql), test_chain.catalogue());
+    let mut forgery = Forgery::read(&query, catalogue, &test_chain.reply(&query).unwrap()).unwrap();
     forgery.trie().nodes = nodes;
     let position = catalogue.position(TrieId { table: ONLY_TABLE, index: 0, era: Era::Live });
     let tries = state::climb(state::trie_hash(&forgery.trie().seal_of(0)), position, &forgery.trie().path);
     (forgery.header.height, forgery.header.state) = (Height(WRAP + 1), state::root(catalogue.hash(), tries));
-    forgery.certificate = solo.certificate(&forgery.header, "_HEADER", &Solo::QUORUM);
+    forgery.certificate = test_chain.certificate(&forgery.header, "_HEADER", &TestChain::QUORUM);
 
-    Handset::new(solo, 1, Limits::default()).select(sql, |_, request, time| {
-        let honest = solo.serve(&Request { floor: Height(0), ..request.clone() }, time).unwrap();
+    TestClient::new(test_chain, 1, Limits::default()).select(sql, |_, request, time| {
+        let honest = test_chain.serve(&Request { floor: Height(0), ..request.clone() }, time).unwrap();
         Forgery { reading: Reply::decode(&honest).unwrap().reading, ..forgery.clone() }.encode()
     })
 }
@@ -132,8 +132,8 @@ fn row_of(id: usize, text: Cell) -> Node {
 
 #[test]
 fn a_true_count_and_height_may_pass_32_bits() {
-    let solo = Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
-    let layout = solo.catalogue().table(ONLY_TABLE).unwrap().indexes[0].layout(Era::Live);
+    let test_chain = TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    let layout = test_chain.catalogue().table(ONLY_TABLE).unwrap().indexes[0].layout(Era::Live);
     let mut seal = Vec::new();
     seal::leaf(layout, &[], &[Cell::Int(0), Cell::Null, Cell::Int(1)], &mut seal);
     for _ in 0..32 {
@@ -141,28 +141,28 @@ fn a_true_count_and_height_may_pass_32_bits() {
         seal::branch(layout, &children, children.len() / 2, &mut seal).unwrap();
     }
     let nodes = chain(vec![Node::Sealed(seal), row_of(2, Cell::Null)]);
-    assert_eq!(vouched(&solo, "SELECT COUNT(*) FROM t", nodes).unwrap(), [[Datum::Integer((WRAP + 1).into())]]);
+    assert_eq!(vouched(&test_chain, "SELECT COUNT(*) FROM t", nodes).unwrap(), [[Datum::Integer((WRAP + 1).into())]]);
 }
 
 /// As many rows as a reply may have, in one chain, and as many bytes.
 #[test]
 fn the_deepest_and_longest_reply_fits_the_stack_and_the_memory() {
-    let (solo, count) = (Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY, body TEXT)"), NODES_MAX / 2);
+    let (test_chain, count) = (TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY, body TEXT)"), NODES_MAX / 2);
     let body = vec![b'a'; Reply::BYTES_MAX / count - 7];
     let nodes = chain((0..count).map(|id| row_of(id, Cell::Bytes(&body))).collect());
-    assert_eq!(vouched(&solo, "SELECT * FROM t", nodes).unwrap().len(), count);
+    assert_eq!(vouched(&test_chain, "SELECT * FROM t", nodes).unwrap().len(), count);
 }
 
 /// A NULL takes nothing on the wire, so a reply of 350 KB could have 8 million values.
 #[test]
 fn the_widest_reply_fits_the_memory() {
     let columns: String = (1..Table::COLUMNS_MAX).map(|n| format!(", c{n} TEXT")).collect();
-    let solo = Solo::new(&format!("CREATE TABLE t (id BIGINT PRIMARY KEY{columns})"));
+    let test_chain = TestChain::new(&format!("CREATE TABLE t (id BIGINT PRIMARY KEY{columns})"));
     let most = (1 << 19) / (4 + troth_model::ColumnId::HIDDEN + Table::COLUMNS_MAX);
     let nodes = |count| chain((0..count).map(|id| row_of(id, Cell::Null)).collect());
-    assert_eq!(vouched(&solo, "SELECT * FROM t", nodes(most)).unwrap().len(), most);
+    assert_eq!(vouched(&test_chain, "SELECT * FROM t", nodes(most)).unwrap().len(), most);
     for count in [most + 1, NODES_MAX / 2] {
-        let error = vouched(&solo, "SELECT * FROM t", nodes(count)).unwrap_err();
+        let error = vouched(&test_chain, "SELECT * FROM t", nodes(count)).unwrap_err();
         assert!(error.to_string().contains("it shows too many rows"), "{error}");
     }
 }

@@ -11,19 +11,19 @@ fn the_truth_is_believed() {
     let ids: Vec<_> = findings.pieces[0].rows.iter().map(|row| row[ID.index()].clone()).collect();
     assert_eq!(ids, [2, 3, 4].map(Value::Int));
     let header = findings.header();
-    assert_eq!((header.hash(), header.signers()), (SOLO.header().hash(), &Solo::QUORUM[..]));
-    assert_eq!(SOLO.trust.id(), SOLO.network.id);
+    assert_eq!((header.hash(), header.signers()), (TEST_CHAIN.header().hash(), &TestChain::QUORUM[..]));
+    assert_eq!(TEST_CHAIN.trust.id(), TEST_CHAIN.network.id);
     for sql in specimen::QUESTIONS {
         let (query, honest) = asked(sql);
-        assert_eq!(honest.encode(), SOLO.reply(&query).unwrap(), "taking a reply apart loses nothing: {sql}");
+        assert_eq!(honest.encode(), TEST_CHAIN.reply(&query).unwrap(), "taking a reply apart loses nothing: {sql}");
     }
 }
 
 #[test]
 fn any_nine_or_more_may_sign() {
     for signers in [Vec::from_iter(3..12), Vec::from_iter(0..12)] {
-        let certificate = SOLO.certificate(SOLO.header(), "_HEADER", &signers);
-        assert_eq!(SOLO.verifier.certify(SOLO.header().clone(), &certificate).unwrap().signers(), signers);
+        let certificate = TEST_CHAIN.certificate(TEST_CHAIN.header(), "_HEADER", &signers);
+        assert_eq!(TEST_CHAIN.verifier.certify(TEST_CHAIN.header().clone(), &certificate).unwrap().signers(), signers);
     }
 }
 
@@ -82,7 +82,7 @@ fn an_answer_to_another_query_is_refused() {
 
 #[test]
 fn a_certificate_of_eight_signers_is_refused() {
-    let eight = SOLO.certificate(SOLO.header(), "_HEADER", &Solo::QUORUM[..8]);
+    let eight = TEST_CHAIN.certificate(TEST_CHAIN.header(), "_HEADER", &TestChain::QUORUM[..8]);
     assert_eq!(
         refusal_of(AUDIT, |forgery| forgery.certificate = eight),
         Rejection::TooFewSigners { got: 8, quorum: 9 }
@@ -91,7 +91,7 @@ fn a_certificate_of_eight_signers_is_refused() {
 
 #[test]
 fn a_certificate_with_one_signer_repeated_is_refused() {
-    let mut repeated = SOLO.certificate(SOLO.header(), "_HEADER", &[0, 1, 2, 3, 4, 5, 6, 7, 7]);
+    let mut repeated = TEST_CHAIN.certificate(TEST_CHAIN.header(), "_HEADER", &[0, 1, 2, 3, 4, 5, 6, 7, 7]);
     let unsound = refusal_of(AUDIT, |forgery| forgery.certificate = repeated.clone());
     assert_eq!(unsound, Malformed("certificate: its list of signers").into());
 

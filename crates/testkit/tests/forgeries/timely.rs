@@ -4,7 +4,7 @@ use std::time::Duration;
 use troth_client::{Error, Fault, Limits};
 use troth_model::{Header, Height, Nonce, Reply, Request, TimeReading, Timestamp, wire};
 use troth_testkit::{
-    Handset, Solo,
+    TestChain, TestClient,
     forgery::{specimen, specimen::AUDIT},
 };
 use troth_verify::Rejection;
@@ -12,26 +12,27 @@ use troth_verify::Rejection;
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The servers answer truthfully from `solo`.
-fn audit(phone: &mut Handset, solo: &Solo) -> Result<(), Error> {
-    phone.select(AUDIT, |_, request, time| solo.serve(request, time).unwrap()).map(drop)
+fn audit(phone: &mut TestClient, test_chain: &TestChain) -> Result<(), Error> {
+    phone.select(AUDIT, |_, request, time| test_chain.serve(request, time).unwrap()).map(drop)
 }
 
 /// The specimen, some blocks later.
-fn later(blocks: u64) -> Solo {
-    let mut solo = specimen::database();
-    solo.idle(blocks);
-    solo
+fn later(blocks: u64) -> TestChain {
+    let mut test_chain = specimen::database();
+    test_chain.idle(blocks);
+    test_chain
 }
 
 /// A phone that saw `seen`, and is started again at the time of `now`.
-fn restarted(seen: &Solo, now: &Solo) -> Handset {
-    let (mut before, mut after) = (Handset::new(seen, 1, Limits::default()), Handset::new(now, 1, Limits::default()));
+fn restarted(seen: &TestChain, now: &TestChain) -> TestClient {
+    let (mut before, mut after) =
+        (TestClient::new(seen, 1, Limits::default()), TestClient::new(now, 1, Limits::default()));
     audit(&mut before, seen).unwrap();
     after.recall(&before.stored());
     after
 }
 
-fn refusal(phone: &mut Handset, sql: &str, reply: impl Fn(&Request, Timestamp) -> Vec<u8>) -> Fault {
+fn refusal(phone: &mut TestClient, sql: &str, reply: impl Fn(&Request, Timestamp) -> Vec<u8>) -> Fault {
     let error = phone.select(sql, |_, request, time| reply(request, time)).expect_err("the forgery was accepted");
     error.failures()[0].fault.clone()
 }
@@ -41,7 +42,7 @@ fn no_14_history_rewritten_behind_a_lineage_that_is_missing_borrowed_or_of_anoth
     let (seen, truth, mut rewritten) = (later(2), later(10), later(0));
     rewritten.write(0, "DELETE FROM funds");
     rewritten.idle(9);
-    let with_lineage = |source: &Solo, floor: Option<Height>| {
+    let with_lineage = |source: &TestChain, floor: Option<Height>| {
         refusal(&mut restarted(&seen, &truth), AUDIT, |request, time| {
             let other = Request { catching_up: floor.is_some(), floor: floor.unwrap_or_default(), ..request.clone() };
             let (reply, other) = (rewritten.serve(request, time).unwrap(), source.serve(&other, time).unwrap());
@@ -56,23 +57,23 @@ fn no_14_history_rewritten_behind_a_lineage_that_is_missing_borrowed_or_of_anoth
 
 #[test]
 fn no_14_a_fork_made_of_one_true_history() {
-    let (earlier, solo) = (later(0), later(5));
+    let (earlier, test_chain) = (later(0), later(5));
     let request = Request {
         catching_up: true,
-        ..Request::new(earlier.header().height, Default::default(), specimen::query(&solo, AUDIT))
+        ..Request::new(earlier.header().height, Default::default(), specimen::query(&test_chain, AUDIT))
     };
-    let bytes = solo.serve(&request, Solo::FOUNDED).unwrap();
+    let bytes = test_chain.serve(&request, TestChain::FOUNDED).unwrap();
     let reply = Reply::decode(&bytes).unwrap();
     let evidence = |headers: [&Header; 2], parts: [&[u8]; 2]| {
         let mut evidence = Vec::new();
         for header in headers {
             wire::put(&mut evidence, header);
-            wire::put_bytes(&mut evidence, &solo.certificate(header, "_HEADER", &Solo::QUORUM));
+            wire::put_bytes(&mut evidence, &test_chain.certificate(header, "_HEADER", &TestChain::QUORUM));
         }
         parts.into_iter().for_each(|part| wire::put_bytes(&mut evidence, part));
-        solo.verifier.check_fork(&evidence).unwrap_err()
+        test_chain.verifier.check_fork(&evidence).unwrap_err()
     };
-    let (first, second, proof) = (earlier.header(), solo.header(), [reply.catalogue, reply.lineage]);
+    let (first, second, proof) = (earlier.header(), test_chain.header(), [reply.catalogue, reply.lineage]);
     assert_eq!(evidence([first, second], proof), Rejection::NoFork);
     assert_eq!(evidence([first, second], [&[], &[]]), Rejection::NoFork);
     assert_eq!(evidence([first, first], proof), Rejection::WrongCatalogue);
@@ -85,14 +86,14 @@ fn no_14_a_fork_made_of_one_true_history() {
 
 #[test]
 fn no_15_another_identity_does_not_make_a_phone_forget_or_tell_it_the_time() {
-    let (seen, other) = (later(3), Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY)"));
+    let (seen, other) = (later(3), TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)"));
     let mut phone = restarted(&seen, &seen);
     let stored = phone.stored();
     let refused = refusal(&mut phone, "SELECT * FROM troth_keys", |request, time| other.serve(request, time).unwrap());
     assert_eq!((refused, phone.stored()), (Rejection::OtherNetwork(other.network.id).into(), stored));
 
     // The same keys, stamping for another network.
-    let (nonce, stamps) = (Nonce([1; 32]), [0, 1, 2, 3].map(|server| (server, Solo::FOUNDED)));
+    let (nonce, stamps) = (Nonce([1; 32]), [0, 1, 2, 3].map(|server| (server, TestChain::FOUNDED)));
     let verifier = &seen.verifier;
     assert!(verifier.check_time(nonce, &seen.reading(nonce, &stamps)).is_ok());
     assert_eq!(verifier.check_time(nonce, &other.reading(nonce, &stamps)).unwrap_err(), Rejection::BadStamp(0));
@@ -100,12 +101,12 @@ fn no_15_another_identity_does_not_make_a_phone_forget_or_tell_it_the_time() {
 
 #[test]
 fn no_18_a_true_stamp_under_another_name_or_twice_and_any_bit_of_a_reading() {
-    let (solo, nonce) = (later(0), Nonce([1; 32]));
-    let honest = solo.reading(nonce, &[0, 1, 2, 3].map(|server| (server, Solo::FOUNDED)));
+    let (test_chain, nonce) = (later(0), Nonce([1; 32]));
+    let honest = test_chain.reading(nonce, &[0, 1, 2, 3].map(|server| (server, TestChain::FOUNDED)));
     let refusal = |edit: fn(&mut TimeReading)| {
         let mut reading = honest.clone();
         edit(&mut reading);
-        solo.verifier.check_time(nonce, &reading).unwrap_err()
+        test_chain.verifier.check_time(nonce, &reading).unwrap_err()
     };
     assert_eq!(refusal(|reading| reading.stamps[3].server = 4), Rejection::BadStamp(4));
     assert_eq!(refusal(|reading| reading.stamps[3].server = 12), Rejection::BadStamp(12));
@@ -113,12 +114,15 @@ fn no_18_a_true_stamp_under_another_name_or_twice_and_any_bit_of_a_reading() {
     assert_eq!(refusal(|reading| reading.stamps.clear()), Rejection::TooFewStamps { needed: 4 });
     assert_eq!(refusal(|reading| reading.stamps[0].time.0 += 1_001), Rejection::StampsDisagree);
 
-    let (bytes, stamped) = (wire::encode(&honest), solo.verifier.check_time(nonce, &honest).unwrap());
+    let (bytes, stamped) = (wire::encode(&honest), test_chain.verifier.check_time(nonce, &honest).unwrap());
     for bit in 0..8 * bytes.len() {
         let mut forged = bytes.clone();
         forged[bit / 8] ^= 1 << (bit % 8);
         let Ok(forged) = wire::decode(&forged, bytes.len(), "reading") else { continue };
-        assert!(solo.verifier.check_time(nonce, &forged).is_err() && !stamped.covers(nonce, &forged), "bit {bit}");
+        assert!(
+            test_chain.verifier.check_time(nonce, &forged).is_err() && !stamped.covers(nonce, &forged),
+            "bit {bit}"
+        );
     }
 }
 
@@ -126,8 +130,10 @@ fn no_18_a_true_stamp_under_another_name_or_twice_and_any_bit_of_a_reading() {
 fn no_19_an_old_header_on_first_run_and_after_a_restart_and_one_dated_in_the_future() {
     let (old, seen, mut now) = (later(0), later(3), later(3));
     now.commit_at(seen.header().time.after(WEEK), &[]);
-    let from = |solo: &Solo, mut phone| refusal(&mut phone, AUDIT, |request, time| solo.serve(request, time).unwrap());
-    assert!(matches!(from(&old, Handset::new(&now, 1, Limits::default())), Fault::TooOld { .. }));
+    let from = |test_chain: &TestChain, mut phone| {
+        refusal(&mut phone, AUDIT, |request, time| test_chain.serve(request, time).unwrap())
+    };
+    assert!(matches!(from(&old, TestClient::new(&now, 1, Limits::default())), Fault::TooOld { .. }));
     assert!(matches!(from(&old, restarted(&seen, &seen)), Fault::Stale { .. }));
     assert!(matches!(from(&seen, restarted(&seen, &now)), Fault::TooOld { .. }));
     assert!(matches!(from(&now, restarted(&seen, &seen)), Fault::Postdated { .. }));
@@ -136,10 +142,10 @@ fn no_19_an_old_header_on_first_run_and_after_a_restart_and_one_dated_in_the_fut
 /// The phone has checked those stamps before, and may not take them for those of its new nonce.
 #[test]
 fn no_19_the_whole_reply_that_the_same_phone_was_given_last_week() {
-    let (solo, mut recorded) = (later(0), Vec::new());
-    let mut phone = Handset::new(&solo, 1, Limits::default());
+    let (test_chain, mut recorded) = (later(0), Vec::new());
+    let mut phone = TestClient::new(&test_chain, 1, Limits::default());
     let record = |_, request: &Request, time| {
-        recorded = solo.serve(request, time).unwrap();
+        recorded = test_chain.serve(request, time).unwrap();
         recorded.clone()
     };
     phone.select(AUDIT, record).unwrap();

@@ -1,13 +1,13 @@
 //! A member may sign any bytes. Whatever they say, no server panics, all agree, and the rules hold.
 
 use crate::{dice::Dice, setting};
-use troth_client::Intent;
+use troth_client::TransactionBody;
 use troth_model::{
     Claim, ColumnId, Comparison, Condition, Cursor, Ending, Expression, Figure, Guard, Height, Measure, Operator,
     Order, Period, PublicKey, Range, Reads, Signature, SignedTransaction, Sort, Statement, TableId, Value,
 };
 use troth_testkit::{
-    Solo,
+    TestChain,
     openhand::{SCHEMA, SOLVENCY},
 };
 
@@ -19,23 +19,26 @@ const BROKEN_RULES: [&str; 3] = [
 
 #[test]
 fn nonsense_is_rejected_or_keeps_the_rules() {
-    let mut solo = Solo::new(&[SCHEMA, SOLVENCY].concat());
-    let forger = Forger(Dice::new(setting("TROTH_SEED", 0)), Solo::key(101).prove_possession(solo.network.id, 1));
+    let mut test_chain = TestChain::new(&[SCHEMA, SOLVENCY].concat());
+    let forger =
+        Forger(Dice::new(setting("TROTH_SEED", 0)), TestChain::key(101).prove_possession(test_chain.network.id, 1));
     let mut endings = [0; 3];
     for _ in 0..setting("TROTH_BLOCKS", 300) {
-        let mut sign = || solo.sign(&Solo::key(forger.0.pick(&[1, 1, 1, 2, 101])), forger.intent());
+        let mut sign = || test_chain.sign(&TestChain::key(forger.0.pick(&[1, 1, 1, 2, 101])), forger.intent());
         let sent = forger.0.several(20..=40, &mut sign);
-        let arrived = sent.iter().chain(&sent[..2]).map(|one| SignedTransaction::decode(solo.network.id, one.bytes()));
+        let arrived =
+            sent.iter().chain(&sent[..2]).map(|one| SignedTransaction::decode(test_chain.network.id, one.bytes()));
         let candidates = arrived.collect::<Result<Vec<_>, _>>().unwrap();
 
-        let (parent, header) = (solo.state().clone(), solo.header().clone());
-        solo.commit(&candidates);
-        let receipts: Vec<_> = sent.iter().filter_map(|one| Some((solo.receipt(one.id())?, one.clone()))).collect();
+        let (parent, header) = (test_chain.state().clone(), test_chain.header().clone());
+        test_chain.commit(&candidates);
+        let receipts: Vec<_> =
+            sent.iter().filter_map(|one| Some((test_chain.receipt(one.id())?, one.clone()))).collect();
         let block: Vec<_> = receipts.iter().map(|(_, one)| one.clone()).collect();
-        let voter = solo.database.execute(&parent, &header, solo.header().time, &block).unwrap();
-        assert_eq!(voter.state.root(), solo.header().state, "what the leader left out had an effect");
+        let voter = test_chain.database.execute(&parent, &header, test_chain.header().time, &block).unwrap();
+        assert_eq!(voter.state.root(), test_chain.header().state, "what the leader left out had an effect");
 
-        BROKEN_RULES.iter().for_each(|sql| assert_eq!(solo.select(sql).rows.len(), 0, "{sql}"));
+        BROKEN_RULES.iter().for_each(|sql| assert_eq!(test_chain.select(sql).rows.len(), 0, "{sql}"));
         for (receipt, _) in receipts {
             endings[match receipt.ending {
                 Ending::Committed => 0,
@@ -44,24 +47,25 @@ fn nonsense_is_rejected_or_keeps_the_rules() {
             }] += 1;
         }
     }
-    let versions = solo.select("SELECT id FROM entries FOR SYSTEM_TIME ALL").rows.len();
+    let versions = test_chain.select("SELECT id FROM entries FOR SYSTEM_TIME ALL").rows.len();
     println!("committed, aborted, rejected: {endings:?}; {versions} versions of entries");
     assert!(endings.iter().all(|&count| count > 100) && versions > 50);
 }
 
 #[test]
 fn work_that_is_refused_does_not_fill_the_block() {
-    let mut solo = Solo::new(SCHEMA);
+    let mut test_chain = TestChain::new(SCHEMA);
     let funds = Vec::from_iter((0..1000).map(|id| format!("({id}, 1)"))).join(",");
-    assert_eq!(solo.write(1, &format!("INSERT INTO funds (id, charity) VALUES {funds}")), Ending::Committed);
+    assert_eq!(test_chain.write(1, &format!("INSERT INTO funds (id, charity) VALUES {funds}")), Ending::Committed);
 
     let set = vec![(ColumnId(5), Expression::Value(0.into())); 100_000];
-    let greedy =
-        solo.sign(&Solo::key(1), vec![Statement::Update { table: TableId(3), set, condition: Condition::TRUE }]);
-    let modest = solo.sign(&Solo::key(2), solo.statements("INSERT INTO funds (id, charity) VALUES (-1, 2)"));
-    assert_eq!(solo.commit(&[greedy.clone(), modest]), []);
+    let greedy = test_chain
+        .sign(&TestChain::key(1), vec![Statement::Update { table: TableId(3), set, condition: Condition::TRUE }]);
+    let modest =
+        test_chain.sign(&TestChain::key(2), test_chain.statements("INSERT INTO funds (id, charity) VALUES (-1, 2)"));
+    assert_eq!(test_chain.commit(&[greedy.clone(), modest]), []);
     assert!(
-        matches!(solo.receipt(greedy.id()).unwrap().ending, Ending::Rejected(why) if why.to_string().contains("too much work"))
+        matches!(test_chain.receipt(greedy.id()).unwrap().ending, Ending::Rejected(why) if why.to_string().contains("too much work"))
     );
 }
 
@@ -70,10 +74,10 @@ fn work_that_is_refused_does_not_fill_the_block() {
 struct Forger(Dice, Signature);
 
 impl Forger {
-    fn intent(&self) -> Intent {
+    fn intent(&self) -> TransactionBody {
         let height = Height(self.0.pick(&[0, 1, 20, 100, 1 << 47, u64::MAX]));
         let reads = self.0.maybe(25, || Reads { height, ranges: self.0.several(0..=2, || self.range()) });
-        Intent { reads, statements: self.0.several(0..=2, || self.statement()) }
+        TransactionBody { reads, statements: self.0.several(0..=2, || self.statement()) }
     }
 
     fn range(&self) -> Range {
@@ -85,8 +89,12 @@ impl Forger {
 
     fn statement(&self) -> Statement {
         let (table, condition) = (self.table(), self.condition(2));
-        let key =
-            self.0.pick(&[Solo::key(1).public(), Solo::key(101).public(), PublicKey([0; 32]), PublicKey([255; 32])]);
+        let key = self.0.pick(&[
+            TestChain::key(1).public(),
+            TestChain::key(101).public(),
+            PublicKey([0; 32]),
+            PublicKey([255; 32]),
+        ]);
         match self.0.below(40) {
             0..16 => Statement::Insert { table, rows: self.0.several(0..=2, || self.row(table)) },
             16..28 => Statement::Update {

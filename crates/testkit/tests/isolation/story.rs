@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use troth_client::Session;
 use troth_model::{Datum, Ending, Hash, SecretKey, SignedTransaction, TransactionId};
-use troth_testkit::{Ran, Solo};
+use troth_testkit::{Ran, TestChain};
 
 /// They sign as member 1, except `rival`, who is member 2. `$ana` in SQL stands for Ana's public key,
 /// and `$ana_for_2` for her proof of possession for member 2.
@@ -15,8 +15,9 @@ const KEYS: [(&str, u8); 4] = [("rival", 2), ("ana", 101), ("ben", 102), ("own",
 
 pub fn tell(schema: &str, story: &str) {
     for shares_blocks in [false, true] {
-        let (solo, clients, waiting, senders) = (Solo::new(schema), BTreeMap::new(), Vec::new(), BTreeMap::new());
-        let mut stage = Stage { solo, shares_blocks, clients, waiting, senders };
+        let (test_chain, clients, waiting, senders) =
+            (TestChain::new(schema), BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let mut stage = Stage { test_chain, shares_blocks, clients, waiting, senders };
         story
             .lines()
             .map(str::trim)
@@ -27,7 +28,7 @@ pub fn tell(schema: &str, story: &str) {
 }
 
 struct Stage<'a> {
-    solo: Solo,
+    test_chain: TestChain,
     shares_blocks: bool,
     clients: BTreeMap<&'a str, Client>,
     /// Sent, and not yet in a block.
@@ -64,9 +65,11 @@ impl<'a> Stage<'a> {
             self.make_block();
         }
         let with_key = |mut sql: String, (name, _): (&str, u8)| {
-            for (suffix, network, member) in
-                [("1", self.solo.network.id, 1), ("2", self.solo.network.id, 2), ("another_network", Hash([1; 32]), 1)]
-            {
+            for (suffix, network, member) in [
+                ("1", self.test_chain.network.id, 1),
+                ("2", self.test_chain.network.id, 2),
+                ("another_network", Hash([1; 32]), 1),
+            ] {
                 let placeholder = format!("${name}_for_{suffix}");
                 if sql.contains(&placeholder) {
                     sql = sql.replace(&placeholder, &format!("'{}'", key(name).prove_possession(network, member)));
@@ -75,14 +78,14 @@ impl<'a> Stage<'a> {
             sql.replace(&format!("${name}"), &format!("'{}'", key(name).public()))
         };
         let sql = KEYS.into_iter().fold(line.sql.into(), with_key);
-        match self.solo.run(&mut client.session, &sql).unwrap_or_else(|error| panic!("{line:?}: {error}")) {
+        match self.test_chain.run(&mut client.session, &sql).unwrap_or_else(|error| panic!("{line:?}: {error}")) {
             Ran::Nothing => self.check(line, ""),
             Ran::Rows { rows, .. } => {
                 self.check(line, &show(&rows));
                 client.has_read = true;
             }
             Ran::Commit(intent) => {
-                let signed = self.solo.sign(&key(line.who), intent);
+                let signed = self.test_chain.sign(&key(line.who), intent);
                 self.senders.insert(signed.id(), line.who);
                 self.waiting.push((line, signed));
             }
@@ -96,9 +99,9 @@ impl<'a> Stage<'a> {
 
     fn make_block(&mut self) {
         let (lines, block): (Vec<_>, Vec<_>) = self.waiting.drain(..).unzip();
-        self.solo.commit(&block);
+        self.test_chain.commit(&block);
         for (line, signed) in lines.into_iter().zip(block) {
-            let ending = match self.solo.receipt(signed.id()).map(|receipt| receipt.ending) {
+            let ending = match self.test_chain.receipt(signed.id()).map(|receipt| receipt.ending) {
                 None => "left out".into(),
                 Some(Ending::Committed) => "committed".into(),
                 Some(Ending::Aborted(reason)) => {
@@ -120,7 +123,7 @@ impl<'a> Stage<'a> {
 }
 
 fn key(who: &str) -> SecretKey {
-    Solo::key(KEYS.into_iter().find(|(name, _)| *name == who).map_or(1, |(_, seed)| seed))
+    TestChain::key(KEYS.into_iter().find(|(name, _)| *name == who).map_or(1, |(_, seed)| seed))
 }
 
 fn show(rows: &[Vec<Datum>]) -> String {

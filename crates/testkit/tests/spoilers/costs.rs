@@ -4,14 +4,14 @@ use std::{
     sync::{Arc, LazyLock},
     time::Duration,
 };
-use troth_client::{Error, Fault, Limits, Reading};
-use troth_database::{Budget, GenesisError};
+use troth_client::{Error, Fault, Limits, PagedQuery};
+use troth_database::{Budget, StateBuilderError};
 use troth_model::{
     ColumnId, Comparison, Condition, Cursor, Datum, Order, Reply, Request, Scan, Sort, TableId, Timestamp, Value,
 };
 use troth_sql::Command;
 use troth_testkit::{
-    Handset, Solo,
+    TestChain, TestClient,
     forgery::Forgery,
     openhand,
     openhand::Rules,
@@ -40,16 +40,22 @@ const LONG_TOTAL: &str = "SELECT count(*) FROM entries WHERE memo LIKE '%e%'";
 const EXPORT: &str = "SELECT id FROM entries WHERE id < 30000";
 
 /// Set `TROTH_ROWS` to see that the costs do not grow with the table.
-pub static LEDGER: LazyLock<Solo> = LazyLock::new(ledger);
+pub static LEDGER: LazyLock<TestChain> = LazyLock::new(ledger);
 
-pub fn ledger() -> Solo {
+pub fn ledger() -> TestChain {
     let rows = std::env::var("TROTH_ROWS").map_or(40_000, |rows| rows.parse().unwrap());
     let ledger = Ledger::new(1, Scale::full(rows));
     let store = Arc::new(MemoryStore::default());
-    Solo::found::<GenesisError>(openhand::catalogue(Rules::Plain), store, &std::env::temp_dir(), 2 << 30, |genesis| {
-        ledger.funds().try_for_each(|fund| genesis.insert(TableId(3), fund.values()))?;
-        (0..rows).try_for_each(|id| genesis.insert(ENTRIES, ledger.entry(id).values()))
-    })
+    TestChain::found::<StateBuilderError>(
+        openhand::catalogue(Rules::Plain),
+        store,
+        &std::env::temp_dir(),
+        2 << 30,
+        |genesis| {
+            ledger.funds().try_for_each(|fund| genesis.insert(TableId(3), fund.values()))?;
+            (0..rows).try_for_each(|id| genesis.insert(ENTRIES, ledger.entry(id).values()))
+        },
+    )
     .unwrap()
 }
 
@@ -74,7 +80,7 @@ fn select(
     mut serve: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
 ) -> (Result<Vec<Vec<Datum>>, Error>, Traffic) {
     // The clocks move with each call, and these tests make no blocks.
-    let mut phone = Handset::new(&LEDGER, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
+    let mut phone = TestClient::new(&LEDGER, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
     let mut traffic = Traffic::default();
     phone.prefer(0);
     let rows = phone.select(sql, |server, request, time| {
@@ -225,22 +231,22 @@ fn pages_that_get_nowhere_end_in_a_timeout_whether_empty_or_padded() {
     let (ending, traffic) = select(SMALL_ANSWERS[2], 1, |_, request, time| empty_page(request, time, next_cursor()));
     assert!(matches!(&ending, Err(Error::Timeout(failures)) if failures.0[0].fault == Fault::Stalled), "{ending:?}");
     // The first page and two turns are free.
-    assert!(traffic.took <= timeout + 2 * TURN + 2 * Handset::ROUND_TRIP, "{:?}", traffic.took);
+    assert!(traffic.took <= timeout + 2 * TURN + 2 * TestClient::ROUND_TRIP, "{:?}", traffic.took);
 
     let timeout = Duration::from_secs(1);
-    let mut phone = Handset::new(&LEDGER, 1, Limits { timeout, max_age: Duration::MAX, ..Limits::default() });
+    let mut phone = TestClient::new(&LEDGER, 1, Limits { timeout, max_age: Duration::MAX, ..Limits::default() });
     let ending = phone.select(EXPORT, |_, request, time| padded_page(request, time, next_cursor()));
     assert!(matches!(ending, Err(Error::Timeout(_))), "{ending:?}");
-    assert!(phone.now.steady <= timeout * 5 / 4 + 2 * Handset::ROUND_TRIP, "{:?}", phone.now.steady);
+    assert!(phone.now.steady <= timeout * 5 / 4 + 2 * TestClient::ROUND_TRIP, "{:?}", phone.now.steady);
 }
 
 #[test]
 fn an_honest_answer_may_take_many_times_the_timeout() {
     let mut small_pages = LEDGER.clone();
     small_pages.budget = Budget { nodes: 1000, ..Budget::DEFAULT };
-    let timeout = 2 * Handset::ROUND_TRIP;
+    let timeout = 2 * TestClient::ROUND_TRIP;
     for sql in [EXPORT, LONG_TOTAL] {
-        let mut phone = Handset::new(&LEDGER, 1, Limits { timeout, max_age: Duration::MAX, ..Limits::default() });
+        let mut phone = TestClient::new(&LEDGER, 1, Limits { timeout, max_age: Duration::MAX, ..Limits::default() });
         let rows = phone.select(sql, |_, request, time| small_pages.serve(request, time).unwrap());
         assert_eq!(rows.unwrap(), honestly(sql).0);
         assert!(phone.now.steady > 10 * timeout, "{sql} was too quick to show anything");
@@ -273,8 +279,8 @@ fn a_liar_cannot_leave_a_small_batch_of_a_join_to_the_others() {
 fn padding_cannot_spend_the_budget_that_honest_servers_need() {
     let sql = "SELECT id FROM entries WHERE amount > id + 1000000000";
     let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[], LEDGER.catalogue()) else { panic!("it is a query") };
-    let mut reading = Reading::new(plan);
-    let mut phone = Handset::new(&LEDGER, 1, Limits { max_age: Duration::MAX, ..Limits::default() });
+    let mut reading = PagedQuery::new(plan);
+    let mut phone = TestClient::new(&LEDGER, 1, Limits { max_age: Duration::MAX, ..Limits::default() });
     let mut next_cursor = creeping_cursors();
     let mut shared_bytes = 0;
     // Server 1 is asked the same as the liar for as long as the liar's pages are shared.
@@ -294,17 +300,17 @@ fn slow_liars_cannot_use_up_the_time_before_an_honest_server_is_asked() {
     let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[], LEDGER.catalogue()) else { panic!("it is a query") };
     let limits = Limits { max_age: Duration::MAX, ..Limits::default() };
     let liars = 20;
-    let mut phone = Handset::new(&LEDGER, liars + 1, limits);
-    let mut reading = Reading::new(plan);
+    let mut phone = TestClient::new(&LEDGER, liars + 1, limits);
+    let mut reading = PagedQuery::new(plan);
     let mut next_cursor = creeping_cursors();
     phone.prefer(0);
     while !reading.is_complete() {
-        let (request, errand) = reading.next_errand(limits.timeout, &mut phone.client, phone.now).unwrap().unwrap();
-        let reply = phone.run(errand, |server, request, time| match server < liars {
+        let (request, task) = reading.next_task(limits.timeout, &mut phone.client, phone.now).unwrap().unwrap();
+        let reply = phone.run(task, |server, request, time| match server < liars {
             true => padded_page(request, time, next_cursor()),
             false => honest(request, time),
         });
-        phone.wait(TURN - 2 * Handset::ROUND_TRIP);
-        reading.end_errand(request, Ok(reply.unwrap()), LEDGER.catalogue(), phone.now.steady).unwrap();
+        phone.wait(TURN - 2 * TestClient::ROUND_TRIP);
+        reading.end_task(request, Ok(reply.unwrap()), LEDGER.catalogue(), phone.now.steady).unwrap();
     }
 }

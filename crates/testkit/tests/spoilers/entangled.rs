@@ -9,33 +9,33 @@ use std::{
     time::Duration,
 };
 use tokio::net::TcpListener;
-use troth_client::{Error, Limits, Phone, Servers};
+use troth_client::{Error, LightClient, Limits, Servers};
 use troth_database::Budget;
 use troth_model::{ColumnId, Cursor, Datum, Network, Order, Request, ServerAddress, Sort, TableId, Value};
 use troth_sql::Command;
-use troth_testkit::{Solo, forgery::Forgery, wasm_twin};
+use troth_testkit::{TestChain, forgery::Forgery, wasm_twin};
 
 const ROWS: i64 = 2000;
 const SQL: &str = "SELECT id FROM t";
 
 /// Its table takes about 20 pages of 40 KB.
-static SOLO: LazyLock<Solo> = LazyLock::new(|| {
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)", |genesis| {
+static TEST_CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
+    let mut test_chain = TestChain::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)", |genesis| {
         (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), [id.into(), Value::Bytes(vec![b'a'; 400])]))
     });
-    solo.iter_mut().for_each(|solo| solo.budget = Budget { nodes: 400, ..Budget::DEFAULT });
-    solo.unwrap()
+    test_chain.iter_mut().for_each(|test_chain| test_chain.budget = Budget { nodes: 400, ..Budget::DEFAULT });
+    test_chain.unwrap()
 });
 
 fn truth(request: Request) -> Option<Vec<u8>> {
-    SOLO.serve(&request, SOLO.header().time).ok()
+    TEST_CHAIN.serve(&request, TEST_CHAIN.header().time).ok()
 }
 
 /// An empty piece, which ends before every row in an order that is as long as can be, and new each time.
 /// It keeps the rows of an honest page, so that it does not look scant.
 fn entangled(mut request: Request) -> Option<Vec<u8>> {
     let sorts = 480 + std::mem::take(&mut request.query.scans[0].after).len();
-    let mut forgery = Forgery::read(&request.query, SOLO.catalogue(), &truth(request.clone())?).unwrap();
+    let mut forgery = Forgery::read(&request.query, TEST_CHAIN.catalogue(), &truth(request.clone())?).unwrap();
     let position = [vec![Value::Int(-1)], vec![Value::Int(0); sorts - 1]].concat();
     forgery.pieces[0].head.end = Some(Cursor { order: Order(vec![Sort::ascending(ColumnId(2)); sorts]), position });
     Some(forgery.encode())
@@ -50,7 +50,8 @@ fn serve(is_spoiler: bool, request: Request, begun: &AtomicUsize) -> Option<Vec<
 /// What [`select`] does, by the wasm phone if there is one.
 fn select_on_wasm(spoilers: usize, honest: usize) -> Option<(serde_json::Value, usize)> {
     let limits = Limits { max_age: Duration::MAX, timeout: Duration::from_secs(600), ..Limits::default() };
-    let (phone, begun) = (wasm_twin::Phone::new(&SOLO.network, spoilers + honest, limits, rand::random())?, 0.into());
+    let (phone, begun) =
+        (wasm_twin::WasmClient::new(&TEST_CHAIN.network, spoilers + honest, limits, rand::random())?, 0.into());
     phone.prefer(0);
     let ending = phone.select(SQL, |server, request| serve(server < spoilers, request.clone(), &begun));
     Some((ending, begun.into_inner()))
@@ -69,12 +70,14 @@ async fn select(spoilers: usize, honest: usize) -> (Result<Vec<Vec<Datum>>, Erro
         tokio::spawn(axum::serve(listener, Router::new().route("/v1/query", post(answer))).into_future());
     }
 
-    let servers = Servers::new(&Network { servers, ..SOLO.network.clone() }).unwrap();
+    let servers = Servers::new(&Network { servers, ..TEST_CHAIN.network.clone() }).unwrap();
     let long = Duration::from_secs(600);
-    let phone =
-        Phone::new(&servers, Limits { max_age: Duration::MAX, patience: long, timeout: long, ..Limits::default() });
+    let phone = LightClient::new(
+        &servers,
+        Limits { max_age: Duration::MAX, patience: long, timeout: long, ..Limits::default() },
+    );
     phone.prefer(0);
-    let Ok(Command::Select(plan)) = troth_sql::parse(SQL, &[], SOLO.catalogue()) else { panic!() };
+    let Ok(Command::Select(plan)) = troth_sql::parse(SQL, &[], TEST_CHAIN.catalogue()) else { panic!() };
     (phone.select(plan).await.map(|selected| selected.rows), begun.load(Ordering::Relaxed))
 }
 

@@ -13,31 +13,31 @@ use std::{
 use troth_client::{Error, Fault, Limits};
 use troth_database::Budget;
 use troth_model::{Comparison, Condition, Cursor, Freshness, Order, Request, Rows, Scan, Sort, Timestamp};
-use troth_testkit::{Solo, forgery::Forgery};
+use troth_testkit::{TestChain, forgery::Forgery};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A captive portal does this: the connection that is open goes on working, and every new one gets the portal's page.
 #[test]
 fn an_answer_ends_once_every_server_has_been_caught_lying() {
-    let solo = table();
+    let test_chain = table();
     for servers in [2, 12] {
         let mut is_busy_until = Duration::ZERO;
-        let stage = Stage::new(&solo, 0, |server, request, now| {
+        let stage = Stage::new(&test_chain, 0, |server, request, now| {
             if server > 0 || now < is_busy_until {
                 return Response::after(ROUND_TRIP * 3 / 4, b"<html>".into());
             }
             is_busy_until = now + ROUND_TRIP;
-            Response::after(ROUND_TRIP, solo.serve(request, solo.header().time).unwrap())
+            Response::after(ROUND_TRIP, test_chain.serve(request, test_chain.header().time).unwrap())
         });
-        let phone = stage.phone(&solo, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
-        let ending = stage.run(phone.select(plan(&solo, "SELECT count(*) FROM t WHERE text LIKE '%aa%'")));
+        let phone = stage.phone(&test_chain, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
+        let ending = stage.run(phone.select(plan(&test_chain, "SELECT count(*) FROM t WHERE text LIKE '%aa%'")));
         assert!(matches!(ending, Ok(_) | Err(Error::Refused(_))), "{ending:?}");
     }
 }
 
 /// The ledger, with a block every second.
-struct Chain(Mutex<Vec<Solo>>);
+struct Chain(Mutex<Vec<TestChain>>);
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(Chain::new);
 
@@ -47,7 +47,7 @@ impl Chain {
         Self(vec![crate::costs::ledger()].into())
     }
 
-    fn at(&self, now: Duration) -> Solo {
+    fn at(&self, now: Duration) -> TestChain {
         let (mut states, wanted) = (self.0.lock().unwrap(), now.as_secs() as usize);
         while states.len() <= wanted {
             let mut next = states.last().unwrap().clone();
@@ -60,7 +60,7 @@ impl Chain {
 
 /// The true rows whose ids lie between the last cursor and `last_id`, wanted or not. It needs no key.
 /// The query has another order, so the cursor stays with the liar.
-fn unwanted_rows(solo: &Solo, request: &Request, time: Timestamp, rows: i64) -> Option<Vec<u8>> {
+fn unwanted_rows(test_chain: &TestChain, request: &Request, time: Timestamp, rows: i64) -> Option<Vec<u8>> {
     let first = request.query.scans[0].after.last().map_or(0, |after| after.position[0].cell().int().unwrap() + 1);
     let last = Some(first + rows - 1).filter(|last| *last < 39_000)?;
     let bound = |comparison, id: i64| Condition::Compare(ID, comparison, id.into());
@@ -68,7 +68,8 @@ fn unwanted_rows(solo: &Solo, request: &Request, time: Timestamp, rows: i64) -> 
     let mut asked = Request { page_halvings: 0, ..request.clone() };
     asked.query.scans[0] =
         Scan { rows: Some(Rows { order: Order(Vec::new()), limit: None }), ..Scan::new(ENTRIES, range) };
-    let mut reply = Forgery::read(&asked.query, solo.catalogue(), &solo.serve(&asked, time).unwrap()).unwrap();
+    let mut reply =
+        Forgery::read(&asked.query, test_chain.catalogue(), &test_chain.serve(&asked, time).unwrap()).unwrap();
     reply.pieces[0].head.end = Some(Cursor { order: Order(vec![Sort::ascending(ID)]), position: vec![last.into()] });
     Some(reply.encode())
 }
@@ -143,18 +144,18 @@ fn liars_cannot_hold_a_small_answer_and_hand_it_over_late() {
 /// The bound on bytes needs an eighth of the pages from a second server. So if only one is honest, those are slow.
 #[test]
 fn liars_cannot_spin_out_an_answer_of_many_pages() {
-    let mut solo = LEDGER.clone();
-    solo.budget = Budget { nodes: 4000, ..Budget::DEFAULT };
+    let mut test_chain = LEDGER.clone();
+    test_chain.budget = Budget { nodes: 4000, ..Budget::DEFAULT };
     for sql in LONG_ANSWERS {
-        let (rows, mut replies) = (solo.select(sql).rows.len(), HashMap::new());
+        let (rows, mut replies) = (test_chain.select(sql).rows.len(), HashMap::new());
         let mut took = |liars: usize, servers, seed, takes| {
-            let stage = Stage::new(&solo, seed, |server, request, _| {
-                let serve = || solo.serve(request, solo.header().time).unwrap();
+            let stage = Stage::new(&test_chain, seed, |server, request, _| {
+                let serve = || test_chain.serve(request, test_chain.header().time).unwrap();
                 let reply = replies.entry(request.encode()).or_insert_with(serve).clone();
                 Response::after(if server < liars { takes } else { ROUND_TRIP }, reply)
             });
-            let phone = stage.phone(&solo, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
-            assert_eq!(stage.run(phone.select(plan(&solo, sql))).unwrap().rows.len(), rows);
+            let phone = stage.phone(&test_chain, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
+            assert_eq!(stage.run(phone.select(plan(&test_chain, sql))).unwrap().rows.len(), rows);
             stage.elapsed()
         };
         let honestly = took(0, 1, 0, ROUND_TRIP);

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{ops::RangeInclusive, time::Duration};
 use troth_client::Limits;
 use troth_model::{Cell, TableId};
-use troth_testkit::{Solo, hostile_keys};
+use troth_testkit::{TestChain, hostile_keys};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -140,14 +140,15 @@ fn pages_of_any_size_add_no_round_trip_to_an_export() {
 fn a_total_over_the_deepest_tries_that_keys_allow_does_not_wait() {
     let schema = "CREATE TABLE t (k BYTEA PRIMARY KEY, text TEXT)";
     let table = TableId(3);
-    let keys = hostile_keys::deepest(Solo::new(schema).catalogue().table(table).unwrap().primary_key_bytes_max() - 2);
+    let keys =
+        hostile_keys::deepest(TestChain::new(schema).catalogue().table(table).unwrap().primary_key_bytes_max() - 2);
     let copies = (0..3).flat_map(|copy| keys.iter().map(move |key| [&[key[0] + copy], &key[1..]].concat()));
-    let mut solo = Solo::with_rows(schema, |genesis| {
+    let mut test_chain = TestChain::with_rows(schema, |genesis| {
         copies.clone().try_for_each(|key| hostile_keys::add_with_history(genesis, table, &key, &[Cell::Bytes(b"aaa")]))
     })
     .unwrap();
-    solo.idle(1);
-    let network = Network { ledger: solo.into(), page_bytes: Vec::new(), ..Network::new(|_| Some(ROUND_TRIP)) };
+    test_chain.idle(1);
+    let network = Network { ledger: test_chain.into(), page_bytes: Vec::new(), ..Network::new(|_| Some(ROUND_TRIP)) };
     let run = network.select(12, "SELECT count(*) FROM t FOR SYSTEM_TIME ALL WHERE text LIKE '%a_a%'");
     assert!(run.pages >= 10);
     assert_eq!(run.idle, Duration::ZERO);

@@ -1,47 +1,46 @@
 //! A member's keys can make honest pages larger than the share that a client allows a server.
 
 use std::time::Duration;
-use troth_client::{Delivery, Event, Fault, Limits, Reading, Step};
+use troth_client::{Delivery, Event, Fault, Limits, PagedQuery, Step};
 use troth_database::Budget;
 use troth_model::{Request, TableId, Value};
 use troth_sql::Command;
-use troth_testkit::{Handset, Solo};
+use troth_testkit::{TestChain, TestClient};
 
 const ROWS: usize = 250;
 
 #[test]
 fn the_only_server_in_reach_may_send_pages_that_exceed_its_share() {
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)", |genesis| {
+    let mut test_chain = TestChain::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)", |genesis| {
         (0..ROWS as i64).try_for_each(|id| genesis.insert(TableId(3), [id.into(), Value::Bytes(vec![b'a'; 60_000])]))
     })
     .unwrap();
-    solo.budget = Budget { bytes: 10 << 20, ..Budget::DEFAULT };
-    let Ok(Command::Select(plan)) = troth_sql::parse("SELECT * FROM t", &[], solo.catalogue()) else {
+    test_chain.budget = Budget { bytes: 10 << 20, ..Budget::DEFAULT };
+    let Ok(Command::Select(plan)) = troth_sql::parse("SELECT * FROM t", &[], test_chain.catalogue()) else {
         panic!("it is a query")
     };
     let limits = Limits { max_age: Duration::MAX, ..Limits::default() };
     let mut replies_cut_off = 0;
     // Whether a page is cut off depends on the order in which the servers are asked.
     for first in 0..12 {
-        let mut phone = Handset::new(&solo, 12, limits);
+        let mut phone = TestClient::new(&test_chain, 12, limits);
         phone.client.prefer(first);
-        let mut reading = Reading::new(plan.clone());
+        let mut reading = PagedQuery::new(plan.clone());
         let mut rows = 0;
         while !reading.is_complete() {
-            let (request, mut errand) =
-                reading.next_errand(limits.timeout, &mut phone.client, phone.now).unwrap().unwrap();
+            let (request, mut task) = reading.next_task(limits.timeout, &mut phone.client, phone.now).unwrap().unwrap();
             let mut event = Event::Wake;
             let reply = loop {
-                event = match errand.step(&mut phone.client, phone.now, event) {
+                event = match task.step(&mut phone.client, phone.now, event) {
                     Step::Done(result) => break result.unwrap(),
                     Step::Wait { call: None, until } => {
                         phone.wait(until.saturating_sub(phone.now.steady));
                         Event::Wake
                     }
                     Step::Wait { call: Some(call), .. } => {
-                        let body =
-                            (call.server == 0).then(|| solo.serve(&Request::decode(&call.body).unwrap(), phone.time));
-                        phone.wait(Handset::ROUND_TRIP);
+                        let body = (call.server == 0)
+                            .then(|| test_chain.serve(&Request::decode(&call.body).unwrap(), phone.time));
+                        phone.wait(TestClient::ROUND_TRIP);
                         let result = match body.map(Result::unwrap) {
                             None => Err(Fault::Silent),
                             Some(body) if body.len() > call.bytes_max => {
@@ -54,8 +53,12 @@ fn the_only_server_in_reach_may_send_pages_that_exceed_its_share() {
                     }
                 };
             };
-            rows +=
-                reading.end_errand(request, Ok(reply), solo.catalogue(), phone.now.steady).unwrap().unwrap().rows.len();
+            rows += reading
+                .end_task(request, Ok(reply), test_chain.catalogue(), phone.now.steady)
+                .unwrap()
+                .unwrap()
+                .rows
+                .len();
         }
         assert_eq!(rows, ROWS);
     }

@@ -13,11 +13,13 @@ use std::{
     task::{Poll, Waker},
     time::Duration,
 };
-use troth_client::{Call, Certifier, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
+use troth_client::{
+    Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient,
+};
 use troth_database::Budget;
 use troth_model::{Datum, Freshness, Height, Query, Request, TableId, Timestamp, Value};
 use troth_sql::Command;
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(50);
 pub const ROWS: i64 = 10_500;
@@ -28,24 +30,25 @@ pub const PAGE_WIRE_BYTES: u64 = 1_100_000;
 /// How long a server holds a strict request, until it has a block that is dated a second after its time reading.
 const STRICT_HOLD: Duration = Duration::from_millis(1100);
 
-static TABLE: LazyLock<Solo> = LazyLock::new(table);
+static TABLE: LazyLock<TestChain> = LazyLock::new(table);
 
 /// About 50 of its rows fit in a page. No index or summary helps to find a row by `scattered`.
-pub fn table() -> Solo {
+pub fn table() -> TestChain {
     let schema = "CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT, scattered BIGINT, parent BIGINT);
                   CREATE INDEX ON t (parent)";
     let row = |id: i64| {
         let parent = if id < ONLY_CHILDREN { id } else { ONLY_CHILDREN + (id - ONLY_CHILDREN) / 1500 * 150 };
         [id.into(), Value::Bytes(vec![b'a'; 1500]), (id * 7919 % ROWS).into(), parent.into()]
     };
-    let mut solo =
-        Solo::with_rows(schema, |genesis| (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), row(id)))).unwrap();
-    solo.budget = Budget { nodes: 200, ..Budget::DEFAULT };
-    solo
+    let mut test_chain =
+        TestChain::with_rows(schema, |genesis| (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), row(id))))
+            .unwrap();
+    test_chain.budget = Budget { nodes: 200, ..Budget::DEFAULT };
+    test_chain
 }
 
 pub struct Network {
-    pub ledger: RefCell<Solo>,
+    pub ledger: RefCell<TestChain>,
     /// Whether a block is made after each request.
     pub makes_blocks: bool,
     /// How long each server takes to answer, or `None` if it never does.
@@ -81,7 +84,7 @@ pub struct Run {
 
 struct Link(Rc<Network>);
 
-impl Device for Link {
+impl Platform for Link {
     fn now(&self) -> Now {
         let steady = self.0.state.steady.get();
         Now { wall: TABLE.header().time.after(steady), steady }
@@ -164,7 +167,7 @@ impl Network {
         };
         let network = Rc::new(self);
         let certifier = Arc::new(Certifier::new(&network.ledger.borrow().network).unwrap());
-        let phone = PhoneOn::on(Link(network.clone()), certifier, servers, network.limits);
+        let phone = LightClientOn::on(Link(network.clone()), certifier, servers, network.limits);
         phone.prefer(0);
 
         let state = &network.state;

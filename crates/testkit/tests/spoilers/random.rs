@@ -5,13 +5,13 @@
 use crate::scripted::{Response, Stage, plan};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::{panic::AssertUnwindSafe, time::Duration};
-use troth_client::{Accepted, Error, Fault, KeptReply, Limits, Reading, Warrant};
+use troth_client::{Accepted, Error, Fault, KeptReply, Limits, PagedQuery, Warrant};
 use troth_database::Budget;
 use troth_model::{
     ColumnId, Cursor, Datum, Ending, Order, Reply, Request, Scan, Sort, TableId, Timestamp, Value, proof::PieceHead,
     row,
 };
-use troth_testkit::{Solo, forgery::Insider};
+use troth_testkit::{TestChain, forgery::Insider};
 use troth_verify::{AnswerBudget, AnswerError};
 
 const ROWS: i64 = 120;
@@ -56,14 +56,15 @@ const TOO_LARGE: &str =
     "SELECT id, text, text, text, text, text, text, text, text, text, text FROM t ORDER BY n + id, id";
 
 /// The states of successive blocks, each of which changes rows all over the table.
-fn chain(text_bytes: usize) -> Vec<Solo> {
+fn chain(text_bytes: usize) -> Vec<TestChain> {
     let schema =
         "CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT, n BIGINT, parent BIGINT); CREATE INDEX ON t (parent)";
     let row = |id: i64| [id.into(), Value::Bytes(vec![b'a'; text_bytes]), (id * 79 % ROWS).into(), (id % 13).into()];
-    let mut solo =
-        Solo::with_rows(schema, |genesis| (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), row(id)))).unwrap();
+    let mut test_chain =
+        TestChain::with_rows(schema, |genesis| (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), row(id))))
+            .unwrap();
     // An insider reads the whole table in one reply.
-    solo.budget.bytes = 6 << 20;
+    test_chain.budget.bytes = 6 << 20;
     let mut block = |n: usize| {
         let sql = format!(
             "UPDATE t SET n = n + 1, parent = (parent + 1) % 13 WHERE id = {}; DELETE FROM t WHERE id = {};
@@ -72,14 +73,14 @@ fn chain(text_bytes: usize) -> Vec<Solo> {
             n * 53 % 120,
             1000 + n
         );
-        assert_eq!(solo.write(0, &sql), Ending::Committed);
-        solo.clone()
+        assert_eq!(test_chain.write(0, &sql), Ending::Committed);
+        test_chain.clone()
     };
     (0..BLOCKS).map(&mut block).collect()
 }
 
 fn any_head(random: &mut StdRng, insider: &Insider, scan: &Scan) -> PieceHead {
-    let table = insider.solo.catalogue().table(scan.table).unwrap();
+    let table = insider.test_chain.catalogue().table(scan.table).unwrap();
     let index = random.random_range(0..table.indexes.len());
     let order = match (&scan.rows, random.random_range(0..4)) {
         (Some(rows), 0 | 1) => rows.order.clone(),
@@ -97,7 +98,7 @@ fn any_head(random: &mut StdRng, insider: &Insider, scan: &Scan) -> PieceHead {
     PieceHead { index: index as u8, end: random.random_bool(0.85).then_some(Cursor { order, position }), last: None }
 }
 
-fn case(seed: u64, queries: &[(&str, bool)], chain: &[Solo], insiders: &[Insider]) -> Result<(), String> {
+fn case(seed: u64, queries: &[(&str, bool)], chain: &[TestChain], insiders: &[Insider]) -> Result<(), String> {
     let mut random = StdRng::seed_from_u64(seed);
     let (sql, is_ordered) = *queries.choose(&mut random).unwrap();
     let (liars, honest) = (random.random_range(0..5), *[0, 1, 1, 2, 9].choose(&mut random).unwrap());
@@ -113,9 +114,9 @@ fn case(seed: u64, queries: &[(&str, bool)], chain: &[Solo], insiders: &[Insider
         let time = Timestamp(stamped.0 + now.as_millis() as u64);
         let newest = ((now.as_millis() / BLOCK_INTERVAL.as_millis()) as usize).min(BLOCKS - 1);
         let honestly = |request: &Request| {
-            let mut solo = chain[newest].clone();
-            solo.budget = budget;
-            solo.serve(request, time).map_err(|error| Fault::refusal(400, &error.to_string()))
+            let mut test_chain = chain[newest].clone();
+            test_chain.budget = budget;
+            test_chain.serve(request, time).map_err(|error| Fault::refusal(400, &error.to_string()))
         };
         if server >= liars {
             return Response {
@@ -137,8 +138,8 @@ fn case(seed: u64, queries: &[(&str, bool)], chain: &[Solo], insiders: &[Insider
                 let mut reply = insider.prove(&request.query, |scan| any_head(&mut random, insider, scan));
                 reply = if random.random_bool(0.5) { insider.opened(&reply) } else { reply };
                 let times = [0, 1, 2, 3].map(|server| (server, time));
-                reply.reading = request.freshness.nonce().map(|nonce| insider.solo.reading(nonce, &times));
-                Some(reply.encode()).filter(|reply| insider.solo.check(&request.query, reply).is_ok())
+                reply.reading = request.freshness.nonce().map(|nonce| insider.test_chain.reading(nonce, &times));
+                Some(reply.encode()).filter(|reply| insider.test_chain.check(&request.query, reply).is_ok())
             };
             (0..4).find_map(&mut attempt).map_or_else(|| honestly(request), Ok)
         };
@@ -148,7 +149,7 @@ fn case(seed: u64, queries: &[(&str, bool)], chain: &[Solo], insiders: &[Insider
 
     let stage = Stage::new(&chain[0], seed, serve);
     let phone = stage.phone(&chain[0], liars + honest, Limits { max_age: Duration::MAX, ..Limits::default() });
-    let mut reading = Reading::new(plan(&chain[0], sql));
+    let mut reading = PagedQuery::new(plan(&chain[0], sql));
     reading.keep_replies(chain[0].catalogue().hash());
     let (mut rows, mut replies) = (Vec::new(), Vec::new());
     let ending: Result<(), Error> = stage.run(async {
@@ -167,10 +168,10 @@ fn case(seed: u64, queries: &[(&str, bool)], chain: &[Solo], insiders: &[Insider
         Ok(()) => {}
     }
     let as_of = reading.finish().as_of;
-    let solo = chain.iter().find(|solo| solo.header().height == as_of).unwrap();
-    let mut answer = solo.answer(sql, AnswerBudget { memory_bytes: 1 << 30, ..AnswerBudget::default() });
+    let test_chain = chain.iter().find(|test_chain| test_chain.header().height == as_of).unwrap();
+    let mut answer = test_chain.answer(sql, AnswerBudget { memory_bytes: 1 << 30, ..AnswerBudget::default() });
     while let Some(query) = answer.next_query() {
-        answer.accept(solo.ask(query)).unwrap();
+        answer.accept(test_chain.ask(query)).unwrap();
     }
     let mut truth = answer.take_rows();
     let replayed = replay(&chain[0], sql, replies);
@@ -190,17 +191,17 @@ fn sort_key(row: &[Datum]) -> String {
 }
 
 /// As `troth verify` does.
-fn replay(solo: &Solo, sql: &str, replies: Vec<KeptReply>) -> Result<Vec<Vec<Datum>>, String> {
-    let (mut reading, mut rows) = (Reading::new(plan(solo, sql)), Vec::new());
+fn replay(test_chain: &TestChain, sql: &str, replies: Vec<KeptReply>) -> Result<Vec<Vec<Datum>>, String> {
+    let (mut reading, mut rows) = (PagedQuery::new(plan(test_chain, sql)), Vec::new());
     for KeptReply { warrant, bytes } in replies {
         let reply = Reply::decode(&bytes).unwrap();
         let query = reading.next_query(0).map_err(|error| error.to_string())?;
-        let value = troth_verify::verify(query, &warrant.header, solo.catalogue(), reply.proofs);
+        let value = troth_verify::verify(query, &warrant.header, test_chain.catalogue(), reply.proofs);
         let (value, warrant) =
             (value.map_err(|error| error.to_string())?, Warrant { server: 0, failures: Vec::new(), ..warrant });
         let accepted =
             Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0, call: Default::default() };
-        rows.extend(reading.accept(accepted, solo.catalogue()).map_err(|error| error.to_string())?.rows);
+        rows.extend(reading.accept(accepted, test_chain.catalogue()).map_err(|error| error.to_string())?.rows);
     }
     if reading.is_complete() { Ok(rows) } else { Err("a reply is missing".into()) }
 }

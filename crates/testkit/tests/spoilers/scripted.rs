@@ -13,10 +13,12 @@ use std::{
     task::Poll,
     time::Duration,
 };
-use troth_client::{Call, Certifier, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
+use troth_client::{
+    Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient,
+};
 use troth_model::{Request, Timestamp};
 use troth_sql::{Command, Plan};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 
 const TICK: Duration = Duration::from_millis(50);
 /// A client that reads its clock this often without ever waiting is in an endless loop.
@@ -59,9 +61,13 @@ pub struct Link<'a>(Rc<Stage<'a>>);
 
 impl<'a> Stage<'a> {
     /// `serve` is given a server's number, the request, and the time since the newest header of `solo`.
-    pub fn new(solo: &Solo, seed: u64, serve: impl FnMut(usize, &Request, Duration) -> Response + 'a) -> Rc<Self> {
+    pub fn new(
+        test_chain: &TestChain,
+        seed: u64,
+        serve: impl FnMut(usize, &Request, Duration) -> Response + 'a,
+    ) -> Rc<Self> {
         let (steady, next_timer, readings, bytes, bytes_per_second, replies, peak_buffered_bytes) = Default::default();
-        let (started, serve) = (solo.header().time, RefCell::new(Box::new(serve) as Box<Serve>));
+        let (started, serve) = (test_chain.header().time, RefCell::new(Box::new(serve) as Box<Serve>));
         Rc::new(Self {
             started,
             seed,
@@ -77,8 +83,13 @@ impl<'a> Stage<'a> {
     }
 
     /// It asks server 0 first.
-    pub fn phone(self: &Rc<Self>, solo: &Solo, servers: usize, limits: Limits) -> PhoneOn<Link<'a>> {
-        let phone = PhoneOn::on(Link(self.clone()), Arc::new(Certifier::new(&solo.network).unwrap()), servers, limits);
+    pub fn phone(self: &Rc<Self>, test_chain: &TestChain, servers: usize, limits: Limits) -> LightClientOn<Link<'a>> {
+        let phone = LightClientOn::on(
+            Link(self.clone()),
+            Arc::new(Certifier::new(&test_chain.network).unwrap()),
+            servers,
+            limits,
+        );
         phone.prefer(0);
         phone
     }
@@ -110,7 +121,7 @@ impl<'a> Stage<'a> {
     }
 }
 
-impl Device for Link<'_> {
+impl Platform for Link<'_> {
     fn now(&self) -> Now {
         self.0.readings.update(|readings| readings + 1);
         assert!(self.0.readings.get() < READINGS_MAX, "the client is in an endless loop");
@@ -167,7 +178,9 @@ impl Device for Link<'_> {
     fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {}
 }
 
-pub fn plan(solo: &Solo, sql: &str) -> Plan {
-    let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[], solo.catalogue()) else { panic!("{sql} is no query") };
+pub fn plan(test_chain: &TestChain, sql: &str) -> Plan {
+    let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[], test_chain.catalogue()) else {
+        panic!("{sql} is no query")
+    };
     plan
 }

@@ -5,9 +5,9 @@ use crate::{
     network::{Network, ROUND_TRIP, table},
 };
 use std::{cell::Cell, time::Duration};
-use troth_client::{Limits, Reading};
+use troth_client::{Limits, PagedQuery};
 use troth_sql::Command;
-use troth_testkit::Handset;
+use troth_testkit::TestClient;
 
 /// A second opinion may overtake newer headers, so only its floor keeps it from showing an older state than the first
 /// reply did. A request that a cache can answer names no floor.
@@ -37,27 +37,29 @@ fn a_join_is_completed_by_any_one_server_if_the_others_die_halfway() {
 
 #[test]
 fn an_outdated_attempt_adds_no_row_and_its_server_starts_again_only_once() {
-    let solo = table();
+    let test_chain = table();
     let sql = QueryShape::Join { rows: 150, scanned: 200 }.sql();
-    let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &[], solo.catalogue()) else { panic!("it is a query") };
-    let mut reading = Reading::new(plan);
-    let mut phone = Handset::new(&solo, 1, Limits { max_age: Duration::MAX, ..Limits::default() });
+    let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &[], test_chain.catalogue()) else {
+        panic!("it is a query")
+    };
+    let mut reading = PagedQuery::new(plan);
+    let mut phone = TestClient::new(&test_chain, 1, Limits { max_age: Duration::MAX, ..Limits::default() });
     let mut rows = Vec::new();
-    let mut next_page = |reading: &mut Reading, server| {
-        let mut reply = phone.ask_of(reading.next_query(server).unwrap().clone(), &solo).unwrap();
+    let mut next_page = |reading: &mut PagedQuery, server| {
+        let mut reply = phone.ask_of(reading.next_query(server).unwrap().clone(), &test_chain).unwrap();
         reply.warrant.server = server;
-        let page = reading.accept(reply, solo.catalogue()).unwrap();
+        let page = reading.accept(reply, test_chain.catalogue()).unwrap();
         rows.extend_from_slice(&page.rows);
         page.rows.len()
     };
     next_page(&mut reading, 1);
     while next_page(&mut reading, 0) == 0 {}
     // Server 1 goes through the whole answer, and is then given the shared state, as a new server would be.
-    let pages = solo.select(&sql).replies;
+    let pages = test_chain.select(&sql).replies;
     assert!((1..pages).all(|_| next_page(&mut reading, 1) == 0));
     assert_eq!(reading.next_query(1), reading.next_query(2));
     next_page(&mut reading, 1);
     while next_page(&mut reading, 0) == 0 {}
     assert!(reading.is_complete(), "server 0 made the second attempt of server 1 outdated");
-    assert!(rows == solo.select(&sql).rows);
+    assert!(rows == test_chain.select(&sql).rows);
 }

@@ -3,7 +3,7 @@
 use crate::{for_each_seed, model, model::Writer, reference, world::World};
 use std::sync::Arc;
 use troth_model::Cell;
-use troth_trie::{Change, MemoryBudget, Opened, Ration, Store, Walk, rule};
+use troth_trie::{Change, MemoryBudget, Opened, ReadBudget, Store, Walk, rule};
 
 /// Execution charges for combs, so servers that disagreed about them would disagree about receipts.
 #[test]
@@ -70,7 +70,7 @@ fn the_way_past_a_comb_neither_reads_nor_writes_its_rows() {
     assert_eq!(crown_of(&world, 0).0.len(), 8);
 
     let size_before = world.store.size_bytes();
-    let (_, spent) = Ration { pages: usize::MAX, may_wait: true }.run(|| {
+    let (_, spent) = ReadBudget { pages: usize::MAX, may_wait: true }.run(|| {
         for id in 0..4 {
             world.block([world.insert(2 * id + 1, 2 + id)]);
             crown_of(&world, 0);

@@ -7,7 +7,7 @@ use crate::{
 };
 use rand::{RngExt, seq::IndexedRandom};
 use std::{mem, sync::Arc, thread};
-use troth_trie::{Draft, Fault, Journal, MemoryBudget, MemoryStore, Storage, StoreError};
+use troth_trie::{Fault, Journal, MemoryBudget, MemoryStore, Storage, StoreError, TrieMut};
 
 /// It has room for the crown of a hundred rows, but not for their image.
 const WRITES_EARLY: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 30_000 };
@@ -71,7 +71,7 @@ fn so_it_is_when_blocks_write_their_own_images() {
 fn no_save_succeeds_after_the_sync_of_a_block_has_failed() {
     let mut world = World::new(WRITES_EARLY);
     let (shape, storage) = (&world.shapes[0], &world.storage);
-    let mut draft = Draft::new(shape, storage, &world.state.roots[0]);
+    let mut draft = TrieMut::new(shape, storage, &world.state.roots[0]);
     (0..2000).map(|id| world.insert(id, 1)).for_each(|(key, row)| draft.set(key, row));
     world.store.fail_after(0, Fault::FailedSync);
     assert!(matches!(draft.finish(), Err(StoreError::SyncFailed(_))));

@@ -5,7 +5,7 @@ use crate::{
     model::Writer,
     world::{TIGHT, World},
 };
-use troth_trie::{Draft, MemoryBudget, Ration};
+use troth_trie::{MemoryBudget, ReadBudget, TrieMut};
 
 /// Servers that disagreed about an effort would disagree about which transactions ran out of work units.
 #[test]
@@ -16,7 +16,7 @@ fn efforts_do_not_depend_on_how_a_server_stores_its_rows() {
             let mut efforts = Vec::new();
             for _ in 0..30 {
                 for (trie, shape) in world.shapes.iter().enumerate() {
-                    let mut draft = Draft::new(shape, &world.storage, &world.state.roots[trie]);
+                    let mut draft = TrieMut::new(shape, &world.storage, &world.state.roots[trie]);
                     let changes = writer.changes(shape, &mut world.state.rows[trie]);
                     for (key, row) in changes {
                         let changed_row = row.clone().or_else(|| draft.get(&key).unwrap()).unwrap();
@@ -45,9 +45,9 @@ fn an_insert_is_forecast_to_rebuild_its_segment_exactly_when_it_reads_the_base()
     for id in 64..600 {
         world.save().unwrap();
         let (key, row) = world.insert(id, id);
-        let mut draft = Draft::new(&world.shapes[0], &world.storage, &world.state.roots[0]);
+        let mut draft = TrieMut::new(&world.shapes[0], &world.storage, &world.state.roots[0]);
         let effort = draft.forecast_change(&key, row.as_ref().unwrap(), false);
-        let (_, spent) = Ration { pages: usize::MAX, may_wait: true }.run(|| world.block([(key, row)]));
+        let (_, spent) = ReadBudget { pages: usize::MAX, may_wait: true }.run(|| world.block([(key, row)]));
         // From 512 on, the rows stray from the crown's prefix and start a segment of their own.
         if id < 512 {
             assert_eq!(effort.read_weight > 0, spent.reads > 0, "row {id}");

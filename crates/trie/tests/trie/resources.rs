@@ -2,7 +2,7 @@
 
 use crate::world::World;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use troth_trie::{MemoryBudget, Ration, Recovery, StoreError};
+use troth_trie::{MemoryBudget, ReadBudget, Recovery, StoreError};
 
 /// Inserts rows with random ids, a hundred in each block, and saves after each.
 fn grow(world: &mut World, random: &mut StdRng, blocks: u64) {
@@ -14,7 +14,7 @@ fn grow(world: &mut World, random: &mut StdRng, blocks: u64) {
 }
 
 fn count_reads(work: impl FnOnce()) -> u32 {
-    Ration { pages: usize::MAX, may_wait: true }.run(work).1.reads
+    ReadBudget { pages: usize::MAX, may_wait: true }.run(work).1.reads
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::{for_each_seed, model, model::Writer, world::World};
 use rand::RngExt;
 use troth_model::Cell;
-use troth_trie::{Bulk, Change, CombEffort, Draft, MemoryBudget, Opened, Root, Walk};
+use troth_trie::{Bulk, Change, CombEffort, MemoryBudget, Opened, Root, TrieMut, Walk};
 
 #[test]
 fn blocks_saves_and_restarts_agree_with_the_reference() {
@@ -79,7 +79,7 @@ fn a_bulk_load_makes_the_trie_that_blocks_made() {
         let mut loaded = loaded.restart();
         for (trie, shape) in loaded.shapes.iter().enumerate() {
             let mut drafts =
-                [&loaded, &by_blocks].map(|world| Draft::new(shape, &world.storage, &world.state.roots[trie]));
+                [&loaded, &by_blocks].map(|world| TrieMut::new(shape, &world.storage, &world.state.roots[trie]));
             for (key, row) in writer.changes(shape, &mut loaded.state.rows[trie].clone()) {
                 let [one, other] = drafts.each_mut().map(|draft| {
                     let changed_row = row.clone().or_else(|| draft.get(&key).unwrap()).unwrap();
@@ -125,7 +125,7 @@ fn the_deepest_path_does_not_exhaust_the_stack() {
     };
     let inserts: Vec<Change> = (0..8 * NAME_BYTES).map(lone_bit).collect();
     let apply = |world: &World, changes: Vec<Change>| {
-        let mut draft = Draft::new(&shape, &world.storage, &world.state.roots[2]);
+        let mut draft = TrieMut::new(&shape, &world.storage, &world.state.roots[2]);
         for (key, row) in changes {
             draft.set(key, row);
         }

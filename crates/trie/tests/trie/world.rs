@@ -8,7 +8,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use std::sync::Arc;
 use troth_model::{Cell, proof};
 use troth_trie::{
-    Change, Draft, Journal, MemoryBudget, MemoryStore, Node, Opened, Recovery, Root, Shape, Storage, StoreError, Walk,
+    Change, Journal, MemoryBudget, MemoryStore, Node, Opened, Recovery, Root, Shape, Storage, StoreError, TrieMut, Walk,
 };
 
 pub struct World {
@@ -89,7 +89,7 @@ impl World {
     pub fn random_block(&mut self, writer: &mut Writer) {
         let scan_share = *[0.0, 0.0, 0.02, 0.3].choose(&mut writer.random).unwrap();
         for (trie, shape) in self.shapes.iter().enumerate() {
-            let mut draft = Draft::new(shape, &self.storage, &self.state.roots[trie]);
+            let mut draft = TrieMut::new(shape, &self.storage, &self.state.roots[trie]);
             for (key, row) in writer.changes(shape, &mut self.state.rows[trie]) {
                 if writer.random.random_bool(0.1) {
                     assert_eq!(draft.get(&key).unwrap().is_some(), row.is_none());
@@ -106,7 +106,7 @@ impl World {
 
     /// Changes the first trie.
     pub fn block(&mut self, changes: impl IntoIterator<Item = Change>) {
-        let mut draft = Draft::new(&self.shapes[0], &self.storage, &self.state.roots[0]);
+        let mut draft = TrieMut::new(&self.shapes[0], &self.storage, &self.state.roots[0]);
         for (key, row) in changes {
             match &row {
                 Some(row) => self.state.rows[0].insert(key.clone(), row.to_vec()),

@@ -7,7 +7,7 @@ use crate::{
 use reqwest::{Client, Method, RequestBuilder, Response};
 use serde_json::{Value, json};
 use std::{fs, net::TcpListener, time::Duration};
-use troth_client::{Limits, Outcome, Phone, Servers};
+use troth_client::{LightClient, Limits, Outcome, Servers};
 use troth_lab::openhand;
 use troth_model::{Datum, Ending, Network, SecretKey, Signature};
 
@@ -65,14 +65,15 @@ async fn the_demo_serves_the_app_and_its_levers() {
     let network: Network = serde_json::from_value(json_of(browser.get("network.json", &[]).await).await).unwrap();
     assert_eq!(network.id.to_string(), id);
     let patience = Duration::from_secs(55);
-    let phone =
-        || Phone::new(&Servers::new(&network).unwrap(), Limits { timeout: patience, patience, ..Limits::default() });
+    let light_client = || {
+        LightClient::new(&Servers::new(&network).unwrap(), Limits { timeout: patience, patience, ..Limits::default() })
+    };
 
     files_have_their_types_and_are_compressed_and_kept(&browser).await;
     other_origins_are_refused(&browser).await;
-    each_lie_is_caught_at_once(&browser, phone).await;
-    a_granted_key_can_pay(&browser, &phone()).await;
-    the_ledger_has_names_and_reaches_today(&phone()).await;
+    each_lie_is_caught_at_once(&browser, light_client).await;
+    a_granted_key_can_pay(&browser, &light_client()).await;
+    the_ledger_has_names_and_reaches_today(&light_client()).await;
     assert!(demo.interrupt(&demo.server_pids()).success());
 }
 
@@ -112,7 +113,7 @@ async fn other_origins_are_refused(browser: &Browser) {
     }
 }
 
-async fn each_lie_is_caught_at_once(browser: &Browser, phone: impl Fn() -> Phone) {
+async fn each_lie_is_caught_at_once(browser: &Browser, light_client: impl Fn() -> LightClient) {
     let mut liar = json_of(browser.get("demo/liar", &[]).await).await;
     assert_eq!(liar, json!({ "server": 3, "lie": null, "lies": ["omitting", "altering", "another"] }));
     for wrong in [json!({ "lie": "silent" }), json!({}), json!("omitting")] {
@@ -121,28 +122,29 @@ async fn each_lie_is_caught_at_once(browser: &Browser, phone: impl Fn() -> Phone
     for lie in liar["lies"].as_array().unwrap().clone().into_iter().chain([Value::Null]) {
         liar["lie"] = lie.clone();
         assert_eq!(browser.send(Method::PUT, "demo/liar", json!({ "lie": lie })).await, (200, liar.clone()));
-        let phone = phone();
-        phone.prefer(3);
-        let answer =
-            openhand::ask(&phone, "SELECT * FROM entries WHERE fund = 7 ORDER BY at DESC LIMIT 20").await.unwrap();
+        let light_client = light_client();
+        light_client.prefer(3);
+        let answer = openhand::ask(&light_client, "SELECT * FROM entries WHERE fund = 7 ORDER BY at DESC LIMIT 20")
+            .await
+            .unwrap();
         let caught = answer.warrant.failures.iter().any(|failure| failure.server == 3 && failure.fault.is_lie());
         assert_eq!((caught, answer.rows.len()), (!lie.is_null(), 20), "{lie}");
     }
 }
 
-async fn a_granted_key_can_pay(browser: &Browser, phone: &Phone) {
+async fn a_granted_key_can_pay(browser: &Browser, light_client: &LightClient) {
     let key = SecretKey::from_seed([1; 32]);
-    let proof = key.prove_possession(phone.network(), 7);
+    let proof = key.prove_possession(light_client.network(), 7);
     for _ in 0..2 {
         assert_eq!(browser.grant(key.public(), proof).await, (200, json!({ "charity": 7 })));
     }
-    let outcome = openhand::write(phone, &key, &payment(900_000_307, 7, 7, 500)).await.unwrap();
+    let outcome = openhand::write(light_client, &key, &payment(900_000_307, 7, 7, 500)).await.unwrap();
     assert!(
         matches!(&outcome, Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed),
         "{outcome:?}"
     );
 
-    let anothers = openhand::ask(phone, "SELECT key FROM troth_keys WHERE member = 8").await.unwrap();
+    let anothers = openhand::ask(light_client, "SELECT key FROM troth_keys WHERE member = 8").await.unwrap();
     let Datum::Bytes(anothers) = &anothers.rows[0][0] else { panic!("{:?}", anothers.rows) };
     for (key, status, words) in
         [(hex::encode(anothers), 409, "proof"), ("00".repeat(32), 409, "sound"), ("x' TO 'y".into(), 400, "")]
@@ -152,10 +154,10 @@ async fn a_granted_key_can_pay(browser: &Browser, phone: &Phone) {
     }
 }
 
-async fn the_ledger_has_names_and_reaches_today(phone: &Phone) {
-    let fund = openhand::ask(phone, "SELECT name FROM funds WHERE id = 7").await.unwrap();
+async fn the_ledger_has_names_and_reaches_today(light_client: &LightClient) {
+    let fund = openhand::ask(light_client, "SELECT name FROM funds WHERE id = 7").await.unwrap();
     assert_eq!(fund.rows, [[Datum::Text("Flood Relief".into())]]);
-    let founded = openhand::ask(phone, "SELECT max(at) FROM entries WHERE id < 15600000").await.unwrap();
+    let founded = openhand::ask(light_client, "SELECT max(at) FROM entries WHERE id < 15600000").await.unwrap();
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     assert!(matches!(founded.rows[0][0], Datum::Time(at) if (now - 3600..=now).contains(&at)), "{:?}", founded.rows);
 }

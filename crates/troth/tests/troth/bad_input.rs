@@ -126,10 +126,10 @@ async fn bad_requests_and_signatures_change_nothing() {
         }
     }
 
-    let phone = site.phone();
-    let mut bytes = phone.sign(&site.key(), raise_budget(&site)).await.unwrap().bytes().to_vec();
+    let light_client = site.light_client();
+    let mut bytes = light_client.sign(&site.key(), raise_budget(&site)).await.unwrap().bytes().to_vec();
     *bytes.iter_mut().nth_back(40).unwrap() ^= 1;
-    let outcome = phone.submit(&SignedTransaction::decode(site.network().id, &bytes).unwrap()).await;
+    let outcome = light_client.submit(&SignedTransaction::decode(site.network().id, &bytes).unwrap()).await;
     let Outcome::Unknown(Error::Refused(failures)) = outcome else { panic!("{outcome:?}") };
     assert!(failures.0.iter().all(|failure| matches!(failure.fault, Fault::Refused { status: 400, .. })));
 

@@ -15,7 +15,7 @@ use std::{
     thread,
     time::Duration,
 };
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_lab::openhand;
 use troth_model::{Condition, Header, Height, Moment, Network, Order, Query, Reply, Request, Rows, Scan, TableId};
 
@@ -61,9 +61,9 @@ fn a_client_moves_on_at_once_and_does_not_take_it_for_a_liar() {
     let timeout = Duration::from_secs(55);
     let limits = Limits { timeout, patience: timeout, max_age: Duration::from_secs(1000), ..Limits::default() };
     let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let phone = Phone::new(&Servers::new(&network).unwrap(), limits);
-        phone.prefer(0);
-        openhand::ask(&phone, IDS).await.unwrap()
+        let light_client = LightClient::new(&Servers::new(&network).unwrap(), limits);
+        light_client.prefer(0);
+        openhand::ask(&light_client, IDS).await.unwrap()
     });
     site.set_fault(0, Fault::SavesHang, 0);
     assert_eq!((answer.rows.len(), answer.warrant.server), (2, 1));

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use troth_cli::Interrupt;
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_lab::{
     bench,
     bench::{BenchError, Load, MergeError, Schedule, Setting},
@@ -247,7 +247,7 @@ fn answers_that_differ_because_others_have_written_are_not_called_wrong() {
     let (ledger, runtime) = (small_ledger(1), tokio::runtime::Runtime::new().unwrap());
     let sandbox = four_servers(&ledger);
     let limits = Limits { timeout: Duration::from_secs(55), ..Limits::default() };
-    let phone = Phone::new(&Servers::new(sandbox.network()).unwrap(), limits);
+    let phone = LightClient::new(&Servers::new(sandbox.network()).unwrap(), limits);
     let charities = BTreeSet::from_iter((0..1000).map(|n| ledger.entry(n).charity));
     runtime.block_on(join_all(charities.iter().map(async |&charity| {
         let sql = format!("UPDATE entries SET amount = amount + 1 WHERE charity = {charity} AND id < 1000");

@@ -12,7 +12,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_client::{Limits, Phone, Selected, Servers};
+use troth_client::{LightClient, Limits, Selected, Servers};
 use troth_model::{Datum, Freshness, Header, Height, Network, Nonce, Request, ServerAddress};
 use troth_sql::Command;
 
@@ -37,20 +37,20 @@ fn cache(site: &Site, key: fn(&str) -> String) -> (String, Arc<AtomicUsize>) {
 }
 
 /// It knows the time, and asks the first of `urls` first.
-async fn phone(site: &Site, urls: &[&str], max_age: Duration) -> Phone {
+async fn light_client(site: &Site, urls: &[&str], max_age: Duration) -> LightClient {
     let network =
         Network { servers: urls.iter().map(|&url| ServerAddress { url: url.into() }).collect(), ..site.network() };
     let limits = Limits { cached: true, max_age, patience: Duration::from_secs(10), ..Limits::default() };
-    let (clock, phone) = (site.phone(), Phone::new(&Servers::new(&network).unwrap(), limits));
+    let (clock, light_client) = (site.light_client(), LightClient::new(&Servers::new(&network).unwrap(), limits));
     clock.time().await.unwrap();
-    phone.share_time(&clock);
-    phone.prefer(0);
-    phone
+    light_client.share_time(&clock);
+    light_client.prefer(0);
+    light_client
 }
 
-async fn select(phone: &Phone, sql: &str) -> Selected {
-    let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[], &phone.catalogue()) else { panic!("{sql}") };
-    phone.select(plan).await.unwrap()
+async fn select(light_client: &LightClient, sql: &str) -> Selected {
+    let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[], &light_client.catalogue()) else { panic!("{sql}") };
+    light_client.select(plan).await.unwrap()
 }
 
 #[tokio::test]
@@ -59,10 +59,10 @@ async fn a_cached_reply_serves_other_phones_until_it_is_below_their_floor_or_too
     // It overlooks the floor and `catching_up`, which follow the first byte of the request.
     let any_floor = |target: &str| target.chars().skip("/v1/query?request=".len() + 2 * 10).collect();
     let ((cache, hits), long) = (cache(&site, any_floor), Duration::from_secs(600));
-    let first = select(&phone(&site, &[&cache], long).await, COUNT).await;
+    let first = select(&light_client(&site, &[&cache], long).await, COUNT).await;
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
 
-    let other = phone(&site, &[&cache], long).await;
+    let other = light_client(&site, &[&cache], long).await;
     assert_eq!(select(&other, COUNT).await.warrant.as_of, first.warrant.as_of);
     assert_eq!(hits.load(Relaxed), 1);
 
@@ -72,7 +72,7 @@ async fn a_cached_reply_serves_other_phones_until_it_is_below_their_floor_or_too
 
     let max_age = Duration::from_secs(4);
     tokio::time::sleep(max_age).await;
-    assert_eq!(select(&phone(&site, &[&cache], max_age).await, COUNT).await.rows, [[Datum::Integer(1)]]);
+    assert_eq!(select(&light_client(&site, &[&cache], max_age).await, COUNT).await.rows, [[Datum::Integer(1)]]);
     assert_eq!(hits.load(Relaxed), 3);
 }
 
@@ -80,10 +80,10 @@ async fn a_cached_reply_serves_other_phones_until_it_is_below_their_floor_or_too
 async fn a_cache_that_mixes_replies_up_is_caught_as_a_liar() {
     let site = Site::openhand(4);
     let (cache, _) = cache(&site, |_| "anything".into());
-    let phone = phone(&site, &[&cache, &site.network().servers[1].url], Duration::from_secs(600)).await;
-    select(&phone, COUNT).await;
-    phone.prefer(0);
-    let funds = select(&phone, "SELECT id FROM funds ORDER BY id").await;
+    let light_client = light_client(&site, &[&cache, &site.network().servers[1].url], Duration::from_secs(600)).await;
+    select(&light_client, COUNT).await;
+    light_client.prefer(0);
+    let funds = select(&light_client, "SELECT id FROM funds ORDER BY id").await;
     assert_eq!(funds.rows, [[Datum::Integer(7)], [Datum::Integer(8)]]);
     assert!(matches!(&funds.warrant.failures[..], [failure] if failure.server == 0 && failure.fault.is_lie()));
 }

@@ -26,7 +26,7 @@ fn execute_wrongly(site: &Site, logged: u64) -> bool {
         return false;
     }
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let proven = runtime.block_on(async { site.phone().header(state.height().next()).await });
+    let proven = runtime.block_on(async { site.light_client().header(state.height().next()).await });
     let header = proven.unwrap().value.into_inner().unwrap();
 
     let table = state.catalogue().find("entries").unwrap().0;

@@ -132,8 +132,9 @@ fn with_a_payment_only_in_the_log() -> (Site, Header) {
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
     wait_for_blocks(&site, 2);
     let height = status(&site, 0)["height"].as_u64().unwrap();
-    let proven =
-        tokio::runtime::Runtime::new().unwrap().block_on(async { site.phone().reached_header(Height(height)).await });
+    let proven = tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(async { site.light_client().reached_header(Height(height)).await });
     until("server 3 has later blocks", || status(&site, 3)["height"].as_u64() > Some(height + 2));
     site.kill(0..4);
     shell(&site, "cp backup-3/data/state/segments net/server-3/data/state");
@@ -252,7 +253,7 @@ fn a_peer_with_the_first_history_does_not_vouch_for_a_snapshot_of_the_second() {
     until("it has saved", || status(&site, 3)["height"].as_u64() >= height);
     site.kill([3]);
     wait_for_blocks(&site, 2);
-    let (last, catalogue) = (status(&site, 0)["height"].as_u64().unwrap(), site.phone().catalogue().hash());
+    let (last, catalogue) = (status(&site, 0)["height"].as_u64().unwrap(), site.light_client().catalogue().hash());
     let old_replies = Arc::new(Vec::from_iter((1..=last).map(|height| {
         let query = Header::query(Height(height));
         let body = Request::new(Height(0), catalogue, query.clone()).encode();
@@ -293,7 +294,7 @@ fn a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind() {
         site.serve(server);
     }
     until_ready(&site, 0);
-    let body = Request::new(Height(0), site.phone().catalogue().hash(), Header::query(Height(0))).encode();
+    let body = Request::new(Height(0), site.light_client().catalogue().hash(), Header::query(Height(0))).encode();
     let question = Exchange { method: "POST".into(), target: "/v1/query?again".into(), body };
     let old_reply = question.pass_to(&url(&site, 0)).unwrap();
     let last = status(&site, 0)["height"].as_u64().unwrap();
@@ -330,7 +331,7 @@ fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
         site.serve(server);
     }
     (0..10).for_each(|_| wait_for_blocks(&site, 50));
-    let (catalogue, last) = (site.phone().catalogue().hash(), status(&site, 0)["height"].as_u64().unwrap());
+    let (catalogue, last) = (site.light_client().catalogue().hash(), status(&site, 0)["height"].as_u64().unwrap());
     let old_replies = HashMap::<_, _>::from_iter((0..=last).map(|height| {
         let body = Request::new(Height(0), catalogue, Header::query(Height(height))).encode();
         let question = Exchange { method: "POST".into(), target: "/v1/query?again".into(), body };

@@ -13,7 +13,7 @@ use std::{
 };
 use tempfile::TempDir;
 use troth_cli::cluster::local::Ports;
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_model::{Network, SecretKey, ServerAddress};
 
 /// Long enough for a busy machine. Only a test that fails waits it out.
@@ -163,8 +163,8 @@ impl Site {
         self.write(&file, settings.replace(old, &format!("{setting} = {value}")));
     }
 
-    pub fn phone(&self) -> Phone {
-        Phone::new(&Servers::new(&self.network()).unwrap(), Limits { timeout: PATIENCE, ..Limits::default() })
+    pub fn light_client(&self) -> LightClient {
+        LightClient::new(&Servers::new(&self.network()).unwrap(), Limits { timeout: PATIENCE, ..Limits::default() })
     }
 
     pub fn key(&self) -> SecretKey {

@@ -2,7 +2,7 @@
 
 use crate::sandbox::{four_servers, small_ledger};
 use std::time::Duration;
-use troth_client::{Error, Fault, Limits, Outcome, Phone, Servers};
+use troth_client::{Error, Fault, LightClient, Limits, Outcome, Servers};
 use troth_lab::{
     Sandbox,
     liar::{Liar, Lie},
@@ -13,12 +13,12 @@ use troth_model::ServerAddress;
 use troth_testkit::workload::{Class, Ledger};
 use troth_verify::Rejection;
 
-fn phone(sandbox: &Sandbox, urls: &[&str]) -> Phone {
+fn light_client(sandbox: &Sandbox, urls: &[&str]) -> LightClient {
     let mut network = sandbox.network().clone();
     network.servers = urls.iter().map(|&url| ServerAddress { url: url.into() }).collect();
     // With less patience, an honest answer might come before the lie did.
     let timeout = Duration::from_secs(60);
-    Phone::new(&Servers::new(&network).unwrap(), Limits { timeout, patience: timeout, ..Limits::default() })
+    LightClient::new(&Servers::new(&network).unwrap(), Limits { timeout, patience: timeout, ..Limits::default() })
 }
 
 fn is_caught_as_it_should_be(lie: Lie, fault: &Fault) -> bool {
@@ -52,22 +52,22 @@ fn each_lie_is_caught_and_an_honest_server_then_answers() {
 async fn catch(sandbox: &Sandbox, ledger: &Ledger, lie: Lie, sql: &str, n: u64) {
     let honest = &sandbox.network().servers[0].url;
     let liar = Liar::start(lie, honest, openhand::catalogue(openhand::Rules::Solvent).into()).await.unwrap();
-    let phone = phone(sandbox, &[liar.url(), honest]);
+    let light_client = light_client(sandbox, &[liar.url(), honest]);
 
     // The liar hears the query, and then the phone sees a newer block.
-    phone.prefer(0);
-    openhand::ask(&phone, sql).await.unwrap();
+    light_client.prefer(0);
+    openhand::ask(&light_client, sql).await.unwrap();
     let write = ledger.write(n);
-    let outcome = openhand::write(&phone, sandbox.keys().of(write.entry().charity), &write.sql()).await.unwrap();
+    let outcome = openhand::write(&light_client, sandbox.keys().of(write.entry().charity), &write.sql()).await.unwrap();
     assert!(matches!(outcome, Outcome::Included { .. }));
 
-    phone.prefer(0);
-    let answer = openhand::ask(&phone, sql).await.unwrap();
+    light_client.prefer(0);
+    let answer = openhand::ask(&light_client, sql).await.unwrap();
     let [failure] = &answer.warrant.failures[..] else { panic!("{lie:?} went unnoticed in {sql}") };
     assert!(failure.server == 0 && is_caught_as_it_should_be(lie, &failure.fault), "{lie:?} in {sql}: {failure}");
     assert_eq!(answer.warrant.server, 1);
-    phone.prefer(1);
-    assert_eq!(answer.rows, openhand::ask(&phone, sql).await.unwrap().rows);
+    light_client.prefer(1);
+    assert_eq!(answer.rows, openhand::ask(&light_client, sql).await.unwrap().rows);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_liar_alone_gets_nothing_accepted() {
         )
         .await;
         let liar = liar.unwrap();
-        openhand::ask(&phone(&sandbox, &[liar.url()]), "SELECT * FROM entries WHERE id = 77").await
+        openhand::ask(&light_client(&sandbox, &[liar.url()]), "SELECT * FROM entries WHERE id = 77").await
     });
     assert!(matches!(answer, Err(OpenhandError::Unanswered(Error::Refused(_)))), "{answer:?}");
 }

@@ -18,7 +18,7 @@ use std::{
     thread,
     time::Duration,
 };
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{LightClient, Limits, Servers};
 use troth_model::{
     Coverage, Hash, Height, Moment, Network, Reply, Request, SecretKey, ServerAddress, StampDomain, TimeReading,
     Timestamp, Versions,
@@ -100,8 +100,8 @@ async fn many_nonces_cost_a_voter_few_roots() {
 
     let network = Network { servers: vec![ServerAddress { url: url(&site, 5) }], ..site.network() };
     let servers = Servers::new(&network).unwrap();
-    let phones = Vec::from_iter((0..300).map(|_| Phone::new(&servers, Limits::default())));
-    for accepted in join_all(phones.iter().map(|phone| phone.header(Height(0)))).await {
+    let phones = Vec::from_iter((0..300).map(|_| LightClient::new(&servers, Limits::default())));
+    for accepted in join_all(phones.iter().map(|light_client| light_client.header(Height(0)))).await {
         assert!(accepted.unwrap().warrant.with_reading);
     }
     assert!((1..150).contains(&roots.load(Relaxed)), "{roots:?}");

@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 use tokio::runtime::Runtime;
-use troth_client::{Error, Limits, Outcome, Phone, Question, Servers};
+use troth_client::{Error, LightClient, Limits, Outcome, Question, Servers};
 use troth_lab::openhand;
 use troth_model::{Ending, Height, Network, Request, SecretKey, SignedTransaction, Statement, Submission};
 
@@ -28,8 +28,9 @@ const BACKLOG: usize = 300;
 /// So many of charity 1's, which outlive the test.
 pub fn sign(site: &Site, runtime: &Runtime, writes: usize) -> Vec<SignedTransaction> {
     let limits = Limits { life: Some(Duration::from_secs(600)), ..Limits::default() };
-    let (phone, key) = (Phone::new(&Servers::new(&site.network()).unwrap(), limits), site.key());
-    let sign = |_| runtime.block_on(phone.sign(&key, vec![Statement::Revoke { key: stranger().public() }])).unwrap();
+    let (light_client, key) = (LightClient::new(&Servers::new(&site.network()).unwrap(), limits), site.key());
+    let sign =
+        |_| runtime.block_on(light_client.sign(&key, vec![Statement::Revoke { key: stranger().public() }])).unwrap();
     (0..writes).map(sign).collect()
 }
 
@@ -88,9 +89,9 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
     let hedge = Exchange { method: "POST".into(), target: "/v1/submit?hedge".into(), body: waiting };
     assert!(String::from_utf8_lossy(&hedge.pass_to(&url(&site, 1)).unwrap().body).contains("\"backlog\""));
 
-    let phone = site.phone();
-    runtime.block_on(phone.time()).unwrap();
-    let outcome = runtime.block_on(phone.submit(&direct));
+    let light_client = site.light_client();
+    runtime.block_on(light_client.time()).unwrap();
+    let outcome = runtime.block_on(light_client.submit(&direct));
     assert!(matches!(outcome, Outcome::Unknown(Error::Busy(_))), "{outcome:?}");
     let told = site.sql(&payment(1, 1, 7, 500)).expect("unknown");
     assert!(told.to_string().contains("the network is overloaded"), "{told}");
@@ -100,7 +101,7 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
     }
 
     let other = SecretKey::from_hex(&site.read("net/keys/charity-2.key")).unwrap();
-    let outcome = runtime.block_on(openhand::write(&site.phone(), &other, &payment(2, 2, 8, 500))).unwrap();
+    let outcome = runtime.block_on(openhand::write(&site.light_client(), &other, &payment(2, 2, 8, 500))).unwrap();
     assert_eq!(outcome.ending(), Some(&Ending::Committed));
     let options = ["--server", &url(&site, 5), "--key", "net/keys/charity-2.key", "--home", "other"];
     site.sql_with(&options, &payment(3, 2, 8, 500)).expect("committed");

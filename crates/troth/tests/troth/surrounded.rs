@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{io::copy_bidirectional, net::TcpStream, runtime::Runtime};
-use troth_client::{Limits, Outcome, Phone, Servers, Warrant};
+use troth_client::{LightClient, Limits, Outcome, Servers, Warrant};
 use troth_lab::{
     Sandbox,
     liar::{Liars, Lie, Role},
@@ -25,7 +25,7 @@ const AMPLE: Duration = Duration::from_secs(90);
 
 /// A phone that knows some liars and then `honest` honest servers, with a row that nobody else touches.
 struct Victim<'a> {
-    phone: Phone,
+    light_client: LightClient,
     sandbox: &'a Sandbox,
     id: u64,
     owner: i64,
@@ -45,12 +45,14 @@ impl<'a> Victim<'a> {
         let network = Network { servers, ..sandbox.network().clone() };
         let roles: Vec<_> = lies.iter().enumerate().map(|(server, &lie)| Role { server, lie }).collect();
         let liars = Liars::start(&network, &roles, Instant::now(), None).await.unwrap();
-        let phone = Phone::new(&Servers::new(liars.network()).unwrap(), Limits { timeout, ..Limits::default() });
-        Self { phone, sandbox, id, owner: ledger.entry(id).charity, liars }
+        let light_client =
+            LightClient::new(&Servers::new(liars.network()).unwrap(), Limits { timeout, ..Limits::default() });
+        Self { light_client, sandbox, id, owner: ledger.entry(id).charity, liars }
     }
 
     async fn read(&self) -> Result<(Datum, Warrant), String> {
-        let answer = openhand::ask(&self.phone, &format!("SELECT memo FROM entries WHERE id = {}", self.id)).await;
+        let answer =
+            openhand::ask(&self.light_client, &format!("SELECT memo FROM entries WHERE id = {}", self.id)).await;
         let answer = answer.map_err(|error| error.to_string())?;
         let [memo] = answer.rows.concat().try_into().expect("there is one such row");
         Ok((memo, answer.warrant))
@@ -58,7 +60,7 @@ impl<'a> Victim<'a> {
 
     async fn write(&self, charity: i64, memo: &str) -> Result<(Ending, Warrant), String> {
         let sql = format!("UPDATE entries SET memo = '{memo}' WHERE id = {}", self.id);
-        match openhand::write(&self.phone, self.sandbox.keys().of(charity), &sql).await.unwrap() {
+        match openhand::write(&self.light_client, self.sandbox.keys().of(charity), &sql).await.unwrap() {
             Outcome::Included { receipt, warrant } => Ok((receipt.ending, warrant)),
             Outcome::Expired(_) => panic!("the write was proven to have expired"),
             Outcome::Unknown(error) => Err(error.to_string()),
@@ -69,17 +71,17 @@ impl<'a> Victim<'a> {
     /// Returns whether `first` was turned down for the first write, and for the last read.
     async fn live(&self, first: usize, ledger: &Ledger) -> (bool, bool) {
         let is_turned_down = |warrant: Warrant| warrant.failures.iter().any(|failure| failure.server == first);
-        self.phone.prefer(first);
+        self.light_client.prefer(first);
         assert_eq!(self.read().await.unwrap().0, ledger.entry(self.id).shown()[9]);
 
-        self.phone.prefer(first);
+        self.light_client.prefer(first);
         let (ending, written) = self.write(self.owner, "mine").await.unwrap();
         assert_eq!(ending, Ending::Committed);
-        self.phone.prefer(first);
+        self.light_client.prefer(first);
         let (ending, rejected) = self.write((self.owner + 1) % 40, "stolen").await.unwrap();
         assert!(matches!(ending, Ending::Rejected(_)), "{ending:?}");
 
-        self.phone.prefer(first);
+        self.light_client.prefer(first);
         let (memo, read) = self.read().await.unwrap();
         assert!(memo == Datum::Text("mine".into()) && read.as_of >= rejected.as_of, "{memo:?}");
         (is_turned_down(written), is_turned_down(read))
@@ -131,8 +133,8 @@ fn the_only_server_in_reach_is_found_and_is_called_again_if_it_loses_a_call() {
             }
         });
         let network = Network { servers, ..sandbox.network().clone() };
-        let phone = Phone::new(&Servers::new(&network).unwrap(), Limits { timeout, ..Limits::default() });
-        let answer = openhand::ask(&phone, "SELECT memo FROM entries WHERE id = 5000").await;
+        let light_client = LightClient::new(&Servers::new(&network).unwrap(), Limits { timeout, ..Limits::default() });
+        let answer = openhand::ask(&light_client, "SELECT memo FROM entries WHERE id = 5000").await;
         assert_eq!(answer.map(|answer| answer.warrant.server).map_err(|error| error.to_string()), Ok(silent));
     };
     let cases = [(11, 0, AMPLE), (11, 1, AMPLE), (3, 1, Limits::default().timeout)];
@@ -158,7 +160,7 @@ fn with_no_honest_server_nothing_is_accepted_and_the_error_says_why() {
     ];
     // A phone that nobody has told the time signs nothing, and it is the sending that is on trial.
     let (runtime, informed) =
-        (Runtime::new().unwrap(), &Phone::new(&Servers::new(sandbox.network()).unwrap(), Limits::default()));
+        (Runtime::new().unwrap(), &LightClient::new(&Servers::new(sandbox.network()).unwrap(), Limits::default()));
     runtime.block_on(informed.time()).unwrap();
     let trial = async |((lie, timeout, of_reads, of_writes), n): ((Lie, _, Option<&str>, Option<&str>), u64)| {
         let victim = Victim::new(sandbox, ledger, 5_000 + 10 * n, &[lie; 2], 0, timeout).await;
@@ -167,7 +169,7 @@ fn with_no_honest_server_nothing_is_accepted_and_the_error_says_why() {
             assert!(error.contains(why), "{lie:?}: {error}");
         }
         if let Some(why) = of_writes {
-            victim.phone.share_time(informed);
+            victim.light_client.share_time(informed);
             let error = victim.write(victim.owner, "lost").await.unwrap_err();
             assert!(error.contains(why), "{lie:?}: {error}");
         }
@@ -185,7 +187,7 @@ fn a_restarted_phone_goes_straight_to_the_server_that_served_it() {
         let limits = Limits { timeout: AMPLE, patience: AMPLE, ..Limits::default() };
         for start in 0..4 {
             let servers = Servers::new(victim.liars.network()).unwrap();
-            victim.phone = Phone::new(&servers, limits).with_home(home.path()).unwrap();
+            victim.light_client = LightClient::new(&servers, limits).with_home(home.path()).unwrap();
             let (_, warrant) = victim.read().await.unwrap();
             assert!(start == 0 || warrant.failures.is_empty(), "{:?}", warrant.failures);
         }

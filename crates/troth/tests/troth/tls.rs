@@ -14,7 +14,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::runtime::Runtime;
-use troth_client::{Fault, Limits, Phone, Servers};
+use troth_client::{Fault, LightClient, Limits, Servers};
 use troth_model::{Height, Network, ServerAddress};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
@@ -192,8 +192,9 @@ fn a_client_says_what_is_wrong_with_a_certificate_and_calls_nobody_a_liar() {
     let runtime = Runtime::new().unwrap();
     let expect_fault = |servers: &Servers, words: &str| {
         until(words, || {
-            let phone = Phone::new(servers, Limits { timeout: Duration::from_millis(500), ..Limits::default() });
-            let error = runtime.block_on(phone.header(Height(0))).expect_err("it accepted a bad certificate");
+            let light_client =
+                LightClient::new(servers, Limits { timeout: Duration::from_millis(500), ..Limits::default() });
+            let error = runtime.block_on(light_client.header(Height(0))).expect_err("it accepted a bad certificate");
             assert!(error.failures().iter().all(|failure| !failure.fault.is_lie()), "{error}");
             error.failures().iter().any(|it| matches!(&it.fault, Fault::Unreachable(why) if why.contains(words)))
         })
@@ -227,9 +228,9 @@ fn a_client_passes_over_servers_whose_handshakes_fail_or_never_end() {
     network.servers.push(ServerAddress { url: format!("https://{}", silent.local_addr().unwrap()) });
     let servers = Servers::new(&network).unwrap();
     for bad in [1, 2] {
-        let phone = Phone::new(&servers, Limits::default());
-        phone.prefer(bad);
-        assert_eq!(Runtime::new().unwrap().block_on(phone.header(Height(0))).unwrap().warrant.server, 0);
+        let light_client = LightClient::new(&servers, Limits::default());
+        light_client.prefer(bad);
+        assert_eq!(Runtime::new().unwrap().block_on(light_client.header(Height(0))).unwrap().warrant.server, 0);
     }
 }
 

@@ -132,9 +132,9 @@ async fn phones_that_read_and_then_write_one_row_all_get_through_by_trying_again
     let site = Site::openhand(4);
     let start = Arc::new(tokio::sync::Barrier::new(4));
     let raise = |_| {
-        let (phone, key, mut start) = (site.phone(), site.key(), Some(start.clone()));
+        let (light_client, key, mut start) = (site.light_client(), site.key(), Some(start.clone()));
         tokio::spawn(async move {
-            let raised = phone.transact(&key, 50, async move |transaction| {
+            let raised = light_client.transact(&key, 50, async move |transaction| {
                 let budget = transaction.run("SELECT budget + 1 FROM funds WHERE id = 7", &[]).await?.concat();
                 if let Some(start) = start.take() {
                     start.wait().await;
@@ -146,8 +146,8 @@ async fn phones_that_read_and_then_write_one_row_all_get_through_by_trying_again
         })
     };
     let (mut budgets, mut tries) = (Vec::new(), 0);
-    for phone in Vec::from_iter((0..4).map(raise)) {
-        let raised = phone.await.unwrap();
+    for light_client in Vec::from_iter((0..4).map(raise)) {
+        let raised = light_client.await.unwrap();
         assert_eq!(raised.outcome.ending(), Some(&Ending::Committed));
         budgets.extend(raised.value);
         tries += raised.tries;

@@ -132,23 +132,24 @@ fn a_transaction_whose_begin_was_refused_commits_nothing() {
 #[tokio::test]
 async fn a_signed_transaction_applies_once_however_often_it_is_sent() {
     let site = Site::openhand(4);
-    let phone = site.phone();
-    let signed = phone.sign(&site.key(), raise_budget(&site)).await.unwrap();
+    let light_client = site.light_client();
+    let signed = light_client.sign(&site.key(), raise_budget(&site)).await.unwrap();
     let send_to = async |server| {
-        let phone = site.phone();
-        phone.prefer(server);
-        committed(phone.submit(&signed).await)
+        let light_client = site.light_client();
+        light_client.prefer(server);
+        committed(light_client.submit(&signed).await)
     };
     let (first, second) = tokio::join!(send_to(0), send_to(1));
     assert_eq!([second, send_to(2).await], [first.clone(), first.clone()]);
 
     // The same words signed again are another transaction.
-    let other = committed(phone.submit(&phone.sign(&site.key(), raise_budget(&site)).await.unwrap()).await);
+    let other =
+        committed(light_client.submit(&light_client.sign(&site.key(), raise_budget(&site)).await.unwrap()).await);
     assert_eq!(send_to(3).await, first);
     let as_of = other.version.height();
     site.sql(&payment(1, 1, 7, 10)).expect("committed");
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[10]]));
-    assert_eq!(phone.header(as_of).await.unwrap().value.into_inner().map(|header| header.height), Some(as_of));
+    assert_eq!(light_client.header(as_of).await.unwrap().value.into_inner().map(|header| header.height), Some(as_of));
 }
 
 #[tokio::test]
@@ -160,14 +161,16 @@ async fn a_transaction_that_comes_too_late_is_proven_to_have_expired() {
 
     let late =
         Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: raise_budget(&site) };
-    let outcome = site.phone().submit(&late.sign(site.network().id, &key)).await;
+    let outcome = site.light_client().submit(&late.sign(site.network().id, &key)).await;
     assert!(matches!(outcome, Outcome::Expired(_)), "{outcome:?}");
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[0]]));
 }
 
 pub fn raise_budget(site: &Site) -> Vec<Statement> {
     let sql = "UPDATE funds SET budget = budget + 5 WHERE id = 7";
-    let Ok(Command::Write(statements)) = troth_sql::parse(sql, &[], &site.phone().catalogue()) else { panic!("{sql}") };
+    let Ok(Command::Write(statements)) = troth_sql::parse(sql, &[], &site.light_client().catalogue()) else {
+        panic!("{sql}")
+    };
     statements
 }
 

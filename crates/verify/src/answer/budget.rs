@@ -1,4 +1,4 @@
-//! How much one answer may take of a phone. Past that it is refused: a part is never passed off as the whole.
+//! How much one answer may take of a client. Past that it is refused: a part is never passed off as the whole.
 
 use super::AnswerError;
 use crate::Piece;

@@ -33,7 +33,7 @@ pub struct Output {
 struct Held {
     sort_keys: Vec<Operand>,
     row: Vec<Datum>,
-    /// See [`super::Footprint::place`].
+    /// See [`super::ReadSetBuilder::place`].
     place: Option<Cursor>,
 }
 
@@ -65,7 +65,7 @@ impl Output {
         self.last_place.as_ref()
     }
 
-    /// The sort keys of the last row released, if the phone sorts.
+    /// The sort keys of the last row released, if the client sorts.
     pub fn last_keys(&self) -> &[Operand] {
         &self.last_keys
     }

@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use troth_model::{
-    Catalogue, ColumnId, Condition, Demand, Expression, Order, Place, Range, Request, Rows, Scan, Statement, TableId,
-    Undefined, Value, Versions, row, system, wire,
+    Catalogue, ColumnId, Condition, Expression, Order, Place, Range, Request, Requirement, Rows, Scan, Statement,
+    TableId, Undefined, Value, Versions, row, system, wire,
 };
 use troth_sql::Plan;
 
@@ -120,9 +120,9 @@ impl OwnWrites {
     /// Adds to `piece` what the server would have found if the transaction had committed.
     pub fn complete(&self, scan: &Scan, piece: &mut Piece) {
         let Some(Written { made, .. }) = self.0.get(&scan.table) else { return };
-        let mut demand = Demand::new(scan, Condition::TRUE, None);
-        demand.end.clone_from(&piece.end);
-        for values in made.iter().filter(|values| demand.place(&row::cells(values)) != Place::Outside) {
+        let mut requirement = Requirement::new(scan, Condition::TRUE, None);
+        requirement.end.clone_from(&piece.end);
+        for values in made.iter().filter(|values| requirement.place(&row::cells(values)) != Place::Outside) {
             piece.rows.extend(scan.rows.is_some().then(|| values.clone()));
             let Some((key, group)) = scan.totals.as_ref().map(|totals| totals.of_row(&row::cells(values))) else {
                 continue;

@@ -4,7 +4,7 @@
 //! scan's condition and [`Source::left_to_phone`], narrowed in two ways:
 //! - A joined table is read only at the keys that reached it, whether or not they found a partner there.
 //! - Once LIMIT is reached, the table that decides the order is read only up to the answer's last row. So are the keys
-//!   that came from it, though more may have been fetched. If the phone sorted the rows, it is read up to that row's first
+//!   that came from it, though more may have been fetched. If the client sorted the rows, it is read up to that row's first
 //!   two sort keys, where [`Plan::rows_up_to`] can say so.
 //!
 //! Totals, groups and windows depend on every row that matches, so a limit does not narrow them.
@@ -22,7 +22,7 @@ const KEY_BYTES_MAX: usize = 64 << 10;
 const SPELT_OUT_MAX: usize = 32;
 
 #[derive(Clone, Debug)]
-pub struct Footprint {
+pub struct ReadSetBuilder {
     /// The source that is read in the answer's order, if a limit may end that early.
     leader: Option<usize>,
     /// One for each source.
@@ -36,11 +36,11 @@ struct Keys {
     bytes: usize,
 }
 
-impl Footprint {
-    pub fn new(plan: &Plan) -> Footprint {
+impl ReadSetBuilder {
+    pub fn new(plan: &Plan) -> ReadSetBuilder {
         let is_limited = |source: &Source| source.scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         let leader = plan.sources.iter().position(is_limited).filter(|_| plan.windows.is_empty());
-        Footprint { leader, keys: plan.sources.iter().map(|_| Keys::default()).collect() }
+        ReadSetBuilder { leader, keys: plan.sources.iter().map(|_| Keys::default()).collect() }
     }
 
     /// Where a joined row stands in the leader's order.

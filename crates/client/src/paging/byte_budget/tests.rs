@@ -44,7 +44,7 @@ impl Case {
     /// The bytes of all replies that were asked for until an honest server had sent everything, and how many round trips
     /// that took.
     fn cost(self) -> (u64, u64) {
-        let mut shares = Shares::default();
+        let mut shares = ByteBudget::default();
         let mut sent = vec![0; self.servers];
         let mut total = 0;
         let mut under_way = Vec::new();
@@ -134,7 +134,7 @@ fn an_honest_attempt_never_waits_for_a_second_opinion() {
 /// The bytes received until the answer is complete or refused. The `liars` go on until their budgets are spent.
 fn within_budgets(liars: usize, honest_bytes: u64) -> Result<u64, u64> {
     let budget = AnswerBudget::default().proof_bytes;
-    let mut shares = Shares::default();
+    let mut shares = ByteBudget::default();
     let mut sent = [0; 12];
     while let Ok(Some(turns)) = shares.turns(sent.len(), 3) {
         let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
@@ -165,7 +165,7 @@ fn liars_that_spend_their_budgets_do_not_spend_that_of_an_honest_server() {
 #[test]
 fn a_liar_cannot_break_off_every_other_second_opinion_for_ever() {
     for honest_bytes in [10 * MIB, 200 * MIB] {
-        let mut shares = Shares::default();
+        let mut shares = ByteBudget::default();
         let mut honest_sent = 0;
         let mut liars_calls = 0;
         while honest_sent < honest_bytes {

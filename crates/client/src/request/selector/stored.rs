@@ -1,9 +1,9 @@
 //! What a phone knows of the servers, as bytes that outlive it.
 //!
-//! The steady clock starts anew with each run, so moments are stored by the wall clock. Should that be wrong, or the
+//! The monotonic clock starts anew with each run, so moments are stored by the wall clock. Should that be wrong, or the
 //! bytes be damaged, the worst that follows is a poor choice for a few minutes.
 
-use super::{AVOID_AFTER_LIE, Choice, Standing};
+use super::{AVOID_AFTER_LIE, ServerSelector, Standing};
 use crate::Now;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -22,13 +22,13 @@ struct Server {
     suspected_until: Timestamp,
 }
 
-impl Choice {
+impl ServerSelector {
     pub fn encode(&self, now: Now) -> Vec<u8> {
         let dated = |until: Duration| until.checked_sub(now.steady).map_or(Timestamp(0), |left| now.wall.after(left));
         let server = |standing: &Standing| Server {
             avoided_until: dated(standing.avoided_until),
             // If this record is the last, the run ended while asking. That still counts however late the next one starts.
-            suspected_until: if standing.open_errands > 0 {
+            suspected_until: if standing.open_tasks > 0 {
                 Timestamp(u64::MAX)
             } else {
                 dated(standing.suspected_until)

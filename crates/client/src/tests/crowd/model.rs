@@ -4,7 +4,7 @@
 //! no earlier visitor is ready. Connecting takes two round trips, and a time reading 90 ms.
 
 use super::server::{Served, Server, Shedding};
-use crate::{Call, Certifier, Client, Errand, Event, Fault, Limits, Step, tests::stage::*};
+use crate::{Call, Certifier, Client, Event, Fault, Limits, RequestTask, Step, tests::stage::*};
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
@@ -77,7 +77,7 @@ struct Visitor {
 
 struct Asking {
     visitor: usize,
-    errand: Errand<Query>,
+    task: RequestTask<Query>,
     wake_at: Duration,
 }
 
@@ -160,9 +160,9 @@ impl World<'_> {
             self.visitors.len() - 1
         });
         self.visitors[visitor].queries += 1;
-        let errand = Errand::new(short_query(), &self.visitors[visitor].client, now(PAST + self.now));
+        let task = RequestTask::new(short_query(), &self.visitors[visitor].client, now(PAST + self.now));
         self.records.push(Record { due: self.now, is_first, calls: 0, new_connections: 0, answer: None });
-        self.asking.push(Some(Asking { visitor, errand, wake_at: self.now }));
+        self.asking.push(Some(Asking { visitor, task, wake_at: self.now }));
         self.step(query, Event::Wake);
     }
 
@@ -219,7 +219,7 @@ impl World<'_> {
     fn step(&mut self, query: usize, event: Event) {
         let asking = self.asking[query].as_mut().expect("it has not ended");
         let visitor = asking.visitor;
-        match asking.errand.step(&mut self.visitors[visitor].client, now(PAST + self.now), event) {
+        match asking.task.step(&mut self.visitors[visitor].client, now(PAST + self.now), event) {
             Step::Done(result) => {
                 self.asking[query] = None;
                 if self.visitors[visitor].queries < QUERIES_PER_VISIT

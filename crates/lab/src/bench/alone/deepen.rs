@@ -4,7 +4,7 @@ use super::{Alone, replies::ask};
 use serde::Serialize;
 use troth_model::{Ending, Period, Statement, Value, time};
 use troth_testkit::{
-    Solo,
+    TestChain,
     workload::{Class, Entry, Fund, Kind, Question},
 };
 
@@ -35,15 +35,15 @@ impl Alone {
             Question::Whole { fund, month: span(Period::Month) },
         ];
         let overhead = |alone: &Self, question: &Question| {
-            let asked = ask(&alone.solo, &question.sql());
+            let asked = ask(&alone.test_chain, &question.sql());
             asked.bytes.saturating_sub(asked.result_bytes)
         };
 
         let before = questions.each_ref().map(|question| overhead(&self, question));
         let statements = self.deepening(target);
-        let transaction = self.solo.sign(&Solo::key(target.charity as u8), statements);
-        self.solo.commit(std::slice::from_ref(&transaction));
-        assert_eq!(self.solo.receipt(transaction.id()).map(|receipt| receipt.ending), Some(Ending::Committed));
+        let transaction = self.test_chain.sign(&TestChain::key(target.charity as u8), statements);
+        self.test_chain.commit(std::slice::from_ref(&transaction));
+        assert_eq!(self.test_chain.receipt(transaction.id()).map(|receipt| receipt.ending), Some(Ending::Committed));
         questions
             .iter()
             .zip(before)
@@ -68,7 +68,7 @@ impl Alone {
         let funds = funds.map(|id| Fund { id, charity: target.charity, name: String::new(), budget: 0 });
 
         let insert = |name, rows: Vec<Vec<Value>>| Statement::Insert {
-            table: self.solo.catalogue().find(name).expect("it is declared").0,
+            table: self.test_chain.catalogue().find(name).expect("it is declared").0,
             rows,
         };
         vec![

@@ -1,7 +1,7 @@
 //! The figures of one stretch of a soak.
 
 use super::usage::{Memory, Usage};
-use crate::bench::{Percentiles, histogram::Spread};
+use crate::bench::{Percentiles, histogram::Distribution};
 use serde::Serialize;
 use std::{ops::AddAssign, path::Path, time::Duration};
 
@@ -43,9 +43,9 @@ pub struct Counts {
     pub time: Duration,
     pub rows: u64,
     pub queries: u64,
-    pub blocks: Spread,
-    pub saves: Spread,
-    pub waits: Spread,
+    pub blocks: Distribution,
+    pub saves: Distribution,
+    pub waits: Distribution,
     pub proving_cpu: Duration,
     pub process: Usage,
     pub device: Usage,

@@ -2,14 +2,14 @@
 
 use super::{Alone, AloneError, timed, usage::thread_cpu_time};
 use crate::{
-    bench::{Percentiles, ReplySizeReport, histogram::Spread, reply_sizes::ReplySizes},
+    bench::{Percentiles, ReplySizeReport, histogram::Distribution, reply_sizes::ReplySizes},
     openhand::OpenhandError,
 };
 use serde::Serialize;
 use std::time::Duration;
 use troth_sql::Command;
 use troth_testkit::{
-    Solo,
+    TestChain,
     workload::{Class, result_bytes},
 };
 use troth_verify::{AnswerBudget, AnswerError};
@@ -53,12 +53,12 @@ pub struct Asked {
 impl Alone {
     pub fn costs(&self, class: Class, questions: u64) -> Costs {
         let mut sizes = ReplySizes::default();
-        let mut times = [(); 3].map(|()| Spread::default());
+        let mut times = [(); 3].map(|()| Distribution::default());
         // Each class draws its own funds and months, so that one does not warm the cache for the next.
         for n in (class as u64 * questions..).take(questions as usize) {
             // A run's writes soon open a new month, and half of all questions would then have small answers.
             let sql = self.ledger.question(n, 0, &[class]).sql();
-            let [first, again] = [(); 2].map(|()| ask(&self.solo, &sql));
+            let [first, again] = [(); 2].map(|()| ask(&self.test_chain, &sql));
             sizes.add(class, self.ledger.scale().ids, first.bytes, first.result_bytes, 0);
             for (spread, time) in times.iter_mut().zip([first.proving, again.proving, again.verifying]) {
                 spread.add(time.as_secs_f64() * 1e6);
@@ -69,33 +69,37 @@ impl Alone {
     }
 
     pub fn cost_of(&self, sql: &str) -> Result<SqlCost, AloneError> {
-        let Command::Select(_) = troth_sql::parse(sql, &[], self.solo.catalogue()).map_err(OpenhandError::from)? else {
+        let Command::Select(_) =
+            troth_sql::parse(sql, &[], self.test_chain.catalogue()).map_err(OpenhandError::from)?
+        else {
             return Err(OpenhandError::NotA("query").into());
         };
         let mut asked = Asked::default();
-        let refused = asked.add(&self.solo, sql).err().map(|error| error.to_string());
+        let refused = asked.add(&self.test_chain, sql).err().map(|error| error.to_string());
         Ok(SqlCost { sql: sql.into(), rows: asked.rows, bytes: asked.bytes, refused })
     }
 }
 
 /// Asks a query of one of the workload's classes.
-pub fn ask(solo: &Solo, sql: &str) -> Asked {
+pub fn ask(test_chain: &TestChain, sql: &str) -> Asked {
     let mut asked = Asked::default();
-    asked.add(solo, sql).expect("no class is beyond a client's budget");
+    asked.add(test_chain, sql).expect("no class is beyond a client's budget");
     asked
 }
 
 impl Asked {
-    fn add(&mut self, solo: &Solo, sql: &str) -> Result<(), AnswerError> {
-        let mut answer = solo.answer(sql, AnswerBudget::default());
+    fn add(&mut self, test_chain: &TestChain, sql: &str) -> Result<(), AnswerError> {
+        let mut answer = test_chain.answer(sql, AnswerBudget::default());
         while let Some(query) = answer.next_query().cloned() {
             let cpu_before = thread_cpu_time();
-            let (reply, proving) = timed(|| solo.reply(&query).expect("it is answerable"));
+            let (reply, proving) = timed(|| test_chain.reply(&query).expect("it is answerable"));
             self.proving_cpu += thread_cpu_time() - cpu_before;
             self.proving += proving;
             self.bytes += HTTP_HEAD_BYTES + reply.len() as u64;
             let (rows, verifying) = timed(|| {
-                answer.accept(solo.check(&query, &reply).expect("the reply is honest")).map(|()| answer.take_rows())
+                answer
+                    .accept(test_chain.check(&query, &reply).expect("the reply is honest"))
+                    .map(|()| answer.take_rows())
             });
             let rows = rows?;
             self.result_bytes += result_bytes(&rows);

@@ -23,7 +23,7 @@ use troth_cli::Interrupt;
 use troth_model::SignedTransaction;
 use troth_node::Timing;
 use troth_testkit::{
-    Solo,
+    TestChain,
     workload::{Class, Ledger},
 };
 
@@ -46,7 +46,7 @@ type Bundle = Vec<SignedTransaction>;
 
 /// The newest state, with the number of writes and of entries that it holds.
 struct Newest {
-    solo: Solo,
+    test_chain: TestChain,
     writes: u64,
     entries: u64,
 }
@@ -69,7 +69,7 @@ struct Run {
 impl Alone {
     /// Reports each lap as it ends, and returns the figures of all the laps together.
     pub fn soak(&mut self, soak: Soak, interrupt: &Interrupt, report: impl FnMut(Lap)) -> Result<Lap, AloneError> {
-        let block_rows = |per_s| per_s * Solo::BLOCK_INTERVAL.as_millis() as u64 / 1000;
+        let block_rows = |per_s| per_s * TestChain::BLOCK_INTERVAL.as_millis() as u64 / 1000;
         let run = &Run {
             soak,
             bundles_per_block: soak.rows_per_s.map_or(PEAK_BLOCK_ROWS, block_rows).div_ceil(BUNDLE_ROWS),
@@ -99,7 +99,7 @@ impl Alone {
     }
 
     fn newest(&self) -> Arc<Newest> {
-        Arc::new(Newest { solo: self.solo.clone(), writes: self.writes, entries: self.entries })
+        Arc::new(Newest { test_chain: self.test_chain.clone(), writes: self.writes, entries: self.entries })
     }
 }
 
@@ -131,7 +131,7 @@ impl Run {
     /// Makes transactions as they fall due.
     fn send(&self, queue: SyncSender<Bundle>) -> Result<(), AloneError> {
         let first_write = self.newest().writes;
-        let first_time = self.newest().solo.header().time;
+        let first_time = self.newest().test_chain.header().time;
         let mut usage = Usage::of_thread();
         for bundle in 0..u32::MAX {
             let sent = u64::from(bundle) * BUNDLE_ROWS;
@@ -139,10 +139,14 @@ impl Run {
             if !self.wait_until(self.start + due) {
                 break;
             }
-            let time = first_time.after(Solo::BLOCK_INTERVAL * bundle / self.bundles_per_block as u32);
+            let time = first_time.after(TestChain::BLOCK_INTERVAL * bundle / self.bundles_per_block as u32);
             let newest = self.newest();
-            let made =
-                transactions(&newest.solo, &self.ledger, first_write + sent..first_write + sent + BUNDLE_ROWS, time);
+            let made = transactions(
+                &newest.test_chain,
+                &self.ledger,
+                first_write + sent..first_write + sent + BUNDLE_ROWS,
+                time,
+            );
             if queue.send(made).is_err() {
                 break;
             }
@@ -157,7 +161,7 @@ impl Run {
         loop {
             let block = Vec::from_iter(waiting.iter().take(self.bundles_per_block as usize).flatten());
             // Like a server, it executes nothing while the store is too far behind.
-            while alone.solo.database.unsaved_bytes() > 2 * self.unsaved_bytes_max && self.pause() {}
+            while alone.test_chain.database.unsaved_bytes() > 2 * self.unsaved_bytes_max && self.pause() {}
             if self.is_over.load(Relaxed) || block.is_empty() {
                 return Ok(());
             }
@@ -172,7 +176,7 @@ impl Run {
     }
 
     fn save(&self) -> Result<(), AloneError> {
-        let database = self.newest().solo.database.clone();
+        let database = self.newest().test_chain.database.clone();
         let interval = Duration::from_millis(Timing::default().save_interval_ms.into());
         let mut due = self.start + interval;
         while self.pause() {
@@ -196,7 +200,7 @@ impl Run {
             }
             let newest = self.newest();
             let question = self.ledger.question(self.first_query + n, newest.writes, &Class::ALL);
-            let asked = ask(&newest.solo, &question.sql());
+            let asked = ask(&newest.test_chain, &question.sql());
             let wait = due.elapsed();
             self.count_as_client(&mut usage, |counts| {
                 counts.queries += 1;

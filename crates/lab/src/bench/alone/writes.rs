@@ -2,7 +2,7 @@
 
 use super::{Alone, AloneError, count, timed};
 use crate::{
-    bench::{Percentiles, histogram::Spread},
+    bench::{Percentiles, histogram::Distribution},
     openhand::MEMBERS,
 };
 use serde::Serialize;
@@ -11,7 +11,7 @@ use troth_cli::Interrupt;
 use troth_database::Inadmissible;
 use troth_model::{Ending, PublicKey, Signature, SignedTransaction, Statement, Timestamp, Transaction};
 use troth_testkit::{
-    Solo,
+    TestChain,
     workload::{Ledger, Write},
 };
 
@@ -33,7 +33,7 @@ impl LargeBlocks {
 
 impl Alone {
     pub fn large_blocks(&mut self, saves: u32, interrupt: &Interrupt) -> Result<LargeBlocks, AloneError> {
-        let [mut executing, mut saving, mut both] = [(); 3].map(|()| Spread::default());
+        let [mut executing, mut saving, mut both] = [(); 3].map(|()| Distribution::default());
         self.save()?;
         for _ in 0..saves {
             if interrupt.happened() {
@@ -42,7 +42,12 @@ impl Alone {
             let mut blocks = Vec::new();
             for _ in 0..LargeBlocks::BLOCKS_PER_SAVE {
                 let numbers = self.writes..self.writes + LargeBlocks::ROWS;
-                blocks.push(self.commit(&transactions(&self.solo, &self.ledger, numbers, self.solo.header().time))?);
+                blocks.push(self.commit(&transactions(
+                    &self.test_chain,
+                    &self.ledger,
+                    numbers,
+                    self.test_chain.header().time,
+                ))?);
             }
             let share = self.save()? / LargeBlocks::BLOCKS_PER_SAVE;
             saving.add_wait(Some(share));
@@ -61,14 +66,14 @@ impl Alone {
         let mut rest = block;
         // Writes that need more work than one block may do take several, as they would in a network.
         while !rest.is_empty() {
-            let (left_out, block_took) = timed(|| self.solo.commit(rest));
+            let (left_out, block_took) = timed(|| self.test_chain.commit(rest));
             took += block_took;
             if let Some((_, why)) = left_out.iter().find(|(_, why)| *why != Inadmissible::BlockFull) {
                 return Err(AloneError::NotWritten(why.to_string()));
             }
             rest = &rest[rest.len() - left_out.len()..];
         }
-        let ending = self.solo.receipt(block[0].id()).map(|receipt| receipt.ending);
+        let ending = self.test_chain.receipt(block[0].id()).map(|receipt| receipt.ending);
         if ending != Some(Ending::Committed) {
             return Err(AloneError::NotWritten(format!("one ended as {ending:?}")));
         }
@@ -80,9 +85,9 @@ impl Alone {
 
     /// Returns how long the save took. A rejected write is cheap, so it also checks that every insert made its row.
     fn save(&self) -> Result<Duration, AloneError> {
-        let (saved, took) = timed(|| self.solo.database.save());
+        let (saved, took) = timed(|| self.test_chain.database.save());
         saved?;
-        match count(&self.solo, "entries") {
+        match count(&self.test_chain, "entries") {
             found if found == self.entries => Ok(took),
             found => Err(AloneError::NotWritten(format!("it holds {found} entries, and not {}", self.entries))),
         }
@@ -90,20 +95,25 @@ impl Alone {
 }
 
 /// The ledger's writes with these numbers, as if sent at `time`. Execution checks no signature, so none is made.
-pub fn transactions(solo: &Solo, ledger: &Ledger, numbers: Range<u64>, time: Timestamp) -> Vec<SignedTransaction> {
+pub fn transactions(
+    test_chain: &TestChain,
+    ledger: &Ledger,
+    numbers: Range<u64>,
+    time: Timestamp,
+) -> Vec<SignedTransaction> {
     static KEYS: LazyLock<Vec<PublicKey>> =
-        LazyLock::new(|| (0..MEMBERS as u8).map(|member| Solo::key(member).public()).collect());
-    let table = solo.catalogue().find("entries").expect("the load filled it").0;
+        LazyLock::new(|| (0..MEMBERS as u8).map(|member| TestChain::key(member).public()).collect());
+    let table = test_chain.catalogue().find("entries").expect("the load filled it").0;
     let transaction = |n| {
         let write = ledger.write(n);
         let statements = match write {
             Write::Insert(entry) => vec![Statement::Insert { table, rows: vec![entry.values()] }],
-            Write::Correct(_) => solo.statements(&write.sql()),
+            Write::Correct(_) => test_chain.statements(&write.sql()),
         };
         let signer = KEYS[write.entry().charity as usize];
         let expiry = time.after(Duration::from_secs(60));
         Transaction { signer, salt: u128::from(n).to_be_bytes(), expiry, reads: None, statements }
-            .signed_with(solo.network.id, |_| Signature([0; 64]))
+            .signed_with(test_chain.network.id, |_| Signature([0; 64]))
     };
     numbers.map(transaction).collect()
 }

@@ -23,7 +23,7 @@ use axum::{
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::sync::Arc;
-use troth_client::{Limits, Outcome, Phone, Servers};
+use troth_client::{LightClient, Limits, Outcome, Servers};
 use troth_model::{Ending, Network, PublicKey, SecretKey, Signature};
 
 use super::story::OWNER;
@@ -37,7 +37,7 @@ const BODY_BYTES_MAX: usize = 1 << 10;
 pub struct Levers {
     liar: Liar,
     /// The charity's own phone, which goes past the liar.
-    phone: Phone,
+    phone: LightClient,
     key: SecretKey,
 }
 
@@ -63,7 +63,7 @@ impl Levers {
     /// Also returns the network as the app is to see it, with the liar in the place of its server.
     pub async fn fit(sandbox: &Sandbox) -> Result<(Self, Network)> {
         let mut network = sandbox.network().clone();
-        let phone = Phone::new(&Servers::new(&network)?, Limits::default());
+        let phone = LightClient::new(&Servers::new(&network)?, Limits::default());
         let url = &mut network.servers[LYING_SERVER].url;
         let liar = Liar::start(LIES[0], url, openhand::catalogue(Rules::Safeguarded).into()).await?;
         liar.switch(None);

@@ -16,7 +16,7 @@ use troth_cli::{
     show,
     show::{Format, Sheet, Style},
 };
-use troth_client::{Fault, Limits, Outcome, Phone, Selected, Servers, Warrant};
+use troth_client::{Fault, LightClient, Limits, Outcome, Selected, Servers, Warrant};
 use troth_model::{Datum, Ending, Network, Period, Receipt, time};
 use troth_testkit::workload::Ledger;
 
@@ -42,7 +42,7 @@ struct Dupe {
     deed: &'static str,
     liar: Liar,
     server: usize,
-    phone: Phone,
+    phone: LightClient,
 }
 
 pub fn open(ledger: &Ledger, servers: usize) {
@@ -188,10 +188,10 @@ impl<'a> Story<'a> {
     }
 
     /// All share one memory. A phone that had not seen the late bill's block could rightly accept the block before.
-    fn phone(&self, network: &Network) -> Result<Phone> {
+    fn phone(&self, network: &Network) -> Result<LightClient> {
         // On a slow machine, an ordinary phone might have its answer from a second server before the liar had spoken.
         let limits = Limits { patience: Duration::from_secs(10), ..Limits::default() };
-        Ok(Phone::new(&Servers::new(network)?, limits).with_home(&self.sandbox.dir().join("phone"))?)
+        Ok(LightClient::new(&Servers::new(network)?, limits).with_home(&self.sandbox.dir().join("phone"))?)
     }
 }
 

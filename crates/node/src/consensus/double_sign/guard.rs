@@ -22,13 +22,13 @@ use rand::CryptoRng;
 use std::{fmt, sync::Arc};
 
 #[derive(Clone)]
-pub struct Gated {
+pub struct GuardedScheme {
     keys: Keys,
     silent_through: u64,
     may_sign: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
-impl Gated {
+impl GuardedScheme {
     /// It is shut, and only verifies.
     pub fn new(keys: Keys) -> Self {
         Self { keys, silent_through: u64::MAX, may_sign: None }
@@ -44,13 +44,13 @@ impl Gated {
     }
 }
 
-impl fmt::Debug for Gated {
+impl fmt::Debug for GuardedScheme {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.debug_struct("Gated").field("silent_through", &self.silent_through).finish_non_exhaustive()
     }
 }
 
-impl Scheme for Gated {
+impl Scheme for GuardedScheme {
     type Signature = <Keys as Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
@@ -100,7 +100,7 @@ impl Scheme for Gated {
         &self,
         random: &mut R,
         subject: Subject<'_, D>,
-        pending: I,
+        mempool: I,
         verified: J,
         strategy: &impl Strategy,
     ) -> Result<Self::Certificate, Verification<Self>>
@@ -110,7 +110,7 @@ impl Scheme for Gated {
     {
         let verified: Vec<Attestation<Keys>> = verified.into_iter().cloned().map(retag).collect();
         self.keys
-            .optimistic_assemble(random, subject, pending.into_iter().map(retag), &verified, strategy)
+            .optimistic_assemble(random, subject, mempool.into_iter().map(retag), &verified, strategy)
             .map_err(retag_all)
     }
 
@@ -127,7 +127,7 @@ impl Scheme for Gated {
     }
 }
 
-impl Verifier for Gated {
+impl Verifier for GuardedScheme {
     type Subject<'a, D: Digest> = Subject<'a, D>;
     type Faults = N3f1;
     type PublicKey = <Keys as Verifier>::PublicKey;
@@ -164,6 +164,6 @@ fn retag<A: Scheme, B: Scheme<Signature = A::Signature>>(attestation: Attestatio
     Attestation { signer: attestation.signer, signature: attestation.signature }
 }
 
-fn retag_all(verification: Verification<Keys>) -> Verification<Gated> {
+fn retag_all(verification: Verification<Keys>) -> Verification<GuardedScheme> {
     Verification::new(verification.verified.into_iter().map(retag).collect(), verification.invalid)
 }

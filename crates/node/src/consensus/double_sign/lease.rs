@@ -32,7 +32,7 @@ use super::{
     takeovers::Takeovers,
     vote_tracker::{Certificate, Vote},
 };
-use crate::{PeerKey, Runtime, consensus::Seat};
+use crate::{PeerKey, Runtime, consensus::ConsensusContext};
 
 /// How long a message waits for the grants that come unasked.
 const ASK_AFTER: Duration = Duration::from_millis(100);
@@ -172,10 +172,14 @@ pub fn grant(certified_view: u64, takeovers: &Takeovers, peer: Participant, nonc
 }
 
 /// Sends every peer a grant whenever this server has a newer certificate. It never returns.
-pub async fn keep_granting(seat: &Seat, takeovers: &Takeovers, mut to_peers: impl Sender<PublicKey = PeerKey>) {
-    let mut view = seat.witness.certified_view();
+pub async fn keep_granting(
+    seat: &ConsensusContext,
+    takeovers: &Takeovers,
+    mut to_peers: impl Sender<PublicKey = PeerKey>,
+) {
+    let mut view = seat.vote_tracker.certified_view();
     loop {
-        view = seat.witness.until_certified_after(view).await;
+        view = seat.vote_tracker.until_certified_after(view).await;
         for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
             to_peers.send(Recipients::One(peer.clone()), grant(view, takeovers, Participant::new(number), None), true);
         }
@@ -290,8 +294,9 @@ mod tests {
         }
     }
 
-    fn seat(seed: u8) -> Seat {
-        Seat::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default()).unwrap()
+    fn seat(seed: u8) -> ConsensusContext {
+        ConsensusContext::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default())
+            .unwrap()
     }
 
     fn message(carrying: Carrying, view: u64) -> Received<PeerKey> {

@@ -1,7 +1,7 @@
 //! What a server does at every start, before its engine runs: it asks its peers how the chain stands, and follows it.
 //!
 //! The block log takes their certificates as it would the engine's, so blocks are fetched and executed while nothing
-//! can be signed. The [`Inquiry`] says when that has gone far enough.
+//! can be signed. The [`RejoinCheck`] says when that has gone far enough.
 
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::Viewable;
@@ -18,14 +18,14 @@ use super::{
     fence::Fence,
     lease,
     lease::Lease,
-    rejoin_check::{Decision, Inquiry},
+    rejoin_check::{Decision, RejoinCheck},
     seconding::{EXPLAIN_EVERY, Seconds},
     takeovers::{Takeover, TakeoverKey, Takeovers},
-    vote_tracker::{Nullify, Testimony, Witness},
+    vote_tracker::{LastVotes, Nullify, VoteTracker},
 };
 use crate::{
     Context, Engine, Machine, PeerKey, Runtime, Service,
-    consensus::{Log, Scheme, Seat},
+    consensus::{ConsensusContext, Log, Scheme},
     ordering::Orderer,
 };
 
@@ -40,7 +40,7 @@ pub enum Message {
     /// A number that the asker drew as it started.
     Question(u64),
     /// That number, a testimony, whether the witness votes, and the asker's highest takeover that it has saved.
-    Answer(u64, Box<Testimony>, bool, Option<Takeover>),
+    Answer(u64, Box<LastVotes>, bool, Option<Takeover>),
     /// See [`super::seconding`]. Its number is 0.
     Second(Nullify),
     /// See [`super::takeovers`]. Its number is 0.
@@ -57,8 +57,8 @@ impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
             Self::Question(start) => (start, 0u8).encode().into(),
-            Self::Answer(start, testimony, is_voting, held) => {
-                (start, 1u8, *testimony, is_voting, held).encode().into()
+            Self::Answer(start, last_votes, is_voting, held) => {
+                (start, 1u8, *last_votes, is_voting, held).encode().into()
             }
             Self::Takeover(takeover) => (0u64, 3u8, takeover).encode().into(),
             Self::Reminder(own, held) => (0u64, 4u8, own, held).encode().into(),
@@ -88,17 +88,22 @@ impl Message {
             return all.ok().map(|(view, _, nonce, held)| Self::Grant(view, nonce, held));
         }
         let config = ((), ((limit, limit, limit, ()), (), ((), ())));
-        match <(u64, Option<(Testimony, bool, Option<Takeover>)>)>::decode_cfg(bytes, &config).ok()? {
+        match <(u64, Option<(LastVotes, bool, Option<Takeover>)>)>::decode_cfg(bytes, &config).ok()? {
             (start, None) => Some(Self::Question(start)),
-            (start, Some((testimony, is_voting, held))) => {
-                Some(Self::Answer(start, Box::new(testimony), is_voting, held))
+            (start, Some((last_votes, is_voting, held))) => {
+                Some(Self::Answer(start, Box::new(last_votes), is_voting, held))
             }
         }
     }
 }
 
 /// Tells each peer of this server's takeover, in case it has missed or lost that, and shows it its own.
-pub fn remind(seat: &Seat, known: Option<u64>, takeovers: &Takeovers, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
+pub fn remind(
+    seat: &ConsensusContext,
+    known: Option<u64>,
+    takeovers: &Takeovers,
+    to_peers: &mut impl Sender<PublicKey = PeerKey>,
+) {
     let own = known.map(|view| seat.takeover_key.announce(view));
     for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
         let held = takeovers.saved(Participant::new(number));
@@ -112,7 +117,7 @@ pub struct Rejoin {
     pub scheme: Scheme,
     pub takeover_key: TakeoverKey,
     /// It has read all that the disk holds.
-    pub witness: Witness,
+    pub vote_tracker: VoteTracker,
     pub log: Log,
     pub orderer: Orderer,
     pub service: Service,
@@ -127,13 +132,13 @@ impl Rejoin {
         self,
         mut runtime: Context<impl Engine, impl Machine>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
-        inquiry: Inquiry,
+        rejoin_check: RejoinCheck,
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
-        let mut recalled = inquiry.finalized().cloned();
-        let knows_of_a_chain = inquiry.knows_of_a_chain(runtime.named_vote());
-        let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
+        let mut recalled = rejoin_check.finalized().cloned();
+        let knows_of_a_chain = rejoin_check.knows_of_a_chain(runtime.named_vote());
+        let (mut asking, mut next_question) = (Some((rejoin_check, decide)), runtime.current());
         let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
         let (mut last_executed, mut stuck_since) = (0, runtime.current());
@@ -142,26 +147,26 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
-                    if let Some((inquiry, _)) = &mut asking && fence.is_open() && let Some(takeover) = inquiry.takeover() {
+                    if let Some((rejoin_check, _)) = &mut asking && fence.is_open() && let Some(takeover) = rejoin_check.takeover() {
                         if !runtime.record_takeover(takeover.0) {
                             return;
                         }
-                        if inquiry.is_announcing() {
+                        if rejoin_check.is_announcing() {
                             to_peers.send(Recipients::All, Message::Takeover(takeover).encode(), true);
                         }
                     }
-                    if let Some((inquiry, _)) = &mut asking && inquiry.begins_again() {
+                    if let Some((rejoin_check, _)) = &mut asking && rejoin_check.begins_again() {
                         this_start = runtime.random();
                     }
-                    match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.logged_view(), executed)) {
-                        Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.
+                    match asking.take_if(|(rejoin_check, _)| rejoin_check.is_over(now, self.orderer.logged_view(), executed)) {
+                        Some((rejoin_check, decide)) => drop(decide.send(rejoin_check.decide())), // The server may be stopping.
                         None => drop(to_peers.send(Recipients::All, Message::Question(this_start).encode(), true)),
                     }
-                    if let Some((inquiry, _)) = asking.as_ref().filter(|_| now >= next_explanation) {
-                        inquiry.explain_wait();
+                    if let Some((rejoin_check, _)) = asking.as_ref().filter(|_| now >= next_explanation) {
+                        rejoin_check.explain_wait();
                         next_explanation = now + EXPLAIN_EVERY;
                     }
-                    let awaited = asking.as_ref().and_then(|(inquiry, _)| inquiry.awaited_block(now, executed));
+                    let awaited = asking.as_ref().and_then(|(rejoin_check, _)| rejoin_check.awaited_block(now, executed));
                     if awaited.is_none() || executed != last_executed {
                         (last_executed, stuck_since) = (executed, now);
                     } else if now >= stuck_since + BLOCK_PATIENCE {
@@ -186,39 +191,39 @@ impl Rejoin {
                     // These come first, so that the testimony reaches as far as any vote that this server has lost, and
                     // any grant that it sent before it saved that takeover.
                     let held = self.takeovers.saved(number);
-                    let is_voting = self.witness.certified_view() >= self.service.silent_through();
-                    let mut testimony = Box::new(self.witness.testify(number));
+                    let is_voting = self.vote_tracker.certified_view() >= self.service.silent_through();
+                    let mut last_votes = Box::new(self.vote_tracker.last_votes_of(number));
                     // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
-                    let known = [&recalled, &testimony.1].into_iter().flatten();
-                    testimony.1 = known.max_by_key(|finalization| finalization.view()).cloned();
-                    if knows_of_a_chain && testimony.0.is_none() && testimony.1.is_none() {
+                    let known = [&recalled, &last_votes.1].into_iter().flatten();
+                    last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
+                    if knows_of_a_chain && last_votes.0.is_none() && last_votes.1.is_none() {
                         // It has lost its certificates, and to show none would say that the network is new.
                         continue;
                     }
                     // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
                     if held == self.takeovers.saved(number) {
-                        let answer = Message::Answer(start, testimony, is_voting, held);
+                        let answer = Message::Answer(start, last_votes, is_voting, held);
                         to_peers.send(Recipients::One(peer), answer.encode(), true);
                     }
                 }
-                (Some(Message::Answer(start, testimony, is_voting, held)), Some((inquiry, _)))
+                (Some(Message::Answer(start, last_votes, is_voting, held)), Some((rejoin_check, _)))
                     if start == this_start =>
                 {
-                    if inquiry.hear_takeover(number, held) {
+                    if rejoin_check.hear_takeover(number, held) {
                         if !runtime.record_doubt() {
                             return;
                         }
-                        self.service.note_restore(inquiry.restore());
+                        self.service.note_restore(rejoin_check.restore());
                     }
-                    let certified_view = testimony.0.as_ref().map_or(0, |highest| highest.view().get());
-                    inquiry.hear(number, *testimony, is_voting, &mut runtime);
+                    let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
+                    rejoin_check.hear(number, *last_votes, is_voting, &mut runtime);
                     self.lease.hear(number, certified_view, None);
-                    recalled = inquiry.finalized().cloned();
+                    recalled = rejoin_check.finalized().cloned();
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
                     let has_room = self.orderer.logged_view() >= followed_view || runtime.current() >= follow_anyway_at;
                     if let Some(newest) =
-                        inquiry.finalized().filter(|newest| has_room && newest.view().get() > followed_view)
+                        rejoin_check.finalized().filter(|newest| has_room && newest.view().get() > followed_view)
                     {
                         (followed_view, follow_anyway_at) = (newest.view().get(), runtime.current() + FOLLOW_PATIENCE);
                         self.log.follow(newest.clone());
@@ -233,7 +238,7 @@ impl Rejoin {
                     }
                 }
                 (Some(Message::Renewal(nonce)), _) => {
-                    let grant = lease::grant(self.witness.certified_view(), &self.takeovers, number, Some(nonce));
+                    let grant = lease::grant(self.vote_tracker.certified_view(), &self.takeovers, number, Some(nonce));
                     to_peers.send(Recipients::One(peer), grant, true);
                 }
                 (Some(Message::Grant(view, nonce, held)), None) => {

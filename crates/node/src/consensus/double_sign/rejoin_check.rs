@@ -37,11 +37,11 @@ use super::{
     seconding::WholePeers,
     takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
     vote_record::VoteRecord,
-    vote_tracker::{Finalization, Signed, Step, Testimony, Vote, Witness},
+    vote_tracker::{Finalization, LastVotes, Signed, Step, Vote, VoteTracker},
 };
 use crate::{
     Runtime,
-    consensus::{EMPTY_VIEWS, Scheme, Seat, VIEWS_KEPT},
+    consensus::{ConsensusContext, EMPTY_VIEWS, Scheme, VIEWS_KEPT},
     settings::millis,
 };
 
@@ -52,7 +52,7 @@ const LAG_VIEWS_MAX: u64 = 4;
 /// How long a second history waits for a peer that has not answered, whose backup may be the newest.
 const LATE_PEER_WAIT: Duration = Duration::from_secs(30);
 
-pub struct Inquiry {
+pub struct RejoinCheck {
     scheme: Scheme,
     me: Participant,
     faults: usize,
@@ -114,18 +114,18 @@ struct Answer {
     is_voting: bool,
 }
 
-impl Inquiry {
+impl RejoinCheck {
     /// `journal` has read this server's journal, and nothing else.
     pub fn new(
-        seat: &Seat,
-        journal: &Witness,
+        seat: &ConsensusContext,
+        journal: &VoteTracker,
         record: VoteRecord,
         takeover: Option<u64>,
         whole_peers: WholePeers,
         now: SystemTime,
     ) -> Self {
         let me = Participant::new(seat.number.into());
-        let (highest, finalized, _, vote) = journal.testify(me);
+        let (highest, finalized, _, vote) = journal.last_votes_of(me);
         let disk = Remembered {
             record,
             takeover,
@@ -204,9 +204,9 @@ impl Inquiry {
         self.finalized.as_ref()
     }
 
-    pub fn hear(&mut self, peer: Participant, testimony: Testimony, is_voting: bool, runtime: &mut impl Runtime) {
+    pub fn hear(&mut self, peer: Participant, last_votes: LastVotes, is_voting: bool, runtime: &mut impl Runtime) {
         let (before, time) = (self.highest_view, runtime.current());
-        self.weigh(testimony, runtime);
+        self.weigh(last_votes, runtime);
         let is_first = self.answers.insert(peer, Answer { time, is_voting }).is_none();
         let is_new_voter = is_voting && self.voters.insert(peer);
         if is_first || is_new_voter && self.is_in_doubt() {
@@ -302,7 +302,7 @@ impl Inquiry {
     }
 
     /// Only signatures count, so a liar can keep nobody waiting for longer than the truth would.
-    fn weigh(&mut self, (highest, finalized, signed, vote): Testimony, random: &mut impl Runtime) {
+    fn weigh(&mut self, (highest, finalized, signed, vote): LastVotes, random: &mut impl Runtime) {
         let scheme = &self.scheme;
         let is_newer = |newest: &Finalization| newest.view().get() > view_of(self.finalized.as_ref());
         if let Some(newest) = finalized.filter(is_newer).filter(|newest| newest.verify(random, scheme, &Sequential)) {

@@ -24,11 +24,11 @@ use std::{collections::BTreeMap, future, sync::Arc, time::Duration};
 
 use super::{
     rejoin::Message,
-    vote_tracker::{Certificate, Nullify, Signed, Step, Vote, Witness},
+    vote_tracker::{Certificate, Nullify, Signed, Step, Vote, VoteTracker},
 };
 use crate::{
     Context, Engine, Machine, PeerKey, Runtime,
-    consensus::{Scheme, Seat},
+    consensus::{ConsensusContext, Scheme},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -79,19 +79,19 @@ pub struct Seconding {
     quorum: usize,
     whole_peers: WholePeers,
     silent_through: u64,
-    witness: Witness,
+    vote_tracker: VoteTracker,
     seconds: Seconds,
 }
 
 impl Seconding {
-    pub fn new(seat: &Seat, whole_peers: WholePeers, silent_through: u64, seconds: Seconds) -> Self {
+    pub fn new(seat: &ConsensusContext, whole_peers: WholePeers, silent_through: u64, seconds: Seconds) -> Self {
         Self {
             scheme: seat.scheme.clone().open_above(0),
             me: Participant::new(seat.number.into()),
             quorum: seat.scheme.participants().len() - seat.faults,
             whole_peers,
             silent_through,
-            witness: seat.witness.clone(),
+            vote_tracker: seat.vote_tracker.clone(),
             seconds,
         }
     }
@@ -106,7 +106,7 @@ impl Seconding {
         let (mut reached, mut next_explanation) = (Step::default(), runtime.current() + EXPLAIN_EVERY);
         while reached < end_of(self.silent_through) {
             runtime.sleep(LOOK_EVERY).await;
-            let (highest, ..) = self.witness.testify(self.me);
+            let (highest, ..) = self.vote_tracker.last_votes_of(self.me);
             let step = highest.as_ref().map(Signed::step).unwrap_or_default();
             if std::mem::replace(&mut reached, step) != step {
                 next_explanation = runtime.current() + EXPLAIN_EVERY;
@@ -141,7 +141,7 @@ impl Seconding {
 
     /// Those that the peers' engines have cast. The engine reports a vote only if it came from its signer.
     fn votes_to_give_up(&self, view: u64, random: &mut impl Runtime) -> BTreeMap<Participant, Nullify> {
-        let votes = self.witness.votes().into_iter().filter_map(|vote| match vote {
+        let votes = self.vote_tracker.votes().into_iter().filter_map(|vote| match vote {
             Vote::Nullify(vote) if vote.signer() != self.me && self.is_genuine(&vote, view, random) => Some(vote),
             _ => None,
         });
@@ -150,7 +150,7 @@ impl Seconding {
 
     /// Returns `None` if its journal has, or may have, a vote to finalise that round.
     fn second(&self, view: u64) -> Option<Nullify> {
-        let is_free = match self.witness.testify(self.me).3 {
+        let is_free = match self.vote_tracker.last_votes_of(self.me).3 {
             Some(Vote::Nullify(last)) => last.view().get() <= view,
             Some(last) => last.step() < end_of(view),
             None => true,

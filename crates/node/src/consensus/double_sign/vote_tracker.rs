@@ -23,10 +23,10 @@ pub type Vote = types::Vote<Scheme, Digest>;
 pub type Nullify = types::Nullify<Scheme>;
 pub type Finalization = types::Finalization<Scheme, Digest>;
 /// The highest certificate; the highest that makes a block final; the highest that one server signed; and its highest vote.
-pub type Testimony = (Option<Certificate>, Option<Finalization>, Option<Certificate>, Option<Vote>);
+pub type LastVotes = (Option<Certificate>, Option<Finalization>, Option<Certificate>, Option<Vote>);
 
 #[derive(Clone, Default)]
-pub struct Witness(Arc<Mutex<Seen>>, Arc<Notify>);
+pub struct VoteTracker(Arc<Mutex<Seen>>, Arc<Notify>);
 
 #[derive(Default)]
 struct Seen {
@@ -50,7 +50,7 @@ pub trait Signed: Clone {
     fn signers(&self) -> Vec<Participant>;
 }
 
-impl Witness {
+impl VoteTracker {
     /// Reads the engine's journal as the engine will, which must not have started yet.
     pub async fn read_journal(
         &self,
@@ -84,7 +84,7 @@ impl Witness {
         Ok(())
     }
 
-    pub fn testify(&self, about: Participant) -> Testimony {
+    pub fn last_votes_of(&self, about: Participant) -> LastVotes {
         let seen = self.0.lock();
         let (signed, vote) = (seen.signed_by.get(&about).cloned(), seen.voted_by.get(&about).cloned());
         (seen.highest.clone(), seen.finalized.clone(), signed, vote)
@@ -140,7 +140,7 @@ impl Witness {
     }
 }
 
-impl Reporter for Witness {
+impl Reporter for VoteTracker {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {

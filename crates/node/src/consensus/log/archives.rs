@@ -12,7 +12,7 @@ use troth_model::Height;
 use crate::{
     Error,
     block::Block,
-    consensus::{Scheme, Seat, double_sign::vote_tracker::Finalization},
+    consensus::{ConsensusContext, Scheme, double_sign::vote_tracker::Finalization},
 };
 
 pub struct Archives<E: Context> {
@@ -23,14 +23,14 @@ pub struct Archives<E: Context> {
 impl<E: Context> Archives<E> {
     /// The name under which `seat` reads this folder of any server's log, if it holds final blocks or their finalizations.
     /// The folders that say how much of those was synced are left out, since a copy may have caught them at a later moment.
-    pub fn folder_for(seat: &Seat, folder: &str) -> Option<String> {
+    pub fn folder_for(seat: &ConsensusContext, folder: &str) -> Option<String> {
         let (_, name) = folder.strip_prefix("server-")?.split_once('-')?;
         let is_archive = ["blocks-keys", "blocks-values", "certificates-keys", "certificates-values"].contains(&name);
         is_archive.then(|| seat.partition(name))
     }
 
     /// This cuts off whatever is torn.
-    pub async fn open(runtime: &E, seat: &Seat) -> Result<Self, Error> {
+    pub async fn open(runtime: &E, seat: &ConsensusContext) -> Result<Self, Error> {
         let config = super::archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(failed)?;
         let config = super::archive(seat, "blocks", seat.chain.clone());

@@ -1,4 +1,4 @@
-//! Lets the log deliver [`UNSAVED_BLOCKS_MAX`] blocks ahead of the saver, though the library is allowed only a few.
+//! Lets the log deliver [`UNSAVED_BLOCKS_MAX`] blocks ahead of the checkpointer, though the library is allowed only a few.
 //!
 //! The library keeps twice as many undelivered blocks in memory as it may deliver unacknowledged, whatever their size. So
 //! that number is small, and blocks are acknowledged to it before they are executed. That is safe, since the log delivers

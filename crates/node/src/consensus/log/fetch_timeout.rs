@@ -20,7 +20,7 @@ use std::{
 };
 
 use super::hedged_fetch::{REPLY, REQUEST};
-use crate::{PeerKey, consensus::pacemaker::timeouts::PERCENT_MAX, runtime::Stretch};
+use crate::{PeerKey, consensus::pacemaker::timeouts::PERCENT_MAX, runtime::Dilation};
 
 const REPLIES_PER_TIMEOUT: u32 = 2;
 /// A reply that spans a suspension of this process counts as only this many timeouts.
@@ -37,11 +37,11 @@ const HEAD_BYTES: usize = 9;
 pub struct Timed<T> {
     network: T,
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
-    stretch: Stretch,
-    times: Arc<Mutex<FetchTimes>>,
+    dilation: Dilation,
+    times: Arc<Mutex<FetchTimeout>>,
 }
 
-struct FetchTimes {
+struct FetchTimeout {
     /// The shortest that the timeout gets.
     timeout: Duration,
     faults: usize,
@@ -60,13 +60,13 @@ struct Request {
 /// `clock` must not be stretched. `stretch` is that of the clock by which the log times its fetches.
 pub fn time_fetches<S, R>(
     clock: impl Clock,
-    stretch: Stretch,
+    dilation: Dilation,
     timeout: Duration,
     faults: usize,
     (sender, receiver): (S, R),
 ) -> (Timed<S>, Timed<R>) {
-    let times = Arc::new(FetchTimes::new(timeout, faults).into());
-    let sender = Timed { network: sender, clock: Arc::new(move || clock.current()), stretch, times };
+    let times = Arc::new(FetchTimeout::new(timeout, faults).into());
+    let sender = Timed { network: sender, clock: Arc::new(move || clock.current()), dilation, times };
     let receiver = sender.around(receiver);
     (sender, receiver)
 }
@@ -76,16 +76,16 @@ fn id_and_tag(message: &[u8]) -> Option<(u64, u8)> {
     Some((u64::from_be_bytes(id), tag))
 }
 
-impl FetchTimes {
+impl FetchTimeout {
     fn new(timeout: Duration, faults: usize) -> Self {
         Self { timeout, faults, unanswered: VecDeque::new(), latest: BTreeMap::new() }
     }
 
-    fn note_request(&mut self, id: u64, peer: PeerKey, now: SystemTime, stretch: &Stretch) {
+    fn note_request(&mut self, id: u64, peer: PeerKey, now: SystemTime, dilation: &Dilation) {
         if self.unanswered.len() == UNANSWERED_MAX {
             self.unanswered.pop_front();
         }
-        let counted_max = stretch.lengthen(self.timeout) * TIMEOUTS_PER_REPLY_MAX;
+        let counted_max = dilation.lengthen(self.timeout) * TIMEOUTS_PER_REPLY_MAX;
         self.unanswered.push_back(Request { id, peer, sent: now, counted_max });
     }
 
@@ -105,19 +105,19 @@ impl FetchTimes {
         self.latest.retain(|_, (_, forgotten)| now < *forgotten);
         let mut times = Vec::from_iter(self.latest.values().map(|(took, _)| *took));
         times.sort_unstable();
-        let wanted = times.into_iter().nth_back(self.faults).unwrap_or_default() * REPLIES_PER_TIMEOUT * Stretch::NONE;
-        (wanted.div_duration_f64(self.timeout) as u32).clamp(Stretch::NONE, PERCENT_MAX)
+        let wanted = times.into_iter().nth_back(self.faults).unwrap_or_default() * REPLIES_PER_TIMEOUT * Dilation::NONE;
+        (wanted.div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX)
     }
 }
 
 impl<T> Timed<T> {
     fn around<U>(&self, network: U) -> Timed<U> {
-        Timed { network, clock: self.clock.clone(), stretch: self.stretch.clone(), times: self.times.clone() }
+        Timed { network, clock: self.clock.clone(), dilation: self.dilation.clone(), times: self.times.clone() }
     }
 
-    fn update_stretch(&self) {
+    fn update_dilation(&self) {
         let percent = self.times.lock().percent((self.clock)());
-        self.stretch.set_least(percent, &*self.clock);
+        self.dilation.set_least(percent, &*self.clock);
     }
 }
 
@@ -126,9 +126,9 @@ impl<S: LimitedSender<PublicKey = PeerKey>> LimitedSender for Timed<S> {
     type Checked<'a> = Timed<S::Checked<'a>>;
 
     fn check(&mut self, recipients: Recipients<PeerKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        self.update_stretch();
-        let Timed { clock, stretch, times, .. } = self.around(());
-        Ok(Timed { network: self.network.check(recipients)?, clock, stretch, times })
+        self.update_dilation();
+        let Timed { clock, dilation, times, .. } = self.around(());
+        Ok(Timed { network: self.network.check(recipients)?, clock, dilation, times })
     }
 }
 
@@ -145,7 +145,7 @@ impl<S: CheckedSender<PublicKey = PeerKey>> CheckedSender for Timed<S> {
         let outcome = self.network.send(message, priority);
         if let Some((id, REQUEST)) = head.filter(|_| outcome.accepted()) {
             for peer in peers {
-                self.times.lock().note_request(id, peer, (self.clock)(), &self.stretch);
+                self.times.lock().note_request(id, peer, (self.clock)(), &self.dilation);
             }
         }
         outcome
@@ -161,7 +161,7 @@ impl<R: Receiver<PublicKey = PeerKey>> Receiver for Timed<R> {
         if let Some((id, tag)) = id_and_tag(bytes.as_ref()).filter(|&(_, tag)| tag != REQUEST) {
             self.times.lock().note_reply(id, &peer, tag == REPLY, (self.clock)());
         }
-        self.update_stretch();
+        self.update_dilation();
         Ok((peer, bytes))
     }
 
@@ -184,9 +184,9 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     /// Asks each of `peers` at `now`, gets all their blocks after `took`, and returns the percentage then.
-    fn fetch(times: &mut FetchTimes, now: &mut SystemTime, peers: &[u64], took: Duration) -> u32 {
+    fn fetch(times: &mut FetchTimeout, now: &mut SystemTime, peers: &[u64], took: Duration) -> u32 {
         let peers = Vec::from_iter(peers.iter().map(|&seed| PrivateKey::from_seed(seed).public_key()));
-        peers.iter().for_each(|peer| times.note_request(7, peer.clone(), *now, &Stretch::default()));
+        peers.iter().for_each(|peer| times.note_request(7, peer.clone(), *now, &Dilation::default()));
         *now += took;
         peers.iter().for_each(|peer| times.note_reply(7, peer, true, *now));
         times.percent(*now)
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn three_faulty_peers_can_neither_raise_the_timeout_nor_hold_it_down_nor_keep_it_long() {
-        let (times, now) = (&mut FetchTimes::new(2 * SECOND, 3), &mut (SystemTime::UNIX_EPOCH + SECOND));
+        let (times, now) = (&mut FetchTimeout::new(2 * SECOND, 3), &mut (SystemTime::UNIX_EPOCH + SECOND));
         for _ in 0..10 {
             assert_eq!(fetch(times, now, &[1, 2, 3], 7 * SECOND), 100);
         }
@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn a_suspension_counts_for_little_and_quick_replies_undo_it() {
-        let (times, now) = (&mut FetchTimes::new(2 * SECOND, 1), &mut (SystemTime::UNIX_EPOCH + SECOND));
+        let (times, now) = (&mut FetchTimeout::new(2 * SECOND, 1), &mut (SystemTime::UNIX_EPOCH + SECOND));
         assert_eq!(fetch(times, now, &[1, 2, 3], 3600 * SECOND), 800);
         assert_eq!(fetch(times, now, &[1, 2], SECOND / 10), 100);
     }

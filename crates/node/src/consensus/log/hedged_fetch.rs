@@ -32,10 +32,10 @@ use crate::{
     PeerKey,
     block::Block,
     consensus::{
-        Scheme, Seat,
+        ConsensusContext, Scheme,
         double_sign::vote_tracker::{Certificate, Signed},
     },
-    relay::Shelf,
+    relay::ProposalBuffer,
     settings::millis,
 };
 
@@ -58,14 +58,14 @@ type Asked = Arc<Mutex<BTreeMap<PeerKey, (u64, mpsc::UnboundedSender<IoBuf>)>>>;
 #[derive(Clone)]
 pub struct HedgeWatch {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
-    shelf: Shelf,
+    proposal_buffer: ProposalBuffer,
     lacks: mpsc::Sender<Lack>,
 }
 
 pub struct Hedge<C> {
     clock: Arc<C>,
-    seat: Seat,
-    shelf: Shelf,
+    seat: ConsensusContext,
+    proposal_buffer: ProposalBuffer,
     lacks: mpsc::Receiver<Lack>,
     asked: Asked,
 }
@@ -78,10 +78,21 @@ pub struct HedgeReceiver<R> {
 }
 
 /// `clock` is the stretched one.
-pub fn hedge<C: Clock, R>(clock: C, seat: &Seat, shelf: Shelf, network: R) -> (HedgeWatch, Hedge<C>, HedgeReceiver<R>) {
+pub fn hedge<C: Clock, R>(
+    clock: C,
+    seat: &ConsensusContext,
+    proposal_buffer: ProposalBuffer,
+    network: R,
+) -> (HedgeWatch, Hedge<C>, HedgeReceiver<R>) {
     let (clock, asked, (sender, lacks)) = (Arc::new(clock), Asked::default(), mpsc::channel(QUEUED_MAX));
-    let hedge = Hedge { clock: clock.clone(), seat: seat.clone(), shelf: shelf.clone(), lacks, asked: asked.clone() };
-    let watch = HedgeWatch { clock: Arc::new(move || clock.current()), shelf, lacks: sender };
+    let hedge = Hedge {
+        clock: clock.clone(),
+        seat: seat.clone(),
+        proposal_buffer: proposal_buffer.clone(),
+        lacks,
+        asked: asked.clone(),
+    };
+    let watch = HedgeWatch { clock: Arc::new(move || clock.current()), proposal_buffer, lacks: sender };
     (watch, hedge, HedgeReceiver { network, asked })
 }
 
@@ -108,7 +119,7 @@ impl<C: Clock> Hedge<C> {
     }
 
     async fn fetch(&self, notarization: Notarization<Scheme, Digest>, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
-        let Seat { chain, number, faults, .. } = &self.seat;
+        let ConsensusContext { chain, number, faults, .. } = &self.seat;
         let (view, digest, own) = (notarization.view().get(), notarization.proposal.payload, usize::from(*number));
         let mut voters = Vec::from_iter(Certificate::Notarization(notarization).signers().into_iter().map(usize::from));
         voters.retain(|&voter| voter != own && voter != chain.leader_number(view));
@@ -125,7 +136,7 @@ impl<C: Clock> Hedge<C> {
         while let Some(reply) = replies.recv().await {
             let Ok((_, REPLY, bytes)) = <(u64, u8, Bytes)>::decode_cfg(reply, &((), (), (..).into())) else { continue };
             if let Some(block) = Block::decode_cfg(bytes, chain).ok().filter(|block| block.digest() == digest) {
-                return self.shelf.put(chain.leader(view).clone(), block.digested());
+                return self.proposal_buffer.put(chain.leader(view).clone(), block.digested());
             }
         }
     }
@@ -136,7 +147,7 @@ impl Reporter for HedgeWatch {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         if let Activity::Notarization(notarization) = activity
-            && !self.shelf.has(notarization.proposal.payload)
+            && !self.proposal_buffer.has(notarization.proposal.payload)
         {
             let _ = self.lacks.try_send((notarization, (self.clock)())); // The block log fetches it in any case.
         }

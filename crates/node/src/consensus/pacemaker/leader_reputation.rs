@@ -24,7 +24,7 @@ const LOST_ROUNDS_TO_PASS_OVER: u64 = 2;
 const TURNS_PER_TRIAL: u64 = 4;
 
 #[derive(Clone)]
-pub struct LeaderWatch {
+pub struct LeaderReputation {
     chain: Chain,
     faults: usize,
     seen: Arc<Mutex<Seen>>,
@@ -36,7 +36,7 @@ struct Seen {
     equivocators: BTreeSet<usize>,
 }
 
-impl LeaderWatch {
+impl LeaderReputation {
     pub fn new(chain: Chain, faults: usize) -> Self {
         let seen = Seen { streaks: vec![(0, 0); chain.servers.len()], equivocators: BTreeSet::new() };
         Self { chain, faults, seen: Arc::new(seen.into()) }
@@ -73,7 +73,7 @@ impl LeaderWatch {
     }
 }
 
-impl Reporter for LeaderWatch {
+impl Reporter for LeaderReputation {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
@@ -97,14 +97,14 @@ impl Reporter for LeaderWatch {
 
 #[test]
 fn a_leader_is_named_ever_more_rarely_until_it_makes_a_block() {
-    let watch = LeaderWatch::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1);
+    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1);
     let named = (1..100).filter_map(|view| Some((view, watch.note_round(view, view % 4 == 1 && view != 41)?)));
     assert_eq!(Vec::from_iter(named), [(13, 4), (29, 8), (57, 4), (73, 8)]);
 }
 
 #[test]
 fn up_to_f_leaders_that_keep_losing_are_passed_over_but_for_their_trials() {
-    let watch = LeaderWatch::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1);
+    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1);
     let passed_over = || Vec::from_iter((16..32).filter(|&view| watch.passes_over(view)));
     let note = |rounds: &[(u64, bool)]| rounds.iter().for_each(|&(view, is_lost)| _ = watch.note_round(view, is_lost));
     note(&[(1, true), (2, true)]);

@@ -7,16 +7,16 @@ use commonware_consensus::{Automaton, CertifiableAutomaton, Handoff, types::Roun
 use commonware_cryptography::blake3::Digest;
 use commonware_utils::channel::oneshot::{self, Receiver};
 
-use super::leader_reputation::LeaderWatch;
+use super::leader_reputation::LeaderReputation;
 use crate::{block::Slot, consensus::EMPTY_VIEWS};
 
 #[derive(Clone)]
-pub struct PassingOver<A> {
+pub struct LeaderSkip<A> {
     pub automaton: A,
-    pub leaders: LeaderWatch,
+    pub leaders: LeaderReputation,
 }
 
-impl<A: Automaton<Context = Slot, Digest = Digest>> Automaton for PassingOver<A> {
+impl<A: Automaton<Context = Slot, Digest = Digest>> Automaton for LeaderSkip<A> {
     type Context = Slot;
     type Digest = Digest;
 
@@ -34,7 +34,7 @@ impl<A: Automaton<Context = Slot, Digest = Digest>> Automaton for PassingOver<A>
     }
 }
 
-impl<A: CertifiableAutomaton<Context = Slot, Digest = Digest>> CertifiableAutomaton for PassingOver<A> {
+impl<A: CertifiableAutomaton<Context = Slot, Digest = Digest>> CertifiableAutomaton for LeaderSkip<A> {
     async fn prepare(&mut self, slot: Slot) -> Receiver<Handoff<Digest>> {
         self.automaton.prepare(slot).await
     }

@@ -22,7 +22,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::{Timing, consensus::Scheme, runtime::Stretch, settings::millis};
+use crate::{Timing, consensus::Scheme, runtime::Dilation, settings::millis};
 
 const MEDIANS_PER_TIMEOUT: u32 = 2;
 /// A round that spans an outage counts as only this many timeouts.
@@ -35,7 +35,7 @@ pub const PERCENT_MAX: u32 = 60_000;
 #[derive(Clone)]
 pub struct Timeouts {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
-    stretch: Stretch,
+    dilation: Dilation,
     rounds: Arc<Mutex<Rounds>>,
 }
 
@@ -50,9 +50,9 @@ struct Rounds {
 
 impl Timeouts {
     /// `clock` must not be stretched.
-    pub fn new(clock: impl Clock, stretch: Stretch, timing: Timing, faults: usize) -> Self {
+    pub fn new(clock: impl Clock, dilation: Dilation, timing: Timing, faults: usize) -> Self {
         let rounds = Rounds::new(millis(timing.round_timeout_ms), faults, clock.current());
-        Self { clock: Arc::new(move || clock.current()), stretch, rounds: Arc::new(rounds.into()) }
+        Self { clock: Arc::new(move || clock.current()), dilation, rounds: Arc::new(rounds.into()) }
     }
 }
 
@@ -68,7 +68,7 @@ impl Rounds {
         if view <= self.view {
             return percent;
         }
-        let length_max = self.timeout * percent / Stretch::NONE * TIMEOUTS_PER_ROUND_MAX;
+        let length_max = self.timeout * percent / Dilation::NONE * TIMEOUTS_PER_ROUND_MAX;
         self.lengths.pop_front();
         self.lengths.push_back(now.duration_since(self.ended).unwrap_or_default().min(length_max));
         (self.view, self.ended) = (view, now);
@@ -83,8 +83,8 @@ impl Rounds {
         } else {
             by_median
         };
-        let wanted = timeout * Stretch::NONE;
-        (wanted.div_duration_f64(self.timeout) as u32).clamp(Stretch::NONE, PERCENT_MAX)
+        let wanted = timeout * Dilation::NONE;
+        (wanted.div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX)
     }
 }
 
@@ -94,12 +94,12 @@ impl Reporter for Timeouts {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         // The engine leaves a round on these. A notarised block may still keep it waiting, for as long as its leader chooses.
         if let Activity::Certification(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
-            let (mut rounds, old) = (self.rounds.lock(), self.stretch.percent());
+            let (mut rounds, old) = (self.rounds.lock(), self.dilation.percent());
             let new = rounds.note_end(activity.view().get(), (self.clock)(), old);
-            self.stretch.set(new, &*self.clock);
-            let [old, new] = [old, new].map(|percent| (percent / Stretch::NONE).ilog2());
+            self.dilation.set(new, &*self.clock);
+            let [old, new] = [old, new].map(|percent| (percent / Dilation::NONE).ilog2());
             if new > old {
-                let timeout = self.stretch.lengthen(rounds.timeout);
+                let timeout = self.dilation.lengthen(rounds.timeout);
                 tracing::warn!(?timeout, "rounds are slow, so timeouts grow: check the disks, links and processors");
             }
         }
@@ -110,7 +110,7 @@ impl Reporter for Timeouts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Limits, consensus::Seat, fixtures::founding};
+    use crate::{Limits, consensus::ConsensusContext, fixtures::founding};
     use commonware_consensus::{
         simplex::types::{Notarization, Notarize, Proposal},
         types::{Epoch, Round, View},
@@ -121,7 +121,7 @@ mod tests {
 
     /// The percentage after each of 48 rounds among 12 servers. `length_ms` is given the view and the percentage.
     fn percentages(length_ms: impl Fn(u64, u32) -> u32) -> Vec<u32> {
-        let (mut now, mut percent) = (SystemTime::UNIX_EPOCH, Stretch::NONE);
+        let (mut now, mut percent) = (SystemTime::UNIX_EPOCH, Dilation::NONE);
         let mut rounds = Rounds::new(millis(1000), 3, now);
         Vec::from_iter((1..=48).map(|view| {
             now += millis(length_ms(view, percent));
@@ -170,8 +170,9 @@ mod tests {
     }
 
     fn notarization(view: u64) -> Notarization<Scheme, Digest> {
-        let seat =
-            |seed| Seat::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default());
+        let seat = |seed| {
+            ConsensusContext::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default())
+        };
         let schemes = [1, 2, 3].map(|seed| seat(seed).unwrap().scheme.open_above(0));
         let proposal = Proposal::new(Round::new(Epoch::zero(), View::new(view)), View::zero(), Digest([0; 32]));
         let votes = schemes.each_ref().map(|scheme| Notarize::sign(scheme, proposal.clone()).unwrap());
@@ -182,16 +183,16 @@ mod tests {
     #[test]
     fn a_faulty_leader_cannot_pass_a_part_of_its_round_off_as_the_next_leaders() {
         let now = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
-        let (clock, stretch) = (now.clone(), Stretch::default());
+        let (clock, dilation) = (now.clone(), Dilation::default());
         let rounds = Arc::new(Rounds::new(millis(1000), 3, *now.lock()).into());
-        let mut timeouts = Timeouts { clock: Arc::new(move || *clock.lock()), stretch: stretch.clone(), rounds };
+        let mut timeouts = Timeouts { clock: Arc::new(move || *clock.lock()), dilation: dilation.clone(), rounds };
         for view in 1..=100 {
-            let half_ms = if [0, 3, 6].contains(&(view % 10)) { stretch.percent() * 5 - 10 } else { 125 };
+            let half_ms = if [0, 3, 6].contains(&(view % 10)) { dilation.percent() * 5 - 10 } else { 125 };
             for activity in [Activity::Notarization, Activity::Certification] {
                 *now.lock() += millis(half_ms);
                 timeouts.report(activity(notarization(view)));
             }
         }
-        assert_eq!(stretch.percent(), Stretch::NONE);
+        assert_eq!(dilation.percent(), Dilation::NONE);
     }
 }

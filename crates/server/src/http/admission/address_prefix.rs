@@ -4,12 +4,12 @@ use std::net::IpAddr;
 
 /// An IPv4 address, or the first 64 bits of an IPv6 address, since one subscriber has all the addresses that begin alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Subscriber {
+pub enum AddressPrefix {
     V4(u32),
     V6(u64),
 }
 
-impl From<IpAddr> for Subscriber {
+impl From<IpAddr> for AddressPrefix {
     fn from(address: IpAddr) -> Self {
         match address.to_canonical() {
             IpAddr::V4(address) => Self::V4(address.to_bits()),
@@ -20,7 +20,7 @@ impl From<IpAddr> for Subscriber {
 
 #[test]
 fn one_subscribers_addresses_count_as_one() {
-    let of = |text: &str| Subscriber::from(text.parse::<IpAddr>().unwrap());
+    let of = |text: &str| AddressPrefix::from(text.parse::<IpAddr>().unwrap());
     assert_eq!(of("::ffff:10.0.0.7"), of("10.0.0.7"));
     assert_eq!(of("2001:db8::1"), of("2001:db8::2"));
     assert_ne!(of("2001:db8::1"), of("2001:db8:0:1::1"));

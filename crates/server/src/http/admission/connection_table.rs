@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tokio::sync::Notify;
 
 use super::{
-    address_prefix::Subscriber,
+    address_prefix::AddressPrefix,
     newcomers::{Counted, Newcomers},
     policy::{ACTIVE_BYTES, IDLE_BYTES, NEWCOMERS_PER_THREAD},
     pool::{Lease, Pool, WaitingFor},
@@ -19,7 +19,7 @@ use troth_node::Limits;
 const VALIDATOR_CONNECTIONS: usize = 16;
 const VALIDATOR_BYTES_MIN: usize = 16 << 20;
 
-pub struct Table {
+pub struct ConnectionTable {
     strangers: Allocation,
     by_validator: Vec<Allocation>,
     /// New connections that wait for their first turn. They are kept apart, so that they evict only each other.
@@ -37,7 +37,7 @@ struct Allocation {
 
 /// One connection's entry in the table.
 pub struct Slot {
-    table: Arc<Table>,
+    table: Arc<ConnectionTable>,
     evicted: Arc<Notify>,
     state: Mutex<State>,
 }
@@ -47,7 +47,7 @@ struct State {
     validator: Option<usize>,
 }
 
-impl Table {
+impl ConnectionTable {
     pub fn new(limits: &Limits, sockets: usize, threads: usize, validators: usize) -> Arc<Self> {
         // An evicted connection keeps its socket until its thread has dropped it, so some are left spare.
         let spare = (sockets / 32 + validators * VALIDATOR_CONNECTIONS).min(sockets / 2);
@@ -107,9 +107,9 @@ impl Slot {
         self.hold(&allocation.connections, allocation.idle_bytes, WaitingFor::Client);
     }
 
-    pub fn note_waiting_for_first_turn(&self, subscriber: Subscriber) -> Counted<'_> {
+    pub fn note_waiting_for_first_turn(&self, address_prefix: AddressPrefix) -> Counted<'_> {
         self.hold(&self.table.waiting, 1, WaitingFor::Server);
-        self.table.newcomers.count(subscriber)
+        self.table.newcomers.count(address_prefix)
     }
 
     pub fn message_lease(&self) -> Lease {

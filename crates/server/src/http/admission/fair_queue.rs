@@ -17,7 +17,7 @@ use std::{
 };
 
 use super::{
-    address_prefix::Subscriber,
+    address_prefix::AddressPrefix,
     policy::{ADDRESSES, ALLOWANCE, BURST},
 };
 
@@ -41,11 +41,11 @@ pub enum Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source(usize);
 
-pub struct Queue<T>(Mutex<State<T>>);
+pub struct FairQueue<T>(Mutex<State<T>>);
 
 /// Dropping it takes the work out of the queue, if it is still there.
 pub struct Place<'a, T> {
-    queue: &'a Queue<T>,
+    queue: &'a FairQueue<T>,
     source: Source,
     ticket: Ticket,
 }
@@ -72,10 +72,10 @@ struct Waiting<T> {
 }
 
 impl Source {
-    pub fn of(subscriber: Subscriber) -> Self {
+    pub fn of(address_prefix: AddressPrefix) -> Self {
         // The key is secret, so that an attacker cannot choose whose count it shares.
         static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        Self::numbered(HASHER.hash_one(subscriber) as usize)
+        Self::numbered(HASHER.hash_one(address_prefix) as usize)
     }
 
     pub fn numbered(number: usize) -> Self {
@@ -87,7 +87,7 @@ impl Source {
     }
 }
 
-impl<T> Queue<T> {
+impl<T> FairQueue<T> {
     pub fn new() -> Self {
         Self(Mutex::new(State {
             shared: Line::new(),

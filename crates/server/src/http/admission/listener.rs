@@ -12,11 +12,11 @@ use tokio::{net::TcpListener, time::sleep};
 #[cfg(target_os = "linux")]
 use super::policy::STALL_TIME_MAX;
 use super::{
-    address_prefix::Subscriber,
+    address_prefix::AddressPrefix,
     newcomers::Newcomers,
     policy::{BACKLOG, FLOODER_MEMORY, NEWCOMER_WAIT_MAX, SHORT_BACKLOG, THROTTLE_STEP},
     syn_filter,
-    syn_throttle::Throttle,
+    syn_throttle::SynThrottle,
 };
 use crate::tls::Acceptor;
 
@@ -33,15 +33,15 @@ pub struct Listener {
     /// When it last stopped accepting, if its backlog is still short from that.
     held_back_at: Option<Instant>,
     /// Whose connection attempts the kernel drops.
-    ignored: Vec<Subscriber>,
+    ignored: Vec<AddressPrefix>,
     filtered_at: Instant,
     /// When each of the recent flooders was last found to be one.
-    flooders: BTreeMap<Subscriber, Instant>,
+    flooders: BTreeMap<AddressPrefix, Instant>,
     /// When it last accepted anyone else.
     bystander_seen_at: Option<Instant>,
     /// Who that was. Every burst from one address begins as a bystander, and is no reason to turn itself away.
-    bystander: Option<Subscriber>,
-    throttle: Throttle,
+    bystander: Option<AddressPrefix>,
+    throttle: SynThrottle,
 }
 
 impl Listener {
@@ -71,7 +71,7 @@ impl Listener {
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
             bystander: None,
-            throttle: Throttle::new(|| false),
+            throttle: SynThrottle::new(|| false),
         })
     }
 
@@ -79,7 +79,7 @@ impl Listener {
         Self { acceptor, ..self }
     }
 
-    pub fn with_throttle(self, throttle: Throttle) -> Self {
+    pub fn with_throttle(self, throttle: SynThrottle) -> Self {
         Self { throttle, ..self }
     }
 
@@ -94,7 +94,7 @@ impl Listener {
     }
 
     /// Returns a connection that belongs to no runtime yet, once the server wants another.
-    pub async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, Subscriber) {
+    pub async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, AddressPrefix) {
         let mut due = Instant::now();
         loop {
             // Turning a connection away changes nothing that the verdict depends on, and must stay cheap.
@@ -112,18 +112,22 @@ impl Listener {
                 () = sleep(THROTTLE_STEP), if self.throttle.is_active() => continue,
             };
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
-                Ok((stream, subscriber)) => {
+                Ok((stream, address_prefix)) => {
                     self.throttle.note_accepted();
-                    if self.has_bystanders() && self.bystander != Some(subscriber) && newcomers.turns_away(subscriber) {
+                    if self.has_bystanders()
+                        && self.bystander != Some(address_prefix)
+                        && newcomers.turns_away(address_prefix)
+                    {
                         // A reset leaves the kernel nothing to remember.
                         let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
                         continue;
                     }
-                    let is_flooder = self.flooders.get(&subscriber).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
-                    if !is_flooder && !newcomers.is_frequent(subscriber) {
-                        (self.bystander_seen_at, self.bystander) = (Some(Instant::now()), Some(subscriber));
+                    let is_flooder =
+                        self.flooders.get(&address_prefix).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
+                    if !is_flooder && !newcomers.is_frequent(address_prefix) {
+                        (self.bystander_seen_at, self.bystander) = (Some(Instant::now()), Some(address_prefix));
                     }
-                    return (stream, subscriber);
+                    return (stream, address_prefix);
                 }
                 // Most likely out of files, until some connection closes.
                 Err(_) => sleep(RECHECK).await,
@@ -155,7 +159,7 @@ impl Listener {
 
     /// Whenever a flooder is heard again, a round trip's worth of its attempts comes in at once. That is wasteful, so
     /// flooders are ignored only while somebody else wants to connect. A few busy proxies are held back as a crowd is.
-    fn ignore(&mut self, mut flooders: Vec<Subscriber>) {
+    fn ignore(&mut self, mut flooders: Vec<AddressPrefix>) {
         let now = Instant::now();
         self.flooders.retain(|_, found_at| now - *found_at <= FLOODER_MEMORY);
         self.flooders.extend(flooders.iter().map(|&flooder| (flooder, now)));

@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, time::Instant};
 
 use super::{
-    address_prefix::Subscriber,
+    address_prefix::AddressPrefix,
     policy::{FLOODERS_MAX, NEWCOMERS_PER_THREAD, REMEMBERED_PER_NEWCOMER, VISITOR_CONNECTIONS, VISITOR_INTERVAL},
 };
 
@@ -17,11 +17,11 @@ pub struct Newcomers {
 #[derive(Default)]
 struct Counts {
     total: usize,
-    by_subscriber: BTreeMap<Subscriber, Waiting>,
+    by_address_prefix: BTreeMap<AddressPrefix, Waiting>,
     /// How many of them came from an address that was frequent at the time.
     frequent: usize,
     /// When each address will have regained its allowance of connections. Once the first map is full it replaces the second.
-    rested_at: [BTreeMap<Subscriber, Instant>; 2],
+    rested_at: [BTreeMap<AddressPrefix, Instant>; 2],
 }
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ struct Waiting {
 /// A connection counts until this is dropped.
 pub struct Counted<'a> {
     newcomers: &'a Newcomers,
-    subscriber: Subscriber,
+    address_prefix: AddressPrefix,
     frequent: usize,
 }
 
@@ -42,33 +42,33 @@ impl Newcomers {
         Self { enough, counts: Mutex::default() }
     }
 
-    pub fn count(&self, subscriber: Subscriber) -> Counted<'_> {
+    pub fn count(&self, address_prefix: AddressPrefix) -> Counted<'_> {
         let mut counts = self.counts.lock();
-        let frequent = usize::from(counts.is_frequent(subscriber));
+        let frequent = usize::from(counts.is_frequent(address_prefix));
         // Below capacity nothing is held against an address.
         if counts.total >= self.enough / 2 {
-            self.charge(&mut counts, subscriber);
+            self.charge(&mut counts, address_prefix);
         }
         counts.total += 1;
         counts.frequent += frequent;
-        let waiting = counts.by_subscriber.entry(subscriber).or_default();
+        let waiting = counts.by_address_prefix.entry(address_prefix).or_default();
         waiting.total += 1;
         waiting.frequent += frequent;
-        Counted { newcomers: self, subscriber, frequent }
+        Counted { newcomers: self, address_prefix, frequent }
     }
 
     /// Whether an address has lately connected more often in an overload than a visitor does. A flood from many addresses
     /// shows only in this way, since none of them has many connections waiting at any one time.
-    pub fn is_frequent(&self, subscriber: Subscriber) -> bool {
-        self.counts.lock().is_frequent(subscriber)
+    pub fn is_frequent(&self, address_prefix: AddressPrefix) -> bool {
+        self.counts.lock().is_frequent(address_prefix)
     }
 
     /// Whether a connection that was just accepted must be closed, since its address is frequent and enough are waiting.
-    pub fn turns_away(&self, subscriber: Subscriber) -> bool {
+    pub fn turns_away(&self, address_prefix: AddressPrefix) -> bool {
         let mut counts = self.counts.lock();
-        let is_turned_away = counts.total >= self.enough && counts.is_frequent(subscriber);
+        let is_turned_away = counts.total >= self.enough && counts.is_frequent(address_prefix);
         if is_turned_away {
-            self.charge(&mut counts, subscriber);
+            self.charge(&mut counts, address_prefix);
         }
         is_turned_away
     }
@@ -78,44 +78,45 @@ impl Newcomers {
     }
 
     /// The same, apart from those of the `ignored` and of frequent addresses.
-    pub fn are_enough_visitors(&self, ignored: &[Subscriber]) -> bool {
+    pub fn are_enough_visitors(&self, ignored: &[AddressPrefix]) -> bool {
         let counts = self.counts.lock();
-        let ignored = ignored.iter().filter_map(|subscriber| counts.by_subscriber.get(subscriber));
+        let ignored = ignored.iter().filter_map(|address_prefix| counts.by_address_prefix.get(address_prefix));
         let of_ignored: usize = ignored.map(|waiting| waiting.total - waiting.frequent).sum();
         counts.total - counts.frequent - of_ignored >= self.enough
     }
 
     /// Returns who has far more than its share of a full queue, or `None` if the last verdict should stand. It stands
     /// until the queue has shrunk by a quarter, so that it does not change with every connection.
-    pub fn flooders(&self) -> Option<Vec<Subscriber>> {
+    pub fn flooders(&self) -> Option<Vec<AddressPrefix>> {
         let counts = self.counts.lock();
         if counts.total < self.enough {
             return (counts.total < self.enough - self.enough / 4).then(Vec::new);
         }
-        let flooders = counts.by_subscriber.iter().filter(|(_, waiting)| waiting.total > counts.total / FLOODERS_MAX);
-        Some(flooders.map(|(&subscriber, _)| subscriber).collect())
+        let flooders =
+            counts.by_address_prefix.iter().filter(|(_, waiting)| waiting.total > counts.total / FLOODERS_MAX);
+        Some(flooders.map(|(&address_prefix, _)| address_prefix).collect())
     }
 
-    fn charge(&self, counts: &mut Counts, subscriber: Subscriber) {
+    fn charge(&self, counts: &mut Counts, address_prefix: AddressPrefix) {
         let now = Instant::now();
         // The debt is bounded, so that an address is soon a visitor again once it has stopped.
         let debt =
-            counts.rested_at(subscriber).map_or(VISITOR_INTERVAL, |at| at.duration_since(now) + VISITOR_INTERVAL);
+            counts.rested_at(address_prefix).map_or(VISITOR_INTERVAL, |at| at.duration_since(now) + VISITOR_INTERVAL);
         let [newer, older] = &mut counts.rested_at;
         if newer.len() >= REMEMBERED_PER_NEWCOMER * self.enough.max(NEWCOMERS_PER_THREAD) {
             *older = mem::take(newer);
         }
-        newer.insert(subscriber, now + debt.min((VISITOR_CONNECTIONS + 2) * VISITOR_INTERVAL));
+        newer.insert(address_prefix, now + debt.min((VISITOR_CONNECTIONS + 2) * VISITOR_INTERVAL));
     }
 }
 
 impl Counts {
-    fn rested_at(&self, subscriber: Subscriber) -> Option<Instant> {
-        self.rested_at.iter().find_map(|map| map.get(&subscriber)).copied()
+    fn rested_at(&self, address_prefix: AddressPrefix) -> Option<Instant> {
+        self.rested_at.iter().find_map(|map| map.get(&address_prefix)).copied()
     }
 
-    fn is_frequent(&self, subscriber: Subscriber) -> bool {
-        self.rested_at(subscriber).is_some_and(|at| at > Instant::now() + VISITOR_CONNECTIONS * VISITOR_INTERVAL)
+    fn is_frequent(&self, address_prefix: AddressPrefix) -> bool {
+        self.rested_at(address_prefix).is_some_and(|at| at > Instant::now() + VISITOR_CONNECTIONS * VISITOR_INTERVAL)
     }
 }
 
@@ -124,11 +125,11 @@ impl Drop for Counted<'_> {
         let mut counts = self.newcomers.counts.lock();
         counts.total -= 1;
         counts.frequent -= self.frequent;
-        let waiting = counts.by_subscriber.get_mut(&self.subscriber).expect("it was counted");
+        let waiting = counts.by_address_prefix.get_mut(&self.address_prefix).expect("it was counted");
         waiting.total -= 1;
         waiting.frequent -= self.frequent;
         if waiting.total == 0 {
-            counts.by_subscriber.remove(&self.subscriber);
+            counts.by_address_prefix.remove(&self.address_prefix);
         }
     }
 }

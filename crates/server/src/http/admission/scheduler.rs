@@ -1,7 +1,7 @@
 //! How the connections of one serving thread take turns at it.
 //!
 //! A request is read as soon as it arrives, which costs little. That tells a write from a query, and lets the thread
-//! notice a client that hangs up. Everything that costs more waits for a turn in the thread's [`Queue`].
+//! notice a client that hangs up. Everything that costs more waits for a turn in the thread's [`FairQueue`].
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -19,12 +19,12 @@ use tokio::{
 };
 
 use super::{
-    fair_queue::{Class, Queue, Source},
+    fair_queue::{Class, FairQueue, Source},
     policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX},
 };
 
-pub struct Turns {
-    queue: Queue<oneshot::Sender<()>>,
+pub struct Scheduler {
+    queue: FairQueue<oneshot::Sender<()>>,
     arrived: Notify,
     /// What the thread has spent outside turns since it last gave any, in an overload.
     reading: Mutex<Duration>,
@@ -33,7 +33,7 @@ pub struct Turns {
 /// One connection, as the queues see it.
 pub struct Caller {
     pub source: Source,
-    turns: Arc<Turns>,
+    turns: Arc<Scheduler>,
     state: Mutex<State>,
 }
 
@@ -49,10 +49,10 @@ struct State {
     rested_at: Instant,
 }
 
-impl Turns {
+impl Scheduler {
     /// Gives turns on `thread` for as long as that runs.
     pub fn start(thread: &Handle) -> Arc<Self> {
-        let turns = Arc::new(Self { queue: Queue::new(), arrived: Notify::new(), reading: Mutex::default() });
+        let turns = Arc::new(Self { queue: FairQueue::new(), arrived: Notify::new(), reading: Mutex::default() });
         thread.spawn(turns.clone().give());
         turns
     }
@@ -78,7 +78,7 @@ impl Turns {
 }
 
 impl Caller {
-    pub fn new(turns: &Arc<Turns>, source: Source) -> Arc<Self> {
+    pub fn new(turns: &Arc<Scheduler>, source: Source) -> Arc<Self> {
         let state = State {
             class: Class::NewConnection,
             has_turn: false,
@@ -92,7 +92,7 @@ impl Caller {
     /// It never waits for a turn, so it needs no thread to give them.
     #[cfg(test)]
     pub fn exempt() -> Arc<Self> {
-        let turns = Arc::new(Turns { queue: Queue::new(), arrived: Notify::new(), reading: Mutex::default() });
+        let turns = Arc::new(Scheduler { queue: FairQueue::new(), arrived: Notify::new(), reading: Mutex::default() });
         let caller = Self::new(&turns, Source::numbered(0));
         caller.set_exempt(true);
         caller

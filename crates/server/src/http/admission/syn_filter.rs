@@ -7,17 +7,17 @@
 use socket2::SockRef;
 use std::io;
 
-use super::address_prefix::Subscriber;
+use super::address_prefix::AddressPrefix;
 
 /// Replaces the filter on `socket`. It fails on systems other than Linux.
 #[cfg(not(target_os = "linux"))]
-pub fn ignore(_: SockRef, _: &[Subscriber], _: f64) -> io::Result<()> {
+pub fn ignore(_: SockRef, _: &[AddressPrefix], _: f64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
 /// Replaces the filter on `socket`. Of the other addresses' attempts, it lets the share `admitted` pass.
 #[cfg(target_os = "linux")]
-pub fn ignore(socket: SockRef, subscribers: &[Subscriber], admitted: f64) -> io::Result<()> {
+pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> io::Result<()> {
     use nix::libc::{
         BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W, SKF_AD_OFF, SKF_AD_RANDOM,
         SKF_NET_OFF,
@@ -45,13 +45,13 @@ pub fn ignore(socket: SockRef, subscribers: &[Subscriber], admitted: f64) -> io:
     let discard = || step(BPF_RET, 0);
 
     let mut program = vec![load_byte(TCP_FLAGS), mask(SYN | ACK), skip_if(SYN, 1), pass()];
-    for subscriber in subscribers {
+    for address_prefix in subscribers {
         program.extend([load_byte(IP_VERSION), mask(0xf0)]);
-        match *subscriber {
-            Subscriber::V4(address) => {
+        match *address_prefix {
+            AddressPrefix::V4(address) => {
                 program.extend([skip_unless(0x40, 3), load_word(IPV4_SOURCE), skip_unless(address, 1), discard()]);
             }
-            Subscriber::V6(prefix) => {
+            AddressPrefix::V6(prefix) => {
                 program.extend([skip_unless(0x60, 5), load_word(IPV6_SOURCE), skip_unless((prefix >> 32) as u32, 3)]);
                 program.extend([load_word(IPV6_SOURCE + 4), skip_unless(prefix as u32, 1), discard()]);
             }

@@ -14,7 +14,7 @@ const INCREASE: f64 = 1.075;
 /// It must be able to grow back within seconds.
 const ADMITTED_MIN: f64 = 0.001;
 
-pub struct Throttle {
+pub struct SynThrottle {
     was_link_full: Box<dyn Fn() -> bool + Send + Sync>,
     admitted: f64,
     /// Connections that it has accepted. Each counts for about a second.
@@ -22,7 +22,7 @@ pub struct Throttle {
     stepped_at: Instant,
 }
 
-impl Throttle {
+impl SynThrottle {
     /// `was_link_full` is about the time since it was last called.
     pub fn new(was_link_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self { was_link_full: Box::new(was_link_full), admitted: 1.0, recent: 0.0, stepped_at: Instant::now() }
@@ -61,7 +61,7 @@ mod tests {
     use super::*;
 
     /// Runs for that many steps, in each of which `attempts` are made. Returns how many the last one accepts.
-    fn run(throttle: &mut Throttle, steps: u32, attempts: f64) -> f64 {
+    fn run(throttle: &mut SynThrottle, steps: u32, attempts: f64) -> f64 {
         for _ in 0..steps {
             throttle.recent += attempts * throttle.admitted;
             throttle.step(throttle.stepped_at + THROTTLE_STEP);
@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn a_full_link_holds_back_a_crowd_but_never_everyone_and_not_for_long() {
-        let mut throttle = Throttle::new(|| true);
+        let mut throttle = SynThrottle::new(|| true);
         assert_eq!(run(&mut throttle, 100, 0.5), 0.5, "a few clients are not held back");
         assert!(run(&mut throttle, 20, 100.0) < 5.0);
         assert!((0.3..3.0).contains(&run(&mut throttle, 300, 100.0)));

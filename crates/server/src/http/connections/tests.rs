@@ -22,7 +22,7 @@ const LARGE_REPLY: usize = 8 << 20;
 
 struct Server {
     address: SocketAddr,
-    desk: Handle,
+    io_thread: Handle,
     /// The query string of each request that had one, in the order in which they were served.
     served: Arc<Mutex<Vec<String>>>,
     _threads: (Runtime, Threads),
@@ -36,7 +36,7 @@ impl Server {
         let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
         let address = listener.address();
         let threads = Threads::start(1, 1).unwrap();
-        let desk = threads.handles().desks.remove(0);
+        let io_thread = threads.handles().desks.remove(0);
         let served = Arc::new(Mutex::new(Vec::new()));
         let log = served.clone();
         let routes = Router::new().fallback(async move |uri: Uri, _: Bytes| {
@@ -47,8 +47,8 @@ impl Server {
             }
             vec![0; if uri.path() == "/large" { LARGE_REPLY } else { uri.path()[1..].parse().unwrap_or(2) }]
         });
-        runtime.spawn(serve(listener, vec![desk.clone()], routes, Some(seen_by(0)), limits));
-        Self { address, desk, served, _threads: (runtime, threads) }
+        runtime.spawn(serve(listener, vec![io_thread.clone()], routes, Some(seen_by(0)), limits));
+        Self { address, io_thread, served, _threads: (runtime, threads) }
     }
 
     /// Only Linux has more than one address on its loopback.
@@ -72,7 +72,7 @@ impl Server {
         drop(self.open_from(1));
         let (began, has_begun) = mpsc::channel();
         let (release, released) = mpsc::channel::<()>();
-        self.desk.spawn(async move { (began.send(()), released.recv()) });
+        self.io_thread.spawn(async move { (began.send(()), released.recv()) });
         has_begun.recv().unwrap();
         arrive();
         // On a busy machine the kernel may deliver a packet after the call that sent it has returned.

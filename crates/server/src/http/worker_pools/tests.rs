@@ -3,7 +3,7 @@
 use futures::{FutureExt, executor::block_on, future::join_all};
 use parking_lot::RwLock;
 use std::{io, pin::pin, thread};
-use troth_database::{Database, Genesis, State};
+use troth_database::{Database, State, StateBuilder};
 use troth_model::{Catalogue, Condition, Moment, Order, Rows, SecretKey, Sort, Timestamp, system};
 use troth_trie::{MemoryBudget, MemoryStore, Store};
 
@@ -41,7 +41,7 @@ impl Store for Disk {
 
 struct Fixture {
     disk: Arc<Disk>,
-    lanes: Arc<Lanes>,
+    worker_pools: Arc<WorkerPools>,
     _threads: Threads,
 }
 
@@ -53,12 +53,12 @@ impl Fixture {
     fn with(disk: Disk) -> Self {
         let (disk, scratch) = (Arc::new(disk), tempfile::tempdir().unwrap());
         let mut genesis =
-            Genesis::new(disk.clone(), Catalogue::new(system::tables().to_vec()), scratch.path()).unwrap();
+            StateBuilder::new(disk.clone(), Catalogue::new(system::tables().to_vec()), scratch.path()).unwrap();
         genesis.add_key(0, transaction(0).signer()).unwrap();
         (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
         genesis.finish().unwrap();
         let threads = Threads::start(1, usize::MAX).unwrap();
-        Self { disk, lanes: Lanes::new(&threads.handles()), _threads: threads }
+        Self { disk, worker_pools: WorkerPools::new(&threads.handles()), _threads: threads }
     }
 
     /// It has a cache of its own, with nothing in it.
@@ -75,7 +75,7 @@ impl Fixture {
             }
             Ok(thread::current().name().unwrap().into())
         };
-        self.lanes.run(&Caller::exempt(), CHEAP_PAGES, work).await
+        self.worker_pools.run(&Caller::exempt(), CHEAP_PAGES, work).await
     }
 
     fn is_answered_at_once(&self, state: &State) -> bool {
@@ -119,7 +119,7 @@ fn costly_requests_wait_for_their_own_lane_and_hold_up_no_cheap_one() {
     block_on(fixture.look_up(&warm, 1)).unwrap();
 
     let (open, gate) = std::sync::mpsc::channel::<()>();
-    let mut first = pin!(fixture.lanes.costly.run(Source::numbered(0), Class::Query, move || gate.recv()));
+    let mut first = pin!(fixture.worker_pools.costly.run(Source::numbered(0), Class::Query, move || gate.recv()));
     assert!(first.as_mut().now_or_never().is_none());
     let mut queued = pin!(join_all((0..100).map(|_| fixture.look_up(&warm, CHEAP_PAGES + 1))));
     assert!(queued.as_mut().now_or_never().is_none());
@@ -133,7 +133,7 @@ fn costly_requests_wait_for_their_own_lane_and_hold_up_no_cheap_one() {
 #[test]
 fn a_lane_passes_over_a_source_that_has_used_it_and_work_that_nobody_waits_for() {
     let threads = Threads::start(1, usize::MAX).unwrap();
-    let lane = Lane::new(&threads.handles().state_sync, 1);
+    let lane = WorkerPool::new(&threads.handles().state_sync, 1);
     let served = Arc::new(Mutex::new(Vec::new()));
     let queue_up = |source, name| {
         let served = served.clone();

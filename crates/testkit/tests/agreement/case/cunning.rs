@@ -5,23 +5,23 @@ use crate::coverage::Feature;
 use troth_database::Budget;
 use troth_model::{ColumnId, Cursor, Order, Query, Scan, Sort, Value, proof::PieceHead, row};
 use troth_testkit::forgery::Insider;
-use troth_verify::{Findings, Verified};
+use troth_verify::{ScanResults, Verified};
 
 impl Case {
     /// One verified reply to `query`. On small tables, where proving by brute force is quick, most are hostile.
-    pub(super) fn page(&self, query: &Query) -> Verified<Findings> {
+    pub(super) fn page(&self, query: &Query) -> Verified<ScanResults> {
         let query = self.over_the_wire(query);
         let is_small = self.tables.iter().map(|table| table.known.len()).sum::<usize>() < 500;
         let is_plain = query.scans.iter().all(|scan| scan.after.len() < 6);
         let cunning = (is_small && is_plain && self.dice.percent(60)).then(|| self.cunning_page(&query)).flatten();
-        cunning.unwrap_or_else(|| self.solo.ask(&query))
+        cunning.unwrap_or_else(|| self.test_chain.ask(&query))
     }
 
     /// A random head may promise what the rows do not bear out, so it gets a few tries.
-    fn cunning_page(&self, query: &Query) -> Option<Verified<Findings>> {
-        let mut solo = self.solo.clone();
-        solo.budget = Budget::DEFAULT;
-        let insider = Insider::new(&solo);
+    fn cunning_page(&self, query: &Query) -> Option<Verified<ScanResults>> {
+        let mut test_chain = self.test_chain.clone();
+        test_chain.budget = Budget::DEFAULT;
+        let insider = Insider::new(&test_chain);
         let attempt =
             |_| insider.check(query, &insider.prove(query, |scan| self.any_head(&insider, scan)).encode()).ok();
         (0..4).find_map(attempt).inspect(|_| self.coverage.count(Feature::HostilePages, 1))
@@ -30,7 +30,7 @@ impl Case {
     fn any_head(&self, insider: &Insider, scan: &Scan) -> PieceHead {
         let dice = &self.dice;
         let rows = insider.rows(scan.table);
-        let table = self.solo.catalogue().table(scan.table).expect("it is declared");
+        let table = self.test_chain.catalogue().table(scan.table).expect("it is declared");
         let any_sort = || Sort {
             column: ColumnId(dice.below(table.columns.len() + 1) as u8),
             descending: dice.percent(50),

@@ -1,10 +1,10 @@
 //! The same random queries, inside transactions. Here the oracle is the query outside one, which agrees with SQLite.
 
 use super::Case;
-use troth_client::Intent;
+use troth_client::TransactionBody;
 use troth_model::{Ending, Moment, Reads, Statement, Version, system};
 use troth_sql::{Command, Plan};
-use troth_testkit::Solo;
+use troth_testkit::TestChain;
 use troth_verify::{Answer, AnswerBudget, AnswerError};
 
 const ROUNDS: usize = 40;
@@ -42,7 +42,7 @@ impl Case {
     fn foresee(&mut self, plan: &Plan) -> Option<bool> {
         let writes = Vec::from_iter((0..self.dice.within(1..=3)).map(|_| self.statement()));
         self.story.doing += &format!("\nafter {writes:#?}");
-        let statements = Vec::from_iter(writes.iter().flat_map(|write| self.solo.statements(&write.troth)));
+        let statements = Vec::from_iter(writes.iter().flat_map(|write| self.test_chain.statements(&write.troth)));
         let ((before, _), (foreseen, _)) = (self.read(plan, &[])?, self.read(plan, &statements)?);
 
         let member = self.dice.below(4) as u8;
@@ -50,7 +50,7 @@ impl Case {
             return None;
         }
         let texts = Vec::from_iter(writes.iter().map(|write| write.sqlite.as_str()));
-        self.mirror.attempt(Version::new(self.solo.header().height, 0).0, member, &texts).expect("SQLite agrees");
+        self.mirror.attempt(Version::new(self.test_chain.header().height, 0).0, member, &texts).expect("SQLite agrees");
         self.mirror.end(true);
         assert!(foreseen == self.read(plan, &[])?.0, "the transaction saw something else");
         Some(foreseen != before)
@@ -61,7 +61,7 @@ impl Case {
         let (before, reads) = self.read(plan, &[])?;
         self.commit_a_block();
         let is_changed = self.read(plan, &[])?.0 != before;
-        let ending = self.ending(0, Intent { reads: Some(reads), statements: Vec::new() });
+        let ending = self.ending(0, TransactionBody { reads: Some(reads), statements: Vec::new() });
         assert!(!is_changed || ending != Ending::Committed, "the answer changed, and its ranges missed that");
         Some(is_changed)
     }
@@ -73,7 +73,7 @@ impl Case {
             let (sql, parameters) =
                 (author.select(&self.tables, &self.mirror).sql.troth, author.parameters.into_inner());
             self.story.doing = format!("{sql} with {parameters:?}");
-            if let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &parameters, self.solo.catalogue())
+            if let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &parameters, self.test_chain.catalogue())
                 && plan.as_of == Moment::Now
                 && plan.sources.iter().all(|source| !source.name.starts_with(system::PREFIX))
             {
@@ -86,10 +86,11 @@ impl Case {
     fn read(&mut self, plan: &Plan, writes: &[Statement]) -> Option<(Vec<String>, Reads)> {
         let allowed =
             |error| assert!(matches!(error, AnswerError::Unforeseen(_) | AnswerError::Undefined(_)), "{error}");
-        let answer = Answer::new(plan.clone(), AnswerBudget::default()).in_transaction(writes, self.solo.catalogue());
+        let answer =
+            Answer::new(plan.clone(), AnswerBudget::default()).in_transaction(writes, self.test_chain.catalogue());
         let mut answer = answer.map_err(allowed).ok()?;
         while let Some(query) = answer.next_query() {
-            self.solo.budget = self.small_budget();
+            self.test_chain.budget = self.small_budget();
             answer.accept(self.page(query)).map_err(allowed).ok()?;
         }
         let mut rows = Vec::from_iter(answer.take_rows().iter().map(|row| format!("{row:?}")));
@@ -97,9 +98,9 @@ impl Case {
         Some((rows, answer.reads().expect("it is of the present")))
     }
 
-    fn ending(&mut self, member: u8, intent: Intent) -> Ending {
-        let signed = self.solo.sign(&Solo::key(member), intent);
-        self.solo.commit(std::slice::from_ref(&signed));
-        self.solo.receipt(signed.id()).expect("it was included").ending
+    fn ending(&mut self, member: u8, intent: TransactionBody) -> Ending {
+        let signed = self.test_chain.sign(&TestChain::key(member), intent);
+        self.test_chain.commit(std::slice::from_ref(&signed));
+        self.test_chain.receipt(signed.id()).expect("it was included").ending
     }
 }

@@ -11,14 +11,14 @@ use rusqlite::types::Value;
 use troth_client::Session;
 use troth_database::Budget;
 use troth_model::{Datum, SignedTransaction, TableId};
-use troth_testkit::{Ran, Solo};
+use troth_testkit::{Ran, TestChain};
 
 const TRANSACTIONS: usize = 150;
 
 struct Case {
     dice: Dice,
     ids: i64,
-    solo: Solo,
+    test_chain: TestChain,
     judge: Judge,
     /// Sent, and not yet in a block.
     waiting: Vec<(SignedTransaction, Record)>,
@@ -57,21 +57,21 @@ impl Case {
             let fund = dice.within(1..=FUNDS - 2);
             [id, owner(fund), fund, 0, dice.within(1..=95), dice.within(1..=8), 100 + id].map(Into::into)
         };
-        let mut solo = Solo::with_rows(&schema, |genesis| {
+        let mut test_chain = TestChain::with_rows(&schema, |genesis| {
             (1..FUNDS).try_for_each(|id| genesis.insert(TableId(3), [id, owner(id), 50].map(Into::into)))?;
             (1..=ids).filter(|_| dice.percent(20)).try_for_each(|id| genesis.insert(TableId(4), gift(id)))
         })
         .expect("the first rows keep the rules");
-        let judge = Judge::new(state(&solo));
+        let judge = Judge::new(state(&test_chain));
         if dice.percent(30) {
-            solo.budget = Budget { nodes: 40, bytes: 600 };
+            test_chain.budget = Budget { nodes: 40, bytes: 600 };
         }
-        Self { dice, ids, solo, judge, waiting: Vec::new() }
+        Self { dice, ids, test_chain, judge, waiting: Vec::new() }
     }
 
     fn begin(&self) -> Client {
         let (member, mut session) = (self.dice.pick(&[1, 1, 2]), Session::default());
-        self.solo.run(&mut session, "BEGIN").unwrap();
+        self.test_chain.run(&mut session, "BEGIN").unwrap();
         let ahead = Author { dice: &self.dice, charity: member, ids: self.ids }.transaction().into_iter();
         Client { session, ahead, record: Record::of(member) }
     }
@@ -82,9 +82,9 @@ impl Case {
             Step::Write { sql, .. } => sql.clone(),
             Step::Guard(claim) => format!("ASSERT {claim}"),
         };
-        match self.solo.run(session, &sql).unwrap_or_else(|error| panic!("{sql}: {error}\n{record:#?}")) {
+        match self.test_chain.run(session, &sql).unwrap_or_else(|error| panic!("{sql}: {error}\n{record:#?}")) {
             Ran::Rows { rows, as_of } => {
-                assert_eq!(*record.height.get_or_insert(self.solo.header().height), as_of);
+                assert_eq!(*record.height.get_or_insert(self.test_chain.header().height), as_of);
                 record.steps.push((step, values(rows)));
                 self.judge.read(record);
             }
@@ -93,29 +93,31 @@ impl Case {
     }
 
     fn send(&mut self, Client { mut session, record, .. }: Client) {
-        let Ok(Ran::Commit(intent)) = self.solo.run(&mut session, "COMMIT") else { panic!("{record:#?}") };
-        self.waiting.push((self.solo.sign(&Solo::key(record.member as u8), intent), record));
+        let Ok(Ran::Commit(intent)) = self.test_chain.run(&mut session, "COMMIT") else { panic!("{record:#?}") };
+        self.waiting.push((self.test_chain.sign(&TestChain::key(record.member as u8), intent), record));
     }
 
     /// A leader picks the order, and may keep some waiting.
     fn make_block(&mut self) {
         let mut block = self.dice.some_of(999..=999, self.waiting.drain(..));
         self.waiting.extend(self.dice.maybe(20, || block.pop()).flatten());
-        assert_eq!(self.solo.commit(&Vec::from_iter(block.iter().map(|(signed, _)| signed.clone()))), []);
+        assert_eq!(self.test_chain.commit(&Vec::from_iter(block.iter().map(|(signed, _)| signed.clone()))), []);
         if self.dice.percent(20) {
-            self.solo.database.save().expect("the store works");
+            self.test_chain.database.save().expect("the store works");
         }
         for (signed, record) in &block {
-            self.judge.ending(record, self.solo.receipt(signed.id()).expect("it was included"));
+            self.judge.ending(record, self.test_chain.receipt(signed.id()).expect("it was included"));
         }
-        assert!(block.is_empty() || state(&self.solo) == self.judge.state, "the states differ after {block:#?}");
+        assert!(block.is_empty() || state(&self.test_chain) == self.judge.state, "the states differ after {block:#?}");
         self.judge.states.push(self.judge.state.clone());
     }
 }
 
-fn state(solo: &Solo) -> State {
+fn state(test_chain: &TestChain) -> State {
     TABLES
-        .map(|(table, _)| (table, values(solo.select(&format!("SELECT *, _since FROM {table} ORDER BY id")).rows)))
+        .map(|(table, _)| {
+            (table, values(test_chain.select(&format!("SELECT *, _since FROM {table} ORDER BY id")).rows))
+        })
         .into()
 }
 

@@ -7,11 +7,11 @@ const QUERY: Duration = Duration::from_micros(100);
 const ONE: Source = Source(0);
 
 /// Leaves the work in the queue until it is served.
-fn add<T>(queue: &Queue<T>, source: Source, class: Class, work: T, now: Instant) {
+fn add<T>(queue: &FairQueue<T>, source: Source, class: Class, work: T, now: Instant) {
     mem::forget(queue.push(source, class, work, now));
 }
 
-fn drain<T>(queue: &Queue<T>, now: Instant) -> Vec<T> {
+fn drain<T>(queue: &FairQueue<T>, now: Instant) -> Vec<T> {
     iter::from_fn(|| queue.pop(now)).collect()
 }
 
@@ -26,7 +26,7 @@ fn simulate(offers: &[(u32, Duration)]) -> Vec<f64> {
     let mut arrivals = Vec::from_iter(offers.iter().enumerate().flat_map(arrivals_of));
     arrivals.sort();
     let mut arrivals = arrivals.into_iter().peekable();
-    let queue = Queue::new();
+    let queue = FairQueue::new();
     let start = Instant::now();
     let mut now = Duration::ZERO;
     let mut answered = vec![0; offers.len()];
@@ -56,7 +56,7 @@ fn mean(shares: &[f64]) -> f64 {
 fn a_burst_is_served_oldest_first_and_an_overload_newest_first() {
     let start = Instant::now();
     for (waited, order) in [(BURST, [0, 1, 2]), (2 * BURST, [2, 1, 0])] {
-        let queue = Queue::new();
+        let queue = FairQueue::new();
         (0..3).for_each(|n| add(&queue, Source(n), Query, n, start));
         assert_eq!(queue.is_overloaded(start + waited), waited > BURST);
         assert_eq!(drain(&queue, start + waited), order);
@@ -68,7 +68,7 @@ fn a_burst_is_served_oldest_first_and_an_overload_newest_first() {
 fn writes_come_before_queries_and_open_connections_before_handshakes() {
     let now = Instant::now();
     for used in [Duration::ZERO, 2 * ALLOWANCE] {
-        let queue = Queue::new();
+        let queue = FairQueue::new();
         queue.charge(ONE, used);
         [BusyConnection, NewConnection, Query, Write].into_iter().for_each(|class| add(&queue, ONE, class, class, now));
         assert_eq!(drain(&queue, now), [Write, Query, NewConnection, BusyConnection]);
@@ -77,7 +77,7 @@ fn writes_come_before_queries_and_open_connections_before_handshakes() {
 
 #[test]
 fn a_new_addresss_handshake_passes_a_flood_that_was_queued_before_it_was_noticed() {
-    let queue = Queue::new();
+    let queue = FairQueue::new();
     let now = Instant::now();
     (0..100).for_each(|_| add(&queue, ONE, Write, "flood", now));
     add(&queue, Source(1), NewConnection, "visitor", now);
@@ -88,7 +88,7 @@ fn a_new_addresss_handshake_passes_a_flood_that_was_queued_before_it_was_noticed
 
 #[test]
 fn work_whose_client_hangs_up_leaves_nothing_behind() {
-    let queue = Queue::new();
+    let queue = FairQueue::new();
     let now = Instant::now();
     let places = [0, 1, 2].map(|n| queue.push(Source(n / 2), Query, n, now));
     queue.charge(ONE, 2 * ALLOWANCE);

@@ -35,7 +35,7 @@ async fn a_connection_inherits_its_options_from_the_listener() {
 
 #[tokio::test]
 async fn while_the_link_is_full_most_attempts_are_dropped_and_open_connections_still_work() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(Throttle::new(|| true));
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(SynThrottle::new(|| true));
     let newcomers = Newcomers::new(ENOUGH);
     let mut earlier = connect(local(1), &listener).unwrap();
     let (mut accepted, _) = listener.accept(&newcomers).await;
@@ -54,7 +54,7 @@ async fn while_the_link_is_full_most_attempts_are_dropped_and_open_connections_s
 async fn few_connections_may_wait_while_a_crowd_does_and_many_afterwards() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
-    let crowd = Vec::from_iter((0..ENOUGH as u32).map(|address| newcomers.count(Subscriber::V4(address))));
+    let crowd = Vec::from_iter((0..ENOUGH as u32).map(|address| newcomers.count(AddressPrefix::V4(address))));
     assert!(!listener.regulate(&newcomers));
     assert_eq!((0..120).map_while(|_| connect(local(1), &listener)).count(), SHORT_BACKLOG as usize + 1);
     drop(crowd);
@@ -111,11 +111,11 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
         return eprintln!("this machine has no IPv6");
     }
     let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
-    let can_connect = |ignored: &[Subscriber]| {
+    let can_connect = |ignored: &[AddressPrefix]| {
         syn_filter::ignore(SockRef::from(&listener.socket), ignored, 1.0).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
-    let others = [Subscriber::V4(0), Subscriber::V6(1), Subscriber::V6(1 << 32)];
+    let others = [AddressPrefix::V4(0), AddressPrefix::V6(1), AddressPrefix::V6(1 << 32)];
     assert_eq!(can_connect(&others), [true, true]);
     assert_eq!(can_connect(&[&others[..], &[local(2).into()]].concat()), [false, true]);
     assert_eq!(can_connect(&[&others[..], &[v6.into()]].concat()), [true, false]);
@@ -162,7 +162,7 @@ async fn a_thousand_frequent_addresses_are_turned_away_from_a_full_queue_and_a_v
     assert_eq!(listener.accept(&newcomers).await.1, address(7).into(), "it gets what the others leave");
 }
 
-/// Such as a mirror's, or that of many phones, when another server has just died.
+/// Such as a mirror's, or that of many clients, when another server has just died.
 #[tokio::test]
 async fn a_burst_from_the_only_address_that_connects_is_not_reset() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
