@@ -8,7 +8,7 @@ mod quotas;
 
 use crate::{Interrupt, files, lab, show};
 use anyhow::{Context, Result, anyhow, ensure};
-use load::Load;
+use load::{Load, Notation};
 use local::{Cluster, PEER_PORT_OFFSET};
 use std::{
     io::{self, Write},
@@ -109,6 +109,8 @@ struct Contents {
     /// default, or else empty text. "" is empty text, or empty bytes.
     #[arg(long, value_name = "TABLE=CSV")]
     load: Vec<Load>,
+    #[command(flatten)]
+    notation: Notation,
     #[command(flatten)]
     quotas: quotas::Quotas,
 }
@@ -245,7 +247,7 @@ impl Contents {
         interrupt: &'a Interrupt,
     ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
         show::note(&self.quotas.describe(members)?);
-        let sources = self.load.iter().map(|load| load.open(catalogue)).collect::<Result<Vec<_>>>()?;
+        let sources = self.load.iter().map(|load| load.open(catalogue, self.notation)).collect::<Result<Vec<_>>>()?;
         Ok(move |genesis: &mut StateBuilder| {
             genesis.add_quotas(|member| self.quotas.of(member))?;
             let progress = load::progress_bar(&sources);

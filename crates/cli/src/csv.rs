@@ -2,16 +2,20 @@
 
 #[cfg(test)]
 mod against_postgres;
+mod field;
 mod records;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+pub use field::Notation;
+
+use anyhow::{Context, Result, bail, ensure};
 use records::Records;
 use std::io::Read;
-use troth_model::{Catalogue, Column, Table, TableId, Type, Value, system};
+use troth_model::{Catalogue, Column, Table, TableId, Value, system};
 
 pub struct Rows<'a, R> {
     records: Records<R>,
     table: &'a Table,
+    notation: Notation,
     places: Vec<usize>,
     row: Vec<Value>,
 }
@@ -26,9 +30,9 @@ pub fn table<'a>(catalogue: &'a Catalogue, name: &str) -> Result<(TableId, &'a T
 }
 
 impl<'a, R: Read> Rows<'a, R> {
-    pub fn new(input: R, table: &'a Table) -> Self {
+    pub fn new(input: R, table: &'a Table, notation: Notation) -> Self {
         let row = table.declared().iter().map(|column| column.default.clone()).collect();
-        Self { records: Records::new(input), table, places: Vec::new(), row }
+        Self { records: Records::new(input), table, notation, places: Vec::new(), row }
     }
 
     /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
@@ -56,7 +60,7 @@ impl<'a, R: Read> Rows<'a, R> {
         ensure!(got == wanted, "there are {got} fields, and the header has {wanted}; quote a field that holds a comma");
         for (field, &place) in fields.zip(&self.places) {
             let column = &self.table.declared()[place];
-            self.row[place] = value(field, column).with_context(|| format!("column {}", column.name))?;
+            self.row[place] = self.notation.read(field, column).with_context(|| format!("column {}", column.name))?;
         }
         Ok(())
     }
@@ -84,20 +88,5 @@ fn places<'a>(header: impl Iterator<Item = Option<&'a [u8]>>, table: &Table) -> 
     match (0..columns.len()).find(|place| is_needed(&columns[*place]) && !places.contains(place)) {
         Some(place) => bail!("the column {} is NOT NULL and has no default; add it to the file", columns[place].name),
         None => Ok(places),
-    }
-}
-
-fn value(field: Option<&[u8]>, column: &Column) -> Result<Value> {
-    let is_text = matches!(column.kind, Type::Text { .. });
-    // Some programs quote every field, so "" means nothing unless the type has an empty value.
-    match field.filter(|field| !field.is_empty() || column.kind.parse_literal("").is_some()) {
-        Some(field) => {
-            let text = str::from_utf8(field).map_err(|_| anyhow!("this is not UTF-8; save the file as UTF-8"))?;
-            column.kind.parse(text).map_err(anyhow::Error::msg)
-        }
-        None if column.nullable => Ok(Value::Null),
-        None if column.default != Value::Null => Ok(column.default.clone()),
-        None if is_text => Ok("".into()),
-        None => bail!("it is empty, but the column is NOT NULL and has no default; fill it in"),
     }
 }

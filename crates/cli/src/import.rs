@@ -54,6 +54,8 @@ pub struct Args {
     #[arg(long, env = "TROTH_KEY", value_name = "FILE")]
     key: PathBuf,
     #[command(flatten)]
+    notation: csv::Notation,
+    #[command(flatten)]
     connect: connect::Args,
 }
 
@@ -95,7 +97,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
-    let mut rows = Rows::new(bar.wrap_read(file), table);
+    let mut rows = Rows::new(bar.wrap_read(file), table, args.notation);
     let (had_ended, last_line) = (progress.has_ended(), progress.last_line);
     // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
     if had_ended && progress.bad == 0 {

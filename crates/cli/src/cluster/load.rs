@@ -1,5 +1,7 @@
 //! `--load`: CSV files, streamed into the state at height 0.
 
+pub use crate::csv::Notation;
+
 use crate::{
     Interrupt,
     csv::{self, Rows},
@@ -22,6 +24,7 @@ pub struct Source<'a> {
     load: &'a Load,
     table: (TableId, &'a Table),
     file: File,
+    notation: Notation,
 }
 
 impl FromStr for Load {
@@ -34,9 +37,9 @@ impl FromStr for Load {
 }
 
 impl Load {
-    pub fn open<'a>(&'a self, catalogue: &'a Catalogue) -> Result<Source<'a>> {
+    pub fn open<'a>(&'a self, catalogue: &'a Catalogue, notation: Notation) -> Result<Source<'a>> {
         let table = csv::table(catalogue, &self.table).context("--load")?;
-        Ok(Source { load: self, table, file: files::open(&self.path)? })
+        Ok(Source { load: self, table, file: files::open(&self.path)?, notation })
     }
 }
 
@@ -64,7 +67,7 @@ pub fn follow(genesis: &mut StateBuilder, bar: &ProgressBar) {
 impl Source<'_> {
     pub fn pour(self, genesis: &mut StateBuilder, progress: &ProgressBar, interrupt: &Interrupt) -> Result<()> {
         progress.set_message(format!("loading {}", self.load.table));
-        let mut rows = Rows::new(progress.wrap_read(self.file), self.table.1);
+        let mut rows = Rows::new(progress.wrap_read(self.file), self.table.1, self.notation);
         let poured = pour(&mut rows, self.table.0, genesis, interrupt);
         poured.with_context(|| format!("{}, line {}", self.load.path.display(), rows.line()))
     }

@@ -7,7 +7,7 @@
 #[allow(dead_code, unused_imports, clippy::duplicate_mod, reason = "only its server is used here")]
 mod oracle;
 
-use super::Rows;
+use super::{Notation, Rows};
 use oracle::{Connection, Engine, Server};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Rng, seq::IndexedRandom};
 use std::{fs::Permissions, os::unix::fs::PermissionsExt};
@@ -107,7 +107,7 @@ struct PagedQuery {
 
 /// Also checks that no line goes unaccounted for.
 fn read(file: &[u8], table: &Table, case: &str) -> PagedQuery {
-    let (lines, mut rows) = (lines(file), Rows::new(file, table));
+    let (lines, mut rows) = (lines(file), Rows::new(file, table, Notation::default()));
     let mut reading = PagedQuery { rows: Vec::new(), good_lines: Vec::new(), is_whole: true };
     let mut done = 1;
     loop {

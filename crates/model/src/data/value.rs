@@ -88,22 +88,12 @@ impl Type {
         }
     }
 
-    /// Reads a value as it is written in a CSV file, which may also hold unix seconds. The error says how to write one.
+    /// Like [`Self::parse_literal`], but for text that may hold anything. The error says how to write a value.
     pub fn parse(&self, text: &str) -> Result<Value, String> {
         if text.contains('\0') {
             return Err("this holds a NUL byte, which no text may: remove it".into());
         }
-        let word = text.trim();
-        let value = match self {
-            Self::Time | Self::TimeWithoutZone if let Ok(seconds) = word.parse() => {
-                if is_spelled_as_date(word) {
-                    return Err(format!("{text:?} may be a date or a unix time: write it as in 2026-03-01T12:00:00Z"));
-                }
-                time::checked(seconds).map(Value::Int)
-            }
-            _ => self.parse_literal(text),
-        };
-        value.ok_or_else(|| format!("{text:?} is not a {self}: write {}", self.spelling()))
+        self.parse_literal(text).ok_or_else(|| format!("{text:?} is not a {self}: write {}", self.spelling()))
     }
 
     /// Reads the text between SQL's quotes. PostgreSQL reads the same value from whatever this accepts.
@@ -142,19 +132,6 @@ impl Type {
             Self::Bytes => "hex digits, as \\x01ff".into(),
         }
     }
-}
-
-/// Whether a number has the shape of 260301, 20260301 or 202603011200, or starts with a zero as 01032026 does.
-/// All other numbers must remain unix seconds.
-fn is_spelled_as_date(number: &str) -> bool {
-    let month_and_day = match number.len() {
-        6 => number.get(2..),
-        8 | 12 => number.get(4..8),
-        _ => None,
-    };
-    let month_and_day = month_and_day.and_then(|digits| digits.parse::<u16>().ok()).unwrap_or(0);
-    let is_padded = number.len() > 1 && number.starts_with('0');
-    is_padded || (!number.starts_with('-') && matches!((month_and_day / 100, month_and_day % 100), (1..=12, 1..=31)))
 }
 
 impl std::fmt::Display for Type {

@@ -172,21 +172,6 @@ fn a_file_that_is_cut_short_during_the_import_leaves_no_torn_row() {
     assert!(said.contains("the file changed"), "{said}");
 }
 
-#[test]
-fn early_unix_times_are_loaded_unless_they_have_the_shape_of_a_date() {
-    let site = Site::new();
-    site.write("t.sql", "CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY)");
-    let load = |dir: &str, times: &str| {
-        site.write("t.csv", format!("at\n{times}\n"));
-        site.run(&["cluster", "init", dir, "--server", "a", "--schema", "t.sql", "--load", "t=t.csv"])
-    };
-    let output = load("early", "0\n1000\n86400\n100000\n1000101\n10102000\n31536000\n-1000101\n253370764799");
-    assert_eq!(output.code, 0, "{}", output.stderr);
-    for date in ["260301", "20260301", "20260230", "202603011200", "01032026"] {
-        load("dated", date).expect_complaint(&["line 2", "may be a date"]);
-    }
-}
-
 /// The import waits among the bad lines, as above, while the file is written again with another amount.
 #[test]
 fn a_file_that_is_rewritten_and_put_back_is_stored_as_it_was() {

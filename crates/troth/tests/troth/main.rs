@@ -26,6 +26,7 @@ mod founding_crashes;
 mod halts;
 mod harness;
 mod import;
+mod import_times;
 mod isolation;
 mod liars;
 #[cfg(target_os = "linux")]

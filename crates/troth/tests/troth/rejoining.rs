@@ -20,7 +20,7 @@ pub fn site() -> Site {
         .for_each(|id| writeln!(entries, "{id},1,7,donation,{},{},{},gift", id % 977, id * 100, id % 31).unwrap());
     site.write("entries.csv", entries);
     site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
-    site.up(&["--servers", "4", "--load", "funds=funds.csv", "--load", "entries=entries.csv"]);
+    site.up(&["--servers", "4", "--load", "funds=funds.csv", "--load", "entries=entries.csv", "--unix-seconds"]);
     site
 }
 

@@ -1,0 +1,69 @@
+//! Times in the files of `troth import` and `--load`.
+
+use crate::{
+    harness::{Output, Site},
+    import::args,
+};
+use serde_json::json;
+
+const SCHEMA: &str = "CREATE TABLE entries (id BIGINT PRIMARY KEY, at TIMESTAMPTZ, local TIMESTAMP)";
+
+fn write_times(site: &Site, column: &str, first_id: usize, times: &[&str]) {
+    let lines = times.iter().zip(first_id..).map(|(time, id)| format!("{id},{time}\n"));
+    site.write("schema.sql", SCHEMA);
+    site.write("times.csv", format!("id,{column}\n{}", String::from_iter(lines)));
+}
+
+fn load(site: &Site) -> Output {
+    site.run(&["cluster", "init", "other", "--server", "a", "--schema", "schema.sql", "--load", "entries=times.csv"])
+}
+
+#[test]
+fn a_time_that_could_be_misread_is_refused_with_its_cause() {
+    let numbers = "2026 202603 4032026 260301 20260301 20260230 202603011200 01032026 20260301120000 2026030112 \
+                   1900010100 2099123123 0772323200 +772323200 -772323200 0 1772323200000 \"2026\"";
+    let mut cases = Vec::from_iter(numbers.split(' ').map(|number| (number, "may be a date")));
+    cases.extend([
+        ("46085", "spreadsheet"),
+        ("\" 46085 \"", "spreadsheet"),
+        ("46085.5", "spreadsheet"),
+        ("1.77232E+09", "decimals"),
+        ("04/03/2026", "order"),
+        ("4.3.26 12:00", "order"),
+        ("4-Mar-26", "by name"),
+        ("2026-02-30", "does not exist"),
+        ("2026-03-04T12:00:00.250Z", "fraction"),
+        ("2026-03-04 01:00 PM", "write it as"),
+    ]);
+    let mut site = Site::new();
+    site.write("schema.sql", SCHEMA);
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    for column in ["at", "local"] {
+        for (time, cause) in &cases {
+            write_times(&site, column, 0, &[time]);
+            load(&site).expect_complaint(&["line 2", cause]);
+            let output = site.run(&args("times.csv"));
+            assert!(output.code == 1 && output.stdout.contains(cause), "{time}: {}{}", output.stdout, output.stderr);
+        }
+    }
+    for number in ["46085", "2026", "202603", "4032026", "1772323200"] {
+        site.sql(&format!("INSERT INTO entries (id, at) VALUES (1, '{number}')")).expect("invalid");
+    }
+    assert_eq!(site.rows("SELECT count(*) FROM entries"), json!([[0]]));
+}
+
+#[test]
+fn a_number_is_unix_seconds_if_it_cannot_be_a_date_or_on_request() {
+    let plain = "1000000000 1772323200 1899123123 2026023012 2026030124 2100010100 9999999999";
+    let on_request = "0 1000 46085 86400 100000 1000101 10102000 20260301 31536000 2026030112 -1000101 253370764799";
+    for (times, options) in [(plain, &[][..]), (on_request, &["--unix-seconds"])] {
+        let times = Vec::from_iter(times.split(' '));
+        let mut site = Site::new();
+        write_times(&site, "at", 0, &times);
+        site.up(&[&["--servers", "1", "--schema", "schema.sql", "--load", "entries=times.csv"], options].concat());
+        write_times(&site, "at", 100, &times);
+        assert_eq!(site.run(&[&args("times.csv"), options].concat()).code, 0);
+        let expected = Vec::from_iter(times.iter().chain(&times).map(|time| [time.parse::<i64>().unwrap()]));
+        assert_eq!(site.rows("SELECT at FROM entries ORDER BY id"), json!(expected));
+    }
+}
