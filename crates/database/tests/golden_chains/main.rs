@@ -1,0 +1,130 @@
+//! Replays the chains that released versions recorded, and requires the same headers and the same work.
+//!
+//! A server executes its last blocks again when it starts, and may have been upgraded in between. So if one of these
+//! tests fails, the change would fork a running network. Put the change under a new version of the rules, and never
+//! record a released chain again. `golden/README.md` says what the chains hold.
+
+mod recording;
+mod replica;
+
+use recording::{RecordedBlock, Recording};
+use replica::Replica;
+use std::{fs::File, path::Path, sync::Arc};
+use troth_database::{Database, Executed, MemoryBudget};
+use troth_trie::MemoryStore;
+
+macro_rules! replay_tests {
+    ($($name:ident: $file:literal,)*) => {$(
+        mod $name {
+            #[test]
+            fn replays_on_a_large_server() {
+                super::replay($file, super::LARGE_SERVER);
+            }
+
+            #[test]
+            fn replays_on_a_small_server_that_keeps_crashing() {
+                super::replay($file, super::SMALL_SERVER);
+            }
+        }
+    )*};
+}
+
+replay_tests! {
+    v1_ledger: "v1/chains/ledger.zst",
+    v1_scans: "v1/chains/scans.zst",
+    v1_limits: "v1/chains/limits.zst",
+    v1_reasons: "v1/chains/reasons.zst",
+    v1_large_rows: "v1/chains/large-rows.zst",
+    v1_hostile_keys: "v1/chains/hostile-keys.zst",
+}
+
+/// What differs between servers, and must not affect any result.
+struct Server {
+    threads: usize,
+    cache_bytes: u64,
+    parks_tails: bool,
+    blocks_between_saves: u64,
+    blocks_between_crashes: u64,
+}
+
+const LARGE_SERVER: Server = Server {
+    threads: 4,
+    cache_bytes: 256 << 20,
+    parks_tails: false,
+    blocks_between_saves: 50,
+    blocks_between_crashes: u64::MAX,
+};
+const SMALL_SERVER: Server =
+    Server { threads: 1, cache_bytes: 1 << 20, parks_tails: true, blocks_between_saves: 3, blocks_between_crashes: 13 };
+
+fn replay(file: &str, server: Server) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(file);
+    let recording: Recording = borsh::from_slice(&zstd::decode_all(File::open(path).unwrap()).unwrap()).unwrap();
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(server.threads).build().unwrap();
+    let store = Arc::new(MemoryStore::default());
+    let budget = MemoryBudget::of_cache(server.cache_bytes);
+    let mut replica = Replica::create(&recording.first_state, store.clone(), budget);
+    assert_eq!(replica.header.network, recording.network, "{file}: the same rows make a different first state");
+
+    let mut next_crash = server.blocks_between_crashes;
+    while let Some(recorded) = recording.blocks.get(replica.header.height.0 as usize) {
+        let block = &recorded.block;
+        let height = replica.header.height.next().0;
+        let executed = threads.install(|| replica.execute(block, block.transactions.len()));
+        let outcome = replica.outcome(block, &executed);
+        assert!(
+            outcome == recorded.outcome,
+            "{file} forks at block {height}, {}\nThe recorded block: {:.1000}\nThe replayed block: {:.1000}",
+            first_difference(&replica, recorded, &executed),
+            format!("{:?}", recorded.outcome),
+            format!("{outcome:?}"),
+        );
+        replica.finalize(block, executed.state);
+
+        if height.is_multiple_of(server.blocks_between_saves) {
+            if server.parks_tails {
+                replica.database.limit_resident_bytes(0);
+            }
+            replica.database.save().unwrap();
+        }
+        // A crash takes the replica back to its last save, so the loop executes the blocks since then again.
+        if height == next_crash {
+            next_crash += server.blocks_between_crashes;
+            drop(replica);
+            let (database, state) = Database::open(store.clone(), budget).unwrap();
+            replica = Replica { header: database.header().unwrap(), database, state };
+        }
+    }
+}
+
+/// Executes ever longer prefixes of a block that came out differently, and describes the first that differs.
+fn first_difference(replica: &Replica, recorded: &RecordedBlock, executed: &Executed) -> String {
+    let block = &recorded.block;
+    let mut agreed_transactions = 0;
+    let mut agreed_work = 0;
+    for expected in &recorded.prefixes {
+        let found = replica.prefix(block, expected.transactions);
+        if found == *expected {
+            agreed_transactions = expected.transactions;
+            agreed_work = expected.work;
+            continue;
+        }
+        let Some(last) = expected.transactions.checked_sub(1) else { return "before its first transaction.".into() };
+        let place = if agreed_transactions == last {
+            format!("transaction {last}")
+        } else {
+            format!("transactions {agreed_transactions} to {last}")
+        };
+        return format!(
+            "{place}.\nThe work was {} and is now {}. The state root {}.\n\
+             Transaction {last} ended as `{}` and now ends as `{}`: {:.1000}",
+            expected.work - agreed_work,
+            found.work.saturating_sub(agreed_work),
+            if found.start_of_root == expected.start_of_root { "is the same" } else { "differs" },
+            recorded.endings[last],
+            replica.ending(block, last, &executed.state),
+            format!("{:?}", replica.decode(&block.transactions[last]).transaction()),
+        );
+    }
+    "although each transaction has the same work and effect.".into()
+}
