@@ -1,0 +1,50 @@
+SELECT * FROM entries WHERE id = 7
+SELECT * FROM entries WHERE id = -1
+SELECT * FROM people
+SELECT * FROM paths ORDER BY id DESC LIMIT 2
+SELECT * FROM entries WHERE id BETWEEN 10 AND 20
+SELECT id, amount FROM entries WHERE fund = 1 AND kind = 'payment' AND amount > 100 AND month(at) = '2026-03-01' ORDER BY amount DESC LIMIT 5
+SELECT id, at FROM entries WHERE party = 4 ORDER BY at DESC LIMIT 3 OFFSET 2
+SELECT id FROM entries WHERE id IN (3, 500, 99999) OR (party = 9 AND NOT id > 300)
+SELECT id FROM entries WHERE id < 100 AND category IS NULL AND kind <> 'payment'
+SELECT id FROM entries WHERE id < 50 AND amount + 1 > 500
+SELECT id FROM entries WHERE id < 50 AND coalesce(category, 7) = 7 AND abs(amount) > 1
+SELECT id FROM entries WHERE id < 20.5 AND CASE WHEN kind = 'payment' THEN amount ELSE 0 END > 9
+SELECT id FROM entries WHERE party = 4 AND at::date < DATE '2026-01-01' + 31
+SELECT id FROM people WHERE name LIKE 'Zo%'
+SELECT id FROM people WHERE name LIKE '%n_' AND active
+SELECT id FROM people WHERE date_trunc('year', seen) = '2026-01-01' AND id NOT IN (2, 9) AND boss < id
+SELECT id, boss FROM people ORDER BY boss NULLS FIRST, name DESC LIMIT 2
+SELECT id, amount % 7, round(amount / 3.0, 2), at::date FROM entries WHERE id < 30 ORDER BY amount % 7, id LIMIT 4
+SELECT * FROM funds WHERE false
+SELECT * FROM funds LIMIT 0
+SELECT count(*) FROM entries
+SELECT count(category), sum(amount), min(at), max(amount), avg(amount) FROM entries WHERE fund = 2
+SELECT sum(amount) FILTER (WHERE kind = 'donation') - sum(amount) FILTER (WHERE kind = 'payment') FROM entries WHERE fund = 2
+SELECT count(*) FILTER (WHERE amount > 64), sum(amount * 2), max(memo) FROM entries WHERE id < 40
+SELECT count(DISTINCT party), sum(DISTINCT amount) FROM entries WHERE id < 60
+SELECT fund, kind, count(*), sum(amount) FROM entries GROUP BY fund, kind
+SELECT month(at), sum(amount) FROM entries WHERE fund = 3 GROUP BY 1 HAVING count(*) > 1 ORDER BY 2 DESC, 1 LIMIT 3
+SELECT party, count(*) FROM entries GROUP BY party ORDER BY party LIMIT 2
+SELECT id % 3, count(*) FROM entries WHERE id < 40 GROUP BY 1
+SELECT DISTINCT fund FROM entries ORDER BY fund DESC LIMIT 3
+SELECT DISTINCT amount / 100 FROM entries WHERE id < 40
+SELECT id, count(*) OVER (), sum(amount) OVER () FROM entries WHERE fund = 1 ORDER BY amount DESC LIMIT 3
+SELECT id, sum(amount + 1) OVER () FROM entries WHERE id < 9
+SELECT e.id, f.name FROM entries e JOIN funds f ON e.fund = f.id WHERE e.party = 9 ORDER BY e.at LIMIT 4
+SELECT f.name, e.amount FROM funds f JOIN entries e ON e.fund = f.id AND e.charity = f.charity WHERE e.id = 12
+SELECT f.name, count(*), sum(e.amount) FROM funds f JOIN entries e ON e.fund = f.id GROUP BY f.name
+SELECT f.name, sum(e.amount) FROM entries e JOIN funds f ON e.fund = f.id GROUP BY f.name ORDER BY 1
+SELECT f.id, count(e.id) FROM funds f LEFT JOIN entries e ON e.fund = f.id AND e.kind = 'payment' GROUP BY f.id
+SELECT p.name, b.name FROM people p LEFT JOIN people b ON p.boss = b.id AND b.grade < p.grade ORDER BY b.name, p.name
+SELECT p.id FROM people p LEFT JOIN people staff ON staff.boss = p.id WHERE staff.id IS NULL
+SELECT e.id, n.n, f.name FROM entries e JOIN numbers n ON n.id = e.id JOIN funds f ON f.id = e.fund WHERE e.id < 50
+SELECT * FROM funds FOR SYSTEM_TIME AS OF HEIGHT 0
+SELECT f.*, height(f._since), f._until, r.member, r.key FROM funds FOR SYSTEM_TIME ALL f LEFT JOIN troth_receipts r ON r._since = f._since ORDER BY f._since
+SELECT id, _until FROM entries FOR SYSTEM_TIME ALL WHERE height(_since) > 0 OR height(_until) > 0
+SELECT member, reason, count(*) FROM troth_receipts GROUP BY 1, 2
+SELECT * FROM troth_headers WHERE height < 3
+SELECT k.key, k.staff, q.used_bytes FROM troth_keys k JOIN troth_quotas q ON q.member = k.member WHERE k.member = 1
+SELECT id FROM numbers WHERE id % 5000 = 0
+SELECT id FROM numbers ORDER BY id DESC LIMIT 3 OFFSET 29000
+BEGIN; SELECT count(*) FROM funds; SELECT count(*) FROM people; COMMIT
