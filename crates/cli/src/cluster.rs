@@ -20,7 +20,7 @@ use std::{
 use troth_database::StateBuilder;
 use troth_model::{Catalogue, Network};
 use troth_server::{Addresses, Extras, Plan};
-use troth_sql::Schema;
+use troth_sql::{Dialect, Schema};
 
 const SERVERS: usize = 12;
 const PORT: u16 = 7400;
@@ -214,7 +214,7 @@ fn found(
     contents: &Contents,
     interrupt: &Interrupt,
 ) -> Result<Network> {
-    let catalogue = contents.catalogue()?;
+    let catalogue = contents.catalogue(Dialect::default())?;
     let (members, member_name) = (MEMBERS, MEMBER_NAME.into());
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
     troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
@@ -222,8 +222,8 @@ fn found(
 
 impl Contents {
     /// Also warns of what the schema leaves open.
-    fn catalogue(&self) -> Result<Catalogue> {
-        let catalogue = catalogue(&self.schema)?;
+    fn catalogue(&self, dialect: Dialect) -> Result<Catalogue> {
+        let catalogue = catalogue(&self.schema, dialect)?;
         let warnings = exposure::warnings(&catalogue);
         warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
         if !warnings.is_empty() {
@@ -258,13 +258,13 @@ impl Contents {
     }
 }
 
-pub fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
+pub fn catalogue(schema_files: &[PathBuf], dialect: Dialect) -> Result<Catalogue> {
     let mut schema = Schema::new();
     if schema_files.is_empty() {
         schema.read(DEFAULT_SCHEMA)?;
     }
     for path in schema_files {
-        schema.read(&files::text(path)?).with_context(|| path.display().to_string())?;
+        schema.read_in(dialect, &files::text(path)?).with_context(|| path.display().to_string())?;
     }
     Ok(schema.finish())
 }

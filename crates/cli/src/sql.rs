@@ -11,12 +11,14 @@ pub use runner::Runner;
 
 use crate::{
     connect, files,
-    show::{Format, Report},
+    show::{self, Format, Report, Style},
     verify::Archive,
 };
 use anyhow::Result;
+use script::{Origin, Script};
 use std::{
-    io::{self, BufReader, IsTerminal},
+    io::{self, IsTerminal},
+    os::fd::AsFd,
     path::PathBuf,
     process::ExitCode,
     time::Duration,
@@ -43,10 +45,11 @@ pub struct Args {
     strict: bool,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
-    /// Run these statements. With neither this nor --file, they are read from stdin
+    /// Run these statements, until one fails. With neither this nor --file, they are read from stdin, where a failure
+    /// does not end the run
     #[arg(short, long, value_name = "SQL", conflicts_with = "file", allow_hyphen_values = true)]
     command: Option<String>,
-    /// Run the statements in this file
+    /// Run the statements in this file, until one fails
     #[arg(short, long)]
     file: Option<PathBuf>,
     /// The value of $1, then of $2, and so on. It is never read as SQL
@@ -70,12 +73,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
     runner.parameters = args.parameters;
     runner.archive = args.save.map(|path| Archive::new(path, &network));
 
-    match (args.command, args.file) {
-        (Some(text), _) => script::run(runner, text.as_bytes()),
-        (_, Some(path)) => script::run(runner, BufReader::new(files::open(&path)?)),
-        _ if io::stdin().is_terminal() && io::stdout().is_terminal() => shell::run(runner, &network, &home),
-        _ => script::run(runner, io::stdin().lock()),
+    let script = match (args.command, args.file) {
+        (Some(text), _) => Script::from_text(Origin::Argument, text.as_bytes()),
+        (_, Some(path)) => Script::from_file(Origin::File, files::open(&path)?),
+        _ if io::stdin().is_terminal() && io::stdout().is_terminal() => return shell::run(runner, &network, &home),
+        _ => Script::from_file(Origin::Stdin, io::stdin().as_fd().try_clone_to_owned()?.into()),
+    };
+    run_script(runner, script)
+}
+
+fn run_script(mut runner: Runner, mut script: Script) -> Result<ExitCode> {
+    let mut exit_code = 0;
+    while let Some((mut report, line)) = runner.run_next(&mut script)? {
+        if let (Report::Invalid { reason, .. }, 2..) = (&mut report, line) {
+            *reason = format!("in the statement that starts on line {line}: {reason}");
+        }
+        exit_code = exit_code.max(report.exit_code());
+        runner.print(report, Style::default())?;
     }
+    if script.has_more() {
+        show::note("The statements after the one that failed were not run.");
+    }
+    if runner.is_in_transaction() {
+        show::note("The run ended before COMMIT, so the last transaction was not sent.");
+        exit_code = exit_code.max(1);
+    }
+    Ok(exit_code.into())
 }
 
 fn life(text: &str) -> Result<Duration, String> {

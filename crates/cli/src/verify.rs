@@ -20,9 +20,9 @@ use std::{
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, Action, LightClient, Limits, PagedQuery, Servers, Session, Warrant};
+use troth_client::{Accepted, LightClient, Limits, PagedQuery, Servers, Warrant};
 use troth_model::{Catalogue, Datum, Network, Query, Reply, ServerAddress, Timestamp};
-use troth_sql::Splitter;
+use troth_sql::{Command, Dialect, Splitter};
 use troth_verify::{Fork, ScanResults, TrustAnchor, Verified};
 
 #[derive(clap::Args)]
@@ -87,16 +87,21 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
         parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
     // What is checked is the very text that is shown.
     let sql = troth_sql::without_comments(&sql)?;
+    // The first dialect takes all that a later one does.
+    let dialect = Dialect::V1;
+    let command = troth_sql::parse_in(dialect, &sql, &parameters, &catalogue)?;
     if let Some(expected) = expected {
         let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
-        let expected = troth_sql::parse(expected, &values, &catalogue).context("in --expect")?;
-        let is_expected = troth_sql::parse(&sql, &parameters, &catalogue)? == expected;
+        let expected = troth_sql::parse_in(dialect, expected, &values, &catalogue).context("in --expect")?;
+        let is_expected = command == expected;
         ensure!(is_expected, "it answers another query than the one expected, or has other parameters: {sql:.200}");
     }
-    let Action::Read(reading) = Session::default().read(&sql, &parameters, &catalogue)? else {
-        bail!("the query is not a SELECT")
+    let reading = match command {
+        Command::Select(plan) => PagedQuery::new(plan),
+        Command::Explain(plan) => PagedQuery::explaining(plan, &catalogue),
+        _ => bail!("the query is not a SELECT"),
     };
-    let mut reading = pinned_at.into_iter().fold(*reading, PagedQuery::pinned_at);
+    let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
 
     let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
     while !reading.is_complete() {

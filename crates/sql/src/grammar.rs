@@ -16,18 +16,22 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
 
-pub use self::boundary::{Boundary, boundary, boundary_as_alias};
-pub use self::token::is_in_word;
+pub use self::boundary::{Boundary, boundary, swallows_boundary};
+pub use self::token::{BYTE_ORDER_MARK, is_in_word};
 use self::token::{Kind, Token};
-use crate::TEXT_BYTES_MAX;
 use crate::error::{Checked, Mistake, Span, excerpt};
-use crate::syntax::{Definition, Expr, Item, Name, Statement};
+use crate::syntax::{Definition, Expr, Form, Item, Name, Statement};
+use crate::{Dialect, TEXT_BYTES_MAX};
 
 /// PostgreSQL's limit.
 const NAME_BYTES_MAX: usize = 63;
 
 pub fn statement(text: &str) -> Checked<Statement> {
-    whole(text, |input| {
+    statement_in(Dialect::default(), text)
+}
+
+pub fn statement_in(dialect: Dialect, text: &str) -> Checked<Statement> {
+    whole(dialect, text, |input| {
         let one = need(
             statement::statement,
             "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, REPLACE, EXPLAIN, BEGIN, COMMIT or ROLLBACK",
@@ -36,13 +40,19 @@ pub fn statement(text: &str) -> Checked<Statement> {
     })
 }
 
-/// A SELECT that has nothing after its list.
-pub fn select_list(text: &str) -> Checked<Vec<Item>> {
-    whole(text, |input| delimited("select", list(statement::item), opt(";")).parse_next(input))
+/// Whether `text` has the syntax of a write.
+pub fn is_write(text: &str) -> bool {
+    use Statement::{Begin, Commit, Explain, Rollback, Select};
+    !matches!(statement(text), Err(_) | Ok(Select(_) | Explain(_) | Begin { .. } | Commit | Rollback))
 }
 
-pub fn definitions(text: &str) -> Checked<Vec<Definition>> {
-    whole(text, |input| {
+/// A SELECT that has nothing after its list.
+pub fn select_list(text: &str) -> Checked<Vec<Item>> {
+    whole(Dialect::default(), text, |input| delimited("select", list(statement::item), opt(";")).parse_next(input))
+}
+
+pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
+    whole(dialect, text, |input| {
         let mut definitions = Vec::new();
         loop {
             while eat(input, ";") {}
@@ -80,17 +90,25 @@ pub fn parameters(text: &str) -> Checked<Vec<usize>> {
 
 /// Expressions with commas between them.
 pub fn expressions(text: &str) -> Checked<Vec<Expr>> {
-    whole(text, |input| list(expression::value).parse_next(input))
+    whole(Dialect::default(), text, |input| list(expression::value).parse_next(input))
 }
 
-fn whole<T>(text: &str, rule: impl FnOnce(&mut Input) -> Parsed<T>) -> Checked<T> {
+/// The name as SQL, in double quotes if it needs them.
+pub fn quoted_name(name: &str) -> String {
+    match expressions(name).as_deref() {
+        Ok([Expr { form: Form::Column { name: read, .. }, .. }]) if read.text == name => name.to_owned(),
+        _ => format!("\"{}\"", name.replace('"', "\"\"")),
+    }
+}
+
+fn whole<T>(dialect: Dialect, text: &str, rule: impl FnOnce(&mut Input) -> Parsed<T>) -> Checked<T> {
     if text.len() > TEXT_BYTES_MAX {
         let problem = format!("the text is longer than {TEXT_BYTES_MAX} bytes");
         return Err(Span::default().mistake(problem, "send it as several statements"));
     }
     let tokens = token::tokens(text)?;
     tokens.iter().try_for_each(|token| token.span.check_no_nul(token.text))?;
-    let mut input = Stateful { input: TokenSlice::new(&tokens), state: 0 };
+    let mut input = Stateful { input: TokenSlice::new(&tokens), state: State { depth: 0, dialect } };
     match rule(&mut input) {
         Ok(parsed) if next(&input).kind == Kind::End => Ok(parsed),
         Ok(_) | Err(Stop::Miss) => Err(expected(&input, "the end of the statement")),
@@ -98,9 +116,15 @@ fn whole<T>(text: &str, rule: impl FnOnce(&mut Input) -> Parsed<T>) -> Checked<T
     }
 }
 
-/// The tokens that remain, and how deeply the expression being read is nested.
-type Input<'t> = Stateful<TokenSlice<'t, Token<'t>>, usize>;
+type Input<'t> = Stateful<TokenSlice<'t, Token<'t>>, State>;
 type Parsed<T> = Result<T, Stop>;
+
+#[derive(Debug)]
+struct State {
+    /// How deeply the expression being read is nested.
+    depth: usize,
+    dialect: Dialect,
+}
 
 #[derive(Debug)]
 enum Stop {
@@ -169,10 +193,16 @@ fn name(input: &mut Input) -> Parsed<Name> {
     if keyword::is_reserved(next(input)) { Err(Stop::Miss) } else { label(input) }
 }
 
-/// A name that may be any keyword, as it may after a select list's `AS` or after a table's name and a point.
+/// A name that may be one of PostgreSQL's reserved words, as it may after a select list's `AS` or after a table's name and a point.
 fn label(input: &mut Input) -> Parsed<Name> {
     let token = next(input);
     let text = match token.kind {
+        Kind::Word if input.state.dialect != Dialect::V1 && keyword::controls_transaction(token) => {
+            let problem = format!("`{}` starts a statement, and is a name only in double quotes", token.text);
+            let hint =
+                format!("end the statement before it with `;`, or write \"{}\"", token.text.to_ascii_lowercase());
+            return Err(token.span.mistake(problem, hint).into());
+        }
         Kind::Word => token.text.to_ascii_lowercase(),
         Kind::QuotedName => token.unquoted(),
         _ => return Err(Stop::Miss),

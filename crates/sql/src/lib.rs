@@ -25,7 +25,7 @@ use troth_model::{Catalogue, Datum, Index, Statement, Table};
 pub use bind::constants::{Arguments, Constants};
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
-pub use grammar::{Boundary, boundary, boundary_as_alias};
+pub use grammar::{Boundary, boundary, is_write, quoted_name, swallows_boundary};
 pub use kind::Kind;
 pub use operand::Operand;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};
@@ -57,13 +57,32 @@ pub enum Zone {
     Other,
 }
 
+/// A version of Troth's SQL. Text that was stored, such as the query of a saved answer, is read in its own version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Dialect {
+    V1,
+    /// Reserves the words that begin and end transactions.
+    #[default]
+    V2,
+}
+
 /// Reads one statement, with or without its `;`. `$1` is the first of `parameters`.
 /// Each parameter is typed as a literal of its value would be, so text takes the type of what it meets.
 pub fn parse(text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Command, SqlError> {
-    parse_described(text, parameters, &[], Zone::Utc, catalogue)
+    parse_in(Dialect::default(), text, parameters, catalogue)
 }
 
-/// The same, for parameters whose types a client declared or [`describe`] found. Their values may be given as text.
+/// Like [`parse`], for text that was written in `dialect`.
+pub fn parse_in(
+    dialect: Dialect,
+    text: &str,
+    parameters: &[Datum],
+    catalogue: &Catalogue,
+) -> Result<Command, SqlError> {
+    parse_and_bind(dialect, text, parameters, &[], Zone::Utc, catalogue)
+}
+
+/// Like [`parse`], for parameters whose types a client declared or [`describe`] found. Their values may be given as text.
 pub fn parse_described(
     text: &str,
     parameters: &[Datum],
@@ -71,8 +90,19 @@ pub fn parse_described(
     zone: Zone,
     catalogue: &Catalogue,
 ) -> Result<Command, SqlError> {
-    let command =
-        grammar::statement(text).and_then(|statement| bind::command(&statement, parameters, kinds, zone, catalogue));
+    parse_and_bind(Dialect::default(), text, parameters, kinds, zone, catalogue)
+}
+
+fn parse_and_bind(
+    dialect: Dialect,
+    text: &str,
+    parameters: &[Datum],
+    kinds: &[Kind],
+    zone: Zone,
+    catalogue: &Catalogue,
+) -> Result<Command, SqlError> {
+    let command = grammar::statement_in(dialect, text)
+        .and_then(|statement| bind::command(&statement, parameters, kinds, zone, catalogue));
     command.map_err(|mistake| mistake.within(text))
 }
 

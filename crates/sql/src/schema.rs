@@ -11,7 +11,7 @@ use troth_model::{Catalogue, ColumnId, KeyPart, Rule, RuleKind, Table, Term, Typ
 use crate::bind::find_table;
 use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
-use crate::{SqlError, bind, grammar};
+use crate::{Dialect, SqlError, bind, grammar};
 
 /// PostgreSQL's limit.
 const VARCHAR_MAX: u32 = 10 << 20;
@@ -36,7 +36,12 @@ impl Schema {
 
     /// Adds all of one file's definitions, or none.
     pub fn read(&mut self, text: &str) -> Result<(), SqlError> {
-        *self = self.clone().with(text).map_err(|mistake| mistake.within(text))?;
+        self.read_in(Dialect::default(), text)
+    }
+
+    /// Like [`Self::read`], for a file that was written in `dialect`.
+    pub fn read_in(&mut self, dialect: Dialect, text: &str) -> Result<(), SqlError> {
+        *self = self.clone().with(dialect, text).map_err(|mistake| mistake.within(text))?;
         Ok(())
     }
 
@@ -44,8 +49,8 @@ impl Schema {
         Catalogue::new(self.tables)
     }
 
-    fn with(mut self, text: &str) -> Checked<Schema> {
-        let mut definitions = grammar::definitions(text)?;
+    fn with(mut self, dialect: Dialect, text: &str) -> Checked<Schema> {
+        let mut definitions = grammar::definitions(dialect, text)?;
         table::gather_primary_keys(&mut definitions);
         for definition in definitions {
             let name = match &definition {

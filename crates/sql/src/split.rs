@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 
 use crate::TEXT_BYTES_MAX;
-use crate::grammar::is_in_word;
+use crate::grammar::{BYTE_ORDER_MARK, is_in_word};
+
+/// How much is kept of the end of a statement that is too long, since that may be a `BEGIN` that it has swallowed.
+const TAIL_BYTES: usize = 256;
 
 /// Finds each `;` outside quotes and comments. Text may arrive in pieces of any size, and is read once.
 ///
@@ -49,11 +52,15 @@ impl Splitter {
 
     pub fn push(&mut self, text: &str) {
         for letter in text.chars() {
+            self.bound_pending();
+            if letter == BYTE_ORDER_MARK && !self.is_mid_statement() {
+                self.pending.extend((!self.pending.is_empty()).then_some(letter));
+                continue;
+            }
             let was_within = self.within;
             self.within = self.after(letter);
             self.extend_word(letter, was_within);
-            // A statement is kept only until it is too long to parse, so endless input cannot fill memory.
-            if self.pending.len() <= TEXT_BYTES_MAX && !(self.pending.is_empty() && is_space(letter)) {
+            if !(self.pending.is_empty() && is_space(letter)) {
                 self.pending.push(letter);
             }
             if letter == ';' && self.within == Within::Code {
@@ -78,12 +85,20 @@ impl Splitter {
         matches!(self.within, Within::Quotes(_) | Within::EscapeQuotes(_) | Within::DollarQuotes)
     }
 
-    /// The input has ended: a last statement needs no `;`, and becomes the last of [`Self::next_statement`].
+    /// The input has ended: a last statement that lacks its `;` becomes the last of [`Self::next_statement`].
     pub fn finish(&mut self) {
         let unfinished = self.is_mid_statement();
         let Splitter { ready, pending, .. } = std::mem::take(self);
         self.ready = ready;
         self.ready.extend(unfinished.then_some(pending));
+    }
+
+    /// Drops the middle of a statement that is too long to parse, so that endless input cannot fill memory.
+    fn bound_pending(&mut self) {
+        if self.pending.len() > TEXT_BYTES_MAX + 2 * TAIL_BYTES {
+            let tail = self.pending.floor_char_boundary(self.pending.len() - TAIL_BYTES);
+            self.pending.drain(self.pending.floor_char_boundary(TEXT_BYTES_MAX)..tail);
+        }
     }
 
     fn extend_word(&mut self, letter: char, was_within: Within) {

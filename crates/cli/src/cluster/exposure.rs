@@ -154,8 +154,8 @@ fn blind_indexes(table: &Table, owner: ColumnId) -> impl Iterator<Item = String>
     })
 }
 
-fn name(table: &Table, column: ColumnId) -> &str {
-    &table.columns[column.index()].name
+fn name(table: &Table, column: ColumnId) -> String {
+    troth_sql::quoted_name(&table.columns[column.index()].name)
 }
 
 #[cfg(test)]

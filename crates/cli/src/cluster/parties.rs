@@ -11,6 +11,7 @@ use std::{
 use troth_database::StateBuilder;
 use troth_model::{Network, PublicKey};
 use troth_server::{Agreement, Parties, Validator};
+use troth_sql::Dialect;
 
 pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY` \
     and `tls-root FILE`. Members are listed in order, from 0";
@@ -50,7 +51,7 @@ struct Agreed {
 }
 
 pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt) -> Result<()> {
-    let parties = read(file, contents)?;
+    let parties = read(file, contents, Dialect::default())?;
     let network = parties.found(dir, contents.first_rows_of(&parties, interrupt)?)?;
     writeln!(io::stdout(), "founded {}", summary(&network, &parties))?;
     let file = dir.join("network.json");
@@ -62,7 +63,8 @@ pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt
 }
 
 pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
-    let (network, parties) = (files::network(&agreed.network)?, read(&agreed.parties, &agreed.contents)?);
+    let network = files::network(&agreed.network)?;
+    let parties = agreed.parties()?;
     let first_rows = agreed.contents.first_rows_of(&parties, interrupt)?;
     // A founder can hand out the founding of a rehearsal again. All that was signed in it would then pass for this network's.
     let joined = key.with_added_extension(format!("joined-{}", network.id));
@@ -85,12 +87,20 @@ pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()
 }
 
 pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Result<()> {
-    let (network, parties) = (files::network(&agreed.network)?, read(&agreed.parties, &agreed.contents)?);
+    let network = files::network(&agreed.network)?;
+    let parties = agreed.parties()?;
     let key = files::key(&key)?.public();
     let is_listed = parties.agreement().members.get(member) == Some(&key);
     ensure!(is_listed, "{} does not give member {member} the key {key}", agreed.parties.display());
     parties.check(&network, agreed.contents.first_rows_of(&parties, interrupt)?)?;
     conclude(&format!("{key} is the only key of member {member}"), &network, &parties)
+}
+
+impl Agreed {
+    /// The network exists already, so its schema may have names that a new one would have to quote.
+    fn parties(&self) -> Result<Parties> {
+        read(&self.parties, &self.contents, Dialect::V1)
+    }
 }
 
 impl Contents {
@@ -116,8 +126,8 @@ fn summary(network: &Network, parties: &Parties) -> String {
     format!("network {}, with {servers} and {members}", network.id)
 }
 
-fn read(path: &Path, contents: &Contents) -> Result<Parties> {
-    let catalogue = contents.catalogue()?;
+fn read(path: &Path, contents: &Contents, dialect: Dialect) -> Result<Parties> {
+    let catalogue = contents.catalogue(dialect)?;
     let mut agreement = Agreement { catalogue, servers: Vec::new(), members: Vec::new(), tls_roots: Vec::new() };
     for (number, line) in (1..).zip(files::text(path)?.lines()) {
         read_line(line, path, &mut agreement).with_context(|| format!("{}, line {number}", path.display()))?;

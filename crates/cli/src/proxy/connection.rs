@@ -107,6 +107,9 @@ impl Connection<'_> {
         // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
         let _kept = Kept::new(128 * statements.len().saturating_sub(1))
             .inspect_err(|_| self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str())))?;
+        if let [(_, only)] = &statements[..] {
+            self.session.check_not_cut_off(only)?;
+        }
         drop(turn);
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());

@@ -17,7 +17,7 @@ use super::{
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
 use troth_model::{Datum, Statement};
-use troth_sql::{Boundary, Command};
+use troth_sql::{Boundary, Command, Splitter};
 
 const PORTALS_MAX: usize = 64;
 const NO_WARRANT: &str = "none: the last statement asked no server, or failed";
@@ -31,6 +31,8 @@ pub struct Session<'a> {
     portals_committed: u64,
     settings: Settings,
     transaction: Transaction,
+    /// Whether a simple query has ended in `;`.
+    has_sent_semicolon: bool,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -86,7 +88,16 @@ impl<'a> Session<'a> {
     pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
         ledger.warrant = NO_WARRANT.into();
         let (statements, portals, transaction) = Default::default();
-        Self { ledger, statements, portals, portals_opened: 0, portals_committed: 0, settings, transaction }
+        Self {
+            ledger,
+            statements,
+            portals,
+            portals_opened: 0,
+            portals_committed: 0,
+            settings,
+            transaction,
+            has_sent_semicolon: false,
+        }
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -120,6 +131,24 @@ impl<'a> Session<'a> {
     pub fn abandon<'s>(&mut self, statements: impl IntoIterator<Item = &'s str>) {
         let last = statements.into_iter().filter_map(troth_sql::boundary).last();
         self.transaction.is_block |= matches!(last, Some(Boundary::Begin | Boundary::Savepoint));
+    }
+
+    /// Takes the only statement of a simple query, and refuses it if it looks like a write at which a file was cut off.
+    ///
+    /// psql sends each statement of a file with its `;`, and then whatever is left. Drivers and `psql -c` need no `;`,
+    /// and nothing tells `-c` from a file until a first statement has come.
+    pub fn check_not_cut_off(&mut self, sql: &str) -> Checked<()> {
+        if self.settings.get("application_name").is_ok_and(|name| name == "psql") {
+            let mut splitter = Splitter::new();
+            splitter.push(sql);
+            if splitter.next_statement().is_some() {
+                self.has_sent_semicolon = true;
+            } else if self.has_sent_semicolon && troth_sql::is_write(sql) {
+                return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off")
+                    .hint("if it is whole, add `;`"));
+            }
+        }
+        Ok(())
     }
 
     /// From here on, no rollback undoes the settings and the held cursors of the transaction that has ended.

@@ -54,7 +54,7 @@ impl Report {
     pub const EXIT_CODES: &str = "\
 Exit codes, of which the highest counts:
   0  every statement was verified, ok or committed
-  1  a statement was invalid, or a file could not be used
+  1  a statement was invalid, the input ended inside a transaction, or a file could not be used
   2  the command line is wrong
   3  a write was aborted, rejected or expired: it is proven to have changed nothing
   4  time ran out, or a write's outcome is unknown

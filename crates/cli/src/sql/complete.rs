@@ -3,6 +3,7 @@
 use rustyline::{Context, Helper, Highlighter, Hinter, Validator, completion::Completer};
 use std::collections::BTreeSet;
 use troth_model::Catalogue;
+use troth_sql::quoted_name;
 
 const KEYWORDS: &str = "SELECT DISTINCT FROM WHERE BETWEEN LIKE NULL JOIN LEFT GROUP HAVING ORDER LIMIT OFFSET \
                         EXPLAIN INSERT INTO VALUES UPDATE DELETE ASSERT EXISTS FILTER GRANT REVOKE BEGIN COMMIT ROLLBACK";
@@ -15,9 +16,10 @@ pub struct Names {
 
 impl Names {
     pub fn new(catalogue: &Catalogue) -> Self {
-        let columns = catalogue.tables().iter().flat_map(|table| &table.columns).map(|column| column.name.clone());
+        let columns =
+            catalogue.tables().iter().flat_map(|table| &table.columns).map(|column| quoted_name(&column.name));
         Self {
-            tables: catalogue.tables().iter().map(|table| table.name.clone()).collect(),
+            tables: catalogue.tables().iter().map(|table| quoted_name(&table.name)).collect(),
             others: columns.chain(KEYWORDS.split(' ').map(String::from)).collect(),
         }
     }
@@ -32,6 +34,9 @@ impl Completer for Names {
         let previous = before.split_whitespace().last().unwrap_or_default().to_lowercase();
         let wants_table = ["from", "join", "into", "update", r"\d"].contains(&previous.as_str());
         let names = if wants_table { &self.tables } else { &self.others };
-        Ok((before.len(), names.iter().filter(|name| name.to_lowercase().starts_with(&typed)).cloned().collect()))
+        let matches = names.iter().filter(|name| name.trim_start_matches('"').to_lowercase().starts_with(&typed));
+        // The user may have typed the opening quote already.
+        let rest = |name: &String| name.strip_prefix('"').filter(|_| before.ends_with('"')).unwrap_or(name).to_owned();
+        Ok((before.len(), matches.map(rest).collect()))
     }
 }

@@ -64,7 +64,7 @@ fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
             format!(
                 "FOREIGN KEY ({}) REFERENCES {} ({})",
                 names(table, columns),
-                parent.name,
+                troth_sql::quoted_name(&parent.name),
                 names(parent, parent_columns)
             )
         }

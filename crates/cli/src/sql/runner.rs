@@ -1,5 +1,6 @@
 //! Runs one statement after another on a phone.
 
+use super::script::Script;
 use crate::{
     show::{self, Format, Report, Sheet, Style},
     verify::Archive,
@@ -54,12 +55,23 @@ impl Runner {
         self.session.is_in_transaction()
     }
 
+    /// Runs the script's next statement, if it has one. Returns its report and the line on which it starts.
+    ///
     /// An error is this machine's, such as a full disk. All else is in the report.
-    pub fn run(&mut self, sql: &str) -> Result<Report> {
-        if let Some(word) = troth_sql::boundary_as_alias(sql) {
-            let reason = format!("{word} would be the table's alias; write a ; before it, or AS if it is one");
-            return Ok(self.refuse(word, &reason));
+    pub(super) fn run_next(&mut self, script: &mut Script) -> Result<Option<(Report, usize)>> {
+        let next = script.next_statement(self.is_in_transaction()).context("cannot read the statements")?;
+        let Some(statement) = next else { return Ok(None) };
+        let report = match statement.damage {
+            Some(damage) => self.refuse(&statement.text, damage.reason()),
+            None => self.run(&statement.text)?,
+        };
+        if report.exit_code() != 0 {
+            script.fail();
         }
+        Ok(Some((report, statement.first_line)))
+    }
+
+    fn run(&mut self, sql: &str) -> Result<Report> {
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
         let was_in_transaction = self.is_in_transaction();
         let action = self.session.read(sql, &parameters, &self.light_client.catalogue());

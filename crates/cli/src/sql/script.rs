@@ -1,49 +1,227 @@
-//! Statements from a file or a pipe. Each is answered as soon as its `;` arrives, and a failure does not end the run.
+//! Cuts input into statements, and holds back the writes that damage to it may have changed.
+//!
+//! Two kinds of damage leave a write that is valid SQL. Input that is cut off can end in a `DELETE` that has lost its
+//! `WHERE`, so a last write needs its `;`. And if a `BEGIN` is lost, the writes after it would commit one by one, so a
+//! write outside a transaction is refused if the input goes on to end a transaction that never began.
 
-use super::Runner;
-use crate::show::{self, Report, Style};
-use anyhow::{Context, Result};
+#[cfg(test)]
+mod tests;
+
 use std::{
-    io::{BufRead, Read},
-    process::ExitCode,
+    collections::VecDeque,
+    fs::File,
+    io::{self, Read},
+    mem,
 };
-use troth_sql::{Splitter, TEXT_BYTES_MAX};
+use troth_sql::{Boundary, Splitter, TEXT_BYTES_MAX};
 
-pub fn run(mut runner: Runner, mut input: impl BufRead) -> Result<ExitCode> {
-    let (mut splitter, mut chunk) = (Splitter::new(), Vec::new());
-    let (mut exit_code, mut line, mut is_garbled) = (0, 1, false);
-    loop {
-        chunk.clear();
-        let mut bounded = input.by_ref().take(TEXT_BYTES_MAX as u64 + 1);
-        let is_over = bounded.read_until(b';', &mut chunk).context("cannot read the statements")? == 0;
-        let text = String::from_utf8_lossy(&chunk);
-        is_garbled |= text.as_bytes() != chunk;
-        line += text.matches('\n').count();
-        if is_over {
-            splitter.finish()
-        } else {
-            splitter.push(&text)
+/// How far to read ahead for the end of a transaction. It is 16 times what a signed transaction can hold.
+const LOOKAHEAD_BYTES_MAX: usize = 8 << 20;
+const READ_BYTES: usize = 64 << 10;
+
+/// Where statements come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// `-c`. Its last statement needs no `;`.
+    Argument,
+    /// `-f`.
+    File,
+    /// A pipe or the shell. The run goes on after a failure.
+    Stdin,
+}
+
+pub struct Statement {
+    pub text: String,
+    pub first_line: usize,
+    /// Why it must not be run, even if it is valid SQL.
+    pub damage: Option<Damage>,
+    is_boundary: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    NotUtf8,
+    Unterminated,
+    LostBegin,
+}
+
+pub struct Script {
+    origin: Origin,
+    /// Where more text can be read, until it ends.
+    input: Option<File>,
+    /// The bytes since the last `;`. They may end in the middle of a character.
+    undecoded: Vec<u8>,
+    splitter: Splitter,
+    line: usize,
+    is_garbled: bool,
+    queue: VecDeque<Statement>,
+    queue_bytes: usize,
+    /// The boundaries among the statements of `queue`.
+    boundaries: VecDeque<Boundary>,
+    /// Whether a statement since the last boundary has failed, or has mentioned `BEGIN`, such as in a comment.
+    may_have_lost_begin: bool,
+    is_stopped: bool,
+}
+
+impl Script {
+    /// A script whose text is [pushed](Self::push) as it is typed.
+    pub fn new(origin: Origin) -> Self {
+        Self {
+            origin,
+            input: None,
+            undecoded: Vec::new(),
+            splitter: Splitter::new(),
+            line: 1,
+            is_garbled: false,
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            boundaries: VecDeque::new(),
+            may_have_lost_begin: false,
+            is_stopped: false,
         }
+    }
 
-        while let Some(statement) = splitter.next_statement() {
-            let mut report = if std::mem::take(&mut is_garbled) {
-                runner.refuse(&statement, "the statement is not UTF-8; save it as UTF-8")
-            } else {
-                runner.run(&statement)?
-            };
-            if let (Report::Invalid { reason, .. }, first @ 2..) = (&mut report, line - statement.matches('\n').count())
-            {
-                *reason = format!("in the statement that starts on line {first}: {reason}");
+    pub fn from_text(origin: Origin, text: &[u8]) -> Self {
+        let mut script = Self::new(origin);
+        script.push_bytes(text);
+        script.finish();
+        script
+    }
+
+    pub fn from_file(origin: Origin, input: File) -> Self {
+        Self { input: Some(input), ..Self::new(origin) }
+    }
+
+    pub fn splitter(&self) -> &Splitter {
+        &self.splitter
+    }
+
+    /// Returns the next statement. It waits for that statement's `;`, but never for any input after it.
+    pub fn next_statement(&mut self, is_in_transaction: bool) -> io::Result<Option<Statement>> {
+        if self.is_stopped {
+            return Ok(None);
+        }
+        while self.queue.is_empty() && self.input.is_some() {
+            self.read()?;
+        }
+        let Some(mut statement) = self.queue.pop_front() else { return Ok(None) };
+        self.queue_bytes -= statement.size();
+        if statement.is_boundary {
+            self.boundaries.pop_front();
+            self.may_have_lost_begin = false;
+        } else if !is_in_transaction {
+            let text = statement.text.to_ascii_lowercase();
+            self.may_have_lost_begin |= text.contains("begin") || text.contains("start");
+            // On stdin, what a statement does depends on later ones only once there has been a sign of damage.
+            let looks_ahead = self.origin != Origin::Stdin || self.may_have_lost_begin;
+            if looks_ahead && self.next_boundary()? == Some(Boundary::End) && troth_sql::is_write(&statement.text) {
+                statement.damage = Some(Damage::LostBegin);
             }
-            exit_code = exit_code.max(report.exit_code());
-            runner.print(report, Style::default())?;
         }
-        if is_over {
-            break;
+        Ok(Some(statement))
+    }
+
+    /// Records that the last statement failed. That stops any script but stdin's.
+    pub fn fail(&mut self) {
+        self.may_have_lost_begin = true;
+        self.is_stopped = self.origin != Origin::Stdin;
+    }
+
+    /// Whether input has arrived that has not been handed out.
+    pub fn has_more(&self) -> bool {
+        !self.queue.is_empty() || !self.undecoded.trim_ascii().is_empty() || self.has_unread_input()
+    }
+
+    pub fn push(&mut self, text: &str) {
+        for piece in text.split_inclusive(';') {
+            self.line += piece.matches('\n').count();
+            self.splitter.push(piece);
+            if let Some(text) = self.splitter.next_statement() {
+                self.enqueue(text, None);
+            }
         }
     }
-    if runner.is_in_transaction() {
-        show::note("The input ended before COMMIT, so the last transaction was not sent.");
+
+    /// The first boundary in the input that has arrived so far.
+    fn next_boundary(&mut self) -> io::Result<Option<Boundary>> {
+        while self.boundaries.is_empty() && self.queue_bytes < LOOKAHEAD_BYTES_MAX && self.has_unread_input() {
+            self.read()?;
+        }
+        Ok(self.boundaries.front().copied())
     }
-    Ok(exit_code.into())
+
+    fn has_unread_input(&self) -> bool {
+        self.input.as_ref().is_some_and(|input| rustix::io::ioctl_fionread(input).is_ok_and(|bytes| bytes > 0))
+    }
+
+    fn read(&mut self) -> io::Result<()> {
+        let Some(input) = &mut self.input else { return Ok(()) };
+        let mut buffer = [0; READ_BYTES];
+        match input.read(&mut buffer) {
+            Ok(0) => self.finish(),
+            Ok(length) => self.push_bytes(&buffer[..length]),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn push_bytes(&mut self, bytes: &[u8]) {
+        for piece in bytes.split_inclusive(|&byte| byte == b';') {
+            self.undecoded.extend(piece);
+            if piece.ends_with(b";") || self.undecoded.len() > TEXT_BYTES_MAX {
+                self.decode();
+            }
+        }
+    }
+
+    fn decode(&mut self) {
+        let bytes = mem::take(&mut self.undecoded);
+        let text = String::from_utf8_lossy(&bytes);
+        self.is_garbled |= text.as_bytes() != bytes;
+        self.push(&text);
+    }
+
+    fn finish(&mut self) {
+        self.input = None;
+        self.decode();
+        self.splitter.finish();
+        if let Some(text) = self.splitter.next_statement() {
+            let may_be_cut_off = self.origin != Origin::Argument && troth_sql::is_write(&text);
+            self.enqueue(text, may_be_cut_off.then_some(Damage::Unterminated));
+        }
+    }
+
+    fn enqueue(&mut self, text: String, damage: Option<Damage>) {
+        let boundary = troth_sql::boundary(&text);
+        let statement = Statement {
+            first_line: self.line - text.matches('\n').count(),
+            damage: mem::take(&mut self.is_garbled).then_some(Damage::NotUtf8).or(damage),
+            is_boundary: boundary.is_some(),
+            text,
+        };
+        self.boundaries.extend(boundary);
+        self.queue_bytes += statement.size();
+        self.queue.push_back(statement);
+    }
+}
+
+impl Statement {
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.text.len()
+    }
+}
+
+impl Damage {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::NotUtf8 => "the statement is not UTF-8; save it as UTF-8",
+            Self::Unterminated => {
+                "the input ends in a write without `;`, so it may be cut off; if it is whole, add `;`"
+            }
+            Self::LostBegin => {
+                "this write is followed by a COMMIT or ROLLBACK that has no BEGIN; add the BEGIN, or remove that statement"
+            }
+        }
+    }
 }

@@ -1,6 +1,11 @@
 //! `troth sql` at a terminal. It follows psql, which people's fingers know.
 
-use super::{Runner, complete::Names, describe};
+use super::{
+    Runner,
+    complete::Names,
+    describe,
+    script::{Origin, Script},
+};
 use crate::show::{self, Style};
 use anyhow::Result;
 use rustyline::{CompletionType, Config, Editor, error::ReadlineError, history::FileHistory};
@@ -51,12 +56,14 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
     writeln!(io::stdout(), "Troth, on network {:.12}. Type \\? for help.\n{greeting}\n", id.to_string())?;
 
     let mut shell = Shell { runner, style: Style { expanded: false, paged: true }, is_timing: false };
-    let (mut splitter, mut entry) = (Splitter::new(), String::new());
+    let mut script = Script::new(Origin::Stdin);
+    let mut entry = String::new();
     'entries: loop {
-        let line = match editor.readline(&shell.prompt(&splitter)) {
+        let line = match editor.readline(&shell.prompt(script.splitter())) {
             Ok(line) => line,
             Err(ReadlineError::Interrupted) => {
-                (splitter, entry) = Default::default();
+                script = Script::new(Origin::Stdin);
+                entry.clear();
                 continue;
             }
             Err(ReadlineError::Eof) => break,
@@ -64,7 +71,7 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
         };
         // A paste arrives as one entry of many lines, and a command takes only its own.
         let mut line = line.as_str();
-        while let Some((command, rest)) = leading_command(line, &splitter) {
+        while let Some((command, rest)) = leading_command(line, script.splitter()) {
             remember(&mut editor, command, &history)?;
             if shell.obey(command)?.is_break() {
                 break 'entries;
@@ -74,17 +81,16 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
             }
             line = rest;
         }
-        splitter.push(&format!("{line}\n"));
+        script.push(&format!("{line}\n"));
         entry = format!("{entry}\n{line}");
-        if !splitter.is_mid_statement() {
+        if !script.splitter().is_mid_statement() {
             remember(&mut editor, &std::mem::take(&mut entry), &history)?;
         }
-        while let Some(statement) = splitter.next_statement() {
-            shell.run(&statement)?;
-        }
+        shell.run(&mut script)?;
     }
     if shell.runner.is_in_transaction() {
         show::note("The open transaction was not sent.");
+        return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -118,16 +124,19 @@ impl Shell {
         format!("troth{statement}{}> ", if self.runner.is_in_transaction() { "*" } else { "" })
     }
 
-    fn run(&mut self, statement: &str) -> Result<()> {
-        self.runner.listen_for_ctrl_c()?;
-        let started = Instant::now();
-        let report = self.runner.run(statement)?;
-        let took = started.elapsed();
-        self.runner.print(report, self.style)?;
-        if self.is_timing {
-            writeln!(io::stdout(), "Time: {:.1} ms", took.as_secs_f64() * 1000.0)?;
+    /// Runs the statements that are complete.
+    fn run(&mut self, script: &mut Script) -> Result<()> {
+        loop {
+            self.runner.listen_for_ctrl_c()?;
+            let started = Instant::now();
+            let Some((report, _)) = self.runner.run_next(script)? else { return Ok(()) };
+            let took = started.elapsed();
+            self.runner.print(report, self.style)?;
+            if self.is_timing {
+                writeln!(io::stdout(), "Time: {:.1} ms", took.as_secs_f64() * 1000.0)?;
+            }
+            writeln!(io::stdout())?;
         }
-        Ok(writeln!(io::stdout())?)
     }
 
     fn obey(&mut self, line: &str) -> Result<ControlFlow<()>> {

@@ -141,8 +141,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn load(folder: &Path, LoadArgs { rows, ids, schemas, seed }: LoadArgs, interrupt: &Interrupt) -> Result<Label> {
-    let catalogue =
-        if schemas.is_empty() { openhand::catalogue(Rules::Solvent) } else { cluster::catalogue(&schemas)? };
+    let catalogue = if schemas.is_empty() {
+        openhand::catalogue(Rules::Solvent)
+    } else {
+        cluster::catalogue(&schemas, troth_sql::Dialect::default())?
+    };
     let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
     show::note(&format!("Loading {} from seed {seed}", show::count(rows, "row")));
     let ledger = Ledger::new(seed, Scale { ids, ..Scale::full(rows) });

@@ -4,7 +4,9 @@
 //! itself, and the `ROLLBACK` at the end would undo nothing. So the guess here leans towards `BEGIN`: a wrong guess
 //! only holds back writes until the next `ROLLBACK`.
 
+use super::keyword;
 use super::token::{self, Kind};
+use crate::Dialect;
 use crate::syntax::Statement;
 
 /// The start or the end of a transaction.
@@ -19,53 +21,106 @@ pub enum Boundary {
 /// A first word within this many edits of an opening keyword is taken for a misspelling of it.
 const TYPOS_MAX: usize = 2;
 
-/// Returns the boundary that `text` is, or was probably meant to be.
+/// The ways to begin a transaction, without their spaces.
+const OPENINGS: [&str; 4] = ["begin", "beginwork", "begintransaction", "starttransaction"];
+
+/// The words that can follow `BEGIN` or `START`.
+const MODES: &str =
+    "transaction work isolation level serializable repeatable read committed uncommitted only write not deferrable";
+
+/// Returns the boundary that `text` is or, if it fails, was probably meant to be.
 pub fn boundary(text: &str) -> Option<Boundary> {
-    match super::statement(text) {
+    // This dialect reads `SELECT begin FROM t`, which only lacks quotes and has swallowed nothing.
+    match super::statement_in(Dialect::V1, text) {
         Ok(Statement::Begin { .. }) => Some(Boundary::Begin),
         Ok(Statement::Commit | Statement::Rollback) => Some(Boundary::End),
-        Ok(_) => None,
-        Err(_) => guess(&words(text)),
+        // A name that is cut off may have run into a BEGIN, as in `SELECT * FROM funBEGIN`.
+        Ok(_) => trailing_boundary(&code(text)),
+        Err(_) => guess(text),
     }
 }
 
-fn guess(words: &[String]) -> Option<Boundary> {
+/// Whether a statement ends in another that begins or ends a transaction. It is for SQL that a laxer parser will read.
+pub fn swallows_boundary(text: &str) -> bool {
+    let text = without_brackets(text);
+    let tokens = token::tokens(&text).unwrap_or_default();
+    let last = tokens.iter().rfind(|token| token.kind != Kind::End && **token != ";" && !is_mode(token.text));
+    last.is_some_and(keyword::controls_transaction) || ends_in_opening(&code(&text))
+}
+
+fn guess(text: &str) -> Option<Boundary> {
+    // A statement has a `;` before its end only in quotes or a comment. One that was left open may hide a BEGIN.
+    if text.split(';').any(ends_in_opening) {
+        return Some(Boundary::Begin);
+    }
+    let code = code(text);
+    let lower_case = code.to_ascii_lowercase();
+    let words = lower_case.split(|letter: char| !letter.is_alphabetic() && letter != '_');
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
     let first = words.first()?;
     let starts_like = |keyword| first.starts_with(keyword) || strsim::osa_distance(first, keyword) <= TYPOS_MAX;
     // Something that lacks a `;`, such as psql's `\set`, may have swallowed the BEGIN that followed it.
-    let holds_begin =
-        words.iter().any(|word| word == "begin") || words.windows(2).any(|pair| pair == ["start", "transaction"]);
-    if starts_like("begin") || starts_like("start") || holds_begin {
+    let holds_begin = words.contains(&"begin") || words.windows(2).any(|pair| pair == ["start", "transaction"]);
+    let is_remnant = is_remnant_of_opening(&words.concat()) || words.iter().all(|word| is_mode(word));
+    if starts_like("begin") || starts_like("start") || holds_begin || is_remnant {
         Some(Boundary::Begin)
     } else {
-        starts_like("savepoint").then_some(Boundary::Savepoint)
+        starts_like("savepoint").then_some(Boundary::Savepoint).or_else(|| trailing_boundary(&code))
     }
 }
 
-/// The words in lower case, without string literals and comments if the text can be split into tokens.
-fn words(text: &str) -> Vec<String> {
-    // Brackets are no tokens, but queries on PostgreSQL's catalogues have them.
-    let text = &*text.replace(['[', ']'], " ");
-    let code = match token::tokens(text) {
-        Ok(tokens) => tokens.iter().filter(|token| token.kind != Kind::Text).map(|token| token.text).collect(),
-        Err(_) => vec![text],
-    };
-    let words = code.into_iter().flat_map(|code| code.split(|letter: char| !letter.is_alphabetic() && letter != '_'));
-    words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase).collect()
+fn trailing_boundary(code: &str) -> Option<Boundary> {
+    if ends_in_opening(code) {
+        return Some(Boundary::Begin);
+    }
+    let last_but_one = code.split_ascii_whitespace().filter(|word| *word != ";").nth_back(1)?;
+    last_but_one.eq_ignore_ascii_case("savepoint").then_some(Boundary::Savepoint)
 }
 
-/// Returns the last word of a query, if the grammar takes it for a table's alias although it is a statement by itself.
-///
-/// `SELECT * FROM t BEGIN;` is valid, as in PostgreSQL, but in a script it is two statements that lack a `;` between
-/// them. A column's alias cannot end a statement, since `FROM` must follow.
-pub fn boundary_as_alias(text: &str) -> Option<&str> {
-    let tokens = token::tokens(text).ok()?;
-    let mut from_end = tokens.iter().rev().skip_while(|token| token.kind == Kind::End || **token == ";");
-    let (last, before) = (from_end.next()?, from_end.next()?);
-    if *before == "as" || super::statement(last.text).is_err() {
-        return None;
+/// Whether `letters` are what is left of an opening that has lost one run of letters, such as `be` or `ransaction`.
+fn is_remnant_of_opening(letters: &str) -> bool {
+    OPENINGS.iter().filter(|opening| letters.len() <= opening.len()).any(|opening| {
+        let common = letters.bytes().zip(opening.bytes()).take_while(|(ours, theirs)| ours == theirs).count();
+        opening.ends_with(&letters[common..])
+    })
+}
+
+/// Whether the last words of `text` would begin a transaction if they stood alone.
+fn ends_in_opening(text: &str) -> bool {
+    let words = text.rsplit(|letter: char| letter.is_ascii_whitespace() || letter == ',' || letter == ';');
+    let mut has_modes = false;
+    for word in words.filter(|word| !word.is_empty()) {
+        if !is_mode(word) {
+            // Many ordinary words end in "start".
+            let is_start = word.eq_ignore_ascii_case("start") || (has_modes && ends_in_keyword(word, "START"));
+            return is_start || ends_in_keyword(word, "BEGIN");
+        }
+        has_modes = true;
     }
-    let (Statement::Select(select) | Statement::Explain(select)) = super::statement(text).ok()? else { return None };
-    let alias = select.joins.last().map_or(&select.from, |join| &join.source).alias.as_ref()?;
-    (alias.span == last.span).then_some(&text[last.span.start..last.span.end])
+    false
+}
+
+/// Whether `word` ends in `keyword`, which is in upper case. A name such as `period_begin` does not count.
+pub fn ends_in_keyword(word: &str, keyword: &str) -> bool {
+    let parts = word.len().checked_sub(keyword.len()).and_then(|at| word.split_at_checked(at));
+    parts.is_some_and(|(head, tail)| tail == keyword || (tail.eq_ignore_ascii_case(keyword) && !head.ends_with('_')))
+}
+
+fn is_mode(word: &str) -> bool {
+    MODES.split(' ').any(|mode| word.eq_ignore_ascii_case(mode))
+}
+
+/// The text without its comments and what it has in quotes, if it can be split into tokens.
+fn code(text: &str) -> String {
+    let text = without_brackets(text);
+    let Ok(tokens) = token::tokens(&text) else { return text };
+    Vec::from_iter(
+        tokens.iter().map(|token| if matches!(token.kind, Kind::Text | Kind::QuotedName) { "''" } else { token.text }),
+    )
+    .join(" ")
+}
+
+/// Brackets are no tokens, but queries on PostgreSQL's catalogues have them.
+fn without_brackets(text: &str) -> String {
+    text.replace(['[', ']'], " ")
 }

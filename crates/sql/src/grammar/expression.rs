@@ -104,14 +104,14 @@ fn operations(
     operators: &[(&str, Operator)],
     operand: fn(&mut Input) -> Parsed<Expr>,
 ) -> Parsed<Expr> {
-    let depth = input.state;
+    let depth = input.state.depth;
     let mut left = operand(input)?;
     while let Some(&(_, operator)) = operators.iter().find(|(text, _)| eat(input, text)) {
         deepen(input)?;
         let right = operand(input)?;
         left = Expr { span: left.span.to(right.span), form: Form::Arithmetic(operator, Box::new([left, right])) };
     }
-    input.state = depth;
+    input.state.depth = depth;
     Ok(left)
 }
 
@@ -134,13 +134,13 @@ fn signed(input: &mut Input) -> Parsed<Expr> {
 
 fn cast(input: &mut Input) -> Parsed<Expr> {
     let start = next(input).span;
-    let depth = input.state;
+    let depth = input.state.depth;
     let mut value = Expr { form: atom(input)?, span: since(start, input) };
     while let Some(to) = opt(preceded("::", type_name)).parse_next(input)? {
         deepen(input)?;
         value = Expr { form: Form::Cast(Box::new(value), to), span: since(start, input) };
     }
-    input.state = depth;
+    input.state.depth = depth;
     Ok(value)
 }
 
@@ -265,11 +265,11 @@ fn negated_if(negated: bool, inner: Expr) -> Expr {
 fn nested<T>(input: &mut Input, rule: fn(&mut Input) -> Parsed<T>) -> Parsed<T> {
     deepen(input)?;
     let inner = rule(input)?;
-    input.state -= 1;
+    input.state.depth -= 1;
     Ok(inner)
 }
 
 fn deepen(input: &mut Input) -> Parsed<()> {
-    input.state += 1;
-    Ok(next(input).span.check_depth(input.state)?)
+    input.state.depth += 1;
+    Ok(next(input).span.check_depth(input.state.depth)?)
 }

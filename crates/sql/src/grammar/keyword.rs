@@ -23,6 +23,11 @@ pub fn is_reserved(token: &Token) -> bool {
     WORDS.iter().any(|word| token == word)
 }
 
+/// PostgreSQL takes these for names. Troth does not, or a statement that is cut off would swallow the one after it.
+pub fn controls_transaction(token: &Token) -> bool {
+    ["abort", "begin", "commit", "rollback", "savepoint", "start"].iter().any(|word| token == word)
+}
+
 pub fn needs_as(token: &Token) -> bool {
     NEEDING_AS.split(' ').any(|word| *token == word)
 }

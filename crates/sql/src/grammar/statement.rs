@@ -3,11 +3,13 @@
 use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded, repeat, terminated};
 
+use super::boundary::ends_in_keyword;
 use super::expression::{sum, value};
 use super::{
     Input, Parsed, bracketed, column_name, column_names, eat, keyword, label, list, name, need, next, since, symbol,
     table_name,
 };
+use crate::Dialect;
 use crate::syntax::{
     Assigned, Delete, Expr, Form, Insert, Item, Join, Name, Order, Select, Source, Statement, SystemTime, Update,
 };
@@ -93,7 +95,18 @@ pub fn item(input: &mut Input) -> Parsed<Item> {
 }
 
 fn alias(input: &mut Input) -> Parsed<Option<Name>> {
-    opt(alt((preceded("as", need(name, "a name, in double quotes if it is a keyword")), name))).parse_next(input)
+    let alias = opt(alt((preceded("as", need(name, "a name, in double quotes if it is a keyword")), name)))
+        .parse_next(input)?;
+    // A query that is cut off in the middle of a word, as in `FROM t WHEBEGIN;`, would otherwise be valid.
+    if alias.is_some()
+        && input.state.dialect != Dialect::V1
+        && *next(input) == ";"
+        && let Some(word) = input.input.previous_tokens().next().filter(|word| ends_in_keyword(word.text, "BEGIN"))
+    {
+        let hint = "end the statement before BEGIN with `;`, or put the alias in double quotes";
+        return Err(word.span.mistake("this alias looks like a word that has run into a BEGIN", hint).into());
+    }
+    Ok(alias)
 }
 
 fn source(input: &mut Input) -> Parsed<Source> {

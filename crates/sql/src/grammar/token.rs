@@ -9,6 +9,9 @@ use winnow::{LocatingSlice, Parser};
 
 use crate::error::{Checked, Span};
 
+/// Some editors begin every file with this. Files may be joined, so it can come before any statement.
+pub const BYTE_ORDER_MARK: char = '\u{feff}';
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token<'t> {
     pub kind: Kind,
@@ -72,10 +75,12 @@ type Matched<T> = Result<T, EmptyError>;
 pub fn tokens(text: &str) -> Checked<Vec<Token<'_>>> {
     let mut letters = LocatingSlice::new(text);
     let mut tokens: Vec<Token> = Vec::with_capacity(64);
-    // Some editors begin every file with a byte order mark.
-    let _: Matched<_> = opt('\u{feff}').parse_next(&mut letters);
     loop {
         skip_space(&mut letters)?;
+        if tokens.is_empty() && letters.starts_with(BYTE_ORDER_MARK) {
+            letters.next_token();
+            continue;
+        }
         let start = letters.current_token_start();
         let Some(first) = letters.peek_token() else {
             let end = tokens.last().map_or(0, |last| last.span.end);

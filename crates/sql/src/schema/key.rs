@@ -24,7 +24,7 @@ pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
 
 pub fn text(parts: &[KeyPart], table: &Table) -> String {
     let spelt = |term: Term| {
-        let column = quoted_if_needed(&table.columns[term.column().index()].name);
+        let column = grammar::quoted_name(&table.columns[term.column().index()].name);
         match term {
             Term::Column(_) => column,
             Term::Period(period, _) => format!("{}({column})", period_name(period)),
@@ -36,13 +36,6 @@ pub fn text(parts: &[KeyPart], table: &Table) -> String {
         KeyPart::Interleave(first, second) => format!("interleave({}, {})", spelt(first), spelt(second)),
     });
     parts.collect::<Vec<_>>().join(", ")
-}
-
-fn quoted_if_needed(name: &str) -> String {
-    match grammar::expressions(name).as_deref() {
-        Ok([Expr { form: Form::Column { name: read, .. }, .. }]) if read.text == name => name.to_owned(),
-        _ => format!("\"{}\"", name.replace('"', "\"\"")),
-    }
 }
 
 fn axis(written: &Expr, table: &Table) -> Checked<Term> {

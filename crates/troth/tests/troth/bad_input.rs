@@ -110,7 +110,8 @@ fn bad_sql_is_underlined_and_does_not_end_the_run() {
     site.sql_with(&["--format", "table"], sql)
         .expect_complaint(&["line 2", "\n   '米', nome FROM funds;\n         ^^^^\n"]);
 
-    let run = site.sql("SELEC 1; UPDATE funds SET budget = 'much'; SELECT id FROM funds WHERE id = 7; SELECT 'open");
+    let run =
+        site.pipe(&[], "SELEC 1; UPDATE funds SET budget = 'much'; SELECT id FROM funds WHERE id = 7; SELECT 'open");
     assert_eq!(run.statuses(), ["invalid", "invalid", "verified", "invalid"]);
     assert_eq!(run.code, 1);
     let unsigned = ["sql", "--network", "net/network.json", "--home", "home", "-c", "DELETE FROM funds"];

@@ -67,9 +67,7 @@ impl Site {
     }
 
     pub fn run(&self, args: &[&str]) -> Output {
-        let output = self.troth(args).output().unwrap();
-        let text = |bytes| String::from_utf8(bytes).unwrap();
-        Output { code: output.status.code().unwrap(), stdout: text(output.stdout), stderr: text(output.stderr) }
+        Output::of(&mut self.troth(args))
     }
 
     /// Returns the process id of `cluster up`, once it has said that it is ready.
@@ -139,6 +137,14 @@ impl Site {
         self.sql_with(&[], sql)
     }
 
+    /// Gives `troth sql` a script on stdin. It must fit in a pipe's buffer.
+    pub fn pipe(&self, options: &[&str], script: impl AsRef<[u8]>) -> Output {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(script.as_ref()).unwrap();
+        drop(writer);
+        Output::of(self.troth(&Self::sql_args(options)).stdin(reader))
+    }
+
     pub fn rows(&self, sql: &str) -> Value {
         self.sql(sql).expect("verified")["rows"].take()
     }
@@ -190,6 +196,12 @@ impl Drop for Site {
 }
 
 impl Output {
+    pub fn of(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Output { code: output.status.code().unwrap(), stdout: text(output.stdout), stderr: text(output.stderr) }
+    }
+
     pub fn lines(&self) -> Vec<Value> {
         self.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }

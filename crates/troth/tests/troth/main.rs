@@ -13,6 +13,7 @@ mod chaos;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod current;
+mod damaged_scripts;
 mod demo;
 mod distance;
 mod divergence;

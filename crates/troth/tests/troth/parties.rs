@@ -203,3 +203,23 @@ fn negated(point: [u8; 32]) -> [u8; 32] {
     let (low, borrow) = (u128::MAX - 18).overflowing_sub(low);
     [low, !high - u128::from(borrow)].map(u128::to_le_bytes).concat().try_into().unwrap()
 }
+
+/// Quotes leave no trace in a catalogue, so this network is the one that version 0.1.0 founded from the file without them.
+#[test]
+fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_and_queried() {
+    let mut site = agree("");
+    let quoted = r#"CREATE TABLE funds (id INT PRIMARY KEY, charity INT, name TEXT, "begin" INT DEFAULT 1 CHECK ("begin" > 0));
+                    CREATE TABLE "commit" ("start" INT PRIMARY KEY);"#;
+    site.write("quoted.sql", quoted);
+    site.write("bare.sql", quoted.replace('"', ""));
+    run(&site, &format!("cluster init net {AGREED} --schema bare.sql")).expect_complaint(&["write \"begin\""]);
+    succeed(&site, &format!("cluster init net {AGREED} --schema quoted.sql"));
+
+    succeed(&site, &(check(1, "net") + " --schema bare.sql"));
+    for n in 0..4 {
+        succeed(&site, &(join(n, "net") + " --schema bare.sql"));
+        site.serve(n.into());
+    }
+    let query = r#"SELECT f."begin", "start" FROM funds f LEFT JOIN "commit" ON "start" = f.id"#;
+    assert_eq!(site.sql_with(&["--key", "11.key"], query).expect("verified")["rows"], json!([[1, null]]));
+}

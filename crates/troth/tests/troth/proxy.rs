@@ -2,6 +2,7 @@
 
 mod against_postgres;
 mod by_hand;
+mod damaged_scripts;
 mod interpreter;
 
 use crate::{harness::Site, relay::Response};

@@ -1,6 +1,6 @@
 //! Storage quotas, as founders, operators and writers meet them.
 
-use crate::harness::{Site, payment};
+use crate::harness::{Output, Site, payment};
 use serde_json::json;
 
 fn site(quotas: &str) -> Site {
@@ -52,7 +52,8 @@ fn a_writer_is_told_when_there_will_be_room_and_an_import_blames_no_line() {
     // Rejections are stored too, so in the end there is no receipt, and the servers can only refuse.
     let update = format!("UPDATE funds SET name = '{}';", "n".repeat(60_000));
     site.write("large.sql", format!("BEGIN; {} COMMIT;", update.repeat(8)).repeat(10));
-    let output = site.run(&[&Site::sql_args(&[])[..], &["-f", "large.sql"]].concat());
+    let output =
+        Output::of(site.troth(&Site::sql_args(&[])).stdin(std::fs::File::open(site.path("large.sql")).unwrap()));
     assert_eq!(output.statuses().last().unwrap(), "unknown");
     assert!(output.lines().pop().unwrap()["reason"].as_str().unwrap().starts_with(REFUSAL), "{}", output.stdout);
 }

@@ -59,3 +59,10 @@ fn a_refused_command_counts_as_a_failed_statement() {
     assert_leaves(&site, &["\\d funds;BEGIN;", DEBIT, "ROLLBACK;"], 100);
     assert_leaves(&site, &["\\nonsense", DEBIT], 90);
 }
+
+#[test]
+fn a_paste_that_was_cut_off_does_not_swallow_the_next_begin() {
+    let site = Site::openhand(1);
+    assert_leaves(&site, &["SELECT * FROM funds AS", "BEGIN;", DEBIT, "ROLLBACK;"], 100);
+    assert_leaves(&site, &[&format!("-- a triBEGIN;\n{DEBIT}\n{CREDIT}\nROLLBACK;")], 100);
+}

@@ -83,7 +83,7 @@ fn a_transaction_that_only_reads_needs_no_key_and_its_answers_can_be_saved() {
     assert_eq!([&saved[0]["rows"], &saved[1]["rows"]], [&json!([["Wells"]]), &json!([[2]])]);
 
     let unforeseen = "BEGIN; DELETE FROM funds WHERE id = 7; SELECT _since FROM funds; COMMIT;";
-    assert_eq!(site.sql(unforeseen).statuses(), ["ok", "ok", "invalid", "invalid"]);
+    assert_eq!(site.pipe(&[], unforeseen).statuses(), ["ok", "ok", "invalid", "invalid"]);
 }
 
 /// Q34.
@@ -100,30 +100,28 @@ fn a_query_that_lacks_its_semicolon_does_not_take_the_next_statement_for_an_alia
         "SELECT * FROM funds WHERE id > 0",
         "SELECT 1",
     ] {
-        let output = site.sql(&format!("{query}\nBEGIN; {delete} ROLLBACK;"));
+        let output = site.pipe(&[], format!("{query}\nBEGIN; {delete} ROLLBACK;"));
         assert_eq!(site.rows("SELECT count(*) FROM funds"), json!([[2]]), "{query}");
         assert_eq!(output.statuses()[0], "invalid", "{query}");
     }
     for end in ["COMMIT", "rollback", "ABORT"] {
-        let output = site.sql(&format!("BEGIN; {delete} SELECT * FROM funds\n{end}; COMMIT;"));
+        let output = site.pipe(&[], format!("BEGIN; {delete} SELECT * FROM funds\n{end}; COMMIT;"));
         assert_eq!(output.statuses(), ["ok", "ok", "invalid", "invalid"], "{end}");
     }
     for meant in [
         "SELECT id FROM funds AS begin",
-        "SELECT id FROM funds \"begin\"",
         "SELECT begin.id FROM funds begin WHERE id = 7",
         "SELECT id begin FROM funds f ORDER BY begin",
     ] {
-        site.sql(meant).expect("verified");
+        assert_says(&site.sql(meant).expect("invalid"), "write \"begin\"");
+        site.sql(&meant.replace("begin", "\"begin\"")).expect("verified");
     }
 }
 
-/// What is left of Q34.
 #[test]
-#[should_panic(expected = "the DELETE has committed")]
 fn nor_does_a_query_that_is_cut_off_take_it_for_a_name() {
     let site = Site::openhand(4);
-    site.sql("SELECT * FROM\nBEGIN; DELETE FROM funds WHERE id = 7; ROLLBACK;");
+    site.pipe(&[], "SELECT * FROM\nBEGIN; DELETE FROM funds WHERE id = 7; ROLLBACK;");
     assert_eq!(site.rows("SELECT count(*) FROM funds"), json!([[2]]), "the DELETE has committed");
 }
 

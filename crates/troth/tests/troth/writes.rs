@@ -71,7 +71,7 @@ fn a_charity_cannot_write_the_rows_of_another() {
 #[test]
 fn a_transaction_is_all_or_nothing() {
     let site = Site::openhand(4);
-    let run = |statements: &[&str]| site.sql(&format!("BEGIN; {}", statements.concat())).statuses();
+    let run = |statements: &[&str]| site.pipe(&[], format!("BEGIN; {}", statements.concat())).statuses();
     let (first, second) = (payment(1, 1, 7, 10), payment(2, 1, 7, 20));
 
     assert_eq!(run(&[&first, "ROLLBACK;", "COMMIT;"]), ["ok", "ok", "ok", "invalid"]);
@@ -90,7 +90,7 @@ fn a_transaction_is_all_or_nothing() {
 fn a_transaction_whose_begin_was_refused_commits_nothing() {
     let site = Site::openhand(1);
     let write = payment(1, 1, 7, 10);
-    let run = |script: &str| site.sql(&script.replace("WRITE;", &write)).statuses().join(" ");
+    let run = |script: &str| site.pipe(&[], script.replace("WRITE;", &write)).statuses().join(" ");
 
     let refused = [
         "BEGN",
@@ -111,8 +111,8 @@ fn a_transaction_whose_begin_was_refused_commits_nothing() {
             "invalid ok invalid invalid ok ok"
         );
     }
-    site.write("latin-1.sql", [b"-- caf\xe9\nBEGIN;", write.as_bytes(), b"COMMIT;"].concat());
-    assert_eq!(site.run(&Site::sql_args(&["-f", "latin-1.sql"])).statuses(), ["invalid", "ok", "invalid"]);
+    let latin_1 = [b"-- caf\xe9\nBEGIN;", write.as_bytes(), b"COMMIT;"].concat();
+    assert_eq!(site.pipe(&[], latin_1).statuses(), ["invalid", "ok", "invalid"]);
 
     assert_eq!(run("BEGIN ISOLATION LEVEL REPEATABLE READ; WRITE; ROLLBACK"), "ok ok ok");
     assert_eq!(run("START TRANSACTION READ ONLY, NOT DEFERRABLE; WRITE; COMMIT"), "ok invalid invalid");
@@ -124,7 +124,7 @@ fn a_transaction_whose_begin_was_refused_commits_nothing() {
     // Other errors open no transaction, and a failed one does not outlast its end.
     let others = "SELEKT 1; SELECT begin FROM funds; INSERT INTO funds VALUES ('begin') RETURNING id; WRITE;";
     assert_eq!(run(others), "invalid invalid invalid committed");
-    assert_eq!(run("BEGN; BEGIN; ROLLBACK; DELETE FROM entries"), "invalid invalid ok committed");
+    assert_eq!(run("BEGN; BEGIN; ROLLBACK; DELETE FROM entries;"), "invalid invalid ok committed");
     assert_eq!(run("BEGIN; SAVEPOINT a; COMMIT; WRITE;"), "ok invalid invalid committed");
     assert_eq!(run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE ; DELETE FROM entries; END"), "ok ok committed");
 }

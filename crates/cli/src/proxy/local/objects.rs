@@ -242,7 +242,7 @@ pub fn quoted(name: &str) -> String {
     let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && name.starts_with(|first: char| !first.is_numeric())
         && !QUOTED.contains(name);
-    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain { troth_sql::quoted_name(name) } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
 fn names(table: &Table, columns: &[ColumnId]) -> String {

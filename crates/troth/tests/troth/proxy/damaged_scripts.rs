@@ -1,0 +1,59 @@
+//! Scripts that are cut off, through psql.
+
+use super::{KEY, Proxy, Said, said};
+use crate::{
+    damaged_scripts::{ROLLED_BACK, TRIAL, assert_nothing_was_sent},
+    harness::Site,
+};
+use std::process::Command;
+
+fn psql_file(site: &Site, proxy: &Proxy, script: &str) -> Said {
+    site.write("script.sql", script);
+    said(Command::new("psql").args(["-XAt", &proxy.url(), "-f"]).arg(site.path("script.sql")))
+}
+
+#[test]
+fn a_transaction_after_a_cut_at_any_letter_is_still_rolled_back() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    for trial in [TRIAL, "SELECT 1 AS a, $$b$$ FROM pg_class c LIMIT 1;"] {
+        for gap in ["", "\r\n"] {
+            // Starting psql takes longer than a script, so one psql runs them all.
+            let mut psql = Command::new("psql");
+            psql.args(["-XAt", &proxy.url()]).current_dir(site.path(""));
+            for (end, _) in trial.char_indices() {
+                let script = [&trial[..end], gap, ROLLED_BACK].concat();
+                let file = format!("{end}.sql");
+                site.write(&file, &script);
+                // Without its ROLLBACK, one message would commit at its end.
+                for input in [["-f", &file], ["-c", &script], ["-c", script.trim_end_matches("ROLLBACK;\n")]] {
+                    psql.args(input).args(["-c", "ROLLBACK"]);
+                }
+            }
+            assert!(said(psql.args(["-c", "SELECT 'done'"])).ok().ends_with("done\n"));
+        }
+    }
+    assert_nothing_was_sent(&site);
+}
+
+#[test]
+fn a_file_that_is_cut_off_in_a_later_write_does_not_send_it() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    let script = "SELECT 1;\nDELETE FROM funds WHERE id = 7 AND budget = 10;";
+    for end in 0..script.len() {
+        psql_file(&site, &proxy, &script[..end]);
+    }
+    assert_nothing_was_sent(&site);
+    assert_eq!(psql_file(&site, &proxy, script).ok(), "1\nDELETE 0\n");
+    assert_eq!(proxy.psql("DELETE FROM funds WHERE id = 7").ok(), "DELETE 1\n");
+}
+
+#[test]
+fn scripts_from_windows_run_as_clean_ones() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    let script = "\u{feff}BEGIN;\r\nUPDATE funds SET budget = 1\r\nWHERE id = 7;\r\nCOMMIT;\r\n";
+    assert_eq!(psql_file(&site, &proxy, script).ok(), "BEGIN\nUPDATE 1\nCOMMIT\n");
+    assert_eq!(proxy.psql(script).ok(), "BEGIN\nUPDATE 1\nCOMMIT\n");
+}
