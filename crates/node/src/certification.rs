@@ -129,7 +129,7 @@ impl Certifier {
         let mut next_resend = runtime.current() + RESEND_EVERY;
         let mut passed_on = Height(0);
         loop {
-            back_pressure.note_behind(self.service.is_behind());
+            back_pressure.note_behind(self.service.states.is_behind());
             let should_warn = back_pressure.review(runtime.current());
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if runtime.current() >= next_resend {
@@ -180,7 +180,7 @@ impl Certifier {
         match wire::decode(bytes, HeaderMessage::bytes_max(self.chain.servers.len()), "message about a header") {
             Ok(HeaderMessage::Signature(id, signature)) => {
                 back_pressure.note_signed(peer, id.height, now);
-                self.service.note_signed(peer, id.time);
+                self.service.status.note_signed(peer, id.time);
                 self.tally.add_signature(peer, id, signature);
             }
             Ok(HeaderMessage::Certificate(bytes)) => self.tally.add_certificate(bytes),
@@ -194,7 +194,7 @@ impl Certifier {
     fn compare(&mut self) -> Result<(), Error> {
         for (own, _) in &self.waiting {
             if let Some((certified, _)) = self.tally.certificate(own.height).filter(|(certified, _)| certified != own) {
-                self.service.stop_answering();
+                self.service.states.stop_answering();
                 return Err(Error::Diverged { height: own.height, own: own.hash, certified: certified.hash });
             }
             for (peer, other) in self.tally.signed_at(own.height).filter(|(_, other)| other != own) {
@@ -209,7 +209,7 @@ impl Certifier {
     /// Every certificate for a waiting height has just been compared, so no state that is known to be wrong is offered.
     fn offer_to_save(&self, savable: &Savable) {
         let Some((newest, newest_certificate)) = self.tally.newest() else { return };
-        if self.service.certified_anchor().is_ok() {
+        if self.service.states.certified_anchor().is_ok() {
             savable.note_certificate(newest.height, newest_certificate);
         }
         let certified = self.waiting.iter().rev().find_map(|(id, one)| Some((one, self.tally.certificate(id.height)?)));
@@ -225,22 +225,22 @@ impl Certifier {
         let newest_certified = self.tally.newest().map(|(id, _)| id);
         if let Some(newest) = newest_certified {
             self.watermark.raise(newest.height);
-            self.service.note_certified(newest.time);
+            self.service.states.note_certified(newest.time);
         }
         let is_certified = |(id, _): &(HeaderId, _)| self.tally.certificate(id.height).is_some();
         if let Some(place) = self.waiting.iter().rposition(is_certified) {
             let (header, state) = (0..=place).filter_map(|_| self.retire_oldest()).last().expect("it was just found");
             let (_, certificate) = self.tally.certificate(header.height).expect("it was just found");
-            self.service.offer_anchor(self.anchor.take());
-            if self.service.newest().is_ok() || self.is_caught_up(&header, started, runtime) {
+            self.service.states.offer_anchor(self.anchor.take());
+            if self.service.states.newest().is_ok() || self.is_caught_up(&header, started, runtime) {
                 self.service.publish(header, certificate, state);
             } else {
-                self.service.publish_to_validators(header, certificate, state);
+                self.service.states.publish_to_validators(header, certificate, state);
             }
         }
         if let (Some((executed, _)), Some(newest)) = (self.newest_signature, newest_certified) {
             let replayed = executed.height.min(newest.height);
-            self.service.withdraw_from_validators(Height(replayed.0.saturating_sub(BLOCKS_PAST_SERVED_MAX)));
+            self.service.states.withdraw_from_validators(Height(replayed.0.saturating_sub(BLOCKS_PAST_SERVED_MAX)));
         }
         // A replay would otherwise pin many large states, for whose heights no certificate is ever likely to come.
         let is_overtaken = |(id, _): &(HeaderId, _)| newest_certified.is_some_and(|newest| id.height < newest.height);
@@ -252,7 +252,7 @@ impl Certifier {
     /// Any state that is published from now on has this one's receipts.
     fn retire_oldest(&mut self) -> Option<(Header, State)> {
         let (_, Uncertified { header, state, included, finalization, .. }) = self.waiting.pop_front()?;
-        self.service.note_included(included);
+        self.service.intake.note_included(included);
         if let Some(finalization) = finalization {
             self.anchor = Some(Anchor { header: header.clone(), finalization });
         }

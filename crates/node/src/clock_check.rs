@@ -21,7 +21,7 @@ use std::{
 use troth_model::{Committee, Coverage, Stamp, Timestamp, wire};
 
 use crate::{
-    PeerKey, Service,
+    PeerKey, Status,
     runtime::{WallClock, elapsed, now},
 };
 use counts::{Count, before};
@@ -137,11 +137,11 @@ impl ClockCheck {
         self.0.lock().rejoined_at = view;
     }
 
-    /// Probes the peers and answers their probes. It reports a wrong clock to the log and to `service`.
+    /// Probes the peers and answers their probes. It reports a wrong clock to the log and to `status`.
     pub async fn run(
         self,
         clock: impl WallClock,
-        service: Service,
+        status: Arc<Status>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
         let mut reporter = Reporter::new(&clock);
@@ -151,14 +151,14 @@ impl ClockCheck {
             tokio::select! {
                 biased;
                 () = clock.sleep_until(next_tick) => {
-                    let is_whole = service.restore().is_none();
+                    let is_whole = status.restore().is_none();
                     let (verdict, is_covered, now) = {
                         let (mut samples, now) = self.read(&clock);
                         samples.counts.set_counting(is_whole, now);
                         (samples.verdict(now), samples.counts.coverage(now.wall, now).is_some(), now)
                     };
-                    service.note_stamping(self.time_to_sign(service.executed_view(), &clock).is_some());
-                    service.note_clock_error(verdict.ahead_ms());
+                    status.note_stamping(self.time_to_sign(status.executed_view(), &clock).is_some());
+                    status.note_clock_error(verdict.ahead_ms());
                     reporter.report(verdict, &clock);
                     let is_far = self.longest_round_trip(&clock) > NEAR_ROUND_TRIP_MAX;
                     if verdict != Verdict::Right || !is_covered || is_far || ticks % TICKS_PER_PROBE == 0 {
@@ -173,7 +173,7 @@ impl ClockCheck {
                         Ok(Message::Probe { sent }) => {
                             let (samples, now) = self.read(&clock);
                             // Until it has heard its peers, it may not know that it has lost blocks whose headers it signed.
-                            let is_whole = samples.rejoined_at < u64::MAX && service.restore().is_none();
+                            let is_whole = samples.rejoined_at < u64::MAX && status.restore().is_none();
                             let (wall_time, count) = (samples.steady(now).wall, samples.counts.own(now).filter(|_| is_whole));
                             let reply = Message::Reply { sent, wall_time, count };
                             drop(samples);

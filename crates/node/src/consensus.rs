@@ -48,7 +48,7 @@ use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Context, Engine, Error, Limits, Machine, PeerKey, Service, Timing,
+    Context, Engine, Error, Limits, Machine, PeerKey, Status, Timing,
     block::{Block, Chain, Head},
     clock_check::ClockCheck,
     ordering::Orderer,
@@ -157,7 +157,7 @@ impl ConsensusContext {
         runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
         orderer: Orderer,
-        service: Service,
+        status: Arc<Status>,
         blocker: impl Blocker<PublicKey = PeerKey>,
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
@@ -194,10 +194,10 @@ impl ConsensusContext {
         if is_second_history {
             rejoin_check.allow_second_history(runtime.current(), runtime.wall_time());
         }
-        if service.executed_view().max(orderer.logged_view()) > view_of(rejoin_check.finalized()) {
+        if status.executed_view().max(orderer.logged_view()) > view_of(rejoin_check.finalized()) {
             rejoin_check.recall(log.newest_finalization().await);
         }
-        service.note_restore(rejoin_check.restore());
+        status.note_restore(rejoin_check.restore());
         let vote_store =
             VoteStore::open(runtime.child("notebook"), self.partition("seen"), vote_tracker.clone()).await?;
         let (seconds, to_seconders) = (Seconds::default(), inquiries.0.clone());
@@ -216,10 +216,10 @@ impl ConsensusContext {
             vote_tracker: vote_tracker.clone(),
             log: log.clone(),
             orderer: orderer.clone(),
-            service: service.clone(),
+            status: status.clone(),
         };
 
-        let fence = Arc::new(Fence::new(runtime.child("recorder"), service.clone(), self.clock_check.clone()));
+        let fence = Arc::new(Fence::new(runtime.child("recorder"), status.clone(), self.clock_check.clone()));
         let for_rejoin = fence.clone();
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
@@ -244,7 +244,7 @@ impl ConsensusContext {
             fence.while_open(|| {
                 // Without a record it would be in doubt again after a restart, so it counts as voting only once it has one.
                 if let VoteRecord::Last(_) = record {
-                    service.note_silent_through(silent_through);
+                    status.note_silent_through(silent_through);
                 }
                 clock_check.note_rejoined_at(silent_through);
             });

@@ -109,7 +109,7 @@ impl Executor {
                         self.apply(block.inner(), !log.is_empty(), &runtime).await?;
                     }
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
-                    self.is_after_snapshot &= self.is_far_behind() || self.service.newest().is_err();
+                    self.is_after_snapshot &= self.is_far_behind() || self.service.states.newest().is_err();
                     let earned = self.earned(self.replica.header().time.since(last_time));
                     self.stuck = self.is_far_behind().then(|| (waited.saturating_sub(earned), runtime.current()));
                     self.check_not_stuck(&runtime).await?;
@@ -164,13 +164,13 @@ impl Executor {
             };
             self.mempool.note_left_out(height, transaction, signer);
             if matches!(why, Inadmissible::OverQuota { .. }) {
-                self.service.turn_away(transaction.id());
+                self.service.intake.turn_away(transaction.id());
             }
         }
-        self.service.note_executed(self.replica.header(), self.replica.state());
+        self.service.states.note_executed(self.replica.header(), self.replica.state());
         self.mempool.note_executed(height);
         self.evict(&executed, block.head().time)?;
-        self.service.feed().push(block);
+        self.service.feed.push(block);
         self.hand_over(included).await;
         Ok(())
     }
@@ -190,7 +190,7 @@ impl Executor {
                 {
                     self.mempool.evict(transaction.id());
                     // Its client then asks again at once, and is told why.
-                    self.service.turn_away(transaction.id());
+                    self.service.intake.turn_away(transaction.id());
                 }
             }
         }
@@ -211,7 +211,7 @@ impl Executor {
         let (height, waited) = (self.replica.header().height, self.waited(runtime));
         let is_stuck = if self.may_be_stuck() {
             waited > self.patience
-        } else if self.may_have_gap() && self.service.certified_time() > self.replica.header().time {
+        } else if self.may_have_gap() && self.service.status.certified_time() > self.replica.header().time {
             // This server answers and votes, so neither faulty peers nor slow links may stop it, and nor may its own disk.
             waited > self.patience.max(self.dilation.lengthen(self.fetch_time))
                 && self.log.block(height.next()).await.is_none()
@@ -240,14 +240,15 @@ impl Executor {
         let may_skip = self.is_far_behind() && self.vote_tracker.has_recent_vote(self.server);
         let state = self.replica.state();
         let position = || state.versions().map(|versions| Position { height: state.height(), versions });
-        self.service.note_far_behind(may_skip.then(position).transpose()?);
+        self.service.status.note_far_behind(may_skip.then(position).transpose()?);
         Ok(())
     }
 
     /// Peers that have taken snapshots lack even recent blocks. If the chain waits for this server, it never gets far behind.
     /// Such a server starts its wait afresh with each block.
     fn may_be_stuck(&self) -> bool {
-        self.is_far_behind() || self.final_height > self.replica.header().height && self.service.newest().is_err()
+        self.is_far_behind()
+            || self.final_height > self.replica.header().height && self.service.states.newest().is_err()
     }
 
     /// The log holds the newest final block that it has reported, so it can lack only those below.

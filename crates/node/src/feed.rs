@@ -16,7 +16,7 @@ use troth_model::{
 use troth_verify::{CertifiedHeader, Rejection};
 
 use crate::{
-    Refusal, Service,
+    Refusal, States,
     block::{Block, Chain},
     consensus::Log,
 };
@@ -104,10 +104,10 @@ impl Excerpt {
     }
 
     /// The bytes of a [`Run`], given the height of the first block.
-    pub fn prove(&self, from: Height, service: &Service) -> Result<Vec<u8>, Refusal> {
+    pub fn prove(&self, from: Height, states: &States) -> Result<Vec<u8>, Refusal> {
         let last = Height(from.0.saturating_add(self.blocks.len() as u64).saturating_sub(1));
-        let catalogue = service.newest()?.state.catalogue().hash();
-        let proof = service.answer(&Request::new(Height(0), catalogue, Header::query(last)))?;
+        let catalogue = states.newest()?.state.catalogue().hash();
+        let proof = states.answer(&Request::new(Height(0), catalogue, Header::query(last)))?;
         let mut message = Vec::with_capacity(proof.len() + self.bytes + 4 * (1 + self.blocks.len()));
         wire::put_bytes(&mut message, &proof);
         self.blocks.iter().for_each(|block| wire::put_bytes(&mut message, block));

@@ -27,7 +27,7 @@ use tokio::sync::mpsc;
 use troth_model::SignedTransaction;
 
 use crate::{
-    PeerKey, Refusal, Runtime, Service,
+    Intake, PeerKey, Refusal, Runtime,
     mempool::{Added, Mempool, TICK},
     signatures,
 };
@@ -43,7 +43,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(16);
 
 #[derive(Clone)]
 pub struct Gossip {
-    pub service: Service,
+    pub intake: Arc<Intake>,
     pub mempool: Mempool,
     /// The pause after each batch. A lone transaction goes at once, and under load batches form by themselves.
     pub interval: Duration,
@@ -89,13 +89,13 @@ impl Gossip {
             let (now, next, mut new) = (runtime.current(), runtime.current() + self.interval, Vec::new());
             let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
             // A server that is catching up can use no gossip, and holds that against nobody.
-            let (is_ready, mut seen) = (self.service.newest().is_ok(), BTreeSet::new());
+            let (is_ready, mut seen) = (self.intake.is_open(), BTreeSet::new());
             for message in messages.iter().filter(|message| is_ready && !unchecked.is_disgraced(&message.peer, now)) {
                 let mut wasted = Vec::new();
                 for one in &message.transactions {
                     // No signature is checked again for a copy, which costs its sender nothing.
                     let is_new = seen.insert((one.id(), one.signature().0)) && !self.mempool.is_ordered(one.id());
-                    match is_new.then(|| self.service.screen(one)) {
+                    match is_new.then(|| self.intake.screen(one)) {
                         Some(Ok(Some(screened))) => new.push((&message.peer, screened, one)),
                         Some(Err(Refusal::Busy)) => {
                             self.mempool.keep_overflow(&message.peer, one);
@@ -107,7 +107,7 @@ impl Gossip {
                 let account = accounts.entry(message.peer.clone());
                 let waste = account.or_insert_with(|| Waste::new(self.mempool.lane_bytes_per_s()));
                 // A server that lags may have yet to execute the grant of a key.
-                let may_be_members = |key: &_| self.service.may_lack_grants() || self.service.has_granted(key);
+                let may_be_members = |key: &_| self.intake.may_lack_grants() || self.intake.has_granted(key);
                 if !waste.charge(&wasted, now, &mut runtime, may_be_members) {
                     unchecked.disgrace(&message.peer, now, "too many transactions that cannot be included");
                 }
@@ -117,7 +117,7 @@ impl Gossip {
             for ((peer, screened, transaction), is_signed) in new.into_iter().zip(signed) {
                 if !is_signed {
                     unchecked.disgrace(peer, now, "a forged or malformed transaction");
-                } else if self.service.hold(screened, transaction).is_ok_and(|added| added != Added::New)
+                } else if self.intake.hold(screened, transaction).is_ok_and(|added| added != Added::New)
                     && !self.mempool.holds(transaction)
                 {
                     self.mempool.keep_overflow(peer, transaction);

@@ -1,10 +1,10 @@
 //! The deterministic core of a validator. It agrees on blocks with its peers, takes transactions, and answers queries with proofs.
 //!
 //! ```text
-//! client ─▶ Service ─▶ gossip ─▶ mempool ─▶ ordering ◀─▶ consensus ─▶ block log
-//!              ▲                               ▲                          │
-//!              │                        window │                          ▼
-//!              └─── certified state ─── certification ◀── headers ── execution ─▶ store
+//! client ─▶ intake ──▶ gossip ─▶ mempool ─▶ ordering ◀─▶ consensus ─▶ block log
+//!    ▲                                         ▲                          │
+//!    │                                  window │                          ▼
+//!    └───────────── certified state ─── certification ◀── headers ── execution ─▶ store
 //! ```
 //!
 //! Beside these a relay carries blocks, and a timekeeper has the peers stamp clients' nonces with the time.
@@ -24,9 +24,11 @@ pub mod feed;
 #[doc(hidden)]
 pub mod fixtures;
 pub mod gossip;
+pub mod intake;
 pub mod mempool;
 pub mod ordering;
 mod p2p;
+mod refusal;
 pub mod relay;
 pub mod runtime;
 pub mod scheduling;
@@ -34,16 +36,22 @@ pub mod server;
 pub mod service;
 pub mod settings;
 mod signatures;
+pub mod states;
+pub mod status;
 pub mod timekeeper;
 
 pub use block::{Head, write_transactions};
 pub use certification::HeaderMessage;
 pub use consensus::{Anchor, Step, VoteRecord};
 pub use error::Error;
-pub use p2p::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
+pub use intake::Intake;
+pub use p2p::{Channel, Links, PeerKey, PerChannel, message_bytes_max, peer_keys};
+pub use refusal::Refusal;
 pub use relay::whole_proposal;
 pub use runtime::{Context, DiskError, Engine, LogFailure, Machine, Runtime, now};
 pub use server::Server;
-pub use service::{Newest, Position, Refusal, Service};
+pub use service::Service;
 pub use settings::{BadSetting, CacheBytes, Limits, Timing};
+pub use states::{Newest, States};
+pub use status::{Position, Status};
 pub use timekeeper::TimeMessage;

@@ -24,10 +24,13 @@ pub use slow_asks::SlowAsks;
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
 use futures::{Stream, StreamExt, stream};
 use rand::RngExt;
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use tokio::sync::mpsc;
 
-use crate::{PeerKey, Runtime, Service, block::Block, consensus::VoteTracker, mempool::Mempool, ordering::Orderer};
+use crate::{Intake, PeerKey, Runtime, block::Block, consensus::VoteTracker, mempool::Mempool, ordering::Orderer};
 use messages::Ask;
 use proposal_buffer::Own;
 
@@ -38,7 +41,7 @@ const RETRY: Duration = Duration::from_millis(5);
 pub struct Relay {
     pub assembly: Assembly,
     pub slow_asks: SlowAsks,
-    pub service: Service,
+    pub intake: Arc<Intake>,
     pub mempool: Mempool,
     pub orderer: Orderer,
     pub vote_tracker: VoteTracker,
@@ -119,7 +122,7 @@ impl Relay {
 
     fn throttle_if_late(&mut self, leader: &PeerKey, block: &Block, now: SystemTime) {
         let head = block.head();
-        if let Some(signer) = self.slow_asks.late_signer(leader, block, now, |key| self.service.owner(key))
+        if let Some(signer) = self.slow_asks.late_signer(leader, block, now, |key| self.intake.owner(key))
             && let Some(throttle) = self.slow_asks.blame(signer, head.leader, head.view)
         {
             self.orderer.throttle(signer, throttle, head.view);

@@ -10,7 +10,7 @@ use troth_model::{Founding, Header, Height, SecretKey};
 use troth_trie::Store;
 
 use crate::{
-    Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
+    Channel, Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
     certification::Certifier,
     consensus::{Anchor, ConsensusContext, Log},
     execution,
@@ -21,8 +21,9 @@ use crate::{
     ordering::{BackPressure, Orderer},
     p2p,
     relay::{Assembly, ProposalBuffer, Relay, SlowAsks, Stock},
-    service::{Inbox, proof_cache::ProofCache},
+    service::Inbox,
     settings::millis,
+    states::proof_cache::ProofCache,
     timekeeper::Timekeeper,
 };
 
@@ -84,8 +85,8 @@ impl Server {
             Feed::new(limits.feed_bytes),
             ProofCache::new(limits.shared_proof_bytes),
         );
-        service.note_silent_through(u64::MAX);
-        service.note_yet_to_vote(true);
+        service.status.note_silent_through(u64::MAX);
+        service.status.note_yet_to_vote(true);
         match database.anchor() {
             Some((header, _)) if header.height == Height(0) => seat.has_fetched_first_state = true,
             Some((_, finalization)) => seat.anchor_at(finalization)?,
@@ -93,11 +94,11 @@ impl Server {
         }
         let header = database.header().unwrap_or_else(|| founding.header());
         if header.height == Height(0) && database.certificate().is_empty() {
-            service.offer_first(Anchor::first(founding), saved.clone());
+            service.states.offer_first(Anchor::first(founding), saved.clone());
         }
-        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.clone())?;
+        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.status.clone())?;
         let note_exchange =
-            NoteExchange::new(founding, seat.number, key, mempool.clone(), service.backlog_notes().clone());
+            NoteExchange::new(founding, seat.number, key, mempool.clone(), service.intake.backlog_notes().clone());
         let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
         Ok(Self {
             seat,
@@ -174,23 +175,9 @@ impl Server {
         } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
-        let (channels, drain) = p2p::bounded(channels, &seat.chain, &seat.key, limits.peer_queue_bytes);
+        let (mut channels, drain) = p2p::bounded(channels, &seat.chain, &seat.key, limits.peer_queue_bytes);
         // Its end closes the receivers, and so ends the parts that read them.
         runtime.child("inbound").spawn(|_| drain);
-        let [
-            votes,
-            certificates,
-            missing_certificates,
-            proposals,
-            missing_blocks,
-            (gossip_out, gossip_in),
-            inquiries,
-            stamps,
-            header_signatures,
-            backlog_notes,
-            asks,
-            clock_probes,
-        ] = channels;
         let started = runtime.current();
         let clock_check = seat.clock_check.clone();
 
@@ -211,7 +198,7 @@ impl Server {
             peers,
             blocker.clone(),
             proposal_buffer.clone(),
-            missing_blocks,
+            channels.take(Channel::MissingBlocks),
         )
         .await?;
         if header.state != saved.root() || !log_has(&log, &header, &database).await {
@@ -224,20 +211,28 @@ impl Server {
         certifier.recall(database.certificate(), anchors.max_by_key(|anchor| anchor.header.height));
         let acknowledged = log.acknowledged().await;
         tracing::info!(server = seat.number, height = %header.height, "started");
-        service.note_executed(&header, &saved);
+        service.states.note_executed(&header, &saved);
         // It may have signed the headers of blocks whose states it had not saved.
         clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)), &runtime);
-        let check = clock_check.clone().run(runtime.child("clock"), service.clone(), clock_probes);
+        let check = clock_check.clone().run(
+            runtime.child("clock"),
+            service.status.clone(),
+            channels.take(Channel::ClockProbes),
+        );
         let checking = runtime.child("clock_check").spawn(|_| check);
-        service.feed().log.get_or_init(|| log.clone());
-        let channels = [votes, certificates, missing_certificates, inquiries];
+        service.feed.log.get_or_init(|| log.clone());
+        let voting = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates, Channel::Rejoin]
+            .map(|channel| channels.take(channel));
         let [simplex, rejoin, noting] =
-            seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
+            seat.vote(&runtime, &log, orderer.clone(), service.status.clone(), blocker, voting).await?;
 
         let (saving, savable, checkpointer) =
             execution::checkpointer(database.clone(), millis(timing.save_interval_ms), limits);
-        let gossip =
-            Gossip { service: service.clone(), mempool: mempool.clone(), interval: millis(timing.gossip_interval_ms) };
+        let gossip = Gossip {
+            intake: service.intake.clone(),
+            mempool: mempool.clone(),
+            interval: millis(timing.gossip_interval_ms),
+        };
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
         let relay = Relay {
             assembly: Assembly::new(
@@ -245,17 +240,19 @@ impl Server {
                 Stock { mempool: mempool.clone(), unchecked: unchecked.clone() },
             ),
             slow_asks: SlowAsks::new(seat.chain.servers.len(), seat.faults, millis(timing.round_timeout_ms) / 2),
-            service: service.clone(),
+            intake: service.intake.clone(),
             mempool: mempool.clone(),
             orderer: orderer.clone(),
             vote_tracker: seat.vote_tracker.clone(),
             proposal_buffer,
             own,
         };
-        let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [proposals, asks]));
+        let relayed = [Channel::Proposals, Channel::MissingTransactions].map(|channel| channels.take(channel));
+        let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, relayed));
         let others = seat.chain.servers.iter().filter(|&peer| *peer != seat.key).cloned();
         let clock = runtime.child("pace");
         let pace = Pace::new(move || clock.current(), others, seat.faults);
+        let (gossip_out, gossip_in) = channels.take(Channel::Gossip);
         let gossip_in = Batches::new(gossip_out.clone(), gossip_in, pace.clone());
         let (network, hearer) = (seat.chain.network, unchecked.clone());
         let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
@@ -286,14 +283,17 @@ impl Server {
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, pace, news, gossip_out));
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
+        let backlog_notes = channels.take(Channel::BacklogNotes);
         let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
         // These five block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
+        let header_signatures = channels.take(Channel::HeaderSignatures);
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
+        let stamps = channels.take(Channel::Stamps);
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
         // A failing executor or checkpointer drops its blocks' acknowledgements, which ends the log before it can say why.

@@ -4,24 +4,26 @@
 //! Nothing happens while no client asks. See `journal/current.md`.
 
 mod peers;
+mod readings;
 mod round;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::{Fuse, FusedFuture, FutureExt};
-use std::{collections::VecDeque, iter, pin::pin, time::Duration};
+use std::{collections::VecDeque, iter, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use troth_model::{
     Committee, Coverage, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire,
 };
 
 use crate::{
-    Error, PeerKey, Service,
+    Error, PeerKey, Status,
     clock_check::ClockCheck,
     peer_keys,
     runtime::{WallClock, elapsed, now},
 };
 use peers::Peers;
+pub use readings::Readings;
 use round::Round;
 pub use round::StampRequest;
 
@@ -72,7 +74,7 @@ pub struct Timekeeper {
     servers: Vec<PeerKey>,
     peers: Peers,
     clock_check: ClockCheck,
-    service: Service,
+    status: Arc<Status>,
     /// Oldest first.
     rounds: VecDeque<Round>,
     /// It counts down by beats.
@@ -85,7 +87,7 @@ impl Timekeeper {
         number: u16,
         key: &SecretKey,
         clock_check: ClockCheck,
-        service: Service,
+        status: Arc<Status>,
     ) -> Result<Self, Error> {
         let (domain, committee) = (StampDomain::new(founding), founding.committee.clone());
         let servers = Vec::from_iter(peer_keys(&committee)?);
@@ -98,7 +100,7 @@ impl Timekeeper {
             servers,
             peers,
             clock_check,
-            service,
+            status,
             rounds: VecDeque::new(),
             spacing_left: Duration::ZERO,
         })
@@ -187,7 +189,7 @@ impl Timekeeper {
         self.spacing_left =
             if queueing > QUEUEING_TO_SPACE_OUT { SPACING_LIFE } else { self.spacing_left.saturating_sub(beat) };
         if queueing > QUEUEING_MAX {
-            self.service.note_full_link();
+            self.status.note_full_link();
         }
     }
 
@@ -217,7 +219,7 @@ impl Timekeeper {
         let message = || self.domain.message(root, time, stamp.header_age_ms, stamp.coverage);
         let is_forged = round.is_open() && !voter.signed(&message(), &stamp.signature);
         // A client goes by the stamp that covers least, so one liar's would have it refuse every header.
-        let is_unfit = is_forged || !self.clock_check.covers_enough(&stamp, self.service.certified_time(), clock);
+        let is_unfit = is_forged || !self.clock_check.covers_enough(&stamp, self.status.certified_time(), clock);
         if is_unfit || !round.is_plausible(time) {
             self.peers.was_useless(server);
         } else {
@@ -242,8 +244,8 @@ impl Timekeeper {
 
     /// A clock that is known to be wrong stamps nothing: with f liars, its stamp could pass an old header off as current.
     fn stamp(&self, root: Hash, clock: &impl WallClock) -> Option<Stamp> {
-        let (time, coverage) = self.clock_check.time_to_sign(self.service.executed_view(), clock)?;
-        let header_age_ms = time.since(self.service.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
+        let (time, coverage) = self.clock_check.time_to_sign(self.status.executed_view(), clock)?;
+        let header_age_ms = time.since(self.status.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
         let signature = self.key.sign(&self.domain.message(root, time, header_age_ms, coverage));
         Some(Stamp { server: self.number, time, header_age_ms, coverage, signature })
     }

@@ -46,7 +46,7 @@ use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
 use problem::Refused;
 use threads::Handles;
-use troth_node::{Limits, Refusal, Service, Timing, service::LAG_MAX, settings::millis};
+use troth_node::{Limits, Refusal, Service, States, Timing, settings::millis, states::LAG_MAX};
 use worker_pools::{WorkerPool, WorkerPools};
 
 pub use admission::{listener::Listener, policy::CHEAP_PAGES};
@@ -136,7 +136,7 @@ pub async fn serve(
     let server = validators.as_ref().map(|validators| validators.own);
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
-    let watched = service.clone();
+    let watched = service.status.clone();
     let listener = listener.with_throttle(SynThrottle::new(move || watched.take_full_link()));
     let api = Api {
         service,
@@ -216,19 +216,19 @@ async fn submit(
     body: Body,
 ) -> Result<Vec<u8>, Refused> {
     let body = read(body, Submission::BYTES_MAX).await?;
-    let (transaction, request) = decode_submission(api.service.network(), &body)?;
+    let (transaction, request) = decode_submission(api.service.intake.network(), &body)?;
     let freshness = request.freshness;
-    let service = api.service.clone();
-    let settled = api.service.settled(transaction.id());
+    let intake = api.service.intake.clone();
+    let settled = api.service.intake.settled(transaction.id());
     let is_hedge = has_flag(flags.as_deref(), "hedge");
     let forwarded = api.forwarder(flags.as_deref(), &admission).map(|_| transaction.clone());
     let offer = move || {
         if is_hedge {
-            service.refuse_if_in_backlog(&transaction)?;
+            intake.refuse_if_in_backlog(&transaction)?;
         }
-        let was_pending = service.is_pending(&transaction);
-        service.offer(transaction.clone())?;
-        Ok(!was_pending && service.is_pending(&transaction))
+        let was_pending = intake.is_pending(&transaction);
+        intake.offer(transaction.clone())?;
+        Ok(!was_pending && intake.is_pending(&transaction))
     };
     // Only a member can send a new transaction, and the mempool limits each member. Were its writes counted against its
     // address, a crowd would leave a charity the share of one client. Anyone can replay an old transaction.
@@ -278,27 +278,27 @@ fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, E
 async fn repair(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refused> {
     let validator = admission.validator.ok_or(Malformed("request: it needs a validator's credential"))?;
     let (request, service) = (EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?, api.service.clone());
-    let work = move || service.answer_uncertified(&request.decode()?);
+    let work = move || service.states.answer_uncertified(&request.decode()?);
     Ok(api.state_sync.run(Source::numbered(validator), Class::Query, work).await??)
 }
 
 /// Say how this server is doing
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Its own word", body = Status), Busy))]
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
-    let newest = api.service.newest().ok();
+    let newest = api.service.states.newest().ok();
     let header = newest.as_ref().map(|newest| &newest.header);
     let stall = newest.as_ref().map(|newest| newest.published.elapsed());
-    let clock_error_ms = api.service.clock_error_ms();
-    let restore = api.service.restore();
-    let restore_stuck = restore.is_some() && api.service.is_stuck();
+    let clock_error_ms = api.service.status.clock_error_ms();
+    let restore = api.service.status.restore();
+    let restore_stuck = restore.is_some() && api.service.status.is_stuck();
     Json(Status {
         server: api.server,
         ready: stall.is_some_and(|stall| stall <= STALL_MAX)
-            && !api.service.is_behind()
-            && !api.service.is_sitting_out()
-            && !api.service.cannot_stamp()
+            && !api.service.states.is_behind()
+            && !api.service.status.is_sitting_out()
+            && !api.service.status.cannot_stamp()
             && clock_error_ms.is_none(),
-        lag_ms: api.service.lag().map(|lag| lag.as_millis() as u64),
+        lag_ms: api.service.states.lag().map(|lag| lag.as_millis() as u64),
         stalled_ms: stall.map(|stall| stall.as_millis() as u64),
         clock_error_ms,
         restore,
@@ -308,7 +308,7 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
         height: header.map(|header| header.height),
         time_ms: header.map(|header| header.time),
         header: header.map(|header| header.hash()),
-        pending: api.service.pending(),
+        pending: api.service.intake.pending(),
         usage: api.meter.read(),
     })
 }
@@ -317,14 +317,14 @@ impl Api {
     /// Sends a client on at once to the servers that are ahead. One that comes back has found no better, so it is served,
     /// and judges the answer by its own floor and limit on age.
     fn refuse_if_behind(&self, flags: Option<&str>) -> Result<(), Refusal> {
-        match self.service.lag() {
-            Some(lag) if self.service.is_behind() && !has_flag(flags, "again") => Err(Refusal::Lagging(lag)),
+        match self.service.states.lag() {
+            Some(lag) if self.service.states.is_behind() && !has_flag(flags, "again") => Err(Refusal::Lagging(lag)),
             _ => Ok(()),
         }
     }
 
     fn forwarder(&self, flags: Option<&str>, admission: &Admission) -> Option<&Forwarder> {
-        let is_needed = self.service.is_behind() && has_flag(flags, "again") && admission.validator.is_none();
+        let is_needed = self.service.states.is_behind() && has_flag(flags, "again") && admission.validator.is_none();
         self.forwarder.as_ref().filter(|_| is_needed)
     }
 
@@ -341,14 +341,14 @@ impl Api {
         let (mut reply, reading) = match request.freshness {
             Freshness::Known => return ask.await,
             Freshness::Nonce(nonce) => {
-                let reading = self.service.read_time(nonce);
+                let reading = self.service.readings.read_time(nonce);
                 (ask.await?, reading.await.ok()?)
             }
             Freshness::Strict(nonce) => {
-                let reading = self.service.read_time_strictly(nonce).await.ok()?;
+                let reading = self.service.readings.read_time_strictly(nonce).await.ok()?;
                 // From then on, any reply that the forwarder takes is late enough.
                 let passed = async {
-                    while self.service.certified_time() <= reading.strict_bound().after(LAG_MAX) {
+                    while self.service.status.certified_time() <= reading.strict_bound().after(LAG_MAX) {
                         sleep(LOOK_EVERY).await;
                     }
                 };
@@ -369,13 +369,13 @@ impl Api {
         let (mut reply, reading) = match freshness {
             Freshness::Known => return answer.await,
             Freshness::Nonce(nonce) => {
-                let reading = self.service.read_time(nonce);
+                let reading = self.service.readings.read_time(nonce);
                 (answer.await?, reading.await?)
             }
             Freshness::Strict(nonce) => {
-                let height = self.service.newest()?.header.height;
-                let reading = self.service.read_time_strictly(nonce).await?;
-                let passed = timeout(self.receipt_wait, self.service.passed(reading.strict_bound())).await;
+                let height = self.service.states.newest()?.header.height;
+                let reading = self.service.readings.read_time_strictly(nonce).await?;
+                let passed = timeout(self.receipt_wait, self.service.states.passed(reading.strict_bound())).await;
                 passed.map_err(|_| Refusal::Behind(height))?;
                 (answer.await?, reading)
             }
@@ -389,7 +389,7 @@ impl Api {
         let (mut answer, mut deadline) = (self.prove(request.clone(), admission).await, None);
         while let Err(Refusal::Behind(height)) = answer {
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.floor_wait);
-            if timeout_at(deadline, self.service.reached(height.next())).await.is_err() {
+            if timeout_at(deadline, self.service.states.reached(height.next())).await.is_err() {
                 break;
             }
             answer = self.prove(request.clone(), admission).await;
@@ -398,10 +398,10 @@ impl Api {
     }
 
     async fn prove(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
-        let service = self.service.clone();
+        let states = self.service.states.clone();
         let pages = request.cheap_pages;
-        let answer = if admission.validator.is_some() { Service::answer_validator } else { Service::answer };
-        let work = move || answer(&service, &request.decode()?);
+        let answer = if admission.validator.is_some() { States::answer_validator } else { States::answer };
+        let work = move || answer(&states, &request.decode()?);
         match admission.validator {
             Some(validator) => self.state_sync.run(Source::numbered(validator), Class::Query, work).await?,
             None => self.worker_pools.run(&admission.caller, pages, work).await,

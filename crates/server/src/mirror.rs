@@ -44,13 +44,8 @@ use follower::Follower;
 use puller::Puller;
 use spool::Spool;
 use troth_node::{
-    Error, Service,
-    block::Chain,
-    feed::Feed,
-    mempool::Mempool,
-    server::check_network,
-    service::{Inbox, proof_cache::ProofCache},
-    settings::millis,
+    Error, Service, block::Chain, feed::Feed, mempool::Mempool, server::check_network, service::Inbox,
+    settings::millis, states::proof_cache::ProofCache,
 };
 use upstreams::Upstreams;
 

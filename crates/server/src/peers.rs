@@ -14,7 +14,7 @@ use commonware_utils::{NZU32, NZUsize};
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{address::Address, folder::Folder, machine::RealContext, sockets};
-use troth_node::{CHANNELS, Error, Links, PeerKey, consensus, message_bytes_max, peer_keys};
+use troth_node::{Error, Links, PeerKey, PerChannel, consensus, message_bytes_max, peer_keys};
 
 /// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -74,6 +74,6 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     };
     track(&BTreeSet::new());
     runtime.child("dials").spawn(|_| dials.watch(track));
-    let channels = CHANNELS.map(|(channel, quota)| connections.register(channel, quota));
+    let channels = PerChannel::from_fn(|channel| connections.register(channel.number(), channel.quota()));
     Ok((Links { channels, peers, blocker }, connections.start()))
 }

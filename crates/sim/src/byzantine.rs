@@ -12,17 +12,17 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{blake3::Digest, ed25519::PrivateKey};
-use commonware_p2p::{Channel, Recipients, simulated::SplitOrigin};
+use commonware_p2p::{Recipients, simulated::SplitOrigin};
 use std::time::Duration;
 use troth_database::Allowance;
 use troth_model::{
     Founding, Hash, HeaderDomain, HeaderId, Height, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
     Transaction, Value, wire,
 };
-use troth_node::{Head, HeaderMessage, Limits, PeerKey, now};
+use troth_node::{Channel, Head, HeaderMessage, Limits, PeerKey, now};
 
 use super::watch::{Vote, signed_header};
-use crate::network::{BLOCKS, CLOCK_PROBES, GOSSIP, HEADERS, INQUIRIES, Tap, VOTES, head_of};
+use crate::network::{Tap, head_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Misbehaviour {
@@ -111,36 +111,36 @@ impl ByzantineNode {
     ) -> Option<Recipients<PeerKey>> {
         use Misbehaviour::*;
         let leads = |vote: Vote| vote.view().get() as usize % tap.shared.addresses.len() == tap.server;
-        let is_own_vote = channel == VOTES && Vote::decode(bytes.to_vec()).is_ok_and(leads);
+        let is_own_vote = channel == Channel::Votes && Vote::decode(bytes.to_vec()).is_ok_and(leads);
         match (self.misbehaviour, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
-            (Censors | CostlyBlocks, GOSSIP) => None,
+            (Censors | CostlyBlocks, Channel::Gossip) => None,
             // Without these it would never begin to vote, and so would pass for dead.
-            (Stalls, INQUIRIES | CLOCK_PROBES) => Some(to.clone()),
-            (Stalls, _) => matches!(channel, VOTES | BLOCKS).then(|| tap.on_side(true, to)),
-            (Equivocates, BLOCKS) => {
+            (Stalls, Channel::Rejoin | Channel::ClockProbes) => Some(to.clone()),
+            (Stalls, _) => matches!(channel, Channel::Votes | Channel::Proposals).then(|| tap.on_side(true, to)),
+            (Equivocates, Channel::Proposals) => {
                 self.propose(tap, tap.on_side(false, to), bytes);
                 Some(tap.on_side(true, to))
             }
             (Equivocates, _) if is_own_vote => Some(tap.on_side(true, to)),
-            (FalseTimes | AllowsNoWork | OrdersJunk, BLOCKS) => {
+            (FalseTimes | AllowsNoWork | OrdersJunk, Channel::Proposals) => {
                 let block = self.propose(tap, to.clone(), bytes);
                 tap.shared.watch.lock().false_blocks.extend((self.misbehaviour == FalseTimes).then_some(block));
                 None
             }
             (FalseTimes | AllowsNoWork | OrdersJunk, _) if is_own_vote => None,
-            (FalseRoots, HEADERS) => {
+            (FalseRoots, Channel::HeaderSignatures) => {
                 signed_header(bytes).into_iter().for_each(|header| self.sign_falsely(tap, header));
                 None
             }
-            (ClaimsToLag, HEADERS) => {
+            (ClaimsToLag, Channel::HeaderSignatures) => {
                 let Some(header) = signed_header(bytes) else { return Some(to.clone()) };
                 let first = HeaderId { height: Height(1), ..header };
                 let claim = HeaderMessage::Signature(first, self.header_key.sign(&self.header_domain.message(&first)));
-                tap.send(HEADERS, tap.on_side(true, to), wire::encode(&claim));
+                tap.send(Channel::HeaderSignatures, tap.on_side(true, to), wire::encode(&claim));
                 Some(tap.on_side(false, to))
             }
-            (WithholdsSignatures, HEADERS) => signed_header(bytes).map(|_| tap.on_side(true, to)),
+            (WithholdsSignatures, Channel::HeaderSignatures) => signed_header(bytes).map(|_| tap.on_side(true, to)),
             _ => Some(to.clone()),
         }
     }
@@ -159,13 +159,13 @@ impl ByzantineNode {
             forgery.extend(rest);
         }
         tap.shared.watch.lock().saw_proposal(&head);
-        tap.send(BLOCKS, to.clone(), forgery);
+        tap.send(Channel::Proposals, to.clone(), forgery);
 
         let (round, digest) = (Round::new(Epoch::new(head.epoch), View::new(head.view)), Digest(head.hash().0));
         let proposal = Proposal::new(round, View::new(head.parent_view), digest);
         let first = Notarize::sign(&self.keys, proposal.clone()).map(Vote::Notarize);
         for vote in first.into_iter().chain(Finalize::sign(&self.keys, proposal).map(Vote::Finalize)) {
-            tap.send(VOTES, to.clone(), vote.encode().into());
+            tap.send(Channel::Votes, to.clone(), vote.encode().into());
         }
         digest
     }
@@ -197,7 +197,7 @@ impl ByzantineNode {
         let servers = tap.shared.addresses.len();
         let in_every_name = header.certificate(servers, &(0..servers).map(|server| (server, signature)).collect());
         for message in [HeaderMessage::Signature(header, signature), HeaderMessage::Certificate(in_every_name)] {
-            tap.send(HEADERS, Recipients::All, wire::encode(&message));
+            tap.send(Channel::HeaderSignatures, Recipients::All, wire::encode(&message));
         }
     }
 }

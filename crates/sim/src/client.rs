@@ -6,17 +6,17 @@ use troth_model::{
     Condition, Header, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId,
     Value, Versions, row,
 };
-use troth_node::{Refusal, Service};
+use troth_node::{Refusal, States};
 use troth_trie::MemoryStore;
 use troth_verify::{CertifiedHeader, Verified};
 
 use super::Simulation;
 
-type Answer = fn(&Service, &Request) -> Result<Vec<u8>, Refusal>;
+type Answer = fn(&States, &Request) -> Result<Vec<u8>, Refusal>;
 
 impl Simulation {
     pub fn receipt(&self, server: usize, id: TransactionId) -> Result<Verified<Option<Receipt>>, Refusal> {
-        let (header, proofs) = self.ask(server, Receipt::query(id), Service::answer)?;
+        let (header, proofs) = self.ask(server, Receipt::query(id), States::answer)?;
         Ok(troth_verify::receipt(id, &header, self.trust.catalogue(), &proofs).expect("the proof holds"))
     }
 
@@ -30,7 +30,7 @@ impl Simulation {
             loop {
                 let query = Query { as_of: Moment::Height(height), scans: vec![scan.clone()] };
                 let (header, proofs) =
-                    self.ask(server, query.clone(), Service::answer_validator).expect("the server answers");
+                    self.ask(server, query.clone(), States::answer_validator).expect("the server answers");
                 let found = troth_verify::verify(&query, &header, catalogue, &proofs).expect("the proof holds");
                 let piece = found.into_inner().pieces.remove(0);
                 all.extend(piece.rows);
@@ -48,7 +48,7 @@ impl Simulation {
 
     /// The same under another header, which makes every later header that the server computes a wrong one.
     pub fn take_altered_snapshot(&mut self, server: usize, peer: usize, alter: impl FnOnce(Header) -> Header) {
-        let anchor = self.service(peer).anchor_for_validator().expect("the peer answers");
+        let anchor = self.service(peer).states.anchor_for_validator().expect("the peer answers");
         assert!(anchor.is_final(&self.network().founding));
         let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
         let mut genesis =
@@ -58,7 +58,7 @@ impl Simulation {
             rows.iter().try_for_each(restore).expect("the rows fit their table");
         }
         let (certified, _) =
-            self.ask(peer, Header::query(anchor.header.height), Service::answer_validator).expect("the peer answers");
+            self.ask(peer, Header::query(anchor.header.height), States::answer_validator).expect("the peer answers");
         genesis
             .finish_with_certificate(&alter(anchor.header.clone()), &anchor.finalization, certified.certificate())
             .expect("the rows are the header's state");
@@ -66,7 +66,8 @@ impl Simulation {
     }
 
     fn ask(&self, server: usize, query: Query, answer: Answer) -> Result<(CertifiedHeader, Vec<u8>), Refusal> {
-        let bytes = answer(self.service(server), &Request::new(Height(0), self.trust.catalogue().hash(), query))?;
+        let bytes =
+            answer(&self.service(server).states, &Request::new(Height(0), self.trust.catalogue().hash(), query))?;
         let reply = Reply::decode(&bytes).expect("the reply is well formed");
         let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
         // Servers count signers with the client's own code, so a mistake there would otherwise pass unseen.

@@ -44,12 +44,12 @@ use std::{
 };
 use troth_database::Quota;
 use troth_model::{Coverage, Network, SecretKey, SignedTransaction, StampDomain, Timestamp, wire};
-use troth_node::{PeerKey, Service, Step, TimeMessage, VoteRecord, now};
+use troth_node::{Channel, PeerKey, Service, Step, TimeMessage, VoteRecord, now};
 use troth_verify::TrustAnchor;
 
 use founding::Founded;
 use machine::Machine;
-use network::{GOSSIP, SHORT_LINK, STAMPS, USUAL_LINK, Wires};
+use network::{SHORT_LINK, USUAL_LINK, Wires};
 use watch::Watch;
 
 /// A story that has not ended after this much simulated time has hung.
@@ -267,7 +267,7 @@ impl Simulation {
     async fn send_gossip(&self, server: usize, to: Recipients<PeerKey>, transactions: &[SignedTransaction]) {
         let mut bytes = Vec::new();
         troth_node::write_transactions(transactions, &mut bytes);
-        self.wires.open(server, GOSSIP).await.0.send(to, bytes, false);
+        self.wires.open(server, Channel::Gossip).await.0.send(to, bytes, false);
     }
 
     /// How many stamps honest servers have asked for so far. Each is one message there, and one back.
@@ -282,7 +282,7 @@ impl Simulation {
 
     /// From now on, nobody answers for this server when it is asked the time.
     pub async fn withhold_stamps(&self, server: usize) {
-        self.wires.open(server, STAMPS).await;
+        self.wires.open(server, Channel::Stamps).await;
     }
 
     /// From now on, answers in the name of a killed server whoever asks it the time: with `key`, and `shift_ms` wrong.
@@ -293,7 +293,7 @@ impl Simulation {
     /// The same, with stamps that say that they cover no more than this.
     pub async fn stamp_narrowly_as(&self, server: usize, key: SecretKey, shift_ms: i64, coverage: Coverage) {
         let domain = StampDomain::new(&self.network().founding);
-        let (mut to_peers, mut from_peers) = self.wires.open(server, STAMPS).await;
+        let (mut to_peers, mut from_peers) = self.wires.open(server, Channel::Stamps).await;
         self.runtime.child("false_clock").spawn(async move |clock| {
             while let Ok((peer, bytes)) = from_peers.recv().await {
                 let Ok(TimeMessage::Ask { root }) = TimeMessage::decode(bytes.as_ref()) else { continue };

@@ -107,7 +107,7 @@ impl Load {
             simulation.start(server).await;
         }
         for server in 0..SERVERS {
-            simulation.service(server).reached(Height(4)).await;
+            simulation.service(server).states.reached(Height(4)).await;
         }
         if self.misbehaviour.is_none() {
             simulation.crash(self.faulty_servers, 0.0).await;
@@ -140,9 +140,9 @@ impl Load {
             }
             for (&server, member) in self.faulty_servers.iter().zip(HONEST_MEMBERS + 1..=ballast::MEMBERS) {
                 if self.misbehaviour == Some(Misbehaviour::CostlyBlocks)
-                    && simulation.service(server).pending() < COSTLY_TRANSACTIONS_HELD
+                    && simulation.service(server).intake.pending() < COSTLY_TRANSACTIONS_HELD
                 {
-                    let _ = simulation.service(server).offer(sign(member, costliest)); // It is offered more soon.
+                    let _ = simulation.service(server).intake.offer(sign(member, costliest)); // It is offered more soon.
                 }
             }
             history.observe(simulation);
@@ -157,7 +157,7 @@ fn send(simulation: &Simulation, transaction: SignedTransaction, servers: &[usiz
     Write {
         id: transaction.id(),
         sent: simulation.now(),
-        accepted_by: asked.find(|&server| simulation.service(server).offer(transaction.clone()).is_ok()),
+        accepted_by: asked.find(|&server| simulation.service(server).intake.offer(transaction.clone()).is_ok()),
         second_server: *servers.choose(random).expect("some server is honest"),
     }
 }

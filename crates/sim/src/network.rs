@@ -1,7 +1,7 @@
 //! The engine's simulated network, with a tap on all that a server sends.
 
 use commonware_p2p::{
-    Channel, Recipients, Sender as _,
+    Recipients, Sender as _,
     simulated::{self, Link, Oracle, Receiver, Sender, SplitForwarder, SplitOrigin, SplitSender, SplitTarget},
 };
 use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
@@ -9,7 +9,7 @@ use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use troth_model::{Founding, Timestamp, wire};
-use troth_node::{CHANNELS, Head, Links, PeerKey, now};
+use troth_node::{Channel, Head, Links, PeerKey, PerChannel, now};
 
 use super::{
     uplinks::{LimitedReceiver, Uplinks},
@@ -17,17 +17,6 @@ use super::{
     withholding,
 };
 use crate::byzantine::ByzantineNode;
-
-pub const VOTES: Channel = 0;
-pub const CERTIFICATES: Channel = 1;
-pub const BLOCKS: Channel = 3;
-pub const MISSING_BLOCKS: Channel = 4;
-pub const GOSSIP: Channel = 5;
-pub const INQUIRIES: Channel = 6;
-pub const STAMPS: Channel = 7;
-pub const HEADERS: Channel = 8;
-const ASKS: Channel = 10;
-pub const CLOCK_PROBES: Channel = 11;
 
 /// 80 ms there and back.
 pub const USUAL_LINK: Link =
@@ -181,7 +170,7 @@ impl Wires {
     /// Takes over one of a server's channels, untapped.
     pub async fn open(&self, server: usize, channel: Channel) -> (Sender<PeerKey, Context>, Receiver<PeerKey>) {
         let control = self.oracle.control(self.shared.addresses[server].clone());
-        control.register(channel, CHANNELS[channel as usize].1).await.expect("the network is up")
+        control.register(channel.number(), channel.quota()).await.expect("the network is up")
     }
 
     /// Links for a server, and for its twin if it has one. Both hear everything. A copy shares the messages by a [`Route`].
@@ -193,7 +182,7 @@ impl Wires {
         has_copy: bool,
     ) -> Vec<TappedLinks<impl SplitForwarder<PeerKey> + use<>>> {
         let (mut senders, mut receivers) = (Vec::new(), Vec::new());
-        for (channel, _) in CHANNELS {
+        for channel in Channel::all() {
             let (sender, receiver) = self.open(server, channel).await;
             senders.push(sender);
             receivers.push(receiver);
@@ -209,12 +198,12 @@ impl Wires {
         });
 
         let (mut own, mut twins) = (Vec::new(), Vec::new());
-        for ((channel, sender), mut receiver) in (0..).zip(senders).zip(receivers) {
+        for ((channel, sender), mut receiver) in Channel::all().zip(senders).zip(receivers) {
             let tap = tap.clone();
             let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
                 tap.pass(twin, channel, to, bytes.as_ref())
             });
-            if is_honest && matches!(channel, VOTES | INQUIRIES) {
+            if is_honest && matches!(channel, Channel::Votes | Channel::Rejoin) {
                 let (shared, clock) = (self.shared.clone(), runtime.child("clock"));
                 let watch = move |(peer, bytes): &(PeerKey, IoBuf)| {
                     shared.arrive(server, peer, channel, bytes.as_ref(), now(&clock));
@@ -222,7 +211,7 @@ impl Wires {
                 };
                 (receiver, _) = receiver.split_with(runtime.child("arrivals"), watch);
             }
-            if channel == GOSSIP && !hears_gossip {
+            if channel == Channel::Gossip && !hears_gossip {
                 (receiver, _) = receiver.split_with(runtime.child("deafness"), |_: &_| SplitTarget::None);
             }
             if has_twin || has_copy {
@@ -231,7 +220,7 @@ impl Wires {
                     let peer = shared.addresses.position(peer).expect("it is a server's");
                     match *shared.route.lock() {
                         _ if has_twin => SplitTarget::Both,
-                        Some(route) if !route(peer, channel == INQUIRIES) => SplitTarget::Secondary,
+                        Some(route) if !route(peer, channel == Channel::Rejoin) => SplitTarget::Secondary,
                         _ => SplitTarget::Primary,
                     }
                 };
@@ -243,14 +232,15 @@ impl Wires {
         }
         let (peers, blocker) = (self.oracle.manager(), self.oracle.control(self.shared.addresses[server].clone()));
         let links = |channels| Links { channels, peers: peers.clone(), blocker: blocker.clone() };
-        [own, twins].into_iter().filter_map(|channels| channels.try_into().ok()).map(links).collect()
+        let opened = [own, twins].into_iter().filter(|ends| !ends.is_empty());
+        opened.map(|mut ends| links(PerChannel::from_fn(|_| ends.remove(0)))).collect()
     }
 }
 
 impl Shared {
     fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, bytes: &[u8], now: Timestamp) {
         let peer = self.addresses.position(peer).expect("it is a server's");
-        if channel == VOTES {
+        if channel == Channel::Votes {
             self.watch.lock().saw_arrival(server, peer, bytes, now);
         } else if is_testimony(channel, bytes) {
             self.watch.lock().knowledge.answered(server, peer, &bytes[..NUMBER_BYTES]);
@@ -266,11 +256,11 @@ pub fn head_of(block: &[u8]) -> (Head, &[u8]) {
 }
 
 fn is_about_finality(channel: Channel, bytes: &[u8]) -> bool {
-    matches!(channel, VOTES | CERTIFICATES) && bytes[0] == FINALITY_TAG
+    matches!(channel, Channel::Votes | Channel::Certificates) && bytes[0] == FINALITY_TAG
 }
 
 fn is_testimony(channel: Channel, bytes: &[u8]) -> bool {
-    channel == INQUIRIES && bytes[NUMBER_BYTES] == 1
+    channel == Channel::Rejoin && bytes[NUMBER_BYTES] == 1
 }
 
 impl Tap {
@@ -295,30 +285,30 @@ impl Tap {
             self.send(channel, to.clone(), [&bytes[..NUMBER_BYTES], &lie].concat());
             return None;
         }
-        let tag = (channel == INQUIRIES).then(|| bytes[NUMBER_BYTES]);
+        let tag = (channel == Channel::Rejoin).then(|| bytes[NUMBER_BYTES]);
         if network_fault == Some(NetworkFault::FalseGrantsFrom(self.server)) && tag == Some(GRANT_TAG) {
             let nonce_end = NUMBER_BYTES + 2 + usize::from(bytes[NUMBER_BYTES + 1]) * NUMBER_BYTES;
             self.send(channel, to.clone(), [&u64::MAX.to_be_bytes(), &bytes[NUMBER_BYTES..nonce_end], &[0]].concat());
             return None;
         }
-        if channel == BLOCKS {
+        if channel == Channel::Proposals {
             watch.lock().saw_proposal(&head_of(bytes).0);
         }
         match (&self.byzantine, channel) {
             (Some(byzantine), _) => return byzantine.pass(self, twin, channel, to, bytes),
-            (None, VOTES) => watch.lock().saw_vote(self.server, bytes),
-            (None, CERTIFICATES) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
-            (None, HEADERS) => watch.lock().saw_header_message(self.server, bytes),
-            (None, INQUIRIES) if bytes[NUMBER_BYTES] == 0 => {
+            (None, Channel::Votes) => watch.lock().saw_vote(self.server, bytes),
+            (None, Channel::Certificates) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
+            (None, Channel::HeaderSignatures) => watch.lock().saw_header_message(self.server, bytes),
+            (None, Channel::Rejoin) if bytes[NUMBER_BYTES] == 0 => {
                 watch.lock().knowledge.asked(self.server, &bytes[..NUMBER_BYTES]);
             }
-            (None, STAMPS) => {
+            (None, Channel::Stamps) => {
                 // Answers go to one.
                 if let Recipients::Some(asked) = to {
                     *self.shared.stamps_asked.lock() += asked.len();
                 }
             }
-            (None, BLOCKS | MISSING_BLOCKS | GOSSIP | ASKS) => {
+            (None, Channel::Proposals | Channel::MissingBlocks | Channel::Gossip | Channel::MissingTransactions) => {
                 let copies = match to {
                     Recipients::All => addresses.len() - 1,
                     Recipients::Some(some) => some.len(),
@@ -336,25 +326,27 @@ impl Tap {
                 others_supply || !withholding::is_block(channel, bytes)
             }
             None | Some(NetworkFault::TraitorsPassForWhole) => true,
-            Some(NetworkFault::InquiriesOnly | NetworkFault::BlankInquiriesOnly) => channel == INQUIRIES,
-            Some(NetworkFault::NoVotes) => channel != VOTES,
+            Some(NetworkFault::InquiriesOnly | NetworkFault::BlankInquiriesOnly) => channel == Channel::Rejoin,
+            Some(NetworkFault::NoVotes) => channel != Channel::Votes,
             Some(NetworkFault::NoTakeovers) => !matches!(tag, Some(TAKEOVER_TAG | REMINDER_TAG)),
             Some(NetworkFault::OnlyRenewals) => tag != Some(GRANT_TAG) || bytes[NUMBER_BYTES + 1] == 1,
             Some(NetworkFault::NoGrantsFrom(misers)) => !misers.contains(&self.server) || tag != Some(GRANT_TAG),
             Some(NetworkFault::FalseGrantsFrom(liar)) => self.server != liar || tag != Some(REMINDER_TAG),
-            Some(NetworkFault::NoAsks) => channel != ASKS,
-            Some(NetworkFault::NoOldBlocksFrom(miser)) => self.server != miser || channel != MISSING_BLOCKS,
-            Some(NetworkFault::NoHeaders) => channel != HEADERS,
-            Some(NetworkFault::NoHeadersTo(deaf)) if channel == HEADERS => {
+            Some(NetworkFault::NoAsks) => channel != Channel::MissingTransactions,
+            Some(NetworkFault::NoOldBlocksFrom(miser)) => self.server != miser || channel != Channel::MissingBlocks,
+            Some(NetworkFault::NoHeaders) => channel != Channel::HeaderSignatures,
+            Some(NetworkFault::NoHeadersTo(deaf)) if channel == Channel::HeaderSignatures => {
                 return Some(self.only(|peer| peer != deaf, to));
             }
-            Some(NetworkFault::NoSignaturesTo(deaf)) if channel == HEADERS && signed_header(bytes).is_some() => {
+            Some(NetworkFault::NoSignaturesTo(deaf))
+                if channel == Channel::HeaderSignatures && signed_header(bytes).is_some() =>
+            {
                 return Some(self.only(|peer| peer != deaf, to));
             }
             Some(NetworkFault::NoHeadersTo(_) | NetworkFault::NoSignaturesTo(_)) => true,
-            Some(NetworkFault::NoHeadersFrom(mute)) => self.server != mute || channel != HEADERS,
+            Some(NetworkFault::NoHeadersFrom(mute)) => self.server != mute || channel != Channel::HeaderSignatures,
             Some(NetworkFault::NoHeadersOrFinalityFrom(mute)) => {
-                self.server != mute || channel != HEADERS && !is_about_finality(channel, bytes)
+                self.server != mute || channel != Channel::HeaderSignatures && !is_about_finality(channel, bytes)
             }
         };
         passes.then(|| to.clone())

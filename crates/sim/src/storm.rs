@@ -13,7 +13,7 @@ mod record;
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{Hash, Height, Timestamp};
-use troth_node::{Error, Limits, Newest, Service};
+use troth_node::{Error, Limits, Newest};
 use troth_trie::StoreError;
 
 use super::{
@@ -378,7 +378,7 @@ impl Storm<'_> {
     fn has_block_after(&self, peer: usize, height: Height) -> bool {
         let Some((service, _)) = &self.simulation.machines[peer].running else { return false };
         let is_trimmed = self.age == Some(Age::Old) && self.simulation.saved_height(peer).0 > height.0 + BLOCKS_KEPT;
-        service.anchor_for_validator().is_ok_and(|offer| offer.header.height > height)
+        service.states.anchor_for_validator().is_ok_and(|offer| offer.header.height > height)
             && self.simulation.snapshot_height(peer) <= height
             && !is_trimmed
     }
@@ -387,11 +387,12 @@ impl Storm<'_> {
         let machine = &self.simulation.machines[server];
         if let (Some(Misbehaviour::CostlyBlocks), Some((service, _)), Some((weight, offered))) =
             (machine.misbehaviour, &machine.running, &mut self.costly)
-            && service.newest().is_ok()
-            && service.pending() == 0
+            && service.states.newest().is_ok()
+            && service.intake.pending() == 0
         {
             *offered += 1;
-            let _ = service.offer(self.simulation.founded.ballast.sign(1, *offered, *weight, self.simulation.now()));
+            let _ =
+                service.intake.offer(self.simulation.founded.ballast.sign(1, *offered, *weight, self.simulation.now()));
         }
     }
 
@@ -408,7 +409,7 @@ impl Storm<'_> {
 
     async fn try_snapshot(&mut self, server: usize) {
         let Some(since) = self.servers[server].fetching_since else { return };
-        let anchor = |peer: usize| self.simulation.machines[peer].running.as_ref()?.0.anchor().ok();
+        let anchor = |peer: usize| self.simulation.machines[peer].running.as_ref()?.0.states.anchor().ok();
         let is_recent = |&peer: &usize| anchor(peer).is_some_and(|anchor| anchor.header.time > since);
         let recent = (0..self.servers.len()).find(is_recent);
         let Some(peer) = recent.or_else(|| self.highest_offer(since)) else { return };
@@ -422,7 +423,8 @@ impl Storm<'_> {
     fn highest_offer(&self, since: Timestamp) -> Option<usize> {
         let offer = |peer: usize| {
             let (service, _) = self.simulation.machines[peer].running.as_ref()?;
-            Some((service.anchor_for_validator().ok()?.header.height, peer)).filter(|&(height, _)| height > Height(0))
+            Some((service.states.anchor_for_validator().ok()?.header.height, peer))
+                .filter(|&(height, _)| height > Height(0))
         };
         let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
         let is_due = self.loses_many() && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
@@ -432,8 +434,11 @@ impl Storm<'_> {
     fn describe(&self) -> String {
         let describe = |(server, condition): (usize, &Condition)| {
             let service = self.simulation.machines[server].running.as_ref().map(|(service, _)| service);
-            let offer = service.and_then(|service| Some(service.anchor_for_validator().ok()?.header.height));
-            let (executed, restore) = (service.map(Service::executed_view), service.and_then(Service::restore));
+            let offer = service.and_then(|service| Some(service.states.anchor_for_validator().ok()?.header.height));
+            let (executed, restore) = (
+                service.map(|service| service.status.executed_view()),
+                service.and_then(|service| service.status.restore()),
+            );
             let (has_lost, is_fetching) = (condition.forgetful_since.is_some(), condition.needs_snapshot);
             format!(
                 "server {server}: lost data {has_lost}, fetching {is_fetching}, {restore:?}, executed view {executed:?}, \
@@ -468,7 +473,7 @@ impl Storm<'_> {
     }
 
     fn newest(&self, server: usize) -> Option<Arc<Newest>> {
-        self.simulation.machines[server].running.as_ref()?.0.newest().ok()
+        self.simulation.machines[server].running.as_ref()?.0.states.newest().ok()
     }
 
     fn faults(&self) -> usize {

@@ -107,7 +107,7 @@ impl Watch {
 
     pub fn saw_vote(&mut self, server: usize, bytes: &[u8]) {
         if let Some(service) = self.starting.remove(&server) {
-            self.saw_first_vote(server, service.executed_view());
+            self.saw_first_vote(server, service.status.executed_view());
         }
         let vote = Vote::decode(bytes.to_vec()).expect("an honest vote is well formed");
         let view = vote.view().get();

@@ -2,19 +2,19 @@
 
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use commonware_p2p::{Channel, Recipients, Sender};
+use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use std::time::Duration;
-use troth_node::PeerKey;
+use troth_node::{Channel, PeerKey};
 
 use super::watch::{Vote, Watch};
-use crate::network::{BLOCKS, MISSING_BLOCKS, Tap, VOTES};
+use crate::network::Tap;
 
 /// Any longer message about a missing block is that block.
 const REQUEST_BYTES_MAX: usize = 128;
 
 pub fn is_block(channel: Channel, bytes: &[u8]) -> bool {
-    channel == MISSING_BLOCKS && bytes.len() > REQUEST_BYTES_MAX
+    channel == Channel::MissingBlocks && bytes.len() > REQUEST_BYTES_MAX
 }
 
 /// Who is to get a message of one of the `faulty` servers at once.
@@ -33,8 +33,8 @@ pub fn pass(
     let victims = victims_of(tap.server);
     let all_but_victims = || Some(tap.only(|peer| !victims.contains(&peer), to));
     match channel {
-        BLOCKS => all_but_victims(),
-        VOTES => {
+        Channel::Proposals => all_but_victims(),
+        Channel::Votes => {
             let vote = Vote::decode(bytes.to_vec()).ok()?;
             let view = vote.view().get();
             let leader = view as usize % servers;
@@ -49,7 +49,7 @@ pub fn pass(
             None
         }
         // Two lost rounds take a little less than the timeout of a fetch.
-        MISSING_BLOCKS if is_block(channel, bytes) => {
+        Channel::MissingBlocks if is_block(channel, bytes) => {
             let (server, view) = (tap.server, tap.shared.watch.lock().last_vote(tap.server).view);
             send_when(tap, channel, to, bytes, move |watch| watch.last_vote(server).view >= view + 2);
             None

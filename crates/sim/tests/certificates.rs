@@ -22,7 +22,7 @@ struct Sample {
 impl Sample {
     fn new() -> Self {
         Simulation::run(1, 12, async |simulation| {
-            simulation.service(0).reached(Height(1)).await;
+            simulation.service(0).states.reached(Height(1)).await;
             let certified = simulation.receipt(0, simulation.note(1).id()).unwrap().header().clone();
             let last_signer = simulation.key(*certified.signers().last().unwrap()).clone();
             Self { network: simulation.network().clone(), certified, last_signer }

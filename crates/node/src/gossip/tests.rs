@@ -9,12 +9,13 @@ use troth_model::Hash;
 
 use super::*;
 use crate::{
+    Service,
     block::{read_transactions, write_transactions},
     feed::Feed,
     fixtures::{Waiting, transaction},
     mempool::tests::member,
     relay::tests::large,
-    service::proof_cache::ProofCache,
+    states::proof_cache::ProofCache,
 };
 
 fn message(transactions: &[SignedTransaction]) -> Vec<u8> {
@@ -169,7 +170,8 @@ fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
 fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow() {
     let mempool = mempool_of((0..80).map(|number| (number, large(number as u64))));
     let (service, inbox) = Service::new(Hash::default(), mempool.clone(), Feed::new(0), ProofCache::new(0));
-    let (gossip, peers) = (Gossip { service, mempool, interval: Duration::from_millis(20) }, Recorder::default());
+    let (gossip, peers) =
+        (Gossip { intake: service.intake, mempool, interval: Duration::from_millis(20) }, Recorder::default());
     deterministic::Runner::default().start(async |clock| {
         tokio::select! {
             biased;

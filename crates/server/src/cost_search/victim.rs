@@ -31,7 +31,8 @@ use troth_node::{
     mempool::Mempool,
     ordering::{BackPressure, Orderer},
     relay::{Assembly, Step, Stock},
-    service::{Inbox, proof_cache::ProofCache},
+    service::Inbox,
+    states::proof_cache::ProofCache,
 };
 
 pub const VIEW: u64 = 1;
@@ -170,7 +171,8 @@ impl Victim {
 
     /// The held memory is that of the message as it waits to be checked.
     fn gossip(&self, message: Vec<u8>) -> Cost {
-        let gossip = Gossip { service: self.service.clone(), mempool: self.mempool.clone(), interval: Duration::ZERO };
+        let gossip =
+            Gossip { intake: self.service.intake.clone(), mempool: self.mempool.clone(), interval: Duration::ZERO };
         let peers = Waiting([(self.chain.leader(VIEW).clone(), message.clone())].into());
         deterministic::Runner::default().start(async |runtime| {
             let (checker, heard) = mpsc::unbounded_channel();

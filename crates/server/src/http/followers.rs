@@ -55,8 +55,9 @@ pub async fn blocks(
 ) -> Result<impl IntoResponse, Refused> {
     let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
     let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
-    let (known, feed) = (api.service.newest()?.header.height, api.service.feed());
-    let through = timeout(WAIT_MAX, api.service.reached(from)).await.map_or(known, |newest| newest.header.height);
+    let (known, feed) = (api.service.states.newest()?.header.height, &api.service.feed);
+    let through =
+        timeout(WAIT_MAX, api.service.states.reached(from)).await.map_or(known, |newest| newest.header.height);
 
     let mut excerpt = feed.recent(from, through);
     if let Some(log) = feed.log.get().filter(|_| excerpt.is_empty() && from <= through) {
@@ -64,8 +65,8 @@ pub async fn blocks(
     }
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
-    let service = api.service.clone();
-    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, &service));
+    let states = api.service.states.clone();
+    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, &states));
     // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
     let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
     Ok(([(CACHE_CONTROL, "no-store")], reply))
@@ -87,9 +88,9 @@ pub async fn blocks(
 pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: Body) -> Result<Vec<u8>, Refused> {
     let bytes_max = size_of::<Hash>();
     let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
-    api.service.newest()?;
+    api.service.states.newest()?;
     let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
-    Ok(wire::encode(&api.service.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?))
+    Ok(wire::encode(&api.service.readings.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?))
 }
 
 /// Name a height at which a validator can begin after a state sync
@@ -107,7 +108,11 @@ pub async fn anchor(
     State(api): State<Arc<Api>>,
     admission: Extension<Admission>,
 ) -> Result<impl IntoResponse, Refused> {
-    let anchor = if admission.validator.is_some() { api.service.anchor_for_validator() } else { api.service.anchor() };
+    let anchor = if admission.validator.is_some() {
+        api.service.states.anchor_for_validator()
+    } else {
+        api.service.states.anchor()
+    };
     Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*anchor?)))
 }
 

@@ -25,7 +25,7 @@ use super::{
     worker_pools::WorkerPools,
 };
 use crate::sockets;
-use troth_node::{Refusal, Service, service::LAG_MAX};
+use troth_node::{Refusal, Service, states::LAG_MAX};
 
 /// All the time that one peer has. Three slow ones in a row must leave time for honest ones within [`Call::TIME_MAX`].
 const PEER_WAIT: Duration = Duration::from_secs(4);
@@ -149,11 +149,11 @@ impl Forwarder {
         let turns = if transaction.is_some() { &self.writes } else { &self.queries };
         let _turn = timeout(TURN_WAIT, turns.acquire(caller.source)).await.ok()??;
         let faults = self.peers.certifier().trust().committee().faults();
-        let earliest = || Timestamp(service.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
+        let earliest = || Timestamp(service.status.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
         let ask = |peer| self.ask_peer(peer, earliest(), service, (worker_pools, caller), request, transaction);
         let (mut asked, mut cuts) = (Vec::new(), Vec::<(usize, Cut)>::new());
         loop {
-            let mut peers = service.peers_at(earliest());
+            let mut peers = service.status.peers_at(earliest());
             peers.retain(|&peer| !asked.contains(&peer) && (cuts.is_empty() || !self.is_avoided(peer)));
             let Some(peer) = self.choose(&peers, transaction.is_none()) else { break };
             asked.push(peer);
@@ -184,7 +184,7 @@ impl Forwarder {
         request: &EncodedRequest,
         transaction: Option<&[u8]>,
     ) -> Option<(Vec<u8>, Option<Cut>)> {
-        let own = service.newest().ok()?.state.catalogue().hash();
+        let own = service.states.newest().ok()?.state.catalogue().hash();
         let call = || Ok(call_for(peer, request.decode()?, own, transaction));
         // A write's call is held until there is a receipt, so its time says nothing of the peer.
         let query = transaction.is_none().then(|| UnderWay::new(&self.history, peer));
@@ -197,7 +197,7 @@ impl Forwarder {
         }
         let mut reply = None;
         if let Ok(body) = body {
-            let (peers, request, own) = (self.peers.clone(), request.clone(), service.newest().ok()?);
+            let (peers, request, own) = (self.peers.clone(), request.clone(), service.states.newest().ok()?);
             let check =
                 move || Ok(checked(peers.certifier(), own.state.catalogue(), &request.decode()?, earliest, &body));
             let checked: Result<_, Refusal> = if large_turn.is_some() {

@@ -10,7 +10,7 @@ use super::{
     admission::scheduler::{Caller, Scheduler},
     *,
 };
-use troth_node::{feed::Feed, fixtures::transaction, mempool::Mempool, service::proof_cache::ProofCache};
+use troth_node::{feed::Feed, fixtures::transaction, mempool::Mempool, states::proof_cache::ProofCache};
 
 const NOW: Timestamp = Timestamp(1000);
 
@@ -66,7 +66,7 @@ fn only_a_new_write_exempts_its_connection_from_the_queue() {
         assert!(!is_exempt_after(&first).await, "anyone can replay a pending transaction");
         assert!(is_exempt_after(&second).await);
         assert!(!is_exempt_after(&expired).await, "or one that has settled");
-        assert_eq!(api.service.pending(), 2);
+        assert_eq!(api.service.intake.pending(), 2);
     });
 }
 
@@ -112,10 +112,10 @@ fn a_server_that_is_behind_takes_writes_but_answers_only_those_who_come_back() {
             let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
             query(State(api.clone()), admission(), RawQuery(flags.map(String::from)), body.into()).await
         };
-        api.service.note_certified(NOW.after(Duration::from_millis(1000)));
+        api.service.states.note_certified(NOW.after(Duration::from_millis(1000)));
         assert!(ask(None).await.is_ok() && status(State(api.clone())).await.ready);
 
-        api.service.note_certified(NOW.after(Duration::from_millis(1001)));
+        api.service.states.note_certified(NOW.after(Duration::from_millis(1001)));
         assert!(matches!(ask(None).await, Err(Refused(Refusal::Lagging(_)))));
         assert!(matches!(ask(Some("spare")).await, Err(Refused(Refusal::Lagging(_)))));
         assert!(ask(Some("again")).await.is_ok() && ask(Some("again&spare")).await.is_ok());
@@ -127,6 +127,6 @@ fn a_server_that_is_behind_takes_writes_but_answers_only_those_who_come_back() {
         let body = Submission { transaction: write.bytes().into(), request }.encode();
         let reply = submit(State(api.clone()), admission(), RawQuery(None), body.into()).await;
         assert!(matches!(reply, Err(Refused(Refusal::Lagging(_)))));
-        assert_eq!(api.service.pending(), 1);
+        assert_eq!(api.service.intake.pending(), 1);
     });
 }

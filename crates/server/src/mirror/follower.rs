@@ -56,9 +56,9 @@ impl Follower {
                 let included = last.execute(block)?.included;
                 self.compare(last.header(), last_header.as_ref())?;
                 last.finalize();
-                self.service.feed().push(block);
-                self.service.note_certified(newest.header().time);
-                self.service.note_included(included);
+                self.service.feed.push(block);
+                self.service.states.note_certified(newest.header().time);
+                self.service.intake.note_included(included);
                 self.publish(&last, &newest, &mut ahead);
 
                 unsaved_blocks += 1;
@@ -92,7 +92,7 @@ impl Follower {
             self.service.publish(last.header().clone(), certified.certificate(), last.state().clone());
         }
         ahead.take_if(|ahead| ahead.header().height <= last.header().height);
-        if newest.header().height > last.header().height && self.service.newest().is_ok() {
+        if newest.header().height > last.header().height && self.service.states.newest().is_ok() {
             ahead.get_or_insert_with(|| newest.clone());
         }
     }
@@ -100,7 +100,7 @@ impl Follower {
     /// Each header names its parent, so comparing the last of a run compares them all.
     fn compare(&self, own: &Header, proven: Option<&Header>) -> Result<(), Error> {
         let Some(proven) = proven.filter(|proven| proven.height == own.height && *proven != own) else { return Ok(()) };
-        self.service.stop_answering();
+        self.service.states.stop_answering();
         Err(Error::Diverged { height: own.height, own: own.hash(), certified: proven.hash() })
     }
 }

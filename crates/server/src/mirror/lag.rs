@@ -20,9 +20,9 @@ const REPLY_BYTES_MAX: usize = 64 << 10;
 pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
     let mut in_turn = (0..upstreams.count()).cycle();
     loop {
-        let catalogue = service.reached(Height(0)).await.state.catalogue().hash();
+        let catalogue = service.states.reached(Height(0)).await.state.catalogue().hash();
         sleep(ASK_EVERY).await;
-        let Ok(own) = service.newest().map(|newest| newest.header.clone()) else { continue };
+        let Ok(own) = service.states.newest().map(|newest| newest.header.clone()) else { continue };
         let request = Request::new(Height(0), catalogue, Header::query(own.height)).encode();
         let ask = async |upstream| {
             let call = Call {
@@ -36,7 +36,7 @@ pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
             // A history that was given up has genuine certificates too, which may be of any height and date.
             let past = troth_verify::past_header(own.height, &certified, certifier.trust().catalogue(), reply.proofs);
             if past.ok()?.into_inner()? == own {
-                service.note_certified(certified.header().time);
+                service.states.note_certified(certified.header().time);
             }
             Some(())
         };

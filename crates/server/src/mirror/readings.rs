@@ -74,7 +74,7 @@ impl Relay {
     /// A client goes by the stamp that covers least, so an upstream's own stamp could have it refuse every header.
     async fn read(&self, root: Hash, is_strict: bool, path_max: usize) -> Option<TimeReading> {
         let (order, mut calls, began) = (self.order(), FuturesUnordered::new(), Instant::now());
-        let (date, mut narrow) = (self.service.newest().ok().map(|newest| newest.header.time), None);
+        let (date, mut narrow) = (self.service.states.newest().ok().map(|newest| newest.header.time), None);
         let mut take = |(upstream, reading): (usize, TimeReading)| {
             let Coverage { from, until } = reading.coverage();
             if date.is_some_and(|date| date < from || date.since(until) > PROBE_LAG_MAX) {

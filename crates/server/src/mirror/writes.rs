@@ -59,7 +59,7 @@ pub async fn relay(
             let Ok(_turn) = timeout(TRYING_TIME, async { (own_turns.acquire().await, turns.acquire().await) }).await
             else {
                 mempool.remove([&transaction]);
-                return service.turn_away(transaction.id());
+                return service.intake.turn_away(transaction.id());
             };
             // Boxed, so that a write takes little memory while it waits for its turn.
             let light_client =
@@ -75,7 +75,7 @@ pub async fn relay(
                     clock.share_time(&light_client);
                 }
                 Outcome::Expired(_) => {}
-                Outcome::Unknown(_) => service.turn_away(transaction.id()),
+                Outcome::Unknown(_) => service.intake.turn_away(transaction.id()),
             }
         });
     }
@@ -89,7 +89,7 @@ fn passing_on_refusals(upstreams: &Upstreams, service: Service, id: TransactionI
         if let Sighting::Failed { fault: Fault::Refused { status: 429, .. }, .. } = sighting
             && refusals.fetch_add(1, Ordering::Relaxed) + 1 >= enough
         {
-            service.turn_away(id);
+            service.intake.turn_away(id);
         }
     })
 }

@@ -50,13 +50,13 @@ impl CatchUpMonitor {
         let _ = remove(&self.dir.join(SHORTCUT));
         // A large snapshot leaves a server far behind again, and one that was given up may fail again.
         if has_just_fetched {
-            self.service.reached(Height(0)).await;
+            self.service.states.reached(Height(0)).await;
             if let Err(failure) = drop_unfinished(&self.dir) {
                 tracing::warn!("{failure}");
             }
         }
         loop {
-            while self.service.far_behind().is_none() {
+            while self.service.status.far_behind().is_none() {
                 sleep(LOOK_EVERY).await;
             }
             match timeout(PATIENCE, self.plan()).await {
@@ -69,10 +69,10 @@ impl CatchUpMonitor {
     }
 
     async fn plan(&self) -> Result<Option<Duration>, Error> {
-        let least = self.service.far_behind().map_or(Height(0), |here| here.height);
+        let least = self.service.status.far_behind().map_or(Height(0), |here| here.height);
         let plan = Plan::make(&self.peers, Some(&self.founding), least, &OwnHistory::default()).await?;
         let there = Position { height: plan.header.height, versions: plan.rows };
-        let replay = self.service.far_behind().and_then(|here| needless_replay(here, there, self.gain));
+        let replay = self.service.status.far_behind().and_then(|here| needless_replay(here, there, self.gain));
         replay.map(|replay| plan.save(&self.dir.join(SHORTCUT)).map(|()| replay)).transpose()
     }
 }

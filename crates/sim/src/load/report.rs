@@ -58,7 +58,7 @@ impl History {
 
     pub fn observe(&mut self, simulation: &Simulation) {
         for (&server, shown) in &mut self.shown {
-            let header = &simulation.service(server).newest().expect("it had caught up").header;
+            let header = &simulation.service(server).states.newest().expect("it had caught up").header;
             if shown.last().is_none_or(|(_, last)| last != header) {
                 let known = self.hashes.entry(header.height).or_insert(header.hash());
                 assert_eq!(*known, header.hash(), "two headers at one height");

@@ -40,7 +40,7 @@ impl Storm<'_> {
             self.step_clock(server);
             if self.simulation.runtime.random_bool(0.3) {
                 self.count("starts with a wrong clock");
-                replays.push((server, self.simulation.service(server).executed_view()));
+                replays.push((server, self.simulation.service(server).status.executed_view()));
                 self.simulation.crash(&[server], 1.0).await;
                 self.start(server).await;
             }
@@ -48,7 +48,7 @@ impl Storm<'_> {
         let wrong_for = Duration::from_millis(self.simulation.runtime.random_range(1000..5000));
         self.write_for(wrong_for).await;
         for &server in &stepped {
-            let error_ms = self.simulation.service(server).clock_error_ms();
+            let error_ms = self.simulation.service(server).status.clock_error_ms();
             assert!(error_ms.is_some(), "server {server} does not say that its clock is wrong");
             self.set_clock_well(server);
         }
@@ -61,7 +61,7 @@ impl Storm<'_> {
     /// Waits until each server has executed again all that it had before its restart, which is given as a view.
     async fn await_replays(&mut self, replays: &[(usize, u64)]) {
         let began = self.simulation.now();
-        while replays.iter().any(|&(server, view)| self.simulation.service(server).executed_view() < view) {
+        while replays.iter().any(|&(server, view)| self.simulation.service(server).status.executed_view() < view) {
             assert!(self.simulation.now().since(began) < RECOVERY_MAX, "a replay does not end: {replays:?}");
             self.tick().await;
         }
@@ -78,7 +78,7 @@ impl Storm<'_> {
             absent.retain(|&server| {
                 let vote = self.simulation.last_vote(server);
                 let is_ready = (machines == Machines::Slow || self.newest(server).is_some())
-                    && self.simulation.service(server).clock_error_ms().is_none();
+                    && self.simulation.service(server).status.clock_error_ms().is_none();
                 !(is_ready && vote.is_final && vote.view > corrected_in)
             });
         }

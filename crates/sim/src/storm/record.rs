@@ -27,15 +27,15 @@ impl Record {
     /// Sends a note, or the erasure of an earlier one, if the server will take it.
     pub fn write(&mut self, simulation: &Simulation, server: usize) -> Option<TransactionId> {
         let (service, _) = simulation.machines[server].running.as_ref()?;
-        service.newest().ok()?;
+        service.states.newest().ok()?;
         self.writes += 1;
         let write =
             if self.writes % 4 == 0 { simulation.erasure(self.writes - 3) } else { simulation.note(self.writes) };
         let id = write.id();
-        let offered = service.offer(write);
+        let offered = service.intake.offer(write);
         // A server that cannot get its writes into blocks, as when it is cut off, refuses more once they have piled up.
         let is_backed_up =
-            service.pending() > BACKLOG_MIN && self.unconfirmed.iter().any(|&(_, taker)| taker == server);
+            service.intake.pending() > BACKLOG_MIN && self.unconfirmed.iter().any(|&(_, taker)| taker == server);
         if is_backed_up && matches!(offered, Err(Refusal::Overloaded { .. })) {
             return None;
         }
@@ -76,7 +76,7 @@ impl Record {
         let (&height, (last, _)) = self.headers.last_key_value().expect("there was progress");
         for &server in servers {
             // A header enters the table with the next block.
-            simulation.service(server).reached(height.next()).await;
+            simulation.service(server).states.reached(height.next()).await;
             for (&id, receipt) in &self.confirmed {
                 let kept = simulation.receipt(server, id).expect("it answers");
                 assert_eq!(kept.as_ref(), Some(receipt), "server {server} has lost a confirmed write");

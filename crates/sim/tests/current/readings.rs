@@ -11,7 +11,7 @@ async fn read(simulation: &Simulation, count: u16) -> Result<Duration, Refusal> 
     let (trust, sent) = (TrustAnchor::new(simulation.network()).unwrap(), simulation.now());
     let nonce = |n: u16| Nonce(std::array::from_fn(|byte| (sent.0 << 16 | u64::from(n)).to_le_bytes()[byte % 8]));
     let mut stamped = Vec::<troth_verify::Stamped>::new();
-    for (n, reading) in Vec::from_iter((0..count).map(|n| (n, simulation.service(0).read_time(nonce(n))))) {
+    for (n, reading) in Vec::from_iter((0..count).map(|n| (n, simulation.service(0).readings.read_time(nonce(n))))) {
         let reading = reading.await?;
         if !stamped.iter().any(|stamped| stamped.covers(nonce(n), &reading)) {
             stamped.push(trust.check_time(nonce(n), &reading).unwrap());
@@ -37,7 +37,7 @@ async fn read_promptly(simulation: &Simulation, story: &str) {
 #[test]
 fn a_reading_takes_one_round_trip_with_three_servers_dead_and_is_refused_with_nine() {
     Simulation::run(1, 12, async |simulation| {
-        simulation.service(0).reached(Height(2)).await;
+        simulation.service(0).states.reached(Height(2)).await;
         read_promptly(simulation, "all up").await;
         read(simulation, 8_192).await.unwrap();
         assert!(matches!(read(simulation, 8_193).await, Err(Refusal::NoReading)));

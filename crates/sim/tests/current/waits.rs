@@ -82,7 +82,7 @@ fn assert_few_are_late(cost: &Cost) {
 fn measure(sites: usize, story: Story, seconds: u64) -> Cost {
     Simulation::run(3, 12, async |simulation| {
         simulation.form_sites(sites).await;
-        simulation.service(0).reached(Height(2)).await;
+        simulation.service(0).states.reached(Height(2)).await;
         let (service, start) = (simulation.service(0).clone(), simulation.now().after(SECOND));
         let (mut waiting, mut waits, mut asked_before) = (Vec::new(), Vec::new(), 0);
         let (mut next_nonce, mut next_step) = (simulation.now(), 0);
@@ -93,7 +93,7 @@ fn measure(sites: usize, story: Story, seconds: u64) -> Cost {
             }
             if now >= next_nonce {
                 let nonce = Nonce(std::array::from_fn(|byte| now.0.to_le_bytes()[byte % 8]));
-                waiting.push((now, Box::pin(service.read_time(nonce))));
+                waiting.push((now, Box::pin(service.readings.read_time(nonce))));
                 next_nonce = next_nonce.after(4 * MS);
             }
             if now >= start.after(SECOND + Duration::from_millis(next_step)) {

@@ -17,13 +17,13 @@ fn a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import() {
         commit(simulation, 0, 1).await;
         let mut import = simulation.costliest(1);
         for _ in 0..1800 {
-            if simulation.service(0).pending() < 4 {
-                let _ = simulation.service(0).offer(import.next().unwrap()); // The member sends more soon.
+            if simulation.service(0).intake.pending() < 4 {
+                let _ = simulation.service(0).intake.offer(import.next().unwrap()); // The member sends more soon.
             }
             simulation.wait(SECOND / 10).await;
         }
         drop(import);
-        let lag = simulation.now().since(simulation.service(3).newest().unwrap().header.time);
+        let lag = simulation.now().since(simulation.service(3).states.newest().unwrap().header.time);
         simulation.kill(1).await;
         let has_committed = commits_within(20 * SECOND, simulation, 2).await;
         assert!(has_committed, "the chain waits for the slow server, which was {lag:?} behind");
@@ -55,12 +55,12 @@ async fn flood_by(count: u8, simulation: &Simulation, servers: &[usize]) -> Dura
     let mut members = Vec::from_iter((1..=count).map(|member| simulation.costliest(member)));
     let mut lag = Duration::ZERO;
     for step in 0..2400 {
-        for &server in servers.iter().filter(|&&server| simulation.service(server).pending() < 16) {
+        for &server in servers.iter().filter(|&&server| simulation.service(server).intake.pending() < 16) {
             let transaction = members[step % usize::from(count)].next().unwrap();
-            let _ = simulation.service(server).offer(transaction); // More is offered soon.
+            let _ = simulation.service(server).intake.offer(transaction); // More is offered soon.
         }
         simulation.wait(SECOND / 20).await;
-        lag = lag.max(simulation.service(3).lag().unwrap());
+        lag = lag.max(simulation.service(3).states.lag().unwrap());
     }
     lag
 }
@@ -159,7 +159,9 @@ fn a_server_does_not_hold_the_blocks_that_it_replays_against_their_leaders() {
         flood(simulation, &[0]).await;
         simulation.start(5).await;
         simulation.start(6).await;
-        while simulation.service(5).lag().is_none_or(|lag| lag > SECOND / 2) || simulation.service(5).is_sitting_out() {
+        while simulation.service(5).states.lag().is_none_or(|lag| lag > SECOND / 2)
+            || simulation.service(5).status.is_sitting_out()
+        {
             simulation.wait(SECOND).await;
         }
         simulation.kill(1).await;

@@ -15,7 +15,7 @@ fn a_server_that_has_missed_signatures_is_sent_them_again_though_the_chain_has_s
         // Server 2 cannot vote for a third block with transactions, and the others cannot take back their votes for it.
         let notes = Vec::from_iter((2..12).map(|id| simulation.note(id)));
         for note in &notes {
-            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.service(0).intake.offer(note.clone()).unwrap();
             simulation.wait(SECOND).await;
         }
         let stuck = height(simulation, 0);
@@ -41,7 +41,7 @@ fn a_server_that_computes_another_header_stops_answering_and_recovers_by_state_s
         let service = simulation.service(3).clone();
         let failure = simulation.failure(3).await;
         assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
-        assert!(matches!(service.newest(), Err(Refusal::CatchingUp)));
+        assert!(matches!(service.states.newest(), Err(Refusal::CatchingUp)));
         assert!(
             simulation.violations().iter().all(|one| matches!(one, Violation::SignedAnotherHeader { server: 3, .. }))
         );
@@ -67,14 +67,14 @@ fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
             simulation.start_as(server, Misbehaviour::FalseRoots).await;
         }
         let failure = loop {
-            assert!(service.newest().ok().is_none_or(|newest| newest.header.height.0 == last));
+            assert!(service.states.newest().ok().is_none_or(|newest| newest.header.height.0 == last));
             match simulation.take_failure(3) {
                 Some(failure) => break failure,
                 None => simulation.wait(SECOND / 1000).await,
             }
         };
         assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
-        assert!(service.newest().is_err() && service.anchor().is_err());
+        assert!(service.states.newest().is_err() && service.states.anchor().is_err());
     });
 }
 
@@ -85,10 +85,10 @@ fn a_transaction_that_a_leader_orders_without_allowing_for_it_is_included_by_the
         for server in 1..4 {
             simulation.start(server).await;
         }
-        simulation.service(1).reached(Height(8)).await;
+        simulation.service(1).states.reached(Height(8)).await;
         let notes = Vec::from_iter((0..40).map(|id| simulation.note(id)));
         for note in &notes {
-            simulation.service(1).offer(note.clone()).unwrap();
+            simulation.service(1).intake.offer(note.clone()).unwrap();
             simulation.wait(SECOND / 10).await;
         }
         simulation.wait(2 * SECOND).await;
@@ -108,11 +108,11 @@ fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind
             if id == 5 {
                 simulation.start(3).await;
             }
-            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.service(0).intake.offer(simulation.note(id)).unwrap();
             simulation.wait(SECOND / 10).await;
         }
         assert!(simulation.last_vote(3).view > last.view + 16);
-        assert!(simulation.service(3).is_behind() && !simulation.service(0).is_behind());
+        assert!(simulation.service(3).states.is_behind() && !simulation.service(0).states.is_behind());
         assert_eq!(simulation.violations(), []);
     });
 }
@@ -127,11 +127,11 @@ fn the_chain_resumes_when_the_only_server_with_a_certificate_and_the_newest_fina
         commit(simulation, 0, 2).await;
         simulation.meddle(Some(NetworkFault::NoHeadersOrFinalityFrom(0)));
         for id in 3..8 {
-            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.service(0).intake.offer(simulation.note(id)).unwrap();
             simulation.wait(2 * SECOND).await;
         }
         // It has voted to finalise a third, for which the others' window is shut, so that round cannot be given up.
-        assert!(simulation.service(0).executed_view() > simulation.service(1).executed_view());
+        assert!(simulation.service(0).status.executed_view() > simulation.service(1).status.executed_view());
         simulation.kill(0).await;
         simulation.meddle(None);
         let stuck = height(simulation, 1);
@@ -154,11 +154,11 @@ fn a_restarted_server_that_is_over_64_blocks_behind_in_execution_still_votes() {
             if id == 150 {
                 simulation.start(3).await;
             }
-            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.service(0).intake.offer(simulation.note(id)).unwrap();
             simulation.wait(SECOND / 10).await;
         }
         assert!(simulation.last_vote(3).view > last.view + 16);
-        assert!(simulation.service(3).executed_view() + 64 < simulation.service(0).executed_view());
+        assert!(simulation.service(3).status.executed_view() + 64 < simulation.service(0).status.executed_view());
         assert_eq!(simulation.violations(), []);
     });
 }
@@ -170,7 +170,7 @@ fn a_certificate_that_one_server_has_reaches_the_others_in_one_hop() {
         simulation.meddle(Some(NetworkFault::NoSignaturesTo(3)));
         for _ in 0..20 {
             let next = height(simulation, 0) + 1;
-            simulation.service(0).reached(Height(next)).await;
+            simulation.service(0).states.reached(Height(next)).await;
             simulation.wait(SECOND / 10).await;
             assert!(height(simulation, 3) >= next);
         }
@@ -185,11 +185,11 @@ fn a_server_that_has_executed_far_beyond_its_certificates_takes_no_replays() {
         simulation.meddle(Some(NetworkFault::NoHeadersTo(3)));
         let notes = Vec::from_iter((1..20).map(|id| simulation.note(id)));
         for note in &notes {
-            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.service(0).intake.offer(note.clone()).unwrap();
             committed(simulation, 0, note).await;
         }
         simulation.wait(SECOND).await;
-        notes.into_iter().for_each(|note| simulation.service(3).offer(note).unwrap());
-        assert_eq!(simulation.service(3).pending(), 0);
+        notes.into_iter().for_each(|note| simulation.service(3).intake.offer(note).unwrap());
+        assert_eq!(simulation.service(3).intake.pending(), 0);
     });
 }

@@ -14,11 +14,11 @@ async fn assert_back_in_5_s(simulation: &Simulation, server: usize, id: i64) {
         simulation.wait(SECOND / 100).await;
     }
     assert!(simulation.now() < deadline, "server {server} was back {:?} late", simulation.now().since(deadline));
-    assert_eq!(simulation.service(server).clock_error_ms(), None);
+    assert_eq!(simulation.service(server).status.clock_error_ms(), None);
 }
 
 fn error_in_days(simulation: &Simulation, server: usize) -> Option<i64> {
-    simulation.service(server).clock_error_ms().map(|ms| (ms as f64 / DAY_MS as f64).round() as i64)
+    simulation.service(server).status.clock_error_ms().map(|ms| (ms as f64 / DAY_MS as f64).round() as i64)
 }
 
 /// A leader that went by its own clock would drop the note from its mempool, as one that had expired.
@@ -29,10 +29,10 @@ fn a_fast_leader_dates_its_block_rightly_and_includes_what_only_it_holds() {
             simulation.kill(censor).await;
             simulation.start_with(censor, Limits { pending_bytes: 0, ..Limits::default() }).await;
         }
-        simulation.service(0).reached(Height(4)).await;
+        simulation.service(0).states.reached(Height(4)).await;
         simulation.set_clock(0, DAY_MS);
         let receipt = commit(simulation, 0, 1).await;
-        let header = &simulation.service(0).reached(receipt.version.height()).await.header;
+        let header = &simulation.service(0).states.reached(receipt.version.height()).await.header;
         assert!(header.time <= simulation.now());
         simulation.wait(SECOND).await;
         assert_eq!([0, 1].map(|server| error_in_days(simulation, server)), [Some(1), None]);
@@ -105,11 +105,11 @@ fn clocks_that_are_all_slow_are_told_by_the_chain() {
 #[test]
 fn wrong_clocks_stamp_no_reading() {
     Simulation::run(6, 12, async |simulation| {
-        simulation.service(0).reached(Height(2)).await;
+        simulation.service(0).states.reached(Height(2)).await;
         (0..4).for_each(|server| simulation.set_clock(server, -DAY_MS));
         for server in 0..12 {
             let asked = simulation.now();
-            let reading = simulation.service(server).read_time(Nonce([0; 32])).await.unwrap();
+            let reading = simulation.service(server).readings.read_time(Nonce([0; 32])).await.unwrap();
             assert!(reading.stamps.iter().all(|stamp| stamp.time >= asked), "through server {server}");
         }
     });
@@ -124,14 +124,14 @@ fn writes_resume_after_all_clocks_were_a_year_fast() {
         simulation.wait(10 * SECOND).await;
         (0..4).for_each(|server| simulation.set_clock(server, 0));
         simulation.wait(180 * SECOND).await;
-        let date = simulation.service(0).newest().unwrap().header.time;
+        let date = simulation.service(0).states.newest().unwrap().header.time;
         let has_resumed = date.since(simulation.now()) < SECOND && commits_within(60 * SECOND, simulation, 2).await;
         assert!(has_resumed, "the chain waits for the false date, which is {:?} away", date.since(simulation.now()));
     });
 }
 
 async fn read_time(simulation: &Simulation) -> Option<TimeReading> {
-    simulation.service(0).read_time(Nonce([0; 32])).await.ok()
+    simulation.service(0).readings.read_time(Nonce([0; 32])).await.ok()
 }
 
 /// If the one that restarts could finalise a block by its clock, or the others told it theirs, that round would never end.
@@ -154,7 +154,7 @@ fn a_jump_stays_out_of_the_chain_although_one_server_restarts_and_believes_it() 
 }
 
 fn assert_no_block_is_dated_ahead(simulation: &Simulation) {
-    let ahead = simulation.service(0).newest().unwrap().header.time.since(simulation.now());
+    let ahead = simulation.service(0).states.newest().unwrap().header.time.since(simulation.now());
     assert!(ahead < SECOND, "a wrong jump has entered the chain, which is {ahead:?} ahead");
 }
 
@@ -217,7 +217,7 @@ fn a_jump_that_is_right_is_believed_after_a_tenth_of_it_or_a_restart() {
             simulation.wait(if restarts { 10 * SECOND } else { 28 * SECOND }).await;
             let time = read_time(simulation).await.expect("there is a reading").latest();
             assert!(time.since(simulation.now()) > 299 * SECOND);
-            assert!(time.since(simulation.service(0).newest().unwrap().header.time) < 2 * SECOND);
+            assert!(time.since(simulation.service(0).states.newest().unwrap().header.time) < 2 * SECOND);
         });
     }
 }
@@ -232,7 +232,7 @@ fn age_by(reading: &TimeReading, date: Timestamp) -> Duration {
 fn assert_no_time_is_lost(max_age: Duration, outage: Option<Duration>) {
     Simulation::run(9, 4, async |simulation| {
         let written = commit(simulation, 0, 1).await.version.height();
-        let (confirmed, date) = (simulation.now(), simulation.service(0).reached(written).await.header.time);
+        let (confirmed, date) = (simulation.now(), simulation.service(0).states.reached(written).await.header.time);
         simulation.crash(if outage.is_some() { &[0, 1, 2, 3] } else { &[] }, 1.0).await;
         (0..4).for_each(|server| simulation.set_clock(server, -30_000));
         if let Some(outage) = outage {
@@ -247,7 +247,8 @@ fn assert_no_time_is_lost(max_age: Duration, outage: Option<Duration>) {
             if let Some(reading) = read_time(simulation).await {
                 let (age, looks) = (simulation.now().since(confirmed), age_by(&reading, Timestamp(date.0 - 1)));
                 assert!(looks > max_age, "an answer may lack a write that was confirmed {age:?} ago");
-                header_age = simulation.service(0).newest().ok().map(|newest| age_by(&reading, newest.header.time));
+                header_age =
+                    simulation.service(0).states.newest().ok().map(|newest| age_by(&reading, newest.header.time));
             }
             simulation.wait(SECOND / 4).await;
         }
@@ -281,12 +282,12 @@ fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_loo
         (0..3).for_each(|server| simulation.set_clock(server, 20_000));
         simulation.wait(8 * SECOND).await;
         let written = commit(simulation, 0, 2).await.version.height();
-        let date = simulation.service(0).reached(written).await.header.time;
+        let date = simulation.service(0).states.reached(written).await.header.time;
         simulation.crash(&[0, 1, 2], 0.0).await;
         simulation.reconnect(3).await;
         simulation.stamp_as(2, simulation.key(2).clone(), 0).await;
         simulation.wait(20 * SECOND).await;
-        if let Ok(reading) = simulation.service(3).read_time(Nonce([0; 32])).await {
+        if let Ok(reading) = simulation.service(3).readings.read_time(Nonce([0; 32])).await {
             let looks = age_by(&reading, date);
             assert!(looks >= 10 * SECOND, "an answer may lack a write that was confirmed 20 s ago");
         }
@@ -305,7 +306,7 @@ fn nor_do_they_with_a_folder_that_was_left_behind_and_has_only_just_started() {
             (0..3).for_each(|server| simulation.set_clock(server, 20_000));
             simulation.wait(8 * SECOND).await;
             let written = commit(simulation, 0, 2).await.version.height();
-            let date = simulation.service(0).reached(written).await.header.time;
+            let date = simulation.service(0).states.reached(written).await.header.time;
             simulation.crash(&[0, 1, 2], 0.0).await;
             (0..3).for_each(|server| simulation.set_clock(server, 0));
             simulation.reconnect(3).await;
@@ -317,7 +318,7 @@ fn nor_do_they_with_a_folder_that_was_left_behind_and_has_only_just_started() {
             simulation.wait(4 * SECOND).await;
             simulation.kill(2).await;
             simulation.stamp_as(2, simulation.key(2).clone(), 0).await;
-            let reading = simulation.service(3).read_time(Nonce([0; 32])).await;
+            let reading = simulation.service(3).readings.read_time(Nonce([0; 32])).await;
             let looks = reading.map_or(Duration::MAX, |reading| age_by(&reading, Timestamp(date.0 - 1)));
             assert!(looks >= 10 * SECOND, "an answer that lacks a write of 22 s ago looks {looks:?} old");
         });
@@ -333,15 +334,16 @@ fn nor_does_such_a_server_once_it_is_back_among_the_others() {
         (0..3).for_each(|server| simulation.set_clock(server, 20_000));
         simulation.wait(8 * SECOND).await;
         let written = commit(simulation, 0, 2).await.version.height();
-        let date = simulation.service(0).reached(written).await.header.time;
+        let date = simulation.service(0).states.reached(written).await.header.time;
         (0..3).for_each(|server| simulation.set_clock(server, 0));
         simulation.wait(17 * SECOND).await;
         simulation.reconnect(3).await;
         let mut header_age = None;
         while simulation.now() < date.after(15 * SECOND) {
-            if let Ok(reading) = simulation.service(3).read_time(Nonce([0; 32])).await {
+            if let Ok(reading) = simulation.service(3).readings.read_time(Nonce([0; 32])).await {
                 assert!(age_by(&reading, Timestamp(date.0 - 1)) > 17 * SECOND, "an answer may lack a write");
-                header_age = simulation.service(3).newest().ok().map(|newest| age_by(&reading, newest.header.time));
+                header_age =
+                    simulation.service(3).states.newest().ok().map(|newest| age_by(&reading, newest.header.time));
             }
             simulation.wait(SECOND / 4).await;
         }
@@ -395,7 +397,8 @@ fn a_liars_stamp_does_not_hide_the_age_of_a_saved_answer() {
         simulation.stamp_narrowly_as(1, simulation.key(1).clone(), 0, coverage).await;
         for _ in 0..20 {
             for server in [0, 2, 3] {
-                let reading = simulation.service(server).read_time(Nonce([0; 32])).await.expect("there is a reading");
+                let reading =
+                    simulation.service(server).readings.read_time(Nonce([0; 32])).await.expect("there is a reading");
                 assert!(age_by(&reading, saved) < 60 * SECOND, "the age of a saved answer is unknown");
             }
         }

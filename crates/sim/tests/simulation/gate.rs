@@ -21,13 +21,13 @@ fn a_server_catches_up_before_any_vote_even_if_the_chain_waits_for_it() {
             commit(simulation, 3, 1).await;
             simulation.kill(3).await;
             simulation.wait(60 * SECOND).await;
-            let (last, missed) = (simulation.last_vote(3), simulation.service(1).executed_view());
+            let (last, missed) = (simulation.last_vote(3), simulation.service(1).status.executed_view());
             if is_needed {
                 simulation.kill(0).await;
             }
             simulation.start(3).await;
             until_vote(simulation, 3, |vote| vote > last).await;
-            assert!(simulation.service(3).executed_view() >= missed);
+            assert!(simulation.service(3).status.executed_view() >= missed);
             simulation.kill(0).await;
             commit(simulation, 3, 2).await;
             assert_eq!(simulation.violations(), []);
@@ -121,7 +121,7 @@ fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
             simulation.meddle(network_fault);
             simulation.start(3).await;
             // It decides only once it has caught up. Each time that it asks the dead server for a block costs it 2 s.
-            while simulation.service(3).executed_view() < simulation.service(1).executed_view() {
+            while simulation.service(3).status.executed_view() < simulation.service(1).status.executed_view() {
                 simulation.wait(SECOND / 10).await;
             }
             simulation.wait(5 * SECOND).await;

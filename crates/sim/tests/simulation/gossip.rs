@@ -51,10 +51,10 @@ fn a_peer_that_floods_gossip_in_a_strangers_name_is_ignored() {
             simulation.gossip_as(3, &batch).await;
             simulation.wait(SECOND / 10).await;
         }
-        assert_eq!(simulation.service(0).pending(), 0);
+        assert_eq!(simulation.service(0).intake.pending(), 0);
         simulation.gossip_as(3, &[simulation.note(2)]).await;
         simulation.wait(SECOND).await;
-        assert!(simulation.service(0).pending() == 0, "its gossip is still heard");
+        assert!(simulation.service(0).intake.pending() == 0, "its gossip is still heard");
     });
 }
 
@@ -83,7 +83,7 @@ fn a_peer_that_is_ahead_or_behind_is_still_heard_whatever_a_member_has_it_pass_o
         let (member, staff) = (&member_key(), &SecretKey::from_seed([103; 32]));
         let write = async |salt, statement| {
             let transaction = sign(simulation, member, salt, vec![statement]);
-            simulation.service(0).offer(transaction.clone()).unwrap();
+            simulation.service(0).intake.offer(transaction.clone()).unwrap();
             committed(simulation, 0, &transaction).await;
         };
         let [expired, too_late] = [Timestamp(0), simulation.now().after(7200 * SECOND)];
@@ -118,15 +118,15 @@ fn a_server_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions(
         let proof = staff.prove_possession(simulation.network().id, 1);
         let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
         let grant = sign(simulation, &member_key(), 1, vec![grant]);
-        simulation.service(1).offer(grant.clone()).unwrap();
+        simulation.service(1).intake.offer(grant.clone()).unwrap();
         committed(simulation, 1, &grant).await;
 
         send(simulation, &[large(simulation, staff, Timestamp(0))], 15).await;
-        assert!(simulation.service(0).is_behind() && simulation.receipt(0, grant.id()).unwrap().is_none());
+        assert!(simulation.service(0).states.is_behind() && simulation.receipt(0, grant.id()).unwrap().is_none());
         simulation.crash(&[1, 2, 4, 5, 6], 0.0).await;
         simulation.gossip_as(3, &[simulation.note(3)]).await;
         simulation.wait(SECOND).await;
-        assert_eq!(simulation.service(0).pending(), 1, "an honest peer is ignored");
+        assert_eq!(simulation.service(0).intake.pending(), 1, "an honest peer is ignored");
     });
 }
 
@@ -146,15 +146,15 @@ fn a_quorum_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions(
         let proof = staff.prove_possession(simulation.network().id, 1);
         let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
         let grant = sign(simulation, &member_key(), 1, vec![grant]);
-        simulation.service(1).offer(grant.clone()).unwrap();
+        simulation.service(1).intake.offer(grant.clone()).unwrap();
         simulation.wait(SECOND).await;
 
         send(simulation, &[large(simulation, staff, Timestamp(0))], 15).await;
-        assert!(!simulation.service(0).is_behind() && simulation.receipt(0, grant.id()).unwrap().is_none());
+        assert!(!simulation.service(0).states.is_behind() && simulation.receipt(0, grant.id()).unwrap().is_none());
         simulation.crash(&[1, 2], 0.0).await;
         simulation.gossip_as(3, &[simulation.note(3)]).await;
         simulation.wait(SECOND).await;
-        assert_eq!(simulation.service(0).pending(), 1, "an honest peer is ignored");
+        assert_eq!(simulation.service(0).intake.pending(), 1, "an honest peer is ignored");
     });
 }
 

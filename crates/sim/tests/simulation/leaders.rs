@@ -41,12 +41,12 @@ fn a_leader_that_orders_junk_is_named_and_gets_no_more_of_it_into_the_chain() {
             simulation.start(server).await;
         }
         let mut junk_blocks = 0;
-        let mut newest = simulation.service(1).reached(Height(0)).await;
+        let mut newest = simulation.service(1).states.reached(Height(0)).await;
         // 100 KB earn a suspension of 36 s.
         let end = simulation.now().after(30 * SECOND);
         while simulation.now() < end {
             junk_blocks += usize::from(newest.header.leader == 0);
-            newest = simulation.service(1).reached(newest.header.height.next()).await;
+            newest = simulation.service(1).states.reached(newest.header.height.next()).await;
         }
         assert_eq!(junk_blocks, 1);
         commit(simulation, 1, 1).await;
@@ -69,10 +69,10 @@ fn a_leader_that_was_down_for_many_turns_leads_again_within_four() {
             simulation.wait(SECOND / 10).await;
         }
         let back = simulation.last_vote(3).view;
-        let mut newest = simulation.service(0).reached(Height(0)).await;
+        let mut newest = simulation.service(0).states.reached(Height(0)).await;
         while newest.header.leader != 3 {
             assert!(newest.header.view <= back + 4 * 4, "{} is long after {back}", newest.header.view);
-            newest = simulation.service(0).reached(newest.header.height.next()).await;
+            newest = simulation.service(0).states.reached(newest.header.height.next()).await;
         }
     });
 }

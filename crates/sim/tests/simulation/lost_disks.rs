@@ -108,7 +108,7 @@ async fn assert_no_round_ends(simulation: &Simulation) {
     let view = simulation.last_vote(0).view;
     simulation.wait(15 * SECOND).await;
     assert_eq!(simulation.last_vote(0).view, view);
-    assert!(simulation.service(0).newest().is_err(), "a block has been made");
+    assert!(simulation.service(0).states.newest().is_err(), "a block has been made");
 }
 
 /// Among four, the dead one may be only cut off, and one of the other two may lie.
@@ -136,7 +136,7 @@ fn peers_that_lose_power_before_their_first_save_offer_a_state() {
             simulation.start(server).await;
         }
         simulation.wait(30 * SECOND).await;
-        let offer = |server| simulation.service(server).anchor_for_validator();
+        let offer = |server| simulation.service(server).states.anchor_for_validator();
         assert!(
             (0..2).all(|server| offer(server).is_ok_and(|it| it.header.height > Height(0))),
             "no state is on offer"
@@ -186,7 +186,7 @@ fn so_does_one_that_has_not_restarted() {
         }
         simulation.crash(&[5, 6], 0.0).await;
         simulation.reconnect(0).await;
-        assert!(simulation.service(0).newest().is_ok() && height(simulation, 1) < 256);
+        assert!(simulation.service(0).states.newest().is_ok() && height(simulation, 1) < 256);
         assert!(matches!(simulation.failure(0).await, Error::FarBehind(_)));
         simulation.take_snapshot(0, 1);
         simulation.start(0).await;
@@ -205,7 +205,7 @@ fn a_server_that_has_taken_a_snapshot_offers_no_older_state_from_its_log() {
         simulation.crash(&[0, 1, 2], 0.0).await;
         simulation.start(3).await;
         simulation.wait(10 * SECOND).await;
-        let offer = simulation.service(3).anchor_for_validator().unwrap();
+        let offer = simulation.service(3).states.anchor_for_validator().unwrap();
         assert_eq!(offer.header.height, simulation.snapshot_height(3));
     });
 }
@@ -218,7 +218,10 @@ fn peers_that_have_never_had_a_certificate_offer_a_state() {
             simulation.start(server).await;
         }
         simulation.wait(60 * SECOND).await;
-        assert!((0..2).all(|server| simulation.service(server).anchor_for_validator().is_ok()), "no state is on offer");
+        assert!(
+            (0..2).all(|server| simulation.service(server).states.anchor_for_validator().is_ok()),
+            "no state is on offer"
+        );
     });
 }
 
@@ -233,7 +236,7 @@ fn a_server_is_not_banned_for_seconding_a_round_that_it_had_voted_to_finalise() 
         let old = simulation.backup(8);
         simulation.meddle(Some(NetworkFault::NoHeadersFrom(8)));
         for id in 12..52 {
-            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.service(0).intake.offer(simulation.note(id)).unwrap();
             simulation.wait(SECOND / 2).await;
         }
         let finalised = (0..9).map(|server| simulation.last_vote(server)).min().unwrap().view;

@@ -30,14 +30,14 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Sends a new note to `server`, and waits for the proof that it committed.
 async fn commit(simulation: &Simulation, server: usize, id: i64) -> Receipt {
     let service = simulation.service(server);
-    service.reached(Height(0)).await;
+    service.states.reached(Height(0)).await;
     let note = simulation.note(id);
-    service.offer(note.clone()).unwrap();
+    service.intake.offer(note.clone()).unwrap();
     committed(simulation, server, &note).await
 }
 
 async fn committed(simulation: &Simulation, server: usize, note: &SignedTransaction) -> Receipt {
-    simulation.service(server).settled(note.id()).await.unwrap();
+    simulation.service(server).intake.settled(note.id()).await.unwrap();
     let receipt = simulation.receipt(server, note.id()).unwrap().into_inner().expect("it was included");
     assert_eq!(receipt.ending, Ending::Committed);
     receipt
@@ -46,7 +46,7 @@ async fn committed(simulation: &Simulation, server: usize, note: &SignedTransact
 /// Checks that the first answer of each server, whenever that comes, shows every one of `receipts`.
 async fn assert_kept(simulation: &Simulation, servers: impl Iterator<Item = usize>, receipts: &[Receipt]) {
     for server in servers {
-        simulation.service(server).reached(Height(0)).await;
+        simulation.service(server).states.reached(Height(0)).await;
         for receipt in receipts {
             assert_eq!(simulation.receipt(server, receipt.id).unwrap().as_ref(), Some(receipt), "server {server}");
         }
@@ -60,7 +60,7 @@ fn forged(simulation: &Simulation, note: &SignedTransaction) -> SignedTransactio
 }
 
 fn height(simulation: &Simulation, server: usize) -> u64 {
-    simulation.service(server).newest().unwrap().header.height.0
+    simulation.service(server).states.newest().unwrap().header.height.0
 }
 
 /// The header that proved each of twelve notes, each sent to one server and read from another, and when it was read.
@@ -70,7 +70,7 @@ fn headers_of_a_run(seed: u64) -> Vec<(Header, Timestamp)> {
         for server in 0..12 {
             let receipt = commit(simulation, server, server as i64).await;
             let reader = (server + 5) % 12;
-            simulation.service(reader).reached(receipt.version.height()).await;
+            simulation.service(reader).states.reached(receipt.version.height()).await;
             let read = simulation.receipt(reader, receipt.id).unwrap();
             assert_eq!(*read, Some(receipt));
             assert!(read.header().signers().len() >= 9);
@@ -91,7 +91,7 @@ fn twelve_servers_commit_and_one_seed_gives_the_same_headers_twice() {
 #[test]
 fn idle_servers_make_four_blocks_a_second() {
     Simulation::run(3, 4, async |simulation| {
-        let first = simulation.service(0).reached(Height(2)).await.header.height.0;
+        let first = simulation.service(0).states.reached(Height(2)).await.header.height.0;
         simulation.wait(10 * SECOND).await;
         let made = height(simulation, 0) - first;
         assert!((39..=41).contains(&made), "{made} blocks");
@@ -102,22 +102,22 @@ fn idle_servers_make_four_blocks_a_second() {
 fn a_transaction_outlives_the_server_that_took_it_and_applies_once_however_often_it_is_sent() {
     Simulation::run(4, 4, async |simulation| {
         // Server 0 has just led, so it dies before it could propose the note itself.
-        let mut newest = simulation.service(0).reached(Height(4)).await;
+        let mut newest = simulation.service(0).states.reached(Height(4)).await;
         while newest.header.leader != 0 {
-            newest = simulation.service(0).reached(newest.header.height.next()).await;
+            newest = simulation.service(0).states.reached(newest.header.height.next()).await;
         }
         let note = simulation.note(1);
-        simulation.service(0).offer(note.clone()).unwrap();
+        simulation.service(0).intake.offer(note.clone()).unwrap();
         simulation.wait(Duration::from_millis(10)).await;
         simulation.kill(0).await;
         let receipt = committed(simulation, 1, &note).await;
 
         for server in 1..4 {
-            simulation.service(server).offer(note.clone()).unwrap();
+            simulation.service(server).intake.offer(note.clone()).unwrap();
         }
         simulation.wait(5 * SECOND).await;
         assert_kept(simulation, 1..4, &[receipt]).await;
-        assert!((1..4).all(|server| simulation.service(server).pending() == 0));
+        assert!((1..4).all(|server| simulation.service(server).intake.pending() == 0));
     });
 }
 
@@ -134,7 +134,7 @@ fn nothing_commits_without_a_quorum_and_nothing_taken_is_lost() {
         simulation.wait(SECOND).await;
         let (stuck, note) = (height(simulation, 0), simulation.note(3));
         // Its gossip reaches nobody.
-        simulation.service(11).offer(note.clone()).unwrap();
+        simulation.service(11).intake.offer(note.clone()).unwrap();
         simulation.wait(10 * SECOND).await;
         assert_eq!(height(simulation, 0), stuck);
 
@@ -204,10 +204,10 @@ fn a_full_disk_stops_a_server_which_loses_nothing() {
 #[test]
 fn a_forged_transaction_is_refused_and_does_not_block_the_true_one() {
     Simulation::run(9, 4, async |simulation| {
-        simulation.service(0).reached(Height(0)).await;
+        simulation.service(0).states.reached(Height(0)).await;
         let note = simulation.note(1);
-        assert!(matches!(simulation.service(0).offer(forged(simulation, &note)), Err(Refusal::BadSignature)));
-        simulation.service(0).offer(note.clone()).unwrap();
+        assert!(matches!(simulation.service(0).intake.offer(forged(simulation, &note)), Err(Refusal::BadSignature)));
+        simulation.service(0).intake.offer(note.clone()).unwrap();
         committed(simulation, 0, &note).await;
     });
 }
@@ -220,12 +220,12 @@ fn one_honest_leader_among_censors_includes_all_that_it_took() {
             simulation.kill(censor).await;
             simulation.start_with(censor, Limits { pending_bytes: 0, ..Limits::default() }).await;
         }
-        let mut newest = simulation.service(0).reached(Height(4)).await;
+        let mut newest = simulation.service(0).states.reached(Height(4)).await;
         while newest.header.leader != 0 {
-            newest = simulation.service(0).reached(newest.header.height.next()).await;
+            newest = simulation.service(0).states.reached(newest.header.height.next()).await;
         }
         let notes: Vec<_> = (0..50).map(|id| simulation.note(id)).collect();
-        notes.iter().for_each(|note| simulation.service(0).offer(note.clone()).unwrap());
+        notes.iter().for_each(|note| simulation.service(0).intake.offer(note.clone()).unwrap());
         for note in &notes {
             let included = committed(simulation, 0, note).await.version.height();
             assert_eq!(included.0, newest.header.height.0 + 12, "it comes in the honest server's next turn");
@@ -236,7 +236,7 @@ fn one_honest_leader_among_censors_includes_all_that_it_took() {
 #[test]
 fn a_peer_that_passes_on_a_forgery_spoils_nothing_else_and_is_not_heard_again() {
     Simulation::run(11, 4, async |simulation| {
-        simulation.service(0).reached(Height(2)).await;
+        simulation.service(0).states.reached(Height(2)).await;
         simulation.kill(3).await;
         let [genuine, victim, later] = [1, 2, 3].map(|id| simulation.note(id));
         simulation.gossip_as(3, &[forged(simulation, &victim), genuine.clone()]).await;
@@ -246,7 +246,7 @@ fn a_peer_that_passes_on_a_forgery_spoils_nothing_else_and_is_not_heard_again() 
         simulation.wait(5 * SECOND).await;
         for unheard in [&victim, &later] {
             assert_eq!(*simulation.receipt(0, unheard.id()).unwrap(), None);
-            simulation.service(1).offer(unheard.clone()).unwrap();
+            simulation.service(1).intake.offer(unheard.clone()).unwrap();
             committed(simulation, 0, unheard).await;
         }
     });

@@ -18,7 +18,7 @@ async fn hire(simulation: &Simulation) -> [SecretKey; 2] {
     let proof = staff.prove_possession(simulation.network().id, 1);
     let grant =
         sign(simulation, &member, 0, vec![Statement::Authorise { key: staff.public(), name: String::new(), proof }]);
-    simulation.service(0).offer(grant.clone()).unwrap();
+    simulation.service(0).intake.offer(grant.clone()).unwrap();
     committed(simulation, 0, &grant).await;
     [member, staff]
 }
@@ -46,7 +46,7 @@ fn a_member_cannot_have_more_logged_than_twice_what_it_sends() {
         let proof = staff.prove_possession(simulation.network().id, 1);
         let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
         let grant = sign(simulation, &member, 0, vec![grant]);
-        simulation.service(0).offer(grant.clone()).unwrap();
+        simulation.service(0).intake.offer(grant.clone()).unwrap();
         committed(simulation, 0, &grant).await;
 
         let padding = vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 100_000])]] }];
@@ -58,7 +58,7 @@ fn a_member_cannot_have_more_logged_than_twice_what_it_sends() {
             all.extend(large.map(|salt| sign(simulation, &staff, salt, padding.clone())));
             for transaction in all {
                 sent += transaction.bytes().len();
-                let _ = simulation.service(0).offer(transaction); // A refusal would be one cure.
+                let _ = simulation.service(0).intake.offer(transaction); // A refusal would be one cure.
                 simulation.wait(3 * SECOND / 1000).await;
             }
             simulation.wait(3 * SECOND / 4).await;
@@ -74,21 +74,21 @@ fn a_thief_who_floods_a_member_out_of_its_quota_is_refused_and_revoked_and_no_le
         let [member, thief] = hire(simulation).await;
         let mut last = Ok(());
         for salt in 0..400 {
-            last = simulation.service(salt % 4).offer(padding(simulation, &thief, salt as u128));
+            last = simulation.service(salt % 4).intake.offer(padding(simulation, &thief, salt as u128));
             simulation.wait(SECOND / 20).await;
         }
         assert!(matches!(last, Err(Refusal::Inadmissible(Inadmissible::OverQuota { member: 1, .. }))), "{last:?}");
         // The quota, the account for rejections, and the blocks that were under way. It has sent 80 MB.
         assert!(logged(simulation) < 12_000_000, "{}", logged(simulation));
-        assert!((0..4).all(|server| simulation.service(server).pending() == 0));
+        assert!((0..4).all(|server| simulation.service(server).intake.pending() == 0));
 
         let revoke = sign(simulation, &member, 1, vec![Statement::Revoke { key: thief.public() }]);
-        simulation.service(0).offer(revoke.clone()).unwrap();
+        simulation.service(0).intake.offer(revoke.clone()).unwrap();
         committed(simulation, 0, &revoke).await;
         // A leader that was blamed would propose empty blocks.
         let (notes, mut heights) = (Vec::from_iter((2..62).map(|id| simulation.note(id))), Vec::new());
         for note in &notes {
-            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.service(0).intake.offer(note.clone()).unwrap();
             simulation.wait(SECOND / 20).await;
         }
         for note in &notes {
@@ -107,14 +107,14 @@ fn what_a_revoked_key_has_signed_leaves_the_mempool_unlogged() {
         let revoke = sign(simulation, &member, 1, vec![Statement::Revoke { key: staff.public() }]);
         let mut own = Vec::from_iter(simulation.costliest(1).take(24));
         own.insert(12, revoke.clone());
-        own.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
+        own.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
         committed(simulation, 0, &own[2]).await;
-        (0..10).for_each(|salt| simulation.service(0).offer(padding(simulation, &staff, salt)).unwrap());
+        (0..10).for_each(|salt| simulation.service(0).intake.offer(padding(simulation, &staff, salt)).unwrap());
         committed(simulation, 0, &revoke).await;
         let before = logged(simulation);
         committed(simulation, 0, &own[24]).await;
         simulation.wait(5 * SECOND).await;
-        assert_eq!(simulation.service(0).pending(), 0);
+        assert_eq!(simulation.service(0).intake.pending(), 0);
         assert!(logged(simulation) - before < 1_000_000, "{}", logged(simulation) - before);
     });
 }
@@ -129,14 +129,14 @@ fn what_a_replaced_key_has_signed_leaves_the_mempool_unlogged() {
         let consents = (0..40).map(|member| Consent::new(&key(member), network, old, new)).collect();
         let replace = sign(simulation, &key(2), 1, vec![Statement::Replace { old, new, consents }]);
         let costly = Vec::from_iter(simulation.costliest(1).take(24));
-        costly.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
-        (0..10).for_each(|salt| simulation.service(0).offer(padding(simulation, &key(1), salt)).unwrap());
+        costly.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
+        (0..10).for_each(|salt| simulation.service(0).intake.offer(padding(simulation, &key(1), salt)).unwrap());
         committed(simulation, 0, &costly[2]).await;
-        simulation.service(0).offer(replace.clone()).unwrap();
+        simulation.service(0).intake.offer(replace.clone()).unwrap();
         committed(simulation, 0, &replace).await;
         let before = logged(simulation);
         simulation.wait(5 * SECOND).await;
-        assert_eq!(simulation.service(0).pending(), 0);
+        assert_eq!(simulation.service(0).intake.pending(), 0);
         assert!(logged(simulation) - before < 1_000_000, "{}", logged(simulation) - before);
     });
 }
@@ -147,16 +147,16 @@ fn what_a_member_without_quota_has_signed_leaves_the_mempool_unlogged() {
     Simulation::run_with_quota(89, 4, Quota { bytes: 500_000, bytes_per_day: 1 }, async |simulation| {
         let [_, staff] = hire(simulation).await;
         let own = Vec::from_iter(simulation.costliest(1).take(24));
-        own.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
+        own.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
         committed(simulation, 0, &own[2]).await;
         let mut taken = 0;
         for salt in 0..75 {
             let large = padding(simulation, &staff, salt);
-            taken += simulation.service(0).offer(large.clone()).map_or(0, |()| large.bytes().len());
+            taken += simulation.service(0).intake.offer(large.clone()).map_or(0, |()| large.bytes().len());
             simulation.wait(SECOND / 20).await;
         }
         simulation.wait(15 * SECOND).await;
-        assert!(taken > 10_000_000 && simulation.service(0).pending() == 0, "{taken}");
+        assert!(taken > 10_000_000 && simulation.service(0).intake.pending() == 0, "{taken}");
         // The quota, the account for rejections, and two blocks that were under way.
         assert!(logged(simulation) < 9_000_000, "{}", logged(simulation));
     });

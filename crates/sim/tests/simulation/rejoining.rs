@@ -180,10 +180,10 @@ async fn long_absence(simulation: &mut Simulation, blocks_kept: Option<u64>) -> 
     commit(simulation, 0, 1).await;
     commit(simulation, 0, 2).await;
     let erasure = simulation.erasure(1);
-    simulation.service(0).offer(erasure.clone()).unwrap();
+    simulation.service(0).intake.offer(erasure.clone()).unwrap();
     let early = committed(simulation, 0, &erasure).await.version.height();
     simulation.kill(3).await;
-    simulation.service(0).reached(Height(300)).await;
+    simulation.service(0).states.reached(Height(300)).await;
     early
 }
 
@@ -206,14 +206,14 @@ fn trimming_loses_no_row_version_receipt_or_header_and_a_server_further_behind_t
         assert!(matches!(failure, Error::FarBehind(_)), "{failure}");
         simulation.take_snapshot(3, 0);
         simulation.start(3).await;
-        simulation.service(3).reached(Height(0)).await;
+        simulation.service(3).states.reached(Height(0)).await;
 
         // Server 0 must start from its trimmed log, and server 3 must vote.
         simulation.crash(&[0, 1], 0.0).await;
         simulation.start(0).await;
         commit(simulation, 3, 3).await;
         let now = Height(height(simulation, 3));
-        simulation.service(0).reached(now).await;
+        simulation.service(0).states.reached(now).await;
         for (as_of, versions) in [(early, 2), (now, 3)] {
             let tables = simulation.everything(3, as_of);
             assert_eq!(tables, simulation.everything(0, as_of));

@@ -14,13 +14,13 @@ use crate::{assert_kept, commit, committed};
 async fn load(simulation: &Simulation, servers: usize) -> f64 {
     simulation.form_sites(3).await;
     for server in 0..12 {
-        simulation.service(server).reached(Height(14)).await;
+        simulation.service(server).states.reached(Height(14)).await;
     }
-    let newest = || simulation.service(0).newest().unwrap().header.clone();
+    let newest = || simulation.service(0).states.newest().unwrap().header.clone();
     let (first, before, mut notes) = (newest(), simulation.bytes_relayed(), Vec::new());
     for id in 0..2000 {
         notes.push(simulation.note(id as i64));
-        simulation.service(id % servers).offer(notes[id].clone()).unwrap();
+        simulation.service(id % servers).intake.offer(notes[id].clone()).unwrap();
         simulation.wait(Duration::from_millis(2)).await;
     }
     let blocks = newest().height.0 - first.height.0;
@@ -56,8 +56,8 @@ fn voters_whom_leaders_leave_short_fetch_the_blocks_and_still_lead() {
         start_with_room_in(simulation, 9).await;
         simulation.meddle(Some(NetworkFault::NoAsks));
         load(simulation, 9).await;
-        let newest = simulation.service(0).newest().unwrap().header.height;
-        simulation.service(11).reached(newest).await;
+        let newest = simulation.service(0).states.newest().unwrap().header.height;
+        simulation.service(11).states.reached(newest).await;
     });
 }
 
@@ -71,9 +71,9 @@ fn a_server_that_missed_many_large_blocks_executes_them_all() {
             let large =
                 |n: u128| padded(simulation, 2 * salt + n, 500_000).sign(simulation.network().id, &hostile_key());
             let pair = [0, 1].map(large);
-            pair.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
+            pair.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
             for one in pair {
-                simulation.service(0).settled(one.id()).await.unwrap();
+                simulation.service(0).intake.settled(one.id()).await.unwrap();
             }
         }
         let missed = commit(simulation, 0, 2).await;
@@ -114,21 +114,21 @@ fn offer_hidden_transactions(simulation: &Simulation) {
         all.extend(small.filter(is_in_front).take(4));
     }
     for transaction in all.into_iter().map(|one| one.sign(network, &hostile_key())) {
-        (0..12).for_each(|server| simulation.service(server).offer(transaction.clone()).unwrap());
+        (0..12).for_each(|server| simulation.service(server).intake.offer(transaction.clone()).unwrap());
     }
 }
 
 async fn start_on_uplinks(simulation: &Simulation, megabits: usize) {
     simulation.limit_uplinks(megabits * 125_000);
     for server in 0..12 {
-        simulation.service(server).reached(Height(14)).await;
+        simulation.service(server).states.reached(Height(14)).await;
     }
 }
 
 /// Another member's write must commit within 15 s, while `each_second` goes on.
 async fn assert_write_commits(simulation: &Simulation, id: i64, mut each_second: impl FnMut()) {
     let note = simulation.note(id);
-    simulation.service(0).offer(note.clone()).unwrap();
+    simulation.service(0).intake.offer(note.clone()).unwrap();
     for _ in 0..15 {
         each_second();
         simulation.wait(Duration::from_secs(1)).await;
@@ -162,7 +162,7 @@ fn a_member_that_keeps_uploading_such_transactions_cannot_stop_the_chain() {
             let upload = || {
                 for (server, salt) in (0..12).zip(&mut salts) {
                     let large = padded(simulation, salt, 500_000).sign(simulation.network().id, &hostile_key());
-                    let _ = simulation.service(server).offer(large); // Its lane may be full.
+                    let _ = simulation.service(server).intake.offer(large); // Its lane may be full.
                 }
             };
             assert_write_commits(simulation, id, upload).await;
@@ -208,7 +208,7 @@ fn a_member_that_signs_differently_for_each_server_and_keeps_uploading_spoils_fe
             for (salt, server) in (0..3).flat_map(|salt| (0..12).map(move |server| (3 * second + salt, server))) {
                 let large = padded(simulation, salt, 500_000);
                 let signed = large.signed_with(network, |message| sign_differently(message, server as u8));
-                let _ = simulation.service(server).offer(signed); // Its lane may be full.
+                let _ = simulation.service(server).intake.offer(signed); // Its lane may be full.
             }
             heights.push(crate::height(simulation, 0));
             simulation.wait(Duration::from_secs(1)).await;
@@ -222,7 +222,7 @@ fn a_member_that_signs_differently_for_each_server_and_keeps_uploading_spoils_fe
 async fn start_seven_on_slow_links(simulation: &Simulation) {
     simulation.limit_uplinks(16 * 125_000);
     for server in 0..7 {
-        simulation.service(server).reached(Height(9)).await;
+        simulation.service(server).states.reached(Height(9)).await;
     }
 }
 
@@ -237,11 +237,11 @@ async fn flood_slow_links(
     for second in 0..20 {
         for server in 0..7 {
             for one in upload(second, server) {
-                let _ = simulation.service(server as usize).offer(one); // Its lane may be full.
+                let _ = simulation.service(server as usize).intake.offer(one); // Its lane may be full.
             }
         }
         let note = simulation.note(second as i64);
-        simulation.service(second as usize % 7).offer(note.clone()).unwrap();
+        simulation.service(second as usize % 7).intake.offer(note.clone()).unwrap();
         waiting.push((note.id(), simulation.now()));
         simulation.wait(Duration::from_secs(1)).await;
         wait_max = wait_max.max(simulation.now().since(waiting[0].1));
@@ -351,13 +351,13 @@ fn a_member_and_a_faulty_server_together_do_not_slow_the_chain() {
 fn an_honest_members_large_transactions_cross_slow_links_without_costing_a_round() {
     Simulation::run(30, 12, async |simulation| {
         start_on_uplinks(simulation, 30).await;
-        let newest = || simulation.service(0).newest().unwrap().header.clone();
+        let newest = || simulation.service(0).states.newest().unwrap().header.clone();
         let (first, began) = (newest(), simulation.now());
         let large = |salt| padded(simulation, salt, 500_000).sign(simulation.network().id, &hostile_key());
         let all = Vec::from_iter((0..5).map(large));
-        all.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
+        all.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
         for one in all {
-            simulation.service(0).settled(one.id()).await.unwrap();
+            simulation.service(0).intake.settled(one.id()).await.unwrap();
         }
         assert_eq!(newest().height.0 - first.height.0, newest().view - first.view, "rounds were lost");
         // The link needs 7.3 s, and gossip uses about two thirds of it.

@@ -10,13 +10,13 @@ fn missed_blocks_are_fetched_many_at_a_time_though_a_peer_is_dead_and_another_su
     Simulation::run(30, 12, async |simulation| {
         commit(simulation, 0, 1).await;
         simulation.crash(&[0, 1], 0.0).await;
-        simulation.service(3).reached(Height(300)).await;
+        simulation.service(3).states.reached(Height(300)).await;
         simulation.kill(2).await;
         simulation.start_as(2, Misbehaviour::Stalls).await;
 
         let began = simulation.now();
         simulation.start(0).await;
-        simulation.service(0).reached(Height(300)).await;
+        simulation.service(0).states.reached(Height(300)).await;
         // One round trip for each block would take 24 s.
         assert!(simulation.now().since(began) < 8 * SECOND, "{:?}", simulation.now().since(began));
     });
@@ -25,10 +25,10 @@ fn missed_blocks_are_fetched_many_at_a_time_though_a_peer_is_dead_and_another_su
 /// Whether the server, which has just started, offers to skip blocks before it has caught up.
 async fn offers_to_skip(simulation: &Simulation, server: usize) -> bool {
     let service = simulation.service(server);
-    while service.newest().is_err() && service.far_behind().is_none() {
+    while service.states.newest().is_err() && service.status.far_behind().is_none() {
         simulation.wait(SECOND / 1000).await;
     }
-    service.far_behind().is_some()
+    service.status.far_behind().is_some()
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn a_server_that_has_skipped_blocks_votes_at_once_if_the_chain_has_stopped_for_i
     Simulation::run(31, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.kill(3).await;
-        simulation.service(0).reached(Height(400)).await;
+        simulation.service(0).states.reached(Height(400)).await;
         let missed = commit(simulation, 0, 2).await;
         simulation.start(3).await;
         assert!(offers_to_skip(simulation, 3).await);
@@ -46,7 +46,7 @@ fn a_server_that_has_skipped_blocks_votes_at_once_if_the_chain_has_stopped_for_i
         simulation.kill(0).await;
         simulation.start(3).await;
         assert_kept(simulation, 3..4, &[missed]).await;
-        assert!(simulation.service(3).far_behind().is_none());
+        assert!(simulation.service(3).status.far_behind().is_none());
         assert_eq!(simulation.violations(), []);
     });
 }
@@ -56,9 +56,9 @@ fn a_running_server_that_was_cut_off_may_skip_blocks_too() {
     Simulation::run(33, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.cut_off(3).await;
-        simulation.service(0).reached(Height(400)).await;
+        simulation.service(0).states.reached(Height(400)).await;
         simulation.reconnect(3).await;
-        while simulation.service(3).far_behind().is_none() {
+        while simulation.service(3).status.far_behind().is_none() {
             assert!(height(simulation, 3) < 400, "it has replayed them all");
             simulation.wait(SECOND / 1000).await;
         }
@@ -71,7 +71,7 @@ fn a_server_that_a_snapshot_would_silence_replays() {
         for server in 0..3 {
             simulation.start(server).await;
         }
-        simulation.service(0).reached(Height(400)).await;
+        simulation.service(0).states.reached(Height(400)).await;
         simulation.start(3).await;
         assert!(!offers_to_skip(simulation, 3).await);
     });
@@ -84,9 +84,9 @@ fn a_server_that_is_cut_off_while_it_replays_goes_on_replaying() {
         Simulation::run(seed, 4, async |simulation| {
             commit(simulation, 3, 1).await;
             simulation.kill(3).await;
-            simulation.service(0).reached(Height(400)).await;
+            simulation.service(0).states.reached(Height(400)).await;
             simulation.start(3).await;
-            while simulation.service(3).executed_view() < 40 {
+            while simulation.service(3).status.executed_view() < 40 {
                 simulation.wait(SECOND / 100).await;
             }
             simulation.cut_off(3).await;
@@ -114,7 +114,7 @@ fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_a
         }
         commit(simulation, 3, 1).await;
         simulation.kill(3).await;
-        simulation.service(0).reached(Height(400)).await;
+        simulation.service(0).states.reached(Height(400)).await;
         let missed = commit(simulation, 0, 2).await;
         simulation.crash(&[0, 1, 2], 0.0).await;
         for server in 1..4 {
@@ -140,22 +140,22 @@ fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() 
             let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
             simulation.start_with(server, limits).await;
         }
-        simulation.service(0).reached(Height(400)).await;
+        simulation.service(0).states.reached(Height(400)).await;
         simulation.meddle(Some(NetworkFault::NoOldBlocksFrom(2)));
         simulation.start(3).await;
         let (began, service) = (simulation.now(), simulation.service(3).clone());
-        let (mut doled_at, mut executed) = (began, service.executed_view());
+        let (mut doled_at, mut executed) = (began, service.status.executed_view());
         // That is four times the server's patience.
         while simulation.now().since(began) < 120 * SECOND {
-            if service.executed_view() > executed {
-                (doled_at, executed) = (simulation.now(), service.executed_view());
+            if service.status.executed_view() > executed {
+                (doled_at, executed) = (simulation.now(), service.status.executed_view());
             }
             let is_due = simulation.now().since(doled_at) > 20 * SECOND;
             simulation.meddle((!is_due).then_some(NetworkFault::NoOldBlocksFrom(2)));
             simulation.wait(SECOND / 200).await;
             match simulation.take_failure(3) {
                 Some(failure) => return assert!(matches!(failure, Error::FarBehind(_)), "{failure}"),
-                None if service.newest().is_ok() || service.far_behind().is_some() => return,
+                None if service.states.newest().is_ok() || service.status.far_behind().is_some() => return,
                 None => {}
             }
         }
@@ -176,12 +176,12 @@ fn a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other() {
         simulation.kill(3).await;
         simulation.wait(5 * SECOND).await;
         simulation.take_snapshot(3, 0);
-        simulation.service(0).reached(Height(480)).await;
+        simulation.service(0).states.reached(Height(480)).await;
         simulation.meddle(Some(NetworkFault::NoOldBlocksFrom(2)));
         simulation.start(3).await;
-        let (began, first_view) = (simulation.now(), simulation.service(0).executed_view());
+        let (began, first_view) = (simulation.now(), simulation.service(0).status.executed_view());
         while simulation.now().since(began) < 120 * SECOND {
-            let [chain, executed] = [0, 3].map(|server| simulation.service(server).executed_view());
+            let [chain, executed] = [0, 3].map(|server| simulation.service(server).status.executed_view());
             let is_due = executed < 64 + (chain - first_view) * 5 / 4;
             simulation.meddle((!is_due).then_some(NetworkFault::NoOldBlocksFrom(2)));
             simulation.wait(SECOND / 200).await;

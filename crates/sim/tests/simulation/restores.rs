@@ -110,7 +110,7 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         if let Way::Undeclared = way {
             return;
         }
-        assert!(restored.clone().all(|server| simulation.service(server).restore().is_some()), "{way:?}");
+        assert!(restored.clone().all(|server| simulation.service(server).status.restore().is_some()), "{way:?}");
 
         for server in ahead {
             simulation.start(server).await;
@@ -244,14 +244,14 @@ fn crash_once_ready(has_voted_before: bool) {
             simulation.take_snapshot(3, 0);
             let recorded = simulation.recorded_view(3);
             simulation.start(3).await;
-            until(simulation, || !simulation.service(3).is_sitting_out()).await;
+            until(simulation, || !simulation.service(3).status.is_sitting_out()).await;
             assert!(simulation.recorded_view(3) > recorded, "it is ready before its first vote");
 
             simulation.crash(&[1, 3], 0.0).await;
             simulation.start(3).await;
             commit(simulation, 0, id).await;
             simulation.start(1).await;
-            until(simulation, || !simulation.service(1).is_sitting_out()).await;
+            until(simulation, || !simulation.service(1).status.is_sitting_out()).await;
         }
     });
 }
@@ -276,7 +276,7 @@ async fn replace_a_running_server(simulation: &mut Simulation) {
     simulation.route(|_, _| false);
     let copy = start_copy(simulation, Disk::in_doubt);
     simulation.wait(SECOND).await;
-    until(simulation, || copy.restore().is_none()).await;
+    until(simulation, || copy.status.restore().is_none()).await;
 }
 
 #[test]
@@ -286,13 +286,13 @@ fn a_running_server_stops_voting_once_one_peer_shows_it_a_takeover() {
         assert!(simulation.recorded_view(3).is_some());
         simulation.route(|peer, _| peer == 0);
         simulation.wait(SECOND).await;
-        assert_eq!(simulation.service(3).restore(), Some(Restore::Suspected), "it votes on as if no copy had");
+        assert_eq!(simulation.service(3).status.restore(), Some(Restore::Suspected), "it votes on as if no copy had");
 
         simulation.route(|_, _| true);
         let confirmed = commit(simulation, 0, 2).await;
         simulation.wait(5 * SECOND).await;
         assert_kept(simulation, 0..4, &[confirmed]).await;
-        assert_eq!((simulation.recorded_view(3), simulation.service(3).is_sitting_out()), (None, true));
+        assert_eq!((simulation.recorded_view(3), simulation.service(3).status.is_sitting_out()), (None, true));
         // The copy hears nobody now, so it repeats its vote in an old round.
         let last = simulation.last_vote(3);
         simulation.wait(5 * SECOND).await;
@@ -349,9 +349,9 @@ fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
         simulation.meddle(Some(NetworkFault::NoVotes));
         simulation.wait(10 * SECOND).await;
         assert!(simulation.recorded_view(3) > seen_view);
-        assert!(copy.restore().is_some(), "the copy has voted in a round of its original");
+        assert!(copy.status.restore().is_some(), "the copy has voted in a round of its original");
         simulation.meddle(None);
-        until(simulation, || copy.restore().is_none()).await;
+        until(simulation, || copy.status.restore().is_none()).await;
     });
 }
 
@@ -398,7 +398,10 @@ fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vou
         }
         for _ in 0..2 {
             simulation.wait(10 * SECOND).await;
-            assert_eq!((simulation.service(3).restore(), simulation.votes_sent(3)), (Some(Restore::Suspected), sent));
+            assert_eq!(
+                (simulation.service(3).status.restore(), simulation.votes_sent(3)),
+                (Some(Restore::Suspected), sent)
+            );
             simulation.kill(3).await;
             simulation.start(3).await;
         }
@@ -406,7 +409,7 @@ fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vou
         simulation.vouch(3);
         simulation.start(3).await;
         simulation.wait(10 * SECOND).await;
-        assert_eq!(simulation.service(3).restore(), None);
+        assert_eq!(simulation.service(3).status.restore(), None);
     });
 }
 
@@ -482,10 +485,10 @@ fn a_vote_that_nobody_heard_is_not_contradicted() {
             simulation.start(3).await;
             simulation.wait(5 * SECOND).await;
             assert_eq!(simulation.violations(), [], "loss {number}");
-            assert!(simulation.service(3).restore().is_some(), "loss {number}");
+            assert!(simulation.service(3).status.restore().is_some(), "loss {number}");
 
             simulation.meddle(None);
-            until(simulation, || simulation.service(3).restore().is_none()).await;
+            until(simulation, || simulation.service(3).status.restore().is_none()).await;
             simulation.kill(0).await;
             commit(simulation, 3, 2).await;
             assert_eq!(simulation.violations(), [], "loss {number}");
@@ -507,7 +510,7 @@ fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
             simulation.start(server).await;
         }
         simulation.wait(10 * SECOND).await;
-        assert!((8..12).all(|server| simulation.service(server).restore() == Some(Restore::Suspected)));
+        assert!((8..12).all(|server| simulation.service(server).status.restore() == Some(Restore::Suspected)));
 
         let (open, sent) = ((0..6).map(|server| simulation.last_vote(server).view).max(), simulation.votes_sent(8));
         simulation.crash(&[6, 7, 8], 0.0).await;
@@ -520,7 +523,7 @@ fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
             simulation.start(server).await;
         }
         assert_kept(simulation, 0..12, &[before]).await;
-        until(simulation, || (8..12).all(|server| simulation.service(server).restore().is_none())).await;
+        until(simulation, || (8..12).all(|server| simulation.service(server).status.restore().is_none())).await;
         assert_eq!(simulation.violations(), []);
     });
 }

@@ -19,9 +19,9 @@ fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
             simulation.meddle(Some(NetworkFault::NoHeaders));
             simulation.wait(SECOND).await;
             let (certified, note) = ([0, 1, 2, 3].map(|server| height(simulation, server)), simulation.note(2));
-            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.service(0).intake.offer(note.clone()).unwrap();
             simulation.wait(100 * SECOND).await;
-            assert!(simulation.service(0).executed_view() > certified[0] + 256, "empty blocks go on");
+            assert!(simulation.service(0).status.executed_view() > certified[0] + 256, "empty blocks go on");
 
             simulation.crash(&[0, 1, 2, 3], 0.0).await;
             assert_eq!([0, 1, 2, 3].map(|server| simulation.saved_height(server).0), certified);
@@ -79,9 +79,9 @@ fn a_server_saves_as_it_replays() {
     Simulation::run(68, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.kill(3).await;
-        simulation.service(0).reached(Height(600)).await;
+        simulation.service(0).states.reached(Height(600)).await;
         simulation.start(3).await;
-        while simulation.service(3).executed_view() < 300 {
+        while simulation.service(3).status.executed_view() < 300 {
             simulation.wait(SECOND / 1000).await;
         }
         assert!((100..500).contains(&simulation.saved_height(3).0), "{}", simulation.saved_height(3));
@@ -99,10 +99,10 @@ fn a_late_certificate_leaves_no_executor_paused() {
             commit(simulation, 0, 1).await;
             simulation.meddle(Some(NetworkFault::NoHeadersTo(3)));
             simulation.wait(3 * SECOND / 2).await;
-            (2..400).for_each(|id| simulation.service(0).offer(simulation.note(id)).unwrap());
+            (2..400).for_each(|id| simulation.service(0).intake.offer(simulation.note(id)).unwrap());
             simulation.wait(SECOND + SECOND / 7 * step).await;
             // So there is no moment at which it could wait for a save that waits for it.
-            assert!(simulation.service(3).executed_view() + 1 >= simulation.service(0).executed_view());
+            assert!(simulation.service(3).status.executed_view() + 1 >= simulation.service(0).status.executed_view());
             simulation.meddle(None);
             simulation.wait(4 * SECOND).await;
             assert!(height(simulation, 3) + 2 >= height(simulation, 0));
@@ -120,7 +120,7 @@ fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
         simulation.start(0).await;
         simulation.wait(5 * SECOND).await;
         assert!(matches!(simulation.receipt(0, confirmed.id), Err(Refusal::CatchingUp)));
-        assert!(simulation.service(0).anchor().is_err());
+        assert!(simulation.service(0).states.anchor().is_err());
 
         simulation.take_snapshot(1, 0);
         assert!(simulation.saved_height(1) >= confirmed.version.height());
@@ -143,7 +143,7 @@ fn a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum() {
         simulation.crash(&[0, 1, 2], 0.0).await;
         simulation.start(3).await;
         simulation.wait(10 * SECOND).await;
-        assert!(simulation.service(3).anchor_for_validator().is_ok(), "it offers no state");
+        assert!(simulation.service(3).states.anchor_for_validator().is_ok(), "it offers no state");
     });
 }
 
@@ -153,9 +153,9 @@ fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
     Simulation::run(90, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.kill(3).await;
-        simulation.service(0).reached(Height(400)).await;
+        simulation.service(0).states.reached(Height(400)).await;
         simulation.start(3).await;
-        while simulation.service(3).executed_view() < 200 {
+        while simulation.service(3).status.executed_view() < 200 {
             simulation.wait(SECOND / 1000).await;
         }
         simulation.crash(&[0, 1, 2, 3], 0.0).await;
@@ -165,7 +165,7 @@ fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
         simulation.start(0).await;
         simulation.start(3).await;
         simulation.wait(30 * SECOND).await;
-        let offer = simulation.service(3).anchor_for_validator().expect("it offers no state");
+        let offer = simulation.service(3).states.anchor_for_validator().expect("it offers no state");
         assert!(offer.header.height >= saved);
 
         simulation.meddle(None);
@@ -189,7 +189,7 @@ fn the_block_log_stops_growing_with_the_default_limits() {
             simulation.start_with(server, limits).await;
         }
         let files_at = async |height| {
-            simulation.service(0).reached(Height(height)).await;
+            simulation.service(0).states.reached(Height(height)).await;
             simulation.log_files(0, "").len()
         };
         let (early, late) = (files_at(288).await, files_at(288 + 256).await);
@@ -229,7 +229,7 @@ fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
             simulation.meddle(Some(NetworkFault::NoHeaders));
             simulation.kill(2).await;
             let note = simulation.note(2);
-            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.service(0).intake.offer(note.clone()).unwrap();
             let footprint_after = async |wait| {
                 simulation.wait(wait).await;
                 (simulation.last_vote(0), simulation.log_files(0, "").len())

@@ -38,9 +38,12 @@ fn a_server_with_a_slow_disk_stores_new_blocks_after_a_restart() {
             simulation.set_sync_time(3, sync_time);
             simulation.start(3).await;
             simulation.wait(30 * SECOND).await;
-            let view = simulation.service(0).executed_view();
+            let view = simulation.service(0).status.executed_view();
             simulation.wait(120 * SECOND).await;
-            assert!(simulation.service(3).executed_view() > view, "with syncs of {sync_time:?} it stores no block");
+            assert!(
+                simulation.service(3).status.executed_view() > view,
+                "with syncs of {sync_time:?} it stores no block"
+            );
         });
     }
 }
@@ -146,7 +149,7 @@ fn the_chain_moves_while_f_servers_withhold_their_grants_and_f_others_are_slow()
 /// Offers server 0 a thousand rows a second, which take 200 KB.
 async fn write_for(seconds: u32, simulation: &Simulation, member: u8) {
     for transaction in simulation.rows(member, 250).take(4 * seconds as usize) {
-        simulation.service(0).offer(transaction).unwrap();
+        simulation.service(0).intake.offer(transaction).unwrap();
         simulation.wait(SECOND / 4).await;
     }
 }
@@ -167,14 +170,15 @@ fn recovers_on_a_downlink_of(bytes_per_s: usize, wanted: fn(&Simulation) -> bool
 }
 
 fn is_level(simulation: &Simulation) -> bool {
-    simulation.service(3).executed_view() + 8 > simulation.service(0).executed_view()
+    simulation.service(3).status.executed_view() + 8 > simulation.service(0).status.executed_view()
 }
 
 /// K22. Its requests timed out while their replies were on the way, and the repeats kept its link full.
 #[test]
 fn a_server_on_a_modest_link_catches_up_after_an_absence() {
-    let has_made_up_for_it =
-        |simulation: &Simulation| simulation.service(3).executed_view() + 100 > simulation.service(0).executed_view();
+    let has_made_up_for_it = |simulation: &Simulation| {
+        simulation.service(3).status.executed_view() + 100 > simulation.service(0).status.executed_view()
+    };
     assert!(recovers_on_a_downlink_of(650_000, has_made_up_for_it));
     assert!(recovers_on_a_downlink_of(900_000, is_level));
 }
@@ -196,9 +200,9 @@ fn a_restarted_server_catches_up_over_round_trips_of_over_two_seconds() {
             simulation.wait(10 * SECOND).await;
             simulation.delay_links_of(3, Duration::from_millis(1200)).await;
             simulation.start(3).await;
-            let view = simulation.service(0).executed_view();
+            let view = simulation.service(0).status.executed_view();
             simulation.wait(40 * SECOND).await;
-            assert!(simulation.service(3).executed_view() > view, "it has fetched too little among {servers}");
+            assert!(simulation.service(3).status.executed_view() > view, "it has fetched too little among {servers}");
             // Now the quorum needs its vote.
             simulation.crash(if servers == 4 { &[1] } else { &[1, 5, 9] }, 0.0).await;
             assert!(commits_within(90 * SECOND, simulation, 2).await, "among {servers}");
@@ -278,7 +282,7 @@ fn readings_refused_with_one_of_four_away(round_trip: Duration) -> usize {
         simulation.kill(3).await;
         let read = async |second: u8| {
             simulation.wait(u32::from(second) * SECOND).await;
-            simulation.service(0).read_time_strictly(Nonce([second; 32])).await
+            simulation.service(0).readings.read_time_strictly(Nonce([second; 32])).await
         };
         futures_util::future::join_all((0..30).map(read)).await.iter().filter(|reading| reading.is_err()).count()
     })
@@ -312,7 +316,7 @@ fn slow_peers_cannot_make_a_server_wait_long_for_a_reading() {
             simulation.kill(2).await;
             simulation.kill(3).await;
             let asked = simulation.now();
-            assert!(simulation.service(0).read_time_strictly(Nonce([0; 32])).await.is_err());
+            assert!(simulation.service(0).readings.read_time_strictly(Nonce([0; 32])).await.is_err());
             let waited = simulation.now().since(asked);
             assert!((wait..wait + SECOND / 2).contains(&waited), "it waited for {waited:?}");
         });
@@ -329,10 +333,10 @@ fn age_of_strict_answers(round_trip: Duration) -> Duration {
         let read = async |number: u8| {
             simulation.wait(u32::from(number) * Duration::from_millis(1130)).await;
             let (service, sent) = (simulation.service(0), simulation.now());
-            let reading = service.read_time_strictly(Nonce([number; 32])).await.unwrap();
-            service.passed(reading.strict_bound()).await;
+            let reading = service.readings.read_time_strictly(Nonce([number; 32])).await.unwrap();
+            service.states.passed(reading.strict_bound()).await;
             let time = reading.latest().after(simulation.now().since(sent));
-            reading.coverage().age(service.newest().unwrap().header.time, time).unwrap()
+            reading.coverage().age(service.states.newest().unwrap().header.time, time).unwrap()
         };
         futures_util::future::join_all((0..30).map(read)).await.into_iter().max().unwrap()
     })

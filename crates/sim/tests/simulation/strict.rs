@@ -6,14 +6,14 @@ use troth_verify::TrustAnchor;
 
 async fn read(simulation: &Simulation, server: usize) -> Option<TimeReading> {
     let (trust, nonce) = (TrustAnchor::new(simulation.network()).unwrap(), Nonce([0; 32]));
-    let reading = simulation.service(server).read_time_strictly(nonce).await.ok()?;
+    let reading = simulation.service(server).readings.read_time_strictly(nonce).await.ok()?;
     trust.check_time(nonce, &reading).unwrap();
     Some(reading)
 }
 
 async fn confirm(simulation: &Simulation, id: i64) -> Timestamp {
     commit(simulation, 0, id).await;
-    simulation.service(0).newest().unwrap().header.time
+    simulation.service(0).states.newest().unwrap().header.time
 }
 
 /// Asks `server` for readings until that date has passed. Returns how many it gave.
@@ -31,7 +31,7 @@ async fn assert_bounded(simulation: &Simulation, server: usize, confirmed: Times
 }
 
 async fn set_clocks(simulation: &Simulation, servers: usize, ahead_ms: i64) {
-    simulation.service(0).reached(Height(2)).await;
+    simulation.service(0).states.reached(Height(2)).await;
     (0..servers).for_each(|server| simulation.set_clock(server, ahead_ms));
 }
 
@@ -107,7 +107,7 @@ fn a_server_that_has_restarted_makes_no_early_strict_bound_whatever_its_disk_hol
 fn strict_reads_finish_with_honest_clocks_a_second_apart_and_f_servers_dead_or_lying() {
     for (servers, faults) in [(4, 1), (12, 3)] {
         Simulation::run(76, servers, async |simulation| {
-            simulation.service(0).reached(Height(2)).await;
+            simulation.service(0).states.reached(Height(2)).await;
             (0..servers).step_by(2).for_each(|server| simulation.set_clock(server, 1000));
             let faulty = Vec::from_iter(servers - faults..servers);
             simulation.crash(&faulty, 0.0).await;
@@ -119,7 +119,7 @@ fn strict_reads_finish_with_honest_clocks_a_second_apart_and_f_servers_dead_or_l
                     let (confirmed, began) = (confirm(simulation, 2 * id + server as i64).await, simulation.now());
                     let bound = read(simulation, server).await.expect("there is a reading").strict_bound();
                     assert!(bound >= confirmed);
-                    simulation.service(server).passed(bound).await;
+                    simulation.service(server).states.passed(bound).await;
                     assert!(simulation.now().since(began) < 6 * SECOND);
                 }
             }

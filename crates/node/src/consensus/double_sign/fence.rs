@@ -5,22 +5,23 @@
 //! It does not take over again by itself, or two copies that both run would never stop displacing each other.
 
 use parking_lot::Mutex;
+use std::sync::Arc;
 use troth_client::Restore;
 
 use super::vote_tracker::Step;
-use crate::{Context, Engine, Machine, Service, clock_check::ClockCheck};
+use crate::{Context, Engine, Machine, Status, clock_check::ClockCheck};
 
 pub struct Fence<E, M> {
     runtime: Context<E, M>,
-    service: Service,
+    status: Arc<Status>,
     clock_check: ClockCheck,
     /// Held while a vote is recorded, since that would end the doubt.
     is_shut: Mutex<bool>,
 }
 
 impl<E: Engine, M: Machine> Fence<E, M> {
-    pub fn new(runtime: Context<E, M>, service: Service, clock_check: ClockCheck) -> Self {
-        Self { runtime, service, clock_check, is_shut: false.into() }
+    pub fn new(runtime: Context<E, M>, status: Arc<Status>, clock_check: ClockCheck) -> Self {
+        Self { runtime, status, clock_check, is_shut: false.into() }
     }
 
     /// Call this before each signature. Once it has returned false, it always does.
@@ -45,9 +46,9 @@ impl<E: Engine, M: Machine> Fence<E, M> {
         let is_shut = self.is_shut.lock();
         let is_recorded = !*is_shut && self.runtime.record_vote(vote);
         if is_recorded {
-            self.service.note_restore(None);
-            self.service.note_silent_through(silent_through);
-            self.service.note_yet_to_vote(false);
+            self.status.note_restore(None);
+            self.status.note_silent_through(silent_through);
+            self.status.note_yet_to_vote(false);
         }
         is_recorded
     }
@@ -67,8 +68,8 @@ impl<E: Engine, M: Machine> Fence<E, M> {
                 "another copy of this server's folder has started in its place, so this one no longer votes. Stop one \
                  of the two for good. If you keep this one, start it again, and do not vouch for it"
             );
-            self.service.note_silent_through(u64::MAX);
-            self.service.note_restore(Some(Restore::Suspected));
+            self.status.note_silent_through(u64::MAX);
+            self.status.note_restore(Some(Restore::Suspected));
             self.clock_check.note_rejoined_at(u64::MAX);
             self.runtime.record_doubt();
         }

@@ -24,7 +24,7 @@ use super::{
     vote_tracker::{LastVotes, Nullify, VoteTracker},
 };
 use crate::{
-    Context, Engine, Machine, PeerKey, Runtime, Service,
+    Context, Engine, Machine, PeerKey, Runtime, Status,
     consensus::{ConsensusContext, Log, Scheme},
     ordering::Orderer,
 };
@@ -120,7 +120,7 @@ pub struct Rejoin {
     pub vote_tracker: VoteTracker,
     pub log: Log,
     pub orderer: Orderer,
-    pub service: Service,
+    pub status: Arc<Status>,
     pub seconds: Seconds,
     pub takeovers: Takeovers,
     pub lease: Arc<Lease>,
@@ -146,7 +146,7 @@ impl Rejoin {
             let (peer, message) = tokio::select! {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
-                    let (now, executed) = (runtime.current(), self.service.executed_view());
+                    let (now, executed) = (runtime.current(), self.status.executed_view());
                     if let Some((rejoin_check, _)) = &mut asking && fence.is_open() && let Some(takeover) = rejoin_check.takeover() {
                         if !runtime.record_takeover(takeover.0) {
                             return;
@@ -191,7 +191,7 @@ impl Rejoin {
                     // These come first, so that the testimony reaches as far as any vote that this server has lost, and
                     // any grant that it sent before it saved that takeover.
                     let held = self.takeovers.saved(number);
-                    let is_voting = self.vote_tracker.certified_view() >= self.service.silent_through();
+                    let is_voting = self.vote_tracker.certified_view() >= self.status.silent_through();
                     let mut last_votes = Box::new(self.vote_tracker.last_votes_of(number));
                     // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
                     let known = [&recalled, &last_votes.1].into_iter().flatten();
@@ -213,7 +213,7 @@ impl Rejoin {
                         if !runtime.record_doubt() {
                             return;
                         }
-                        self.service.note_restore(rejoin_check.restore());
+                        self.status.note_restore(rejoin_check.restore());
                     }
                     let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
                     rejoin_check.hear(number, *last_votes, is_voting, &mut runtime);

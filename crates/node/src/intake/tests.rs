@@ -5,7 +5,12 @@ use troth_model::{Founding, SecretKey, Statement, Transaction};
 use troth_trie::MemoryStore;
 
 use super::*;
-use crate::fixtures::{founding, transaction};
+use crate::{
+    Service,
+    feed::Feed,
+    fixtures::{founding, transaction},
+    states::proof_cache::ProofCache,
+};
 
 /// A service, and as much of an executor as it notices.
 struct Fixture {
@@ -32,36 +37,36 @@ impl Fixture {
 
     fn sign(&self, key: &SecretKey, salt: u8, statements: Vec<Statement>) -> SignedTransaction {
         Transaction { signer: key.public(), salt: [salt; 16], statements, ..transaction(60_000).transaction() }
-            .sign(self.service.network(), key)
+            .sign(self.service.intake.network(), key)
     }
 
     fn execute(&mut self, block: &[SignedTransaction]) {
         let (height, time) = (self.header.height.next(), Timestamp(self.header.time.0 + 1));
-        self.service.0.mempool.note_final(height, block);
+        self.service.intake.mempool.note_final(height, block);
         let executed = self.database.propose(&self.state, &self.header, time, block, &Allowance::WHOLE).unwrap();
         assert!(executed.left_out.is_empty());
         self.header = Header { height, time, state: executed.state.root(), ..self.header.clone() };
         self.state = executed.state;
         self.database.finalize(&self.state, &self.header);
-        self.service.note_executed(&self.header, &self.state);
-        self.service.0.mempool.note_executed(height);
+        self.service.states.note_executed(&self.header, &self.state);
+        self.service.intake.mempool.note_executed(height);
     }
 }
 
 #[test]
 fn a_slow_signature_check_lets_in_nothing_of_a_key_that_was_revoked_meanwhile() {
     let (mut server, staff) = (Fixture::new(), SecretKey::from_seed([9; 32]));
-    let proof = staff.prove_possession(server.service.network(), 0);
+    let proof = staff.prove_possession(server.service.intake.network(), 0);
     let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
     server.execute(&[server.sign(&server.member, 0, vec![grant])]);
     let slow = [&staff, &server.member].map(|key| server.sign(key, 1, Vec::new()));
-    let verdicts = slow.each_ref().map(|one| server.service.screen(one).unwrap().unwrap());
+    let verdicts = slow.each_ref().map(|one| server.service.intake.screen(one).unwrap().unwrap());
 
     server.execute(&[server.sign(&server.member, 2, vec![Statement::Revoke { key: staff.public() }])]);
     (0..64).for_each(|_| server.execute(&[]));
-    let [revoked, good] = [0, 1].map(|n| server.service.hold(verdicts[n], &slow[n]));
+    let [revoked, good] = [0, 1].map(|n| server.service.intake.hold(verdicts[n], &slow[n]));
     assert!(matches!(revoked, Err(Refusal::Inadmissible(Inadmissible::UnknownKey))), "{revoked:?}");
-    assert_eq!((good.unwrap(), server.service.pending()), (Added::New, 1));
+    assert_eq!((good.unwrap(), server.service.intake.pending()), (Added::New, 1));
 }
 
 #[test]
@@ -69,9 +74,13 @@ fn a_slow_signature_check_lets_in_nothing_that_was_included_meanwhile() {
     for later_blocks in 0..10 {
         let mut server = Fixture::new();
         let slow = server.sign(&server.member, 100, Vec::new());
-        let verdict = server.service.screen(&slow).unwrap().unwrap();
+        let verdict = server.service.intake.screen(&slow).unwrap().unwrap();
         server.execute(std::slice::from_ref(&slow));
         (0..later_blocks).for_each(|salt| server.execute(&[server.sign(&server.member, salt, Vec::new())]));
-        assert_eq!(server.service.hold(verdict, &slow).unwrap(), Added::AlreadyHeld, "after {later_blocks} blocks");
+        assert_eq!(
+            server.service.intake.hold(verdict, &slow).unwrap(),
+            Added::AlreadyHeld,
+            "after {later_blocks} blocks"
+        );
     }
 }

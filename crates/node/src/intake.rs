@@ -1,0 +1,207 @@
+//! The intake of writes: it screens transactions, puts them into the mempool, and lets their senders wait for the outcome.
+
+mod receipt_waiters;
+
+use std::sync::Arc;
+use tokio::sync::mpsc;
+use troth_database::{Inadmissible, Signer, State};
+use troth_model::{
+    BacklogProof, Hash, Header, Height, PublicKey, Request, SignedTransaction, Timestamp, TransactionId, wire,
+};
+
+use crate::{
+    Refusal, States,
+    mempool::{Added, Mempool, backlog_notes::BacklogNotes},
+    signatures,
+    states::LAG_MAX,
+};
+use receipt_waiters::ReceiptWaiters;
+
+pub struct Intake {
+    network: Hash,
+    states: Arc<States>,
+    mempool: Mempool,
+    backlog_notes: BacklogNotes,
+    receipt_waiters: ReceiptWaiters,
+    news: mpsc::Sender<SignedTransaction>,
+}
+
+/// The verdict that a transaction may be included, as far as that can be told without its signature.
+#[derive(Clone, Copy)]
+pub(crate) struct Screened {
+    signer: Signer,
+    /// The state that gave it was at this height or above.
+    height: Height,
+}
+
+impl Intake {
+    /// Each new transaction is sent to `news`, whose receiver passes it on to the validators.
+    pub(crate) fn new(
+        network: Hash,
+        states: Arc<States>,
+        mempool: Mempool,
+        news: mpsc::Sender<SignedTransaction>,
+    ) -> Self {
+        Self {
+            network,
+            states,
+            mempool,
+            backlog_notes: BacklogNotes::default(),
+            receipt_waiters: ReceiptWaiters::default(),
+            news,
+        }
+    }
+
+    /// Whether the server has caught up, so that it can screen transactions.
+    pub(crate) fn is_open(&self) -> bool {
+        self.states.newest().is_ok()
+    }
+
+    pub fn network(&self) -> Hash {
+        self.network
+    }
+
+    /// How many transactions wait for a block.
+    pub fn pending(&self) -> usize {
+        self.mempool.len()
+    }
+
+    /// Takes a transaction. Once this returns, it is pending here, or its fate can already be proven.
+    ///
+    /// Anyone can send a forgery in any member's name. So each signature is checked by itself, on the caller's thread,
+    /// before the transaction joins a queue or counts against a share. A forgery then costs about what a query does.
+    pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
+        let Some(screened @ Screened { signer, .. }) = self.screen(&transaction)? else {
+            let is_signed = self.mempool.holds(&transaction) || transaction.is_signed();
+            return if is_signed { Ok(()) } else { Err(Refusal::BadSignature) };
+        };
+        if self.mempool.is_backed_up(signer) {
+            let proof = self.prove_backlog(signer, transaction.signer()).unwrap_or_default();
+            return Err(Refusal::Overloaded { proof });
+        }
+        if !transaction.is_signed() {
+            return Err(Refusal::BadSignature);
+        }
+        signatures::check_well_formed(&transaction)?;
+        match self.hold(screened, &transaction)? {
+            Added::New => {
+                self.mempool.note_ungossiped(transaction.id());
+                let _ = self.news.try_send(transaction); // Gossip may be lost.
+            }
+            Added::AlreadyHeld => {}
+            Added::NoRoom => return Err(Refusal::Busy),
+        }
+        Ok(())
+    }
+
+    /// Adds a transaction to the mempool once its signature has been checked. That may have taken any time, as on a machine
+    /// that was starved. An outdated verdict could let in what would count as this server's junk when it leads.
+    pub(crate) fn hold(&self, screened: Screened, transaction: &SignedTransaction) -> Result<Added, Refusal> {
+        let add = |Screened { signer, height }| self.mempool.add_screened(signer, transaction, height);
+        match add(screened) {
+            Some(added) => Ok(added),
+            None => self.screen(transaction)?.map_or(Some(Added::AlreadyHeld), add).ok_or(Refusal::Busy),
+        }
+    }
+
+    /// For a client that still waits for another server's reply to the same transaction. If the transaction is only
+    /// late because it stands in its member's backlog, the proof of that keeps the client from asking yet more servers.
+    pub fn refuse_if_in_backlog(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
+        let signer = self.mempool.signer_of(transaction.id());
+        let proof = signer.and_then(|signer| self.prove_backlog(signer, transaction.signer()));
+        proof.map_or(Ok(()), |proof| Err(Refusal::Overloaded { proof }))
+    }
+
+    fn prove_backlog(&self, signer: Signer, key: PublicKey) -> Option<Vec<u8>> {
+        let notes = self.backlog_notes.about(signer)?;
+        let request = Request::new(Height(0), self.states.newest().ok()?.state.catalogue().hash(), Signer::query(key));
+        Some(wire::encode(&BacklogProof { notes, key_reply: self.states.answer(&request).ok()? }))
+    }
+
+    pub fn is_pending(&self, transaction: &SignedTransaction) -> bool {
+        self.mempool.holds(transaction)
+    }
+
+    /// Every check that is cheaper than the signature's. `None` if it is pending already, or its fate is settled.
+    pub(crate) fn screen(&self, transaction: &SignedTransaction) -> Result<Option<Screened>, Refusal> {
+        if self.mempool.holds(transaction) {
+            return Ok(None);
+        }
+        let (height, newest) = (self.mempool.executed(), self.states.newest()?);
+        // The certified state may be far older. A stranger could then replay transactions, and get this server suspended.
+        let executed = self.states.executed();
+        let (header, state) =
+            executed.as_deref().map_or((&newest.header, &newest.state), |(header, state)| (header, state));
+        match state.admits(transaction, header.time).map_err(|failure| self.states.fail(failure))? {
+            Ok(signer) if self.mempool.has_room(signer, transaction) => Ok(Some(Screened { signer, height })),
+            Ok(_) => Err(Refusal::Busy),
+            // The client is owed a proof of either, not a refusal.
+            Err(Inadmissible::Expired | Inadmissible::AlreadyIncluded) => Ok(None),
+            Err(why) => Err(Refusal::Inadmissible(why)),
+        }
+    }
+
+    /// Whose key this is, or lately was, in the newest certified state.
+    pub(crate) fn owner(&self, key: &PublicKey) -> Option<Signer> {
+        let newest = self.states.newest().ok()?;
+        newest.state.owner(key, newest.header.time).map_err(|failure| self.states.fail(failure)).ok()?
+    }
+
+    /// Whether `key` is a member's, or ever was, by the newest executed state.
+    pub(crate) fn has_granted(&self, key: &PublicKey) -> bool {
+        self.states.executed().as_deref().is_some_and(|(_, state)| {
+            state.has_granted(key).map_err(|failure| self.states.fail(failure)).unwrap_or(true)
+        })
+    }
+
+    /// Whether a peer may have known for some time of a key that this server does not. A fast peer can be far ahead of a quorum.
+    pub(crate) fn may_lack_grants(&self) -> bool {
+        let lags = |(header, _): &(Header, State)| self.mempool.final_time().since(header.time) > LAG_MAX;
+        self.states.is_behind() || self.states.executed().as_deref().is_some_and(lags)
+    }
+
+    /// Waits until the newest state proves how a transaction ended, or that it never will be included.
+    /// Call it before offering the transaction, which a mirror may turn away at once.
+    pub fn settled(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> {
+        let receipt_waiters = self.receipt_waiters.wait_for(id);
+        async move {
+            self.states.reached(Height(0)).await;
+            if self.is_settled(id)? {
+                self.receipt_waiters.forget(id);
+            }
+            receipt_waiters.await
+        }
+    }
+
+    /// Whether the newest state proves how a transaction ended, or that it never will be included.
+    pub(crate) fn is_settled(&self, id: TransactionId) -> Result<bool, Refusal> {
+        let newest = self.states.newest()?;
+        Ok(newest.header.time > id.expiry
+            || newest.state.has_receipt(id).map_err(|failure| self.states.fail(failure))?)
+    }
+
+    /// Tells those who wait for a transaction's receipt that they had better ask elsewhere.
+    pub fn turn_away(&self, id: TransactionId) {
+        self.receipt_waiters.turn_away(id);
+    }
+
+    /// The next state to be published has the receipts of `transactions`.
+    pub fn note_included(&self, transactions: Vec<TransactionId>) {
+        // Nobody waits on a server that is still catching up.
+        if self.states.newest().is_ok() {
+            self.receipt_waiters.note_included(transactions.into_iter());
+        }
+    }
+
+    pub(crate) fn backlog_notes(&self) -> &BacklogNotes {
+        &self.backlog_notes
+    }
+
+    /// Wakes those whose transactions are settled by the state that was just published, whose header has this date.
+    pub(crate) fn note_published(&self, time: Timestamp) {
+        self.receipt_waiters.wake(time);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,226 @@
+//! The states that queries read. Clients are answered from the newest certified one, so no query waits for a block.
+
+pub mod proof_cache;
+
+use arc_swap::ArcSwapOption;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::{Notify, mpsc};
+use troth_database::{Budget, ProveError, State};
+use troth_model::{Header, Height, Moment, Reply, Request, Timestamp};
+use troth_trie::StoreError;
+
+use crate::{Refusal, Status, consensus::Anchor};
+use proof_cache::ProofCache;
+
+/// A server whose [`States::lag`] is greater is behind.
+pub const LAG_MAX: Duration = Duration::from_secs(1);
+
+pub struct States {
+    newest: ArcSwapOption<Newest>,
+    /// Until there is a `newest`, the newest certified state, however old. Only validators are served from it.
+    stale: ArcSwapOption<Newest>,
+    /// A validator's newest state, which may have no certificate. A mirror keeps none.
+    executed: ArcSwapOption<(Header, State)>,
+    anchor: ArcSwapOption<Anchor>,
+    /// The first state, which validators are offered until this server knows of a certificate.
+    first: ArcSwapOption<(Anchor, State)>,
+    advanced: Notify,
+    /// Each header has one that is made from it.
+    proofs: ProofCache,
+    status: Arc<Status>,
+    failures: mpsc::Sender<StoreError>,
+}
+
+/// What answers come from: the newest state for whose header this server has a certificate.
+pub struct Newest {
+    pub header: Header,
+    pub state: State,
+    /// By the real clock, also in a simulation, so it serves only for the status.
+    pub published: Instant,
+    /// The header and certificate, encoded once for all replies.
+    head: Vec<u8>,
+    proofs: ProofCache,
+}
+
+impl States {
+    /// The first failure of the store is sent to `failures`, whose receiver must stop the server.
+    pub(crate) fn new(status: Arc<Status>, proofs: ProofCache, failures: mpsc::Sender<StoreError>) -> Self {
+        Self {
+            newest: None.into(),
+            stale: None.into(),
+            executed: None.into(),
+            anchor: None.into(),
+            first: None.into(),
+            advanced: Notify::new(),
+            proofs,
+            status,
+            failures,
+        }
+    }
+
+    /// A validator's newest state, which may have no certificate.
+    pub(crate) fn executed(&self) -> Option<Arc<(Header, State)>> {
+        self.executed.load_full()
+    }
+
+    pub fn newest(&self) -> Result<Arc<Newest>, Refusal> {
+        self.newest.load_full().ok_or(Refusal::CatchingUp)
+    }
+
+    /// How much older this server's newest header is than the newest that it knows a quorum to have signed.
+    pub fn lag(&self) -> Option<Duration> {
+        Some(self.status.certified_time().since(self.newest.load().as_ref()?.header.time))
+    }
+
+    /// Whether a quorum has left this server behind, so that clients had better ask another.
+    pub fn is_behind(&self) -> bool {
+        // One that cannot keep up may never reach a header that is dated after its start, and then has no newest.
+        let unexecuted = || Some(self.status.certified_time().since(self.executed.load().as_ref()?.0.time));
+        self.lag().or_else(unexecuted).is_some_and(|lag| lag > LAG_MAX)
+    }
+
+    /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
+    pub fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
+        self.answer_from(self.newest.load().as_deref().ok_or(Refusal::CatchingUp)?, request)
+    }
+
+    /// The same for a validator's state sync or repair. It is served before this server has caught up, since the chain may be
+    /// waiting for that validator. The header is certified, but may be of any age.
+    pub fn answer_validator(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
+        self.answer_from(&*self.certified()?, request)
+    }
+
+    /// The same under the newest header that this server has computed, and with an empty certificate. It proves nothing.
+    /// While the first state is on offer, a query as of that is answered under the first header.
+    pub fn answer_uncertified(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
+        let (header, state) = match self.first.load().as_deref() {
+            Some((first, state)) if request.query.as_of == Moment::Height(Height(0)) => {
+                (first.header.clone(), state.clone())
+            }
+            _ => self.executed.load().as_deref().cloned().ok_or(Refusal::CatchingUp)?,
+        };
+        let (head, proofs) = (Reply::head(&header, &[]), ProofCache::new(0));
+        self.answer_from(&Newest { header, state, published: Instant::now(), head, proofs }, request)
+    }
+
+    fn answer_from(&self, newest: &Newest, request: &Request) -> Result<Vec<u8>, Refusal> {
+        let Newest { header, state, head, proofs, .. } = newest;
+        if header.height < request.floor {
+            return Err(Refusal::Behind(header.height));
+        }
+        let mut reply = Vec::with_capacity(16 << 10);
+        let prove =
+            |reply: &mut _| state.prove_query(Budget::DEFAULT.for_request(request), &request.query, head, reply);
+        // Proofs are shared by their query alone, so one client's small page must not become everybody's.
+        match state.begin_reply(request, head, &mut reply).and_then(|()| match request.page_halvings {
+            0 => proofs.write(&request.query, &mut reply, prove),
+            _ => prove(&mut reply),
+        }) {
+            Ok(()) => Ok(reply),
+            Err(ProveError::Unanswerable(why)) => Err(Refusal::Unanswerable(why)),
+            Err(ProveError::NotYet(height)) => Err(Refusal::Behind(height)),
+            Err(ProveError::Store(failure)) => Err(self.fail(failure)),
+        }
+    }
+
+    /// Waits until the newest header is at `height` or above.
+    pub async fn reached(&self, height: Height) -> Arc<Newest> {
+        loop {
+            let advanced = self.advanced.notified();
+            match self.newest() {
+                Ok(newest) if newest.header.height >= height => return newest,
+                _ => advanced.await,
+            }
+        }
+    }
+
+    /// Waits until the newest header is dated after `time`.
+    pub async fn passed(&self, time: Timestamp) {
+        let mut newest = self.reached(Height(0)).await;
+        while newest.header.time <= time {
+            newest = self.reached(newest.header.height.next()).await;
+        }
+    }
+
+    /// A recent point at which a validator may begin after a state sync. A mirror has none.
+    pub fn anchor(&self) -> Result<Arc<Anchor>, Refusal> {
+        self.newest()?;
+        self.certified_anchor()
+    }
+
+    /// The same, but it may be old, and is offered before this server has caught up. It may be [`Anchor::first`].
+    pub fn anchor_for_validator(&self) -> Result<Arc<Anchor>, Refusal> {
+        self.first.load().as_deref().map_or_else(|| self.certified_anchor(), |(first, _)| Ok(first.clone().into()))
+    }
+
+    pub(crate) fn certified_anchor(&self) -> Result<Arc<Anchor>, Refusal> {
+        self.certified()?;
+        self.anchor.load_full().ok_or(Refusal::CatchingUp)
+    }
+
+    fn certified(&self) -> Result<Arc<Newest>, Refusal> {
+        self.stale.load_full().map_or_else(|| self.newest(), Ok)
+    }
+
+    pub(crate) fn note_executed(&self, header: &Header, state: &State) {
+        self.executed.store(Some(Arc::new((header.clone(), state.clone()))));
+        self.status.note_executed(header);
+    }
+
+    pub fn note_certified(&self, time: Timestamp) {
+        if self.status.raise_certified_time(time) == Timestamp(0) {
+            self.first.store(None);
+        }
+    }
+
+    pub(crate) fn offer_first(&self, first: Anchor, state: State) {
+        self.first.store(Some(Arc::new((first, state))));
+    }
+
+    /// With `None`, the last one stays.
+    pub(crate) fn offer_anchor(&self, anchor: Option<Anchor>) {
+        anchor.into_iter().for_each(|anchor| self.anchor.store(Some(Arc::new(anchor))));
+    }
+
+    pub fn stop_answering(&self) {
+        self.newest.store(None);
+        self.stale.store(None);
+        self.anchor.store(None);
+    }
+
+    pub(crate) fn publish(&self, header: Header, certificate: &[u8], state: State) {
+        let height = header.height;
+        let head = Reply::head(&header, certificate);
+        let newest = Newest { header, state, published: Instant::now(), head, proofs: self.proofs.next() };
+        if self.newest.swap(Some(Arc::new(newest))).is_none() {
+            tracing::info!(%height, "caught up, and answering");
+            self.stale.store(None);
+        }
+        self.advanced.notify_waiters();
+    }
+
+    /// For a certified state that clients must not be given, because it may lack confirmed writes.
+    pub(crate) fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
+        let (head, proofs) = (Reply::head(&header, certificate), ProofCache::new(0));
+        self.stale.store(Some(Arc::new(Newest { header, state, published: Instant::now(), head, proofs })));
+    }
+
+    /// Frees that state if it is below `height`.
+    pub(crate) fn withdraw_from_validators(&self, height: Height) {
+        if self.stale.load().as_ref().is_some_and(|stale| stale.header.height < height) {
+            self.stale.store(None);
+        }
+    }
+
+    /// Stops the server, whose store can no longer be relied on, unless the caller merely ran out of its read budget.
+    pub(crate) fn fail(&self, failure: StoreError) -> Refusal {
+        if failure == StoreError::OverReadBudget {
+            return Refusal::Busy;
+        }
+        drop(self.failures.try_send(failure)); // The first failure is enough.
+        Refusal::Stopping
+    }
+}

@@ -1,0 +1,149 @@
+//! What the parts of a server report about its progress and health. Each fact has one writer, and anyone may read it.
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+use troth_client::Restore;
+use troth_model::{Header, Height, Timestamp};
+
+use crate::execution::ExecutedBlocks;
+
+#[derive(Default)]
+pub struct Status {
+    executed_view: AtomicU64,
+    executed_blocks: ExecutedBlocks,
+    /// The date of the newest header that a quorum is known to have signed.
+    certified_time: AtomicU64,
+    /// By peer, the date of the header that it last claimed to have signed.
+    peers_signed: Mutex<BTreeMap<usize, Timestamp>>,
+    /// The last view in which a validator may not vote. It is the greatest until its engine starts, and 0 at a mirror.
+    silent_through: AtomicU64,
+    /// Whether this is a validator that has not voted since it started.
+    is_yet_to_vote: AtomicBool,
+    restore: ArcSwapOption<Restore>,
+    is_stuck: AtomicBool,
+    far_behind: ArcSwapOption<Position>,
+    clock_error_ms: ArcSwapOption<i64>,
+    cannot_stamp: AtomicBool,
+    was_link_full: AtomicBool,
+}
+
+/// How far a replay has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    pub height: Height,
+    pub versions: u64,
+}
+
+impl Status {
+    /// The view of the last final block that this server has executed, whether or not it answers yet.
+    pub fn executed_view(&self) -> u64 {
+        self.executed_view.load(Ordering::Relaxed)
+    }
+
+    pub fn certified_time(&self) -> Timestamp {
+        Timestamp(self.certified_time.load(Ordering::Relaxed))
+    }
+
+    /// The peers that claim to have executed a block of this date or later.
+    pub fn peers_at(&self, time: Timestamp) -> Vec<usize> {
+        self.peers_signed.lock().iter().filter(|(_, signed)| **signed >= time).map(|(&peer, _)| peer).collect()
+    }
+
+    /// Whether this is a validator that does not vote yet. It may answer and sign headers, but still counts among the f.
+    ///
+    /// Being allowed to vote is not enough. Until its journal holds a vote, a restart could make it sit rounds out again.
+    pub fn is_sitting_out(&self) -> bool {
+        self.is_yet_to_vote.load(Ordering::Relaxed) || self.executed_view() < self.silent_through()
+    }
+
+    /// Why a validator may have lost votes. It is set until that has voted again.
+    pub fn restore(&self) -> Option<Restore> {
+        self.restore.load().as_deref().copied()
+    }
+
+    /// Whether this validator has for some time neither executed a block nor heard of a new certificate.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck.load(Ordering::Relaxed)
+    }
+
+    /// Where this server stands, if it is far behind and is free to skip the blocks that it lacks.
+    pub fn far_behind(&self) -> Option<Position> {
+        self.far_behind.load().as_deref().copied()
+    }
+
+    /// How far ahead this server's wall clock is, if it is known to be wrong. A slow clock's error is negative.
+    pub fn clock_error_ms(&self) -> Option<i64> {
+        self.clock_error_ms.load().as_deref().copied()
+    }
+
+    /// Whether this is a validator that would stamp no time now, as just after its start. Every query needs stamps.
+    pub fn cannot_stamp(&self) -> bool {
+        self.cannot_stamp.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn silent_through(&self) -> u64 {
+        self.silent_through.load(Ordering::Relaxed)
+    }
+
+    /// Whether nearly all peers' stamps have been late at some moment since the last call.
+    pub fn take_full_link(&self) -> bool {
+        self.was_link_full.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn executed_blocks(&self) -> ExecutedBlocks {
+        self.executed_blocks.clone()
+    }
+
+    pub(crate) fn note_signed(&self, peer: usize, time: Timestamp) {
+        self.peers_signed.lock().insert(peer, time);
+    }
+
+    pub(crate) fn note_restore(&self, restore: Option<Restore>) {
+        self.restore.store(restore.map(Arc::new));
+    }
+
+    pub fn note_stuck(&self, is_stuck: bool) {
+        self.is_stuck.store(is_stuck, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_silent_through(&self, view: u64) {
+        self.silent_through.store(view, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_yet_to_vote(&self, is_yet_to_vote: bool) {
+        self.is_yet_to_vote.store(is_yet_to_vote, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_far_behind(&self, position: Option<Position>) {
+        self.far_behind.store(position.map(Arc::new));
+    }
+
+    pub(crate) fn note_full_link(&self) {
+        self.was_link_full.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_clock_error(&self, ahead_ms: Option<i64>) {
+        self.clock_error_ms.store(ahead_ms.map(Arc::new));
+    }
+
+    pub(crate) fn note_stamping(&self, can_stamp: bool) {
+        self.cannot_stamp.store(!can_stamp, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_executed(&self, header: &Header) {
+        self.executed_blocks.note(header);
+        self.executed_view.store(header.view, Ordering::Relaxed);
+    }
+
+    /// Returns the earlier value, which is zero if no certificate was known.
+    pub(crate) fn raise_certified_time(&self, time: Timestamp) -> Timestamp {
+        Timestamp(self.certified_time.fetch_max(time.0, Ordering::Relaxed))
+    }
+}
