@@ -22,7 +22,7 @@ pub const PEAK_BLOCK_ROWS: u64 = 1_250;
 #[derive(Debug, thiserror::Error)]
 pub enum OpenhandError {
     #[error(transparent)]
-    Server(#[from] troth_node::Error),
+    Server(#[from] troth_server::Error),
     #[error(transparent)]
     Database(#[from] StateBuilderError),
     #[error(transparent)]

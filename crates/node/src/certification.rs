@@ -4,9 +4,6 @@
 //! Unlike votes, these signatures therefore need neither a journal nor a gate.
 
 mod tally;
-mod watermark;
-
-pub use watermark::Watermark;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_p2p::{Receiver, Recipients, Sender};
@@ -15,13 +12,16 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::mpsc;
-use troth_database::{Checkpoint, State};
-use troth_model::{Founding, Header, HeaderDomain, HeaderId, Height, SecretKey, Signature, TransactionId, wire};
+use troth_database::State;
+use troth_model::{Founding, Header, HeaderDomain, HeaderId, Height, SecretKey, Signature, wire};
 use troth_verify::Validators;
 
 use crate::{
-    Error, PeerKey, Runtime, Service, block::Chain, clock_check::ClockCheck, consensus::Anchor, execution::Savable,
-    ordering::BackPressure,
+    Anchor, Error, PeerKey, Runtime, Service,
+    block::Chain,
+    clock_check::ClockCheck,
+    execution::{Savable, Uncertified},
+    ordering::{BackPressure, Watermark},
 };
 use tally::Tally;
 
@@ -41,16 +41,6 @@ pub enum HeaderMessage {
     Certificate(Vec<u8>),
     /// Some validator lags, as the sender sees it, so it will refuse a leader that goes on ordering over its part of the work.
     Warning,
-}
-
-/// A block's result, from which nothing may be answered yet.
-pub struct Uncertified {
-    pub header: Header,
-    pub state: State,
-    pub checkpoint: Checkpoint,
-    pub included: Vec<TransactionId>,
-    /// See [`Anchor`].
-    pub finalization: Option<Vec<u8>>,
 }
 
 pub struct Certifier {

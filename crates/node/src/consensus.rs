@@ -1,24 +1,19 @@
 //! The engine's wiring. `simplex` agrees on blocks; `marshal` logs them, fetches the missing ones, and
 //! delivers the final ones in order.
 
-mod anchor;
 mod application;
 mod double_sign;
 mod log;
 mod pacemaker;
 
-pub use anchor::Anchor;
-pub use double_sign::{
-    takeovers::takeover_at,
-    vote_record::VoteRecord,
-    vote_tracker::{Step, VoteTracker},
-};
+pub use double_sign::{takeovers::takeover_at, vote_tracker::VoteTracker};
 #[cfg(test)]
 pub use log::deliveries::Deliveries;
 pub use log::{
     Log, UNSAVED_BLOCKS_MAX,
     archives::Archives,
     deliveries::{UNACKNOWLEDGED_BLOCKS_MAX, has_room_for_batch},
+    proposal_buffer::{Own, ProposalBuffer},
 };
 
 use double_sign::vote_tracker::Signed;
@@ -48,7 +43,7 @@ use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Context, Engine, Error, Limits, Machine, PeerKey, Status, Timing,
+    Context, Engine, Error, Limits, Machine, PeerKey, Status, Timing, VoteRecord,
     block::{Block, Chain, Head},
     clock_check::ClockCheck,
     ordering::Orderer,

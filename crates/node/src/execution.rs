@@ -4,13 +4,11 @@
 
 mod checkpointer;
 mod headroom;
-mod history;
 mod priority;
 mod replica;
 
 pub use checkpointer::{Savable, Saving, checkpointer};
 pub use headroom::{give_back_at_once, make_headroom};
-pub use history::{ExecutedBlocks, FinalBlock};
 pub use priority::Priority;
 pub use replica::{Outcome, Replica};
 
@@ -20,13 +18,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::mpsc;
-use troth_database::{Executed, Inadmissible};
-use troth_model::{Height, PublicKey, Timestamp, TransactionId};
+use troth_database::{Checkpoint, Executed, Inadmissible, State};
+use troth_model::{Header, Height, PublicKey, Timestamp, TransactionId};
 
 use crate::{
     Error, Position, Runtime, Service,
     block::Block,
-    certification::Uncertified,
     clock_check::ClockCheck,
     consensus::{Log, VoteTracker},
     mempool::{Mempool, SCREENING_BLOCKS_MAX},
@@ -43,6 +40,16 @@ const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 const TIP_GAP_MAX: Duration = Duration::from_secs(2);
 /// How often a server that is far behind looks whether it is stuck, if no new final block comes.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// A block's result, from which nothing may be answered yet.
+pub struct Uncertified {
+    pub header: Header,
+    pub state: State,
+    pub checkpoint: Checkpoint,
+    pub included: Vec<TransactionId>,
+    /// See [`crate::Anchor`].
+    pub finalization: Option<Vec<u8>>,
+}
 
 pub struct Executor {
     pub server: u16,

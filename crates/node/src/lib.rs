@@ -14,9 +14,11 @@
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. `troth-server` gives it real ones,
 //! and `troth-sim` simulated ones.
 
+mod anchor;
 pub mod block;
 pub mod certification;
 pub mod clock_check;
+mod committee;
 pub mod consensus;
 mod error;
 pub mod execution;
@@ -24,7 +26,9 @@ pub mod feed;
 #[doc(hidden)]
 pub mod fixtures;
 pub mod gossip;
+pub mod history;
 pub mod intake;
+mod last_vote;
 pub mod mempool;
 pub mod ordering;
 mod p2p;
@@ -40,18 +44,20 @@ pub mod states;
 pub mod status;
 pub mod timekeeper;
 
+pub use anchor::Anchor;
 pub use block::{Head, write_transactions};
 pub use certification::HeaderMessage;
-pub use consensus::{Anchor, Step, VoteRecord};
-pub use error::Error;
+pub use committee::{PeerKey, peer_keys};
+pub use error::{BadSetting, DiskError, Error};
 pub use intake::Intake;
-pub use p2p::{Channel, Links, PeerKey, PerChannel, message_bytes_max, peer_keys};
+pub use last_vote::{Step, VoteRecord};
+pub use p2p::{Channel, Links, PerChannel, message_bytes_max};
 pub use refusal::Refusal;
 pub use relay::whole_proposal;
-pub use runtime::{Context, DiskError, Engine, LogFailure, Machine, Runtime, now};
+pub use runtime::{Context, Engine, LogFailure, Machine, Runtime, now};
 pub use server::Server;
 pub use service::Service;
-pub use settings::{BadSetting, CacheBytes, Limits, Timing};
+pub use settings::{CacheBytes, Limits, Timing};
 pub use states::{Newest, States};
 pub use status::{Position, Status};
 pub use timekeeper::TimeMessage;

@@ -8,9 +8,11 @@ mod back_pressure;
 mod block_shares;
 mod suspensions;
 mod validity;
+mod watermark;
 
 pub use back_pressure::BackPressure;
 pub use block_shares::BlockShares;
+pub use watermark::Watermark;
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -37,7 +39,6 @@ use troth_model::{Hash, Height, SignedTransaction, Signer, Timestamp, Transactio
 use crate::{
     Limits,
     block::{Block, Head, Slot},
-    certification::Watermark,
     mempool::Mempool,
 };
 use suspensions::Suspensions;

@@ -3,22 +3,15 @@
 mod channel;
 mod inbound;
 mod outbound;
-mod reply_budget;
 
-use commonware_codec::DecodeExt;
 use commonware_p2p::Receiver;
-use commonware_utils::ordered::Set;
 use futures::{FutureExt, future};
-use troth_model::{Committee, Founding};
+use troth_model::Founding;
 
-use crate::{Error, block::Chain};
+use crate::{Error, PeerKey, block::Chain};
 pub use channel::{Channel, PerChannel};
 use inbound::BoundedReceiver;
 use outbound::BoundedSender;
-pub use reply_budget::limit_replies;
-
-/// A server's public key, as the engine holds it.
-pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
 
 pub struct Links<Sender, Receiver, Peers, Blocker> {
     pub channels: PerChannel<(Sender, Receiver)>,
@@ -26,16 +19,6 @@ pub struct Links<Sender, Receiver, Peers, Blocker> {
     pub peers: Peers,
     /// Cuts off a peer that is caught lying.
     pub blocker: Blocker,
-}
-
-/// The committee's keys. The engine numbers them in sorted order, which must therefore be the committee's order too.
-pub fn peer_keys(committee: &Committee) -> Result<Set<PeerKey>, Error> {
-    let Committee(keys) = committee;
-    if !(1..=usize::from(u16::MAX)).contains(&keys.len()) || !keys.is_sorted_by(|a, b| a < b) {
-        return Err(Error::BadCommittee);
-    }
-    let keys: Result<Vec<_>, _> = keys.iter().map(|key| PeerKey::decode(key.0.to_vec())).collect();
-    keys.map(Set::from_iter_dedup).map_err(|_| Error::BadCommittee)
 }
 
 /// Bounds the bytes that each peer can make this server hold on each channel. The future must run from the start.

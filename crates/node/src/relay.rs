@@ -10,7 +10,6 @@ mod assembly;
 mod gathering;
 mod messages;
 mod own_proposal;
-mod proposal_buffer;
 mod slow_asks;
 
 pub use assembly::{Assembly, Step};
@@ -18,7 +17,6 @@ pub use gathering::Stock;
 pub(crate) use messages::Salt;
 pub use messages::{ASK_BYTES_MAX, NAMES_BYTES_MAX, whole_proposal};
 pub(crate) use own_proposal::OwnProposal;
-pub use proposal_buffer::ProposalBuffer;
 pub use slow_asks::SlowAsks;
 
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
@@ -30,9 +28,14 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-use crate::{Intake, PeerKey, Runtime, block::Block, consensus::VoteTracker, mempool::Mempool, ordering::Orderer};
+use crate::{
+    Intake, PeerKey, Runtime,
+    block::Block,
+    consensus::{Own, ProposalBuffer, VoteTracker},
+    mempool::Mempool,
+    ordering::Orderer,
+};
 use messages::Ask;
-use proposal_buffer::Own;
 
 /// In one round a voter asks once for what it lacks, and once for all if the block does not come out right.
 const ASKS_MAX: u8 = 2;

@@ -11,7 +11,7 @@ mod log_failure;
 
 pub use context::{Context, Engine, Machine, PeerSockets};
 pub(crate) use dilation::Dilation;
-pub use log_failure::{DiskError, LogFailure, panic_message};
+pub use log_failure::{LogFailure, panic_message};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};
 use rand::CryptoRng;

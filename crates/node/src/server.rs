@@ -10,9 +10,9 @@ use troth_model::{Founding, Header, Height, SecretKey};
 use troth_trie::Store;
 
 use crate::{
-    Channel, Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
+    Anchor, Channel, Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
     certification::Certifier,
-    consensus::{Anchor, ConsensusContext, Log},
+    consensus::{ConsensusContext, Log, ProposalBuffer},
     execution,
     execution::{Executor, Priority, Replica},
     feed::Feed,
@@ -20,7 +20,7 @@ use crate::{
     mempool::{Mempool, backlog_notes::NoteExchange},
     ordering::{BackPressure, Orderer},
     p2p,
-    relay::{Assembly, ProposalBuffer, Relay, SlowAsks, Stock},
+    relay::{Assembly, Relay, SlowAsks, Stock},
     service::Inbox,
     settings::millis,
     states::proof_cache::ProofCache,

@@ -6,7 +6,7 @@ use std::{num::NonZeroU64, time::Duration};
 use troth_database::MemoryBudget;
 use troth_model::SignedTransaction;
 
-use crate::block::BODY_BYTES_MAX;
+use crate::{BadSetting, block::BODY_BYTES_MAX};
 
 /// The last transaction may start just short of the limit, and each goes behind its length.
 const BLOCK_BYTES_MAX: usize = BODY_BYTES_MAX - SignedTransaction::BYTES_MAX - size_of::<u32>();
@@ -148,15 +148,6 @@ pub enum CacheBytes {
     Exactly(u64),
 }
 
-/// A setting that breaks a rule.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadSetting {
-    #[error("{0} must be greater than {1}")]
-    TooSmall(&'static str, &'static str),
-    #[error("limits.block_bytes must be at most {BLOCK_BYTES_MAX}")]
-    BlockTooLarge,
-}
-
 impl Timing {
     pub fn check(&self) -> Result<(), BadSetting> {
         let zero = ("0", 0);
@@ -190,7 +181,7 @@ impl Limits {
 
     pub fn check(&self) -> Result<(), BadSetting> {
         if self.block_bytes > BLOCK_BYTES_MAX {
-            return Err(BadSetting::BlockTooLarge);
+            return Err(BadSetting::BlockTooLarge(BLOCK_BYTES_MAX));
         }
         let zeros = [
             ("limits.block_bytes", self.block_bytes == 0),

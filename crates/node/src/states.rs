@@ -12,7 +12,7 @@ use troth_database::{Budget, ProveError, State};
 use troth_model::{Header, Height, Moment, Reply, Request, Timestamp};
 use troth_trie::StoreError;
 
-use crate::{Refusal, Status, consensus::Anchor};
+use crate::{Anchor, Refusal, Status};
 use proof_cache::ProofCache;
 
 /// A server whose [`States::lag`] is greater is behind.

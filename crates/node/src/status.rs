@@ -12,7 +12,7 @@ use std::{
 use troth_client::Restore;
 use troth_model::{Header, Height, Timestamp};
 
-use crate::execution::ExecutedBlocks;
+use crate::history::ExecutedBlocks;
 
 #[derive(Default)]
 pub struct Status {

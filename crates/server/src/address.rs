@@ -9,7 +9,7 @@ use std::{
     str::FromStr,
 };
 
-use troth_node::Error;
+use crate::Error;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -7,7 +7,9 @@ use std::{
     sync::Once,
 };
 
-use troth_node::{DiskError, Error, runtime::panic_message};
+use troth_node::{DiskError, Error as NodeError, runtime::panic_message};
+
+use crate::Error;
 
 /// A full disk may still have room for a few pages.
 const TRIAL_BYTES: usize = 1 << 20;
@@ -28,7 +30,7 @@ pub fn catch(engine: impl FnOnce()) -> Result<(), Error> {
 
 /// Prepares the log for the next start if its disk has failed, and finds the cause if the engine's runtime dropped it.
 pub fn follow_up(failure: Error) -> Error {
-    let Error::Disk { path, cause } = failure else { return failure };
+    let Error::Node(NodeError::Disk { path, cause }) = failure else { return failure };
     #[cfg(target_os = "linux")]
     if let Err(problem) = drop_cached_pages(&path) {
         tracing::warn!("the log's cached pages cannot be dropped ({problem}); reboot before the next start");
@@ -37,7 +39,7 @@ pub fn follow_up(failure: Error) -> Error {
         DiskError::Unexplained(_) => try_disk(&path).err().map_or(cause, |found| DiskError::of(found.into())),
         _ => cause,
     };
-    Error::Disk { path, cause }
+    Error::Node(NodeError::Disk { path, cause })
 }
 
 /// Linux marks the pages of a failed sync as clean. The next start would read them from the cache, and rely on votes and

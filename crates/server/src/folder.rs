@@ -31,8 +31,8 @@ use std::{
 use troth_model::{Network, SecretKey};
 
 use super::{address::Address, tls};
-use crate::vote_record;
-use troth_node::{Error, Limits, Timing};
+use crate::{Error, vote_record};
+use troth_node::{Limits, Timing};
 
 const DYING_TIME_MAX: Duration = Duration::from_secs(3);
 pub const SETTINGS: &str = "settings.toml";

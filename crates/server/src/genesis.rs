@@ -24,8 +24,8 @@ use super::{
     mirror::add_mirrors,
     tls::enable_tls,
 };
-use crate::vote_record;
-use troth_node::{Error, Limits, Timing, peer_keys};
+use crate::{Error, vote_record};
+use troth_node::{Limits, Timing, peer_keys};
 
 const DRAFT_PREFIX: &str = ".troth-founding-";
 /// The folder within a draft that becomes the network's.
@@ -79,7 +79,7 @@ pub fn found_with<E: From<Error>>(
     let mut keys: Vec<_> = plan.servers.iter().map(|_| new_key()).collect();
     keys.sort_by_key(SecretKey::public);
     let committee = Committee(keys.iter().map(SecretKey::public).collect());
-    peer_keys(&committee)?;
+    peer_keys(&committee).map_err(Error::Node)?;
 
     let draft = Draft::beside(dir)?;
     let tries = first_state(&draft, &plan, first_rows)?;

@@ -8,6 +8,7 @@ mod capacity;
 #[cfg(test)]
 mod cost_search;
 mod diagnosis;
+mod error;
 mod folder;
 mod genesis;
 mod http;
@@ -23,6 +24,7 @@ pub mod tls;
 mod usage;
 mod vote_record;
 
+pub use error::Error;
 pub use genesis::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;

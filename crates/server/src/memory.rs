@@ -8,7 +8,8 @@ use troth_database::MemoryBudget;
 use troth_trie::ReadBudget;
 
 use super::http::{CHEAP_PAGES, COLD_THREADS};
-use troth_node::{CacheBytes, Error, Limits, execution::give_back_at_once};
+use crate::Error;
+use troth_node::{CacheBytes, Limits, execution::give_back_at_once};
 
 /// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
 const DIVIDED_BYTES_MIN: u64 = 512_000_000;

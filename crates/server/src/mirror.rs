@@ -38,13 +38,13 @@ use super::{
     http, memory, ownership, run, tls,
     usage::Meter,
 };
-use crate::state_sync;
+use crate::{Error, state_sync};
 use folder::Settings;
 use follower::Follower;
 use puller::Puller;
 use spool::Spool;
 use troth_node::{
-    Error, Service, block::Chain, feed::Feed, mempool::Mempool, server::check_network, service::Inbox,
+    Error as NodeError, Service, block::Chain, feed::Feed, mempool::Mempool, server::check_network, service::Inbox,
     settings::millis, states::proof_cache::ProofCache,
 };
 use upstreams::Upstreams;
@@ -117,7 +117,7 @@ impl Mirror {
         if is_fetching {
             let fetch = async {
                 // A repair needs no recent header, and leaves the state at its old height.
-                if !matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) {
+                if !matches!(trouble, Some(Error::Node(NodeError::Store(StoreError::Damaged(_))))) {
                     let newest = upstreams.newest().await?;
                     let last = Height(newest.height.0.saturating_add(limits.blocks_kept.unwrap_or(u64::MAX)));
                     spool =
@@ -137,7 +137,7 @@ impl Mirror {
             return Ok(());
         };
         let (header, started) = header?;
-        database.header().map_or(Ok(()), |own| Error::unless_same_block(&own, header.block))?;
+        database.header().map_or(Ok(()), |own| NodeError::unless_same_block(&own, header.block))?;
         if header.state != saved.root() {
             return Err(Error::Foreign(header.height));
         }

@@ -13,8 +13,8 @@ use troth_model::Founding;
 use troth_trie::DiskStore;
 
 use super::folder::{DATA, LOG, STATE, cannot};
-use crate::state_sync;
-use troth_node::{Error, Limits, server::check_network};
+use crate::{Error, state_sync};
+use troth_node::{Error as NodeError, Limits, server::check_network};
 
 pub const LABEL: &str = "network-";
 
@@ -28,7 +28,7 @@ pub fn check(dir: &Path, founding: &Founding, limits: &Limits, is_fetching: bool
     if names.any(|name| name.starts_with(LABEL) && name != own)
         || state_sync::planned_network(dir).is_some_and(|network| network != founding.id())
     {
-        return Err(Error::OtherNetwork);
+        return Err(Error::Node(NodeError::OtherNetwork));
     }
     if is_fetching
         && dir.join(STATE).join(DiskStore::FILE_NAME).exists()

@@ -14,7 +14,8 @@ use commonware_utils::{NZU32, NZUsize};
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{address::Address, folder::Folder, machine::RealContext, sockets};
-use troth_node::{Error, Links, PeerKey, PerChannel, consensus, message_bytes_max, peer_keys};
+use crate::Error;
+use troth_node::{Links, PeerKey, PerChannel, consensus, message_bytes_max, peer_keys};
 
 /// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);

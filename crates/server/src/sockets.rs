@@ -2,7 +2,9 @@
 
 use std::{fs::File, io, num::NonZeroU32};
 
-use troth_node::{Error, Limits};
+use troth_node::Limits;
+
+use crate::Error;
 
 /// The table takes 8 bytes for each.
 const FILES_READY_MAX: u64 = 1 << 16;

@@ -38,11 +38,12 @@ use troth_model::{Founding, Hash, Header, Height};
 use troth_trie::DiskStore;
 
 use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
+use crate::Error;
 use plan::Plan;
 use repair::RepairError;
 use troth_node::{
-    Anchor, Error, Limits,
-    execution::{ExecutedBlocks, FinalBlock},
+    Anchor, Error as NodeError, Limits,
+    history::{ExecutedBlocks, FinalBlock},
 };
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
@@ -120,7 +121,7 @@ pub async fn fetch(
     attempts: &mut Attempts,
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
-    if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
+    if matches!(trouble, Some(Error::Node(NodeError::Store(StoreError::Damaged(_))))) && !work.exists() {
         match repair::repair(dir, peers, founding, limits.memory_budget()).await {
             Ok(()) => return Ok(()),
             Err(RepairError::NoHelp) => return try_own_data(),
@@ -137,7 +138,7 @@ pub async fn fetch(
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
             match check_built(&work, OwnHistory::new(&own, attempts), limits).await {
-                Err(fork @ Error::Fork { .. }) => return discard_work(dir).and(Err(fork)),
+                Err(fork @ Error::Node(NodeError::Fork { .. })) => return discard_work(dir).and(Err(fork)),
                 checked => checked?,
             }
             return install(dir, height, now.is_unreadable, began).await;
@@ -206,7 +207,7 @@ async fn prepare(
                     }
                 }
             };
-            if let Some(Error::DamagedLog(_)) = trouble {
+            if let Some(Error::Node(NodeError::DamagedLog(_))) = trouble {
                 volumes::set_log_aside(dir)?;
             }
             let plan = match found {
@@ -312,7 +313,8 @@ async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Resu
         return Ok(OwnState::default());
     }
     repair::wait_until_released(&folder).await;
-    let lacks_blocks = matches!(trouble, Some(Error::FarBehind(_) | Error::Mismatched(_)));
+    let lacks_blocks =
+        matches!(trouble, Some(Error::Node(NodeError::FarBehind(_)) | Error::Node(NodeError::Mismatched(_))));
     blocking(move || match DiskStore::open(&folder).and_then(|store| Database::open(Arc::new(store), budget)) {
         Ok((database, state)) => {
             // The same snapshot again would lack the same blocks.
@@ -341,7 +343,7 @@ async fn check_built(work: &Path, own: OwnHistory, limits: &Limits) -> Result<()
         own.blocks_for(state.height()).into_iter().try_for_each(|own| {
             let found = if state.height() == own.height { database.header() } else { state.past_header(own.height)? };
             let found = found.ok_or(Error::Failed("the snapshot is older than this server's state".into()))?;
-            Error::unless_same_hash(own, found.block)
+            Ok(NodeError::unless_same_hash(own, found.block)?)
         })
     })
     .await

@@ -19,8 +19,9 @@ use tokio_rustls::TlsAcceptor;
 use troth_client::tls_provider;
 
 use reload::CurrentCertificate;
-use troth_node::Error;
 use undecrypted::Undecrypted;
+
+use crate::Error;
 
 /// A client that starts a handshake and never finishes it holds its connection no longer than this.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);

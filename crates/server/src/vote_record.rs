@@ -37,9 +37,10 @@ use std::{
 use troth_model::{Network, SecretKey};
 
 use super::folder::{Claim, Folder, KEY, NETWORK, VOTED, cannot, parse};
+use crate::Error;
 use note::Note;
 use token::{SHARED_MEMORY, Token};
-use troth_node::{Error, Step, VoteRecord};
+use troth_node::{Step, VoteRecord};
 
 const RESTORED: &str = "restored";
 const LIARS: &str = "liars-";

@@ -52,7 +52,7 @@ pub enum AloneError {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
-    Server(#[from] troth_node::Error),
+    Server(#[from] troth_server::Error),
     #[error("the database did not take the workload's writes, so the figures mean nothing: {0}")]
     NotWritten(String),
     #[error("interrupted")]

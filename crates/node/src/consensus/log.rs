@@ -5,6 +5,8 @@ pub(crate) mod deliveries;
 pub(crate) mod fetch_timeout;
 pub(crate) mod finalizations;
 pub(crate) mod hedged_fetch;
+pub mod proposal_buffer;
+mod reply_budget;
 
 use commonware_codec::Encode;
 use commonware_consensus::{
@@ -29,12 +31,10 @@ use std::{num::NonZeroUsize, sync::Arc};
 use troth_model::{Height, Timestamp};
 
 use super::{
-    ConsensusContext, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, VIEWS_KEPT,
-    double_sign::vote_tracker::Finalization,
+    ConsensusContext, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES, Scheme,
+    VIEWS_KEPT, double_sign::vote_tracker::Finalization,
 };
-use crate::{
-    Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, relay::ProposalBuffer, settings::millis,
-};
+use crate::{Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, settings::millis};
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
@@ -101,7 +101,7 @@ impl Log {
             priority_requests: false,
             priority_responses: false,
         };
-        let (to_peers, from_peers) = crate::p2p::limit_replies(runtime.child("reply_budget"), missing);
+        let (to_peers, from_peers) = reply_budget::limit_replies(runtime.child("reply_budget"), missing);
         let clock = runtime.child("hedge").dilated(seat.dilation.clone());
         let (watch, hedge, from_peers) = hedge(clock, seat, proposed.clone(), from_peers);
         let hedging = hedge.run(mailbox.clone(), to_peers.clone());

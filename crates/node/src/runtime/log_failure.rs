@@ -16,22 +16,7 @@ use std::{
 };
 use tokio::sync::watch;
 
-use crate::Error;
-
-/// How a disk failed. None of these says that anything stored on it is damaged.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum DiskError {
-    #[error("it is full: {0}")]
-    Full(Arc<io::Error>),
-    /// The writes since the last sync may be lost, even if another sync succeeds.
-    #[error("a sync failed: {0}")]
-    Sync(Arc<io::Error>),
-    #[error("{0}")]
-    Io(Arc<io::Error>),
-    /// The engine's runtime has dropped the system's error.
-    #[error("{0}")]
-    Unexplained(EngineError),
-}
+use crate::{DiskError, Error};
 
 #[derive(Clone)]
 pub struct LogFailure {

@@ -24,12 +24,11 @@ use crate::{cpu_time, http, usage::Meter};
 use troth_node::{
     Head, Limits, Service, Timing,
     block::{Block, Chain, read_transactions},
-    certification::Watermark,
     feed::Feed,
     fixtures::{Waiting, whole_list},
     gossip::{Gossip, Unchecked},
     mempool::Mempool,
-    ordering::{BackPressure, Orderer},
+    ordering::{BackPressure, Orderer, Watermark},
     relay::{Assembly, Step, Stock},
     service::Inbox,
     states::proof_cache::ProofCache,

@@ -14,12 +14,13 @@ use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, Secr
 
 use super::{Addresses, Draft, build_state, parse_addresses, settings};
 use crate::{
+    Error,
     address::Address,
     folder,
     folder::{Folder, cannot},
     tls,
 };
-use troth_node::{Error, peer_keys};
+use troth_node::{Error as NodeError, peer_keys};
 
 /// No block is dated before the founding, so a founding in the future would hold the chain up until then.
 const AHEAD_MAX: Duration = Duration::from_secs(60);
@@ -105,7 +106,11 @@ impl Parties {
         key: SecretKey,
         first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<usize, E> {
-        let number = self.committee.0.binary_search(&key.public()).map_err(|_| Error::Outsider(key.public()))?;
+        let number = self
+            .committee
+            .0
+            .binary_search(&key.public())
+            .map_err(|_| Error::Node(NodeError::Outsider(key.public())))?;
         let draft = Draft::beside(dir)?;
         self.rebuild(network, &draft.network(), draft.temporary.path(), first_rows)?;
         let mut settings = settings(number, &self.peers, &self.https);

@@ -13,7 +13,9 @@ use std::{
 };
 use troth_model::{Committee, Founding, Hash, PublicKey, SecretKey, Signature, Timestamp, wire};
 
-use troth_node::Error;
+use troth_node::Error as NodeError;
+
+use crate::Error;
 
 const SCHEME: &str = "Validator ";
 /// Either way. A validator whose clock is further out is served as a stranger.
@@ -38,7 +40,11 @@ pub struct Validators {
 impl Validators {
     pub fn new(founding: &Founding, key: &SecretKey) -> Result<Self, Error> {
         let committee = founding.committee.clone();
-        let own = committee.0.iter().position(|&member| member == key.public()).ok_or(Error::Outsider(key.public()))?;
+        let own = committee
+            .0
+            .iter()
+            .position(|&member| member == key.public())
+            .ok_or(Error::Node(NodeError::Outsider(key.public())))?;
         let used = committee.0.iter().map(|_| Mutex::default()).collect();
         Ok(Self { network: founding.id(), committee, own: own as u16, key: key.clone(), used })
     }

@@ -14,12 +14,13 @@ use std::{fs, path::Path};
 use troth_model::{Network, ServerAddress};
 
 use crate::{
+    Error,
     address::Address,
     folder::{KEY, NETWORK, SETTINGS, STATE, bad_file, cannot, parse, write_network},
     genesis::copy_tree,
     tls,
 };
-use troth_node::{Error, Limits, Timing};
+use troth_node::{Limits, Timing};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -7,12 +7,14 @@ use troth_model::{Header, Timestamp};
 use troth_verify::CertifiedHeader;
 
 use troth_node::{
-    Error, Limits, Service, Timing,
+    Error as NodeError, Limits, Service, Timing,
     consensus::UNSAVED_BLOCKS_MAX,
     execution::{Replica, make_headroom},
     feed::Run,
     settings::millis,
 };
+
+use crate::Error;
 
 pub struct Follower {
     pub database: Database,
@@ -48,10 +50,10 @@ impl Follower {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
         while let Some(Run { blocks, last_header, newest }) = runs.blocking_recv() {
             for block in &blocks {
-                if let Err(fork) = Error::unless_same_block(last.header(), block.head().parent) {
+                if let Err(fork) = NodeError::unless_same_block(last.header(), block.head().parent) {
                     // What it has executed may be on no other disk. A checkpointer that has failed says why.
                     let _ = saves.send(());
-                    return Err(fork);
+                    return Err(fork.into());
                 }
                 let included = last.execute(block)?.included;
                 self.compare(last.header(), last_header.as_ref())?;
@@ -101,6 +103,6 @@ impl Follower {
     fn compare(&self, own: &Header, proven: Option<&Header>) -> Result<(), Error> {
         let Some(proven) = proven.filter(|proven| proven.height == own.height && *proven != own) else { return Ok(()) };
         self.service.states.stop_answering();
-        Err(Error::Diverged { height: own.height, own: own.hash(), certified: proven.hash() })
+        Err(Error::Node(NodeError::Diverged { height: own.height, own: own.hash(), certified: proven.hash() }))
     }
 }

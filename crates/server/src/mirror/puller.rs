@@ -20,7 +20,8 @@ use troth_client::{Call, Delivery, Fault};
 use troth_model::{Header, Height, Timestamp};
 
 use super::{Upstreams, race::Race};
-use troth_node::{Error, block::Chain, feed::Run};
+use crate::Error;
+use troth_node::{Error as NodeError, block::Chain, feed::Run};
 
 /// A little over the time between blocks.
 const PATIENCE: Duration = Duration::from_millis(350);
@@ -98,7 +99,7 @@ impl Puller {
                 Err(_) => {}
             }
             if self.overdue.iter().flatten().any(|(_, since)| since.elapsed() > self.stuck_max) {
-                return Err(Error::FarBehind(self.height));
+                return Err(Error::Node(NodeError::FarBehind(self.height)));
             }
             late_at = Instant::now() + PATIENCE;
             if is_arriving && !calls.is_empty() && Instant::now() < rival_at {

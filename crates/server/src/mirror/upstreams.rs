@@ -10,8 +10,7 @@ use std::{
 use troth_client::{LightClient, Limits, Servers};
 use troth_model::{Header, Height, Network, Timestamp};
 
-use crate::state_sync;
-use troth_node::Error;
+use crate::{Error, state_sync};
 
 #[derive(Clone)]
 pub struct Upstreams {

@@ -7,7 +7,8 @@ use troth_client::{Call, LightClient, Servers};
 use troth_model::{Founding, Height, wire};
 
 use super::part;
-use troth_node::{Anchor, Error};
+use crate::Error;
+use troth_node::Anchor;
 
 /// A header, and a signature for each of several hundred validators.
 const REPLY_BYTES_MAX: usize = 64 << 10;

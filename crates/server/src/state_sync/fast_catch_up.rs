@@ -20,8 +20,11 @@ use troth_model::{Founding, Height};
 use super::{
     Attempts, OwnHistory, Plan, check_built, drop_unfinished, install, own_state, plan::check_history, remove,
 };
-use crate::folder::{SHORTCUT, SNAPSHOT, cannot};
-use troth_node::{Error, Limits, Position, Service};
+use crate::{
+    Error,
+    folder::{SHORTCUT, SNAPSHOT, cannot},
+};
+use troth_node::{Error as NodeError, Limits, Position, Service};
 
 /// What each takes on two slow cores. A quicker machine is quicker at all three.
 const REPLAYED_BLOCK_US: u64 = 3000;
@@ -100,7 +103,7 @@ pub async fn take(
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
             install(dir, height, keeps_old, began).await
         }
-        Err(fork @ Error::Fork { .. }) => remove(&work).and(Err(fork)),
+        Err(fork @ Error::Node(NodeError::Fork { .. })) => remove(&work).and(Err(fork)),
         Err(failure) => {
             tracing::warn!("{failure}; replaying after all");
             remove(&work)

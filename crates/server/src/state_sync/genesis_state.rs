@@ -22,7 +22,8 @@ use troth_trie::DiskStore;
 use troth_verify::Piece;
 
 use super::{PeerSelector, Turn, anchor, plan::NEW_BLOCK_WAIT, remove, repair::may_follow};
-use troth_node::{Error, Limits};
+use crate::Error;
+use troth_node::Limits;
 
 /// How long a peer has for one page, at first and at most. It doubles whenever that peer runs out of time.
 const PAGE_WAITS: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(60));

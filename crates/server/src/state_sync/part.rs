@@ -23,10 +23,9 @@ use troth_model::{
 use troth_verify::{ScanResults, Verified};
 
 use super::{PeerSelector, frames::FrameFile};
-use crate::folder::cannot;
+use crate::{Error, folder::cannot};
 use edges::Extent;
 use scale::Scale;
-use troth_node::Error;
 
 /// A piece that an honest peer cuts nearly always holds far more rows than this.
 const PIECE_BYTES_MIN: usize = 64 << 10;

@@ -28,8 +28,8 @@ use super::{
     part::{self, Part, Sink, Sources},
     remove, sync,
 };
-use crate::folder::cannot;
-use troth_node::{Anchor, Error, Limits, execution::FinalBlock};
+use crate::{Error, folder::cannot};
+use troth_node::{Anchor, Error as NodeError, Limits, history::FinalBlock};
 
 /// How many parts are fetched at once, if memory allows. [`Sources`] chooses the peer for each piece.
 const PARTS_AT_ONCE: u64 = 8;
@@ -248,7 +248,9 @@ async fn check_block(light_client: &LightClient, own: FinalBlock) -> Result<(), 
     loop {
         // An old reply truly says that there is no such block yet, and a liar could replay one sooner than any peer answers.
         match light_client.reached_header(own.height).await.map(|accepted| accepted.value.into_inner()) {
-            Ok(proven) => return Error::unless_same_hash(own, proven.expect("the height has been reached").block),
+            Ok(proven) => {
+                return Ok(NodeError::unless_same_hash(own, proven.expect("the height has been reached").block)?);
+            }
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
             Err(error) => tracing::warn!(
                 "this server has executed block {}, for which peers have proven no header: {error}",

@@ -16,13 +16,14 @@ use troth_verify::Validators;
 
 use super::{exists, genesis_state, remove, sync, volumes};
 use crate::{
-    diagnosis, fit_to_memory,
+    Error, diagnosis, fit_to_memory,
     folder::{Claim, DATA, Folder, LOG, REBUILDING, STATE, cannot},
     genesis::{copy_tree, sync_tree},
     ownership,
 };
 use troth_node::{
-    Anchor, Error, Limits, block::Block, consensus::ConsensusContext, execution::Replica, server::check_network,
+    Anchor, Error as NodeError, Limits, block::Block, consensus::ConsensusContext, execution::Replica,
+    server::check_network,
 };
 
 type Archives = troth_node::consensus::Archives<engine::Context>;
@@ -108,7 +109,7 @@ fn rebuild(
     genesis.finish_as(&anchor.header, &anchor.finalization)?;
     fs::create_dir_all(&new_log).map_err(cannot("create", &new_log))?;
     if let Some(block) = block {
-        with_log(&new_log, seat, async |log| log.add(&block).await)?;
+        with_log(&new_log, seat, async |log| Ok(log.add(&block).await?))?;
     }
     Ok(Rebuilt { header: anchor.header, backup_height, is_proven })
 }
@@ -135,7 +136,7 @@ async fn last_anchor(
     while let Some(block) = log.block(replica.header().height.next()).await {
         match replica.execute(&block) {
             // A server that stopped at a fork may first have stored blocks of the other history after its own.
-            Err(Error::Mismatched(_)) => break,
+            Err(NodeError::Mismatched(_)) => break,
             executed => drop(executed?),
         }
         replica.finalize();

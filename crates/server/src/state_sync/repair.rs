@@ -30,8 +30,8 @@ use troth_trie::DiskStore;
 use troth_verify::Handover;
 
 use super::{blocking, part, plan};
-use crate::folder::STATE;
-use troth_node::Error;
+use crate::{Error, folder::STATE};
+use troth_node::Error as NodeError;
 
 /// A segment has a few hundred rows, and the query for it may find several times as many. A state sync is cheaper once
 /// there is a damaged segment for every so many rows.
@@ -134,7 +134,7 @@ impl RepairError {
     /// A failure of this machine, which a state sync would only meet again.
     pub fn into_fatal(self) -> Result<Self, Error> {
         match self {
-            Self::Other(Error::Store(StoreError::Damaged(_))) => Ok(self),
+            Self::Other(Error::Node(NodeError::Store(StoreError::Damaged(_)))) => Ok(self),
             Self::Other(failure) => Err(failure),
             _ => Ok(self),
         }

@@ -12,11 +12,11 @@ use troth_trie::DiskStore;
 
 use super::{exists, remove, sync};
 use crate::{
+    Error,
     folder::{DAMAGED_LOG, LOG, SNAPSHOT, STATE, cannot},
     genesis::{copy_tree, sync_tree},
     ownership::LABEL,
 };
-use troth_node::Error;
 
 /// Inside a log that cannot be renamed. For as long as this exists, the rest of the log counts as missing.
 const SETTING_ASIDE: &str = "setting-aside";

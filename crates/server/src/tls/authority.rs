@@ -12,8 +12,10 @@ use std::{
 };
 use troth_model::{Network, ServerAddress};
 
-use crate::folder::{NETWORK, SETTINGS, cannot, create, parse, write_network};
-use troth_node::Error;
+use crate::{
+    Error,
+    folder::{NETWORK, SETTINGS, cannot, create, parse, write_network},
+};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 3650;

@@ -15,8 +15,10 @@ use std::{
 use troth_client::tls_provider;
 use x509_cert::der::Decode;
 
-use crate::folder::{bad_file, parse};
-use troth_node::Error;
+use crate::{
+    Error,
+    folder::{bad_file, parse},
+};
 
 /// The `[tls]` table of `settings.toml`. Both files are PEM, and a relative path starts at the server's folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]

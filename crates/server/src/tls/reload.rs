@@ -15,8 +15,7 @@ use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
 use troth_client::ServerStatus;
 
 use super::files::{Certificate, Files};
-use crate::folder::bad_file;
-use troth_node::Error;
+use crate::{Error, folder::bad_file};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;

@@ -17,8 +17,8 @@ use troth_model::{
     Catalogue, Condition, Height, Network, Receipt, Reply, Request, SecretKey, SignedTransaction, Statement,
     Submission, Timestamp, Transaction, system,
 };
-use troth_node::Error;
-use troth_server::{Addresses, Plan, Status, found, run};
+use troth_node::Error as NodeError;
+use troth_server::{Addresses, Error, Plan, Status, found, run};
 use troth_verify::TrustAnchor;
 
 /// A network of one server and one member, with the server's ports held.
@@ -244,7 +244,7 @@ fn a_founding_that_fails_leaves_nothing_and_one_that_worked_is_never_overwritten
     assert!(matches!(found(&sound, Err(Error::Failed("a bad row".into()))), Err(Error::Failed(_))));
     assert!(matches!(found(&[("a:1", "a")], Ok(())), Err(Error::BadAddress(_))));
     assert!(matches!(found(&[("a:1", "a:1")], Ok(())), Err(Error::RepeatedAddress(_))));
-    assert!(matches!(found(&[], Ok(())), Err(Error::BadCommittee)));
+    assert!(matches!(found(&[], Ok(())), Err(Error::Node(NodeError::BadCommittee))));
     assert_eq!(entries(parent.path()), 0);
 
     assert_eq!(found(&sound, Ok(())).unwrap().servers[1].url, "http://b:2");

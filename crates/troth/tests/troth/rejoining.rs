@@ -107,7 +107,7 @@ fn from_an_empty_disk_whatever_keys_the_members_chose() {
         hostile_keys::add_public_keys_with_one_prefix(genesis, 70_000)?;
         deepest.iter().try_for_each(|key| hostile_keys::add_with_history(genesis, deep, key, &[]))?;
         (0..120_000).chain([i64::MIN, i64::MAX]).try_for_each(|id| genesis.insert(wide, [id.into()]))?;
-        Ok::<_, troth_node::Error>(())
+        Ok::<_, troth_server::Error>(())
     })
     .unwrap();
     site.up(&[]);

@@ -278,7 +278,7 @@ fn copies_of_new_folders_start_by_themselves_only_while_the_chain_has_not_begun(
     let servers = local::loopback(site.ports.first(), 4).unwrap();
     let plan =
         Plan { catalogue: troth_sql::Schema::new().finish(), members: 1, member_name: "charity".into(), servers };
-    troth_server::found(&site.path("net"), plan, |_| Ok::<_, troth_node::Error>(())).unwrap();
+    troth_server::found(&site.path("net"), plan, |_| Ok::<_, troth_server::Error>(())).unwrap();
     shell(&site, "mv net founded; cp -a founded net");
     (0..4).for_each(|server| site.serve(server));
     (0..4).for_each(|server| until_ready(&site, server));
@@ -297,7 +297,7 @@ fn nor_do_they_start_beside_a_doubtful_record_of_a_vote() {
     let servers = local::loopback(site.ports.first(), 4).unwrap();
     let plan =
         Plan { catalogue: troth_sql::Schema::new().finish(), members: 1, member_name: "charity".into(), servers };
-    troth_server::found(&site.path("net"), plan, |_| Ok::<_, troth_node::Error>(())).unwrap();
+    troth_server::found(&site.path("net"), plan, |_| Ok::<_, troth_server::Error>(())).unwrap();
     shell(&site, "mv net founded; cp -a founded net");
     (0..4).for_each(|server| site.serve(server));
     (0..4).for_each(|server| until_ready(&site, server));
@@ -323,11 +323,11 @@ fn copied_folders_that_build_their_own_genesis_start_while_one_is_absent() {
     let servers = local::loopback(site.ports.first(), 4).unwrap();
     let plan =
         Plan { catalogue: troth_sql::Schema::new().finish(), members: 0, member_name: "charity".into(), servers };
-    troth_server::found(&site.path("founded"), plan, |_| Ok::<_, troth_node::Error>(())).unwrap();
+    troth_server::found(&site.path("founded"), plan, |_| Ok::<_, troth_server::Error>(())).unwrap();
     shell(&site, "rm -r founded/server-*/data; cp -a founded net");
     for server in 1..4 {
         let folder = site.path(format!("net/server-{server}"));
-        troth_server::rebuild_genesis(&folder, &[], |_| Ok::<_, troth_node::Error>(())).unwrap();
+        troth_server::rebuild_genesis(&folder, &[], |_| Ok::<_, troth_server::Error>(())).unwrap();
         site.serve(server);
     }
     (1..4).for_each(|server| until_ready(&site, server));

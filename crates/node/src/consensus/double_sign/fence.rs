@@ -8,8 +8,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use troth_client::Restore;
 
-use super::vote_tracker::Step;
-use crate::{Context, Engine, Machine, Status, clock_check::ClockCheck};
+use crate::{Context, Engine, Machine, Status, Step, clock_check::ClockCheck};
 
 pub struct Fence<E, M> {
     runtime: Context<E, M>,

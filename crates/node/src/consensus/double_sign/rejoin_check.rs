@@ -36,11 +36,10 @@ use troth_client::Restore;
 use super::{
     seconding::WholePeers,
     takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
-    vote_record::VoteRecord,
-    vote_tracker::{Finalization, LastVotes, Signed, Step, Vote, VoteTracker},
+    vote_tracker::{Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
 use crate::{
-    Runtime,
+    Runtime, Step, VoteRecord,
     consensus::{ConsensusContext, EMPTY_VIEWS, Scheme, VIEWS_KEPT},
     settings::millis,
 };

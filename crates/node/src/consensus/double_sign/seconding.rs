@@ -24,10 +24,10 @@ use std::{collections::BTreeMap, future, sync::Arc, time::Duration};
 
 use super::{
     rejoin::Message,
-    vote_tracker::{Certificate, Nullify, Signed, Step, Vote, VoteTracker},
+    vote_tracker::{Certificate, Nullify, Signed, Vote, VoteTracker},
 };
 use crate::{
-    Context, Engine, Machine, PeerKey, Runtime,
+    Context, Engine, Machine, PeerKey, Runtime, Step,
     consensus::{ConsensusContext, Scheme},
 };
 

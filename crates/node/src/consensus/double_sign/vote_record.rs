@@ -11,20 +11,8 @@ use commonware_runtime::IoBufs;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::SystemTime};
 
-use super::vote_tracker::{Signed, Step, Vote};
-use crate::PeerKey;
-
-/// What a machine knows at its start of the votes that have left it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum VoteRecord {
-    /// It has sent no later vote than this.
-    Last(Step),
-    /// It has no record. Its folder is a copy of one that had never run, or the record is lost.
-    #[default]
-    Missing,
-    /// Its record may be an old one.
-    Doubtful,
-}
+use super::vote_tracker::{Signed, Vote};
+use crate::{PeerKey, Step, VoteRecord};
 
 /// The engine's channel for votes, which lets none out before it is recorded.
 ///

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::Notify;
 
 use crate::{
-    Error, Runtime,
+    Error, Runtime, Step,
     consensus::{LARGE_BUFFER_BYTES, SMALL_BUFFER_BYTES, Scheme, VIEWS_KEPT},
 };
 
@@ -34,14 +34,6 @@ struct Seen {
     finalized: Option<Finalization>,
     signed_by: BTreeMap<Participant, Certificate>,
     voted_by: BTreeMap<Participant, Vote>,
-}
-
-/// Where a signature comes among one server's. A disk can be from between the two votes of one round.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Step {
-    pub view: u64,
-    /// A vote to finalise the round's block, or to give the round up.
-    pub is_second: bool,
 }
 
 pub trait Signed: Clone {

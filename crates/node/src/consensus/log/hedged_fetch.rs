@@ -31,11 +31,11 @@ use super::Mailbox;
 use crate::{
     PeerKey,
     block::Block,
+    consensus::ProposalBuffer,
     consensus::{
         ConsensusContext, Scheme,
         double_sign::vote_tracker::{Certificate, Signed},
     },
-    relay::ProposalBuffer,
     settings::millis,
 };
 

@@ -1,0 +1,88 @@
+//! Why a network could not be founded, or a server could not start or had to stop.
+
+use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
+use troth_database::StateBuilderError;
+use troth_model::{Height, PublicKey};
+use troth_trie::StoreError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Node(#[from] troth_node::Error),
+    #[error("cannot {action} {}: {cause}", path.display())]
+    File { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{}: {problem}", path.display())]
+    BadFile { path: PathBuf, problem: String },
+    #[error("`{0}` is not an address; write HOST:PORT, such as 10.0.0.7:7000 or db.example.org:7000")]
+    BadAddress(String),
+    #[error("the address {0} is given twice; each server needs two ports of its own")]
+    RepeatedAddress(String),
+    #[error("{0} is not a sound public key; give the one that `troth key show` prints")]
+    WeakKey(PublicKey),
+    #[error("the key {0} is given twice; each server and each member needs a key of its own")]
+    RepeatedKey(PublicKey),
+    #[error("this network.json is not the founding that was agreed on: it differs in {0}. Do not use it")]
+    NotAgreed(&'static str),
+    #[error("{} is not empty; name a new folder for a new network", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("{} exists; the genesis state is built only in a folder without data", .0.display())]
+    HasData(PathBuf),
+    #[error("{} exists; move it away first, with the rest of the state and the log, and keep them until the chain has gone on", .0.display())]
+    DataInTheWay(PathBuf),
+    #[error(
+        "the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state"
+    )]
+    NoBlockForState(Height),
+    #[error("these rows and members' keys do not make this network's genesis state; give those that it began with")]
+    OtherGenesis,
+    #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]
+    AlreadyRunning(PathBuf),
+    #[error("this server's data is lost or damaged, and its network.json lists no peer to fetch a state from")]
+    NoPeers,
+    #[error("replaying the blocks that this server lacks would take about {} s, and a snapshot less", .0.as_secs())]
+    LongReplay(Duration),
+    #[error("peers supply the snapshot too slowly")]
+    SlowSnapshot,
+    #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]
+    Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("cannot listen on {address}: {cause}; free the port, or change --listen")]
+    MirrorListen { address: SocketAddr, cause: io::Error },
+    #[error("{} is a voter's folder; give the mirror one of its own", .0.display())]
+    VotersFolder(PathBuf),
+    #[error(transparent)]
+    Upstreams(#[from] troth_client::SetupError),
+    #[error("the state here is not this network's at height {0}")]
+    Foreign(Height),
+    #[error("this network bears at most {0} servers that lie, so give no more than that")]
+    TooManyLiars(usize),
+    #[error(
+        "a server needs at least {} MB of memory, and this one has {} MB; raise its limit",
+        needed_bytes / 1_000_000,
+        available_bytes / 1_000_000
+    )]
+    TooLittleMemory { needed_bytes: u64, available_bytes: u64 },
+    #[error("a server needs at least {needed} open files, and this one may have {available}; raise its hard limit")]
+    TooFewFiles { needed: u64, available: u64 },
+    #[error("the system refused threads or signals: {0}")]
+    System(io::Error),
+    #[error("the first state cannot be built: {0}")]
+    Genesis(#[from] StateBuilderError),
+    #[error("the server stopped because a part of it failed: {0}")]
+    Failed(String),
+}
+
+impl Error {
+    /// Whether the trouble lies in this server's data alone, which its peers can replace.
+    pub(crate) fn calls_for_snapshot(&self) -> bool {
+        match self {
+            Self::Node(error) => error.calls_for_snapshot(),
+            _ => matches!(self, Self::Foreign(_) | Self::LongReplay(_)),
+        }
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        Self::Node(error.into())
+    }
+}
