@@ -69,7 +69,8 @@ async function ask(given: { network: string; storage?: "memoryStorage" | "indexe
     const pieces = [new Uint8Array(await response.arrayBuffer())];
     away = performance.now() - left;
     const read = async () => ({ done: pieces.length === 0, value: pieces.pop() });
-    return { status: response.status, body: { getReader: () => ({ read }) } } as unknown as Response;
+    const { status, headers } = response;
+    return { status, headers, body: { getReader: () => ({ read }) } } as unknown as Response;
   };
   const phone = await troth.connect(given.network, given.storage && { storage: troth[given.storage](), fetch: timed });
   const took = [];

@@ -3,6 +3,8 @@
 //! Only tests call `Core.verdict`, so it is cut out of what phones download, and the module that still has it is written
 //! to UNCUT.wasm. The cut comes after linking, so the two share the very same code for all else.
 
+mod copies;
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, module, dir, uncut] = &Vec::from_iter(std::env::args())[..] else {
         return Err("usage: troth-glue MODULE.wasm DIR UNCUT.wasm".into());
@@ -10,6 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut glue = wasm_bindgen_cli_support::Bindgen::new();
     glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(true);
     let mut output = glue.remove_name_section(true).remove_producers_section(true).generate_output()?;
+    copies::share_short_copies(output.wasm_mut())?;
     // These names end in a hash, which does not compress and is downloaded twice. A number does as well.
     let hashed = output.wasm_mut().imports.iter_mut().filter(|import| import.name.starts_with("__wbg_"));
     let renamed = Vec::from_iter(hashed.enumerate().map(|(n, import)| {
