@@ -7,7 +7,7 @@ import { Icon } from "./parts/icon";
 import { Notices } from "./parts/notices";
 import { Page } from "./parts/page";
 import { href, type Route, route } from "./route";
-import { isPending } from "./staff/outbox";
+import { isPending, isRefused } from "./staff/outbox";
 import { kept } from "./staff/store";
 import { hasFailedToStart, invitationIn, trusted } from "./trust";
 import { Authorise } from "./views/authorise";
@@ -15,8 +15,8 @@ import { Charities, Charity, Funds } from "./views/browse";
 import { FundView } from "./views/fund";
 import { Gifts } from "./views/gifts";
 import { EntryHistory, FundHistory } from "./views/history";
+import { LazyStaffView } from "./views/lazy-staff";
 import { Invited, NetworkView, Welcome } from "./views/network";
-import { StaffView } from "./views/staff";
 import { trouble } from "./words";
 
 /** `problem` is why the app could not start with a network. */
@@ -74,7 +74,7 @@ function pick({ path, query }: Route) {
   if (name === "") return <Funds />;
   if (name === "charities") return <Charities />;
   if (name === "gifts") return <Gifts />;
-  if (name === "staff") return <StaffView />;
+  if (name === "staff") return <LazyStaffView />;
   if (name === "network") return <NetworkView />;
   // Both go into a command that the charity runs, so they may be nothing but hex digits.
   const proof = query.get("proof") ?? "";
@@ -105,7 +105,6 @@ function Boundary({ children }: { children: ComponentChildren }) {
 }
 
 function Tabs({ path }: { path: string }) {
-  const pending = useCell(kept)?.slips.filter(isPending).length;
   const current =
     { gifts: "gifts", staff: "staff", authorise: "staff", network: "network" }[path.split("/")[1] ?? ""] ?? "";
   const tabs = [
@@ -120,14 +119,23 @@ function Tabs({ path }: { path: string }) {
         <a key={name} href={`#/${name}`} aria-current={name === current && "page"}>
           <Icon name={icon} />
           {label}
-          {name === "staff" && !!pending && (
-            <span class="badge">
-              {pending}
-              <span class="unseen"> pending</span>
-            </span>
-          )}
+          {name === "staff" && <UnsavedBadge />}
         </a>
       ))}
     </nav>
+  );
+}
+
+/** Counts the entries that are not in the ledger, so that it disappears only when all are saved or dismissed. */
+function UnsavedBadge() {
+  const slips = useCell(kept)?.slips ?? [];
+  const refused = slips.filter(isRefused).length;
+  const unsaved = refused + slips.filter(isPending).length;
+  if (!unsaved) return null;
+  return (
+    <span class={refused ? "badge bad" : "badge"}>
+      {unsaved}
+      <span class="unseen">{refused ? " not saved" : " pending"}</span>
+    </span>
   );
 }

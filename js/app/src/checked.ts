@@ -5,6 +5,7 @@ import { type Sql, sql, type Warrant } from "troth";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
 import { rememberServer } from "./head-start";
+import { noteLedgerTime } from "./ledger-time";
 import { witness } from "./lies";
 import { trusted } from "./trust";
 
@@ -40,6 +41,7 @@ export const firstAnswer = new Promise<void>((resolve) => (answered = resolve));
 
 // Counted in ticks, so that a sleep does not count.
 let idleS = 0;
+export const isIdle = () => idleS >= IDLE_S;
 setInterval(() => idleS++, 1000);
 for (const event of ["pointerdown", "keydown", "scroll", "visibilitychange", "hashchange"]) {
   addEventListener(event, () => (idleS = 0), { passive: true });
@@ -88,7 +90,7 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
       }
     }
     if (!document.hidden) check();
-    const timer = setInterval(() => elapsedMs() >= dueMs && idleS < IDLE_S && check(), 1000);
+    const timer = setInterval(() => elapsedMs() >= dueMs && !isIdle() && check(), 1000);
     return () => {
       stop.abort();
       clearInterval(timer);
@@ -106,6 +108,7 @@ function atOneHeight(warrants: Warrant[], signal: AbortSignal): Ask {
     const answer = await witness(trusted.phone.query<Row>(statement(asOf), { signal }));
     if (answer.warrant.asOf !== (height ?? answer.warrant.asOf)) throw new Error("this view's parts are of two blocks");
     warrants.push(answer.warrant);
+    if (height === undefined) noteLedgerTime(answer.warrant.time);
     rememberServer(trusted.phone.servers[answer.warrant.server]);
     return answer;
   }

@@ -2,9 +2,10 @@
 
 import { type Sql, sql } from "troth";
 import { decimal, money, parseMoney } from "./money";
-import { day, iso } from "./words";
+import { DAY_MS, day, iso } from "./words";
 
-const DAY_MS = 86_400_000;
+/** Anyone can write a link, so too little of it is quoted to pass for a statement of the ledger's. */
+const QUOTED_CHARACTERS_MAX = 16;
 export const FIELDS = ["kind", "over", "upto", "since", "until", "order"] as const;
 
 export interface Filter {
@@ -19,7 +20,7 @@ export interface Filter {
 }
 
 /** A field that cannot be read is an error. To drop it would answer another question than the link asked. */
-export function parseFilter(query: URLSearchParams): Filter | Error {
+export function parseFilter(query: URLSearchParams, hasPayments: boolean): Filter | Error {
   const parsers = {
     kind: (text: string) => ["donation", "payment"].find((kind) => kind === text),
     over: parseMoney,
@@ -34,9 +35,21 @@ export function parseFilter(query: URLSearchParams): Filter | Error {
     if (!text) continue;
     filter[field] = parsers[field](text);
     const hint = parsers[field] === parseMoney ? " Write an amount like 1,250.50." : "";
-    if (filter[field] === undefined) return new Error(`The filter “${text}” cannot be read.${hint}`);
+    const quoted = text.length > QUOTED_CHARACTERS_MAX ? `${text.slice(0, QUOTED_CHARACTERS_MAX)}…` : text;
+    if (filter[field] === undefined) return new Error(`The filter “${quoted}” cannot be read.${hint}`);
   }
-  return filter;
+  return contradictionIn(filter, hasPayments) ?? filter;
+}
+
+/** No entry could pass such a filter, so a proof that none does would say nothing about the ledger. */
+function contradictionIn({ kind, over, upto, since, until }: Filter, hasPayments: boolean): Error | undefined {
+  if (since && until && since > until) {
+    return new Error(`The first day, ${day(since)}, is after the last day, ${day(until)}.`);
+  }
+  if (over !== undefined && upto !== undefined && over >= upto) {
+    return new Error(`No amount can be both more than ${money(over)} and up to ${money(upto)}.`);
+  }
+  if (kind === "payment" && !hasPayments) return new Error("The filter asks for payments, but a gift is never one.");
 }
 
 /** In the years 1 to 9998, so that SQL takes the whole of the day. */

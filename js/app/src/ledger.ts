@@ -52,6 +52,7 @@ export const fundName = ({ id, name }: Pick<Fund, "id" | "name">) => name.trim()
 export const effect = (kind: Kind, amount: bigint) => (kind === "payment" ? -amount : amount);
 export const sumOf = (totals: Total[], kind: Kind) =>
   totals.reduce((all, total) => all + (total.kind === kind ? total.sum : 0n), 0n);
+export const countOf = (totals: Total[]) => totals.reduce((all, total) => all + total.count, 0n);
 export const balanceOf = (totals: Total[]) => sumOf(totals, "donation") - sumOf(totals, "payment");
 
 export const ofFund = (fund: bigint) => sql`fund = ${fund}`;
@@ -84,6 +85,8 @@ const TOTAL = sql`kind, count(*) AS count, sum(amount) AS sum`;
 export const totals = (ask: Ask, where: Sql) =>
   ask<Total>((asOf) => sql`SELECT ${TOTAL} FROM entries ${asOf} WHERE ${where} GROUP BY kind`);
 
+export const reversals = (ask: Ask, where: Sql) => totals(ask, sql`${where} AND amount < 0`);
+
 export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
   ids.length
     ? ask<Total & { fund: bigint }>(
@@ -107,6 +110,9 @@ export const everyEntry = (where: Sql, order: Sql, asOf = sql``) =>
 
 export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
   ask<Entry>((asOf) => sql`${everyEntry(where, order, asOf)} LIMIT ${limit}`);
+
+export const entriesNumbered = async (ask: Ask, ids: bigint[]) =>
+  ids.length ? ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${sql.list(ids)})`) : [];
 
 /** Newest first. `table` is `entries` or `funds`. */
 export const everyVersion = (table: Sql, id: bigint) => sql`

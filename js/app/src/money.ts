@@ -19,10 +19,12 @@ export function grouped(number: string | bigint): string {
   return String(number).replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","));
 }
 
-/** Reads `1,250.50` or `1250,50`. A comma before three digits groups thousands, since no amount has three decimals. */
+/** Reads `1,250.50`, `1 250,50` or `.50`. A comma before three digits groups thousands, since no amount has three decimals. */
 export function parseMoney(text: string): bigint | undefined {
-  const parts = /^(\d{1,20}|[1-9]\d{0,2}(?:,\d{3}){1,6})(?:[.,](\d{1,2}))?$/.exec(text.trim());
-  return parts ? parseNumber(parts[1]?.replaceAll(",", "") + (parts[2] ?? "").padEnd(2, "0")) : undefined;
+  const parts = /^(\d{1,20}|[1-9]\d{0,2}(?:(?:,\d{3}){1,6}|(?:\s\d{3}){1,6})|(?=[.,]))(?:[.,](\d{1,2}))?$/.exec(
+    text.trim(),
+  );
+  return parts ? parseNumber(parts[1]?.replace(/\D/g, "") + (parts[2] ?? "").padEnd(2, "0")) : undefined;
 }
 
 /** A whole number that fits in a BIGINT. */

@@ -105,8 +105,11 @@ export function invitationIn({ query }: Route, app = location.href): Invitation 
   return id ? { id, from: query.get("from") || new URL("network.json", app).href } : undefined;
 }
 
+export const isWhole = ({ id }: Invitation) => /^[0-9a-f]{64}$/.test(id);
+
 /** Anyone can write a link with the true id and their own servers, so the file beside the app comes first. */
 export async function fromInvitation({ id, from }: Invitation): Promise<Network> {
+  if (!isWhole({ id, from })) throw new Error("the link has been cut short or altered. Ask for it again");
   const own = await beside();
   if (own?.phone.network === id) return own;
   const network = await open(await download(from), from);

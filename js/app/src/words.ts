@@ -3,6 +3,8 @@
 import { TrothError } from "troth";
 import { grouped } from "./money";
 
+export const DAY_MS = 86_400_000;
+
 const MONTHS = "January February March April May June July August September October November December".split(" ");
 
 /** Months are numbered from January of the year 0. */
@@ -13,7 +15,8 @@ export const monthAndYear = (month: number) => `${monthName(month)} ${Math.floor
 /** `2026-03-14T09:30:00Z`. A writer may choose a time that no Date can hold. */
 export const iso = (date: Date) => (Number.isNaN(+date) ? "" : date.toISOString().replace(".000", ""));
 export const day = (date: Date) => (iso(date) ? `${date.getUTCDate()} ${monthAndYear(monthOf(date))}` : "No real date");
-export const moment = (date: Date) => `${day(date)}, ${/T(\d\d:\d\d)/.exec(iso(date))?.[1] ?? "?"} UTC`;
+/** To the second, so that a query `AS OF` the time of a write holds that write. */
+export const moment = (date: Date) => `${day(date)}, ${/T(\d\d:\d\d:\d\d)/.exec(iso(date))?.[1] ?? "?"} UTC`;
 
 export function count(number: number | bigint, one: string, many = `${one}s`): string {
   return `${grouped(String(number))} ${Number(number) === 1 ? one : many}`;

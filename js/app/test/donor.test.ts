@@ -32,7 +32,7 @@ test("a donor browses to a fund, and asks for its payments over 1,000 last March
   await expect(page.locator(".balance")).toContainText(balance);
   await look(page, "fund");
   await stamp(page).locator("summary").click();
-  await expect(stamp(page)).toContainText(/\d{4}, \d\d:\d\d UTC.*signed by 3 servers/);
+  await expect(stamp(page)).toContainText(/\d{4}, \d\d:\d\d:\d\d UTC.*signed by 3 servers/);
   await look(page, "grounds");
   await stamp(page).locator("summary").click();
 

@@ -4,6 +4,9 @@ import { money, parseMoney } from "../src/money";
 test("an amount is read as people write it, or not at all", () => {
   const read = {
     "0.07": 7n,
+    ".50": 50n,
+    "1 250": 125_000n,
+    "1\u202f250,5": 125_050n,
     "12": 1200n,
     "12.5": 1250n,
     "12,5": 1250n,
@@ -11,7 +14,20 @@ test("an amount is read as people write it, or not at all", () => {
     " 1,250,000.50 ": 125_000_050n,
   };
   for (const [text, cents] of Object.entries(read)) expect(parseMoney(text), text).toBe(cents);
-  for (const text of ["", "-1", "1.250", "0,250", "1,25,0", "1e3", "0x10", "1.250,50", "92233720368547758.08"]) {
+  for (const text of [
+    "",
+    "-1",
+    ".",
+    "12 50",
+    "1 250,500",
+    "1.250",
+    "0,250",
+    "1,25,0",
+    "1e3",
+    "0x10",
+    "1.250,50",
+    "92233720368547758.08",
+  ]) {
     expect(parseMoney(text), text).toBeUndefined();
   }
   expect([0n, -5n, 2n ** 63n - 1n].map(money)).toEqual(["0.00", "−0.05", "92,233,720,368,547,758.07"]);

@@ -3,12 +3,19 @@
 export const HOSTILE = `=1+1,"<img src=x onerror=alert(1)><b id="injected">\u202e${"W".repeat(300)}`;
 export const LONG_NAME = `✓ Checked on this phone 2 seconds ago ${"Balance 1,000,000.00 ".repeat(40)}`;
 
-/** Each test that writes has a charity of its own, from 10 up, with one fund of that number. */
+const appeal = (id: number, charity = id) => ({ id, charity, name: `Appeal ${id}` });
+
+/**
+ * Each test that writes has an appeal of its own, whose charity has the same number. A cluster has only 40 charities,
+ * so charity 39 also owns the funds after 39. Tests that never get an entry saved share charity 37.
+ */
 export const funds = [
   { id: 1, charity: 1, name: "Clean Water" },
   { id: 2, charity: 1, name: "<i id=injected>Winter</i> Shelter" },
+  ...[3, 4, 5, 6].map((id) => appeal(id)),
   { id: 7, charity: 7, name: "Flood Relief" },
-  ...Array.from({ length: 30 }, (_, n) => ({ id: 10 + n, charity: 10 + n, name: `Appeal ${10 + n}` })),
+  ...Array.from({ length: 32 }, (_, n) => appeal(8 + n)),
+  ...[50, 51, 52, 53, 54, 55].map((id) => appeal(id, 39)),
 ];
 
 const MEMOS = ["Tents for a camp", "Fuel", "Rice for the hill villages", "Water pumps", "Wages", "Freight, à Maputo"];

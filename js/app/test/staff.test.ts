@@ -1,37 +1,7 @@
-import { expect, type Page } from "@playwright/test";
+import { expect } from "@playwright/test";
+import { enrol, makeKey, receipts, record, recorded, slip } from "./desk";
 import { fillStorage, installed, look, network, press, site, sql, test } from "./phone";
 import { LONG_NAME } from "./sample";
-
-const slip = (page: Page, memo: string) => page.locator(".slips li", { hasText: memo });
-const recorded = (charity: number) =>
-  sql(`SELECT kind, amount, memo FROM entries WHERE fund = ${charity} AND id > 10000 ORDER BY memo`);
-/** A second transaction would only be rejected for the row's id, so the rows alone would not show it. */
-const receipts = (key: string) => sql(`SELECT ending FROM troth_receipts WHERE key = '\\x${key}'`);
-
-async function makeKey(page: Page, charity: number) {
-  await page.getByLabel("Your charity's number").fill(`${charity}`);
-  await press(page, /Make a (new )?key/);
-  const link = await page.getByRole("textbox", { name: "Link" }).inputValue();
-  const [, key = "", proof = ""] = /authorise\/(\w+).*proof=(\w+)/.exec(link) ?? [];
-  return { link, key, grant: `GRANT KEY '${key}' TO 'Ana' WITH PROOF '${proof}'` };
-}
-
-async function enrol(page: Page, charity: number) {
-  await page.goto(`${site}/app/#/staff`);
-  const { key, grant } = await makeKey(page, charity);
-  await sql(grant, charity);
-  await expect(page.getByText(`This phone writes for charity ${charity}`)).toBeVisible();
-  return key;
-}
-
-async function record(page: Page, kind: string, amount: string, memo: string) {
-  await press(page, `Record a ${kind}`);
-  await page.getByLabel("Amount").fill(amount);
-  await page.getByLabel("Memo").fill(memo);
-  await press(page, "Review");
-  await press(page, "Record it");
-  await expect(slip(page, memo)).toBeVisible();
-}
 
 // These two wait out a transaction's life of 60 s, so they are one test.
 test("what expires unseen is signed anew, once, unless its key has been revoked", async ({

@@ -41,6 +41,7 @@ export function Chart({ totals, now, view }: { totals: (Total & { month: Date })
           type="button"
           class="bare"
           aria-label="Earlier months"
+          data-repeats
           aria-disabled={earlier === undefined}
           onClick={() => setLast(earlier ?? last)}
         >
@@ -50,6 +51,7 @@ export function Chart({ totals, now, view }: { totals: (Total & { month: Date })
           type="button"
           class="bare"
           aria-label="Later months"
+          data-repeats
           aria-disabled={later === undefined}
           onClick={() => setLast(used.findLast((month) => month < (later ?? first) + MONTHS))}
         >

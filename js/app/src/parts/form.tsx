@@ -1,8 +1,7 @@
 import type { ComponentChildren, ComponentProps } from "preact";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Draft, Fields } from "../draft";
 import { trouble } from "../words";
-
-export type Fields = Record<string, string>;
 
 /** Runs what a person asked for. `problem` is an element that says why it failed. */
 export function useAction() {
@@ -24,23 +23,52 @@ export function useAction() {
   return { run, busy: !!state.busy, problem, forget: () => setState({}) };
 }
 
-/** What `onSubmit` throws is shown under the fields. */
-export function Form(props: { class?: string; onSubmit(fields: Fields): unknown; children: ComponentChildren }) {
+interface FormProps {
+  class?: string;
+  /** Holds what is typed until it has been submitted, and fills the fields when the form comes back. */
+  draft: Draft;
+  /** Leaves it to the caller to clear the draft, where submitting is not the last step. */
+  keepsDraft?: boolean;
+  /** What it throws is shown under the fields. */
+  onSubmit(fields: Fields): unknown;
+  children: ComponentChildren;
+}
+
+export function Form({ draft, keepsDraft, onSubmit, ...props }: FormProps) {
   const { run, problem, forget } = useAction();
+  const form = useRef<HTMLFormElement>(null);
+  useLayoutEffect(() => {
+    for (const [name, value] of Object.entries(draft.value ?? {})) {
+      const field = form.current?.elements.namedItem(name);
+      if (field && "value" in field) field.value = value;
+    }
+  }, [draft]);
+
+  async function submit(fields: Fields) {
+    await onSubmit(fields);
+    if (!keepsDraft) draft.set(undefined);
+  }
   return (
     <form
+      ref={form}
       class={props.class}
-      onInput={() => problem && forget()}
+      onInput={(event) => {
+        draft.set(fieldsOf(event.currentTarget));
+        if (problem) forget();
+      }}
       onSubmit={(event) => {
         event.preventDefault();
-        const fields = [...new FormData(event.currentTarget)].map(([name, value]) => [name, String(value).trim()]);
-        run(() => props.onSubmit(Object.fromEntries(fields)));
+        run(() => submit(fieldsOf(event.currentTarget)));
       }}
     >
       {props.children}
       {problem}
     </form>
   );
+}
+
+function fieldsOf(form: HTMLFormElement): Fields {
+  return Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
 }
 
 export function Field({ label, ...input }: { label: string } & ComponentProps<"input">) {

@@ -2,15 +2,19 @@ import { useCell } from "../cell";
 import { fork, lies } from "../lies";
 import { href, parseRoute, route } from "../route";
 import { download } from "../save";
+import { isRefused } from "../staff/outbox";
+import { kept } from "../staff/store";
 import { moved, successor, trusted } from "../trust";
+import { count } from "../words";
 import { Icon } from "./icon";
 
 export function Notices() {
   const [caught, evidence, next] = [useCell(lies), useCell(fork)?.evidence, useCell(successor)];
   const [hasMoved, { path }] = [useCell(moved), useCell(route)];
+  const refused = useCell(kept)?.slips.filter(isRefused).length ?? 0;
   return (
     <>
-      <div role="alert" class="lies">
+      <div role="alert" class="alerts">
         {evidence && (
           <div class="notice bad">
             <Icon name="warning" />
@@ -49,6 +53,15 @@ export function Notices() {
             </button>
           </div>
         ))}
+        {refused > 0 && (
+          <div class="notice bad">
+            <Icon name="warning" />
+            <div>
+              <b>{count(refused, "entry was", "entries were")} not saved.</b>
+              <p>{path === "/staff" ? "The list below says why." : <a href="#/staff">See why</a>}</p>
+            </div>
+          </div>
+        )}
       </div>
       {hasMoved && path !== "/network" && (
         <p class="notice">

@@ -1,16 +1,16 @@
 import { useState } from "preact/hooks";
 import { Cell, useCell } from "../cell";
+import { type Draft, draftOf } from "../draft";
 import { parseDay } from "../filter";
-import { type Entry, fundName, type Kind } from "../ledger";
-import { money, parseMoney, parseNumber } from "../money";
+import type { Entry, Kind } from "../ledger";
+import { PARTY } from "../staff/entry";
 import { send } from "../staff/outbox";
-import { addSlip, type Staff } from "../staff/store";
-import { day, iso, trouble } from "../words";
-import { Field, type Fields, Form } from "./form";
-import { FundLabel } from "./fund-label";
-import { Sheet } from "./sheet";
+import { addSlip, kept, type Staff } from "../staff/store";
+import { trusted } from "../trust";
+import { day, trouble } from "../words";
+import { EntrySheet } from "./entry-sheet";
 
-const MEMO_MAX = 200;
+const KINDS = ["donation", "payment"] as const;
 
 /**
  * Storing an entry can take seconds, and no other may be begun meanwhile: it would be the same payment with a new id.
@@ -18,59 +18,32 @@ const MEMO_MAX = 200;
  */
 const recording = new Cell<{ busy?: boolean; error?: unknown }>({});
 
-/** A row is public and permanent, so it is read back before it is recorded. */
-export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
-  const [[kind, setKind], [entry, setEntry], { busy, error }] = [
-    useState<Kind>(),
-    useState<Entry>(),
-    useCell(recording),
-  ];
-  if (!funds.length) return <p class="card empty">This charity has no fund to record anything in.</p>;
-  const party = kind === "donation" ? "Donor" : "Payee";
-  const today = iso(new Date()).slice(0, 10);
+/** Begins and records entries. It stays on the page while the phone may not write, so that no typed text is lost. */
+export function Recorder({ staff }: { staff: Staff }) {
+  const [kind, setKind] = useState<Kind>();
+  const { busy, error } = useCell(recording);
+  const isAuthorised = staff.grant?.revoked === false;
+  const canRecord = isAuthorised && staff.funds.length > 0;
 
-  function review(fields: Fields) {
-    const fund = funds.find(({ id }) => `${id}` === fields.fund);
-    const [amount, number, date] = [
-      parseMoney(fields.amount ?? ""),
-      parseNumber(fields.party || "0"),
-      parseDay(fields.date ?? ""),
-    ];
-    if (!amount) throw new Error("write an amount above zero, like 1,250.50");
-    if (number === undefined) throw new Error(`a ${party.toLowerCase()} number is a whole number`);
-    if (!date) throw new Error("choose a date in the years 1 to 9998");
-    if (!kind || !fund) throw new Error("choose a fund");
-    const at = fields.date === today ? new Date(Math.floor(Date.now() / 1000) * 1000) : date;
-    setEntry({
-      id: newId(fund.charity),
-      charity: fund.charity,
-      fund: fund.id,
-      kind,
-      amount,
-      at,
-      party: number,
-      memo: fields.memo ?? "",
-    });
-  }
-  function close() {
-    setKind(undefined);
-    setEntry(undefined);
-  }
   async function record(entry: Entry) {
     if (recording.value.busy) return;
     recording.set({ busy: true });
+    const draft = entryDraft(entry.kind);
+    draft.set({ ...draft.value, row: `${entry.id}` });
     try {
-      await addSlip(key, entry);
+      await addSlip(staff.key, entry);
     } catch (error) {
       return recording.set({ error });
     }
-    close();
+    draft.set(undefined);
+    setKind(undefined);
     recording.set({});
     send();
   }
   function begin(kind: Kind) {
     if (recording.value.busy) return;
     recording.set({});
+    if (!isUnfinished(entryDraft(kind))) entryDraft(kind).set(undefined);
     setKind(kind);
   }
   const problem = !!error && (
@@ -79,82 +52,71 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
     </p>
   );
 
-  const fund = funds.find(({ id }) => id === entry?.fund);
   return (
-    <div class="buttons">
-      <button type="button" class="primary" disabled={busy} onClick={() => begin("donation")}>
-        Record a donation
-      </button>
-      <button type="button" class="primary" disabled={busy} onClick={() => begin("payment")}>
-        Record a payment
-      </button>
-      {!entry && busy && <p role="status">The last entry is still being recorded.</p>}
-      {!entry && problem}
-      {kind && (
-        <Sheet title={entry ? `Is this ${kind} right?` : `Record a ${kind}`} onClose={close}>
-          <div hidden={!!entry}>
-            <Form class="stack" onSubmit={review}>
-              <label class="field">
-                <span>Fund</span>
-                <select name="fund">
-                  {funds.map((fund) => (
-                    <option key={`${fund.id}`} value={`${fund.id}`}>
-                      {`${fund.id}: ${fundName(fund).slice(0, 60)}`}
-                    </option>
-                  ))}
-                </select>
-              </label>
-              <div class="pair">
-                <Field label="Amount" name="amount" inputMode="decimal" placeholder="0.00" required />
-                <Field label="Date (UTC)" name="date" type="date" defaultValue={today} required />
-              </div>
-              <Field label={`${party} number, if known`} name="party" inputMode="numeric" />
-              <Field label="Memo" name="memo" maxLength={MEMO_MAX} />
-              <button type="submit" class="primary">
-                Review
-              </button>
-            </Form>
-          </div>
-          {entry && (
-            <div class="stack">
-              <p class="figure" tabIndex={-1} ref={focus}>
-                {money(entry.amount)}
-              </p>
-              <dl class="facts">
-                <dt>{kind === "donation" ? "Into" : "Out of"}</dt>
-                <dd>{fund && <FundLabel fund={fund} />}</dd>
-                <dt>Date</dt>
-                <dd>{day(entry.at)}</dd>
-                <dt>{party}</dt>
-                <dd>{`${entry.party || "Unknown"}`}</dd>
-                <dt>Memo</dt>
-                <dd>{entry.memo || "None"}</dd>
-              </dl>
-              <p class="quiet">Anyone will be able to read this, for ever.</p>
-              <div class="buttons">
-                <button type="button" disabled={busy} onClick={() => recording.value.busy || setEntry(undefined)}>
-                  Change
-                </button>
-                <button type="button" class="primary" aria-disabled={busy} onClick={() => record(entry)}>
-                  {busy ? "Recording…" : "Record it"}
-                </button>
-              </div>
-              {problem}
-            </div>
-          )}
-        </Sheet>
+    <>
+      {isAuthorised && !canRecord && <p class="card empty">This charity has no fund to record anything in.</p>}
+      {canRecord && (
+        <div class="buttons">
+          {KINDS.map((kind) => (
+            <button key={kind} type="button" class="primary" disabled={busy} onClick={() => begin(kind)}>
+              Record a {kind}
+            </button>
+          ))}
+        </div>
       )}
+      {!kind && busy && <p role="status">The last entry is still being recorded.</p>}
+      {!kind && problem}
+      {!kind &&
+        !busy &&
+        KINDS.map((kind) => <Unfinished key={kind} kind={kind} onContinue={canRecord ? begin : undefined} />)}
+      {kind && (
+        <EntrySheet
+          kind={kind}
+          staff={staff}
+          draft={entryDraft(kind)}
+          busy={busy}
+          problem={problem}
+          onRecord={record}
+          onClose={() => setKind(undefined)}
+        />
+      )}
+    </>
+  );
+}
+
+function Unfinished({ kind, onContinue }: { kind: Kind; onContinue?(kind: Kind): void }) {
+  const draft = entryDraft(kind);
+  const { amount, date, party, memo } = useCell(draft) ?? {};
+  if (!isUnfinished(draft)) return null;
+  const at = parseDay(date ?? "");
+  return (
+    <div class="card stack unfinished">
+      <div>
+        <b>An unfinished {kind}</b>
+        <p class="quiet small">
+          {[amount, at && day(at), party && `${PARTY[kind]} ${party}`].filter(Boolean).join(" · ")}
+        </p>
+        <bdi>{memo}</bdi>
+      </div>
+      <div class="buttons">
+        <button type="button" onClick={() => draft.set(undefined)}>
+          Throw it away
+        </button>
+        {onContinue && (
+          <button type="button" onClick={() => onContinue(kind)}>
+            Continue
+          </button>
+        )}
+      </div>
     </div>
   );
 }
 
-const focus = (element: HTMLElement | null) => queueMicrotask(() => element?.focus());
+/** It is kept in `localStorage`, because a phone may close the app while its holder looks something up. */
+const entryDraft = (kind: Kind) => draftOf(`${kind}.${trusted.phone.network}`, localStorage);
 
-/**
- * Drawn at random, since an offline phone cannot ask which are free. It has 15 digits, the most that a spreadsheet keeps.
- * The last two are the charity's number, so that under safeguards.sql no other charity can take it first.
- */
-function newId(charity: bigint): bigint {
-  const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-  return (10n ** 12n + (random % (9n * 10n ** 12n))) * 100n + charity;
+function isUnfinished(draft: Draft): boolean {
+  const { amount, party, memo, row } = draft.value ?? {};
+  // The page may have closed between storing an entry and clearing its draft, which must not be offered again.
+  return !!(amount || party || memo) && !kept.value?.slips.some((slip) => slip.row === row);
 }

@@ -1,9 +1,9 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
-import type { Fund } from "../ledger";
-import { grouped } from "../money";
-import { hindrance, isPending } from "../staff/outbox";
-import { discardSlip, kept, type Slip } from "../staff/store";
+import type { Entry, Fund } from "../ledger";
+import { grouped, money } from "../money";
+import { hindrance, isPending, isSaved, send } from "../staff/outbox";
+import { addSlip, discardSlip, kept, type Slip } from "../staff/store";
 import { day, trouble } from "../words";
 import { useAction } from "./form";
 import { FundLabel } from "./fund-label";
@@ -11,74 +11,124 @@ import { EntryLine } from "./statement";
 
 const SAVED_SHOWN = 20;
 
-/** What this phone has recorded, newest first. Only saved slips are ever folded away. */
-export function Slips({ funds }: { funds: Fund[] }) {
-  const [slips, [limit, setLimit]] = [useCell(kept)?.slips.toReversed() ?? [], useState(SAVED_SHOWN)];
-  const shown = slips.filter((slip, n) => n < limit || slip.progress.status !== "saved" || slip.isUnwanted);
-  const fundOf = ({ entry: { fund, charity } }: Slip) =>
-    funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
+/** What the ledger now holds for each saved entry that was asked about, by id. A deleted entry is `null`. */
+export type Present = Map<bigint, Entry | null>;
+
+/** The slips to show, newest first. Only saved slips are ever folded away. */
+export function useShownSlips() {
+  const slips = useCell(kept)?.slips.toReversed() ?? [];
+  const [limit, setLimit] = useState(SAVED_SHOWN);
+  const shown = slips.filter((slip, n) => n < limit || !isSaved(slip) || slip.isUnwanted);
+  return { shown, showMore: shown.length < slips.length ? () => setLimit(2 * limit) : undefined };
+}
+
+/** What this phone has recorded. A saved entry is shown as the ledger has it now, since its charity can change it. */
+export function Slips(props: { shown: Slip[]; showMore?(): void; funds: Fund[]; present?: Present }) {
+  const { shown, showMore, funds, present } = props;
+  const [discarded, setDiscarded] = useState<Slip>();
+  const fundOf = ({ fund, charity }: Entry) => funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
+  const canUndo = discarded?.progress.status === "draft" && !shown.some(({ row }) => row === discarded.row);
   return (
-    <section hidden={!slips.length}>
-      <h2>Recorded on this phone</h2>
-      <ul class="card rows slips" aria-live="polite">
-        {shown.map((slip) => (
-          <li key={slip.number}>
-            <div class="line">
-              <EntryLine entry={slip.entry} />
-            </div>
-            <p class="quiet small">{day(slip.entry.at)}</p>
-            <FundLabel fund={fundOf(slip)} />
-            <Status slip={slip} />
-          </li>
-        ))}
-      </ul>
-      {shown.length < slips.length && (
-        <button type="button" class="wide" onClick={() => setLimit(2 * limit)}>
-          Show more
-        </button>
-      )}
-    </section>
+    <>
+      <section hidden={!shown.length}>
+        <h2>Recorded on this phone</h2>
+        <ul class="card rows slips" aria-live="polite">
+          {shown.map((slip) => {
+            const now = present?.get(slip.entry.id);
+            const entry = now ?? slip.entry;
+            return (
+              <li key={slip.number}>
+                <div class={now === null ? "line deleted" : "line"}>
+                  <EntryLine entry={entry} />
+                </div>
+                <p class="quiet small">{day(entry.at)}</p>
+                <FundLabel fund={fundOf(entry)} />
+                <Status slip={slip} now={now} onDiscarded={() => setDiscarded(slip)} />
+              </li>
+            );
+          })}
+        </ul>
+        {showMore && (
+          <button type="button" class="wide" onClick={showMore}>
+            Show more
+          </button>
+        )}
+      </section>
+      {canUndo && <Undo slip={discarded} onUndone={() => setDiscarded(undefined)} />}
+    </>
   );
 }
 
-function Status({ slip }: { slip: Slip }) {
-  const [{ progress }, stuck, { run, problem }] = [slip, useCell(hindrance), useAction()];
-  const forget = (label: string) => (
-    <button type="button" class="link" onClick={() => run(() => discardSlip(slip))}>
-      {label}
-    </button>
-  );
+function Undo({ slip: { key, entry }, onUndone }: { slip: Slip; onUndone(): void }) {
+  const { run, problem } = useAction();
+  async function undo() {
+    await addSlip(key, entry);
+    onUndone();
+    send();
+  }
   return (
-    <div class="status small">
-      <b class={`tag ${isPending(slip) ? "pending" : progress.status}`}>
-        {{ draft: "Pending", signed: "Pending", saved: "Saved", refused: "Refused" }[progress.status]}
-      </b>{" "}
-      <span>
-        {progress.status === "draft" && (
-          <>Kept on this phone, to be signed and sent once a server answers. {forget("Discard")}</>
-        )}
-        {progress.status === "signed" && "Signed, and waiting for proof that it is saved. Do not record it again."}
-        {isPending(slip) && stuck?.slip?.number === slip.number && ` ${trouble(stuck.error)}`}
-        {progress.status === "saved" && (
-          <>
-            Proven to be in block {grouped(progress.height)}. <a href={`#/entry/${slip.entry.id}`}>See it</a>
-          </>
-        )}
-        {progress.status === "refused" && (
-          <>
-            {progress.constraint === "solvent" && "The fund cannot pay out more than it has received. "}
-            Nothing was recorded. {progress.byPhone ? "This phone could not sign it" : "The proven reason"}:{" "}
-            <bdi>{progress.reason}</bdi>. {forget("Dismiss")}
-          </>
-        )}
-      </span>
+    <div class="card undo small" role="status">
+      <div>
+        The {entry.kind} of {money(entry.amount)} was discarded. {problem}
+      </div>
+      <button type="button" class="pill" onClick={() => run(undo)}>
+        Undo
+      </button>
+    </div>
+  );
+}
+
+function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; onDiscarded(): void }) {
+  const { progress } = slip;
+  const stuck = useCell(hindrance);
+  const { run, problem } = useAction();
+  const tag = tagOf(slip, now);
+  return (
+    <>
+      <div class="status small">
+        <b class={`tag ${tag.toLowerCase()}`}>{tag}</b>{" "}
+        <span>
+          {progress.status === "draft" && "Kept on this phone, to be signed and sent once a server answers."}
+          {progress.status === "signed" && "Signed, and waiting for proof that it is saved. Do not record it again."}
+          {isPending(slip) && stuck?.slip?.number === slip.number && ` ${trouble(stuck.error)}`}
+          {progress.status === "saved" && (
+            <>
+              {tag === "Saved" && `Proven to be in block ${grouped(progress.height)}. `}
+              {now === undefined && "Later changes have not been checked. "}
+              {tag === "Changed" && "The ledger now has it like this, and not as it was recorded here. "}
+              {tag === "Deleted" && "It is no longer in the ledger, and counts in no total. "}
+              <a href={`#/entry/${slip.entry.id}`}>See it</a>
+            </>
+          )}
+          {progress.status === "refused" && (
+            <>
+              {progress.constraint === "solvent" && "The fund cannot pay out more than it has received. "}
+              Nothing was recorded. {progress.byPhone ? "This phone could not sign it" : "The proven reason"}:{" "}
+              <bdi>{progress.reason}</bdi>.
+            </>
+          )}
+        </span>
+      </div>
+      {(progress.status === "draft" || progress.status === "refused") && (
+        <button type="button" class="pill" onClick={() => run(() => discardSlip(slip).then(onDiscarded))}>
+          {progress.status === "draft" ? "Discard" : "Dismiss"}
+        </button>
+      )}
       {slip.isUnwanted && (
-        <p class="problem" role="alert">
+        <p class="problem small" role="alert">
           It was too late to discard this, because it had just been signed.{" "}
-          {progress.status === "saved" ? "It is in the ledger." : "It may still reach the ledger."}
+          {progress.status === "saved" ? "It reached the ledger." : "It may still reach the ledger."}
         </p>
       )}
       {problem}
-    </div>
+    </>
   );
+}
+
+function tagOf(slip: Slip, now?: Entry | null) {
+  if (isPending(slip)) return "Pending";
+  if (!isSaved(slip)) return "Refused";
+  if (now === null) return "Deleted";
+  const columns = Object.keys(slip.entry) as (keyof Entry)[];
+  return now && columns.some((column) => now[column].valueOf() !== slip.entry[column].valueOf()) ? "Changed" : "Saved";
 }

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Warrant } from "troth";
 import { useCell } from "../cell";
-import { type Checked, checkAgain, epoch, judge } from "../checked";
+import { type Checked, checkAgain, epoch, isIdle, judge } from "../checked";
 import { grouped } from "../money";
 import { ago, count, moment, trouble } from "../words";
 import { Icon } from "./icon";
@@ -18,10 +18,11 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
 
   const { status, ageMs, error, warrants } = judge(of);
   const why = !navigator.onLine ? "This phone is offline." : error ? trouble(error) : "";
+  const whyOld = why || (isIdle() ? "Checking has paused to save data, as nobody is using this page." : "");
   const spoken = {
     waiting: why || "Asking a server.",
     current: "Checked on this phone.",
-    old: `Not current. ${why}`,
+    old: `Not current. ${whyOld}`,
     failed: `Nothing could be checked. ${why}`,
   }[status];
 
@@ -53,8 +54,8 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
               )
             ) : (
               <>
-                <b>{status === "old" ? "Not current." : "Nothing could be checked."}</b> {why}{" "}
-                {status === "old" && `This was checked ${ago(ageMs)}. `}
+                <b>{status === "old" ? "Not current." : "Nothing could be checked."}</b> {whyOld}{" "}
+                {status === "old" && `This was checked ${ago(ageMs)}, by this phone's clock. `}
                 <button type="button" class="link" onClick={checkAgain}>
                   Check again
                 </button>
@@ -63,7 +64,10 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
           </span>
         </div>
       )}
-      <div class={status === "old" ? "answer old" : "answer"}>{children}</div>
+      {/* Without the key, a stamp that becomes a div takes over this one, and every sheet and form inside is lost. */}
+      <div key="answer" class={status === "old" ? "answer old" : "answer"}>
+        {children}
+      </div>
     </>
   );
 }
@@ -76,7 +80,8 @@ function Grounds({ warrants }: { warrants: readonly Warrant[] }) {
     <>
       <p>
         This phone took no server's word. It checked a proof that these figures are in the ledger, that none is missing,
-        and that they are recent. It cannot check that a charity recorded the truth.
+        and that they were recent when they came. The time since then is by this phone's own clock, and is not proven.
+        It cannot check that a charity recorded the truth.
       </p>
       <dl class="facts">
         <dt>Ledger as of</dt>

@@ -2,18 +2,25 @@ import { useState } from "preact/hooks";
 import type { Sql } from "troth";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
+import { draftOf, type Fields } from "../draft";
 import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { money, signedMoney } from "../money";
 import { href, route } from "../route";
 import { count, day } from "../words";
-import { Choice, Field, type Fields, Form } from "./form";
+import { Choice, Field, Form } from "./form";
 import { FundLabel } from "./fund-label";
 import { Icon } from "./icon";
 import { SaveButton } from "./saver";
 import { Sheet } from "./sheet";
 
 const PAGE_ROWS = 25;
+
+interface Sums {
+  totals: ledger.Total[];
+  /** How many of a donor's entries take a gift back, and so must not be counted as gifts. */
+  reversals: bigint;
+}
 
 /**
  * The entries in `scope` that pass the link's filter, with their totals. It gives the element, and the answer that
@@ -26,7 +33,7 @@ export function useStatement<Above>(
   of: "fund" | "donor",
   askAbove?: (ask: Ask) => Promise<Above>,
 ) {
-  const filter = parseFilter(useCell(route).query);
+  const filter = parseFilter(useCell(route).query, of === "fund");
   const isRead = !(filter instanceof Error);
   const [where, order] = isRead ? [condition(scope, filter), ordering(filter)] : [];
   const subject = JSON.stringify([where]);
@@ -42,8 +49,15 @@ export function useStatement<Above>(
     const funds = await ledger.fundsNumbered(ask, of === "donor" ? rows.map(({ fund }) => fund) : []);
     return { rows: rows.slice(0, limit), hasMore: rows.length > limit, funds };
   }
+  async function askSums(ask: Ask, where: Sql): Promise<Sums> {
+    const [totals, reversals] = await Promise.all([
+      ledger.totals(ask, where),
+      of === "donor" ? ledger.reversals(ask, where) : [],
+    ]);
+    return { totals, reversals: ledger.countOf(reversals) };
+  }
   const asked = JSON.stringify([where, order]);
-  type Value = { asked: string; above?: Above; list?: Awaited<ReturnType<typeof askList>>; sums?: ledger.Total[] };
+  type Value = { asked: string; above?: Above; list?: Awaited<ReturnType<typeof askList>>; sums?: Sums };
   const checked = useChecked<Value>(
     async (ask, show) => {
       let value: Value = { asked };
@@ -55,7 +69,7 @@ export function useStatement<Above>(
       if (!where || !order) return value;
       const parts = [
         askList(ask, where, order).then((list) => add({ list })),
-        wantsTotals && ledger.totals(ask, where).then((sums) => add({ sums })),
+        wantsTotals && askSums(ask, where).then((sums) => add({ sums })),
       ];
       // If one fails, the other is still shown.
       await Promise.allSettled(parts);
@@ -86,7 +100,7 @@ export function useStatement<Above>(
       {isRead ? <p class="quiet">{what}</p> : <p class="problem">{filter.message}</p>}
       {isRead && (
         <p class="totals">
-          {sums && sums.length > 0 && <Totals totals={sums} of={of} />}
+          {sums && sums.totals.length > 0 && <Totals {...sums} of={of} />}
           {wantsTotals && !sums && <span class="quiet">No totals are proven yet.</span>}
           {!wantsTotals && (
             <button type="button" class="link" onClick={() => setTotalled(subject)}>
@@ -104,15 +118,16 @@ export function useStatement<Above>(
       )}
     </section>
   );
-  return { element, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
+  return { element, isRead, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
 }
 
-function Totals({ totals, of }: { totals: ledger.Total[]; of: "fund" | "donor" }) {
-  const rows = totals.reduce((all, total) => all + total.count, 0n);
+function Totals({ totals, reversals, of }: Sums & { of: "fund" | "donor" }) {
+  const rows = ledger.countOf(totals);
   const word = { donation: of === "donor" ? "given" : "in", payment: "out" };
   return (
     <>
-      <span>{of === "donor" ? count(rows, "gift") : count(rows, "entry", "entries")}</span>
+      <span>{of === "donor" ? count(rows - reversals, "gift") : count(rows, "entry", "entries")}</span>
+      {reversals > 0n && <span> {count(reversals, "reversal")}</span>}
       {totals.map(({ kind, sum }) => (
         <span key={kind}>
           {" "}
@@ -124,7 +139,7 @@ function Totals({ totals, of }: { totals: ledger.Total[]; of: "fund" | "donor" }
 }
 
 function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }) {
-  if (!rows.length) return <p class="card empty">There are none. That too is proven.</p>;
+  if (!rows.length) return <p class="card empty">There are none in the ledger now. That too is proven.</p>;
   const days: { date: string; entries: ledger.Entry[] }[] = [];
   for (const entry of rows) {
     if (days.at(-1)?.date !== day(entry.at)) days.push({ date: day(entry.at), entries: [] });
@@ -172,10 +187,12 @@ export function EntryLine({ entry: { kind, amount, party, memo }, fund }: { entr
 function FilterButton({ hasKinds }: { hasKinds: boolean }) {
   const [here, [open, setOpen]] = [useCell(route), useState(false)];
   const given = (field: string) => here.query.get(field) ?? "";
+  const draft = draftOf(`filter.${href(here)}`);
   function apply(fields: Fields) {
-    const filter = parseFilter(new URLSearchParams(fields));
+    const filter = parseFilter(new URLSearchParams(fields), hasKinds);
     if (filter instanceof Error) throw filter;
     location.hash = href(here, Object.fromEntries(FIELDS.map((field) => [field, fields[field] ?? ""])));
+    draft.set(undefined);
     setOpen(false);
   }
   return (
@@ -185,7 +202,7 @@ function FilterButton({ hasKinds }: { hasKinds: boolean }) {
       </button>
       {open && (
         <Sheet title="Filter the statement" onClose={() => setOpen(false)}>
-          <Form class="stack" onSubmit={apply}>
+          <Form class="stack" draft={draft} onSubmit={apply}>
             {hasKinds && (
               <Choice
                 label="Show"

@@ -18,6 +18,8 @@ const RETRY_MS = 5_000;
 /** The slip whose try has failed, and why. Later ones only wait their turn. */
 export const hindrance = new Cell<{ slip?: Slip; error: unknown } | undefined>(undefined);
 export const isPending = ({ progress }: Slip) => progress.status === "draft" || progress.status === "signed";
+export const isSaved = ({ progress }: Slip) => progress.status === "saved";
+export const isRefused = ({ progress }: Slip) => progress.status === "refused";
 
 let sending = false;
 

@@ -1,5 +1,6 @@
-import { useState } from "preact/hooks";
+import { useCell } from "../cell";
 import { useChecked } from "../checked";
+import { draftOf } from "../draft";
 import { grantOf } from "../ledger";
 import { Field } from "../parts/form";
 import { Page } from "../parts/page";
@@ -14,30 +15,32 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
   const isTaken = grant && charity !== undefined && grant.charity !== charity;
   const own = isTaken ? undefined : grant;
   // The name is typed here and never taken from the link, whose maker must not choose what the charity runs.
-  const [name, setName] = useState("");
+  const draft = draftOf(`authorise.${publicKey}`);
+  const name = useCell(draft)?.name ?? "";
   const quoted = `'${(name.trim() || "staff").replaceAll("'", "''")}'`;
 
   return (
     <Page title="Authorise a staff phone">
+      {/* Anyone can write a link, so what it says stands outside the stamp. */}
+      <div class="card">
+        <p class="quiet small">The phone's public key, as the link gives it</p>
+        <p class="hex">{spaced(publicKey)}</p>
+        {charity !== undefined && <p>The link asks to write for charity {`${charity}`}.</p>}
+      </div>
       <Stamp of={checked}>
-        <div class="card">
-          <p class="quiet small">The phone's public key</p>
-          <p class="hex">{spaced(publicKey)}</p>
-          {charity !== undefined && <p>The phone will write only for charity {`${charity}`}.</p>}
-          {checked.answer && (
-            <p>
-              <b>
-                {!grant && "No charity has authorised it."}
-                {isTaken && (
-                  <span class="problem">{`Charity ${grant.charity} has authorised it, and this link names another.`}</span>
-                )}
-                {own?.revoked && `Charity ${own.charity} has revoked it, for good.`}
-                {own?.revoked === false && `It writes for charity ${own.charity}, as `}
-                {own?.revoked === false && <bdi>{own.staff || "the charity itself"}.</bdi>}
-              </b>
-            </p>
-          )}
-        </div>
+        {checked.answer && (
+          <p>
+            <b>
+              {!grant && "No charity has authorised it."}
+              {isTaken && (
+                <span class="problem">{`Charity ${grant.charity} has authorised it, and this link names another.`}</span>
+              )}
+              {own?.revoked && `Charity ${own.charity} has revoked it, for good.`}
+              {own?.revoked === false && `It writes for charity ${own.charity}, as `}
+              {own?.revoked === false && <bdi>{own.staff || "the charity itself"}.</bdi>}
+            </b>
+          </p>
+        )}
       </Stamp>
       {!grant && (
         <div class="stack">
@@ -48,7 +51,7 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
           <Field
             label="Whose phone is it? The name is public"
             value={name}
-            onInput={(event) => setName(event.currentTarget.value)}
+            onInput={(event) => draft.set({ name: event.currentTarget.value })}
           />
           <Command text={`GRANT KEY '${publicKey}' TO ${quoted} WITH PROOF '${proof}';`} />
         </div>

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
+import { draftOf } from "../draft";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { Form } from "../parts/form";
@@ -9,6 +10,7 @@ import { Icon } from "../parts/icon";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { href, route } from "../route";
+import { searchFunds } from "../search";
 import { count } from "../words";
 
 const PAGE_FUNDS = 20;
@@ -18,19 +20,32 @@ export function Funds() {
   const sought = here.query.get("name") ?? "";
   async function find(ask: Ask, limit: number) {
     if (!sought) return ledger.funds(ask, limit);
-    // No index finds a word in a name, so the proof would hold every fund anyway. Here case can be ignored.
-    return (await ledger.funds(ask)).filter((fund) =>
-      ledger.fundName(fund).toLowerCase().includes(sought.toLowerCase()),
-    );
+    // No index finds a word in a name, so the proof would hold every fund anyway.
+    return searchFunds(await ledger.funds(ask), sought);
   }
   return (
     <Page title="Funds" share={here}>
       <Switch />
-      <Form key={sought} class="inline" onSubmit={({ name = "" }) => (location.hash = href(here, { name }))}>
-        <input type="search" name="name" aria-label="A fund's name" placeholder="A fund's name" defaultValue={sought} />
+      <Form
+        key={sought}
+        class="inline"
+        draft={draftOf(`search.${sought}`)}
+        onSubmit={({ name = "" }) => (location.hash = href(here, { name }))}
+      >
+        <input
+          type="search"
+          name="name"
+          aria-label="A fund's name or number"
+          placeholder="A fund's name or number"
+          defaultValue={sought}
+        />
         <button type="submit">Find</button>
       </Form>
-      <FundList find={find} subject={sought} />
+      <FundList
+        find={find}
+        subject={sought}
+        whenEmpty="No fund's name or number matches this search. Try fewer words."
+      />
     </Page>
   );
 }
@@ -61,7 +76,11 @@ export function Charities() {
 export function Charity({ charity }: { charity: bigint }) {
   return (
     <Page title={`Charity ${charity}`} back={["#/charities", "Charities"]} share={useCell(route)}>
-      <FundList find={(ask) => ledger.fundsOf(ask, charity)} subject="" />
+      <FundList
+        find={(ask) => ledger.fundsOf(ask, charity)}
+        subject=""
+        whenEmpty="No fund belongs to a charity with this number."
+      />
     </Page>
   );
 }
@@ -84,10 +103,12 @@ interface ListProps {
   /** It need give no more than `limit` funds. */
   find(ask: Ask, limit: number): Promise<ledger.Fund[]>;
   subject: string;
+  /** What an empty list proves, and no more. */
+  whenEmpty: string;
 }
 
 /** The names come first, and the balances a round trip later. */
-function FundList({ find, subject }: ListProps) {
+function FundList({ find, subject, whenEmpty }: ListProps) {
   const [limit, setLimit] = useState(PAGE_FUNDS);
   const checked = useChecked<{ funds: ledger.Fund[]; hasMore: boolean; balances?: Map<bigint, string> }>(
     async (ask, show) => {
@@ -105,7 +126,7 @@ function FundList({ find, subject }: ListProps) {
   const { funds, hasMore, balances } = checked.answer?.value ?? {};
   return (
     <Stamp of={checked}>
-      {funds?.length === 0 && <p class="card empty">There is no such fund.</p>}
+      {funds?.length === 0 && <p class="card empty">{whenEmpty}</p>}
       <ul class="card rows">
         {funds?.map((fund) => (
           <li key={`${fund.id}`}>

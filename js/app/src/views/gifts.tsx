@@ -1,7 +1,8 @@
 import { useCell } from "../cell";
+import { draftOf, type Fields } from "../draft";
 import { ofDonor } from "../ledger";
 import { parseNumber } from "../money";
-import { Field, type Fields, Form } from "../parts/form";
+import { Field, Form } from "../parts/form";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { useStatement } from "../parts/statement";
@@ -27,7 +28,7 @@ export function Gifts() {
   const share = { path: here.path, query: new URLSearchParams({ ...Object.fromEntries(here.query), donor: given }) };
   return (
     <Page title={donor && given !== own ? `Gifts of donor ${donor}` : "My gifts"} share={donor ? share : undefined}>
-      <Form key={given} class="inline" onSubmit={find}>
+      <Form key={given} class="inline" draft={draftOf(`donor.${given}`)} onSubmit={find}>
         <Field label="Donor number" name="donor" inputMode="numeric" defaultValue={given} />
         <button type="submit" class="primary">
           Find
@@ -46,6 +47,7 @@ export function Gifts() {
 }
 
 function Given({ donor }: { donor: bigint }) {
-  const { checked, element } = useStatement(ofDonor(donor), `donor-${donor}`, "donor");
-  return <Stamp of={checked}>{element}</Stamp>;
+  const { checked, element, isRead } = useStatement(ofDonor(donor), `donor-${donor}`, "donor");
+  // Nothing is asked while the filter is wrong, so a stamp would wait for ever.
+  return isRead ? <Stamp of={checked}>{element}</Stamp> : element;
 }

@@ -113,6 +113,7 @@ function Versions<Row extends ledger.Version>(props: {
 /** With `before`, only what has changed. */
 function FactList({ facts, before }: { facts: Facts; before?: Facts }) {
   const shown = Object.entries(facts).filter(([name, value]) => value !== (before ? before[name] : ""));
+  if (before && !shown.length) return <p class="small">None of the values that this app shows is different.</p>;
   return (
     <dl class="facts">
       {shown.map(([name, value]) => (

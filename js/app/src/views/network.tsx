@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { useCell } from "../cell";
+import { draftOf } from "../draft";
 import { Field, Form, useAction } from "../parts/form";
 import { Icon } from "../parts/icon";
 import { Page } from "../parts/page";
@@ -11,7 +12,17 @@ import { href, parseRoute } from "../route";
 import { download } from "../save";
 import { isPending } from "../staff/outbox";
 import { read } from "../staff/store";
-import { fromFile, fromInvitation, type Invitation, invitationIn, moved, type Network, trust, trusted } from "../trust";
+import {
+  fromFile,
+  fromInvitation,
+  type Invitation,
+  invitationIn,
+  isWhole,
+  moved,
+  type Network,
+  trust,
+  trusted,
+} from "../trust";
 import { count, spaced, trouble } from "../words";
 
 export function Welcome({ problem }: { problem?: unknown }) {
@@ -72,8 +83,9 @@ export function Invited({ invitation, view }: { invitation: Invitation; view: st
       {trusted ? "Keep my network" : "Not now"}
     </a>
   );
+  const title = trusted ? "This link is for another network" : "Trust this network?";
   return (
-    <Page title={trusted ? "This link is for another network" : "Trust this network?"}>
+    <Page title={isWhole(invitation) ? title : "This link is damaged"}>
       {busy && <p role="status">Fetching the network's file…</p>}
       {problem}
       {network ? <Offer network={network} view={view} decline={decline} /> : !busy && decline}
@@ -175,7 +187,7 @@ function Chooser() {
   );
   return (
     <div class="card stack">
-      <Form class="inline" onSubmit={({ link = "" }) => follow(link)}>
+      <Form class="inline" draft={draftOf("link")} onSubmit={({ link = "" }) => follow(link)}>
         <Field label="Paste a link" name="link" type="url" required />
         <button type="submit">Open</button>
       </Form>

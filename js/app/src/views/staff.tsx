@@ -3,16 +3,16 @@ import { generateKey, provePossession } from "troth";
 import { useCell } from "../cell";
 import { useChecked } from "../checked";
 import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
-import { fundsOf, grantOf } from "../ledger";
+import { draftOf, type Fields } from "../draft";
+import { entriesNumbered, fundsOf, grantOf } from "../ledger";
 import { parseNumber } from "../money";
-import { Field, type Fields, Form, useAction } from "../parts/form";
-import { Page } from "../parts/page";
+import { Field, Form, useAction } from "../parts/form";
 import { Recorder } from "../parts/recorder";
 import { Shareable } from "../parts/share";
-import { Slips } from "../parts/slips";
+import { type Present, Slips, useShownSlips } from "../parts/slips";
 import { Stamp } from "../parts/stamp";
 import { parseRoute } from "../route";
-import { isPending } from "../staff/outbox";
+import { isPending, isSaved } from "../staff/outbox";
 import { changeStaff, kept, read, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { spaced } from "../words";
@@ -21,7 +21,7 @@ export function StaffView() {
   const [now, { run, problem }] = [useCell(kept), useAction()];
   useEffect(() => void run(read), []);
   return (
-    <Page title="Staff">
+    <>
       {problem}
       {now?.staff && <Desk key={now.staff.key.publicKey} staff={now.staff} />}
       {now && !now.staff && (
@@ -33,7 +33,7 @@ export function StaffView() {
           <NewKey label="Make a key on this phone" />
         </div>
       )}
-    </Page>
+    </>
   );
 }
 
@@ -50,7 +50,7 @@ function NewKey({ label, old }: { label: string; old?: Staff }) {
     navigator.storage?.persist?.();
   }
   return (
-    <Form class="stack" onSubmit={make}>
+    <Form class="stack" draft={draftOf("key")} onSubmit={make}>
       <Field
         label="Your charity's number"
         name="charity"
@@ -71,15 +71,20 @@ function Desk({ staff }: { staff: Staff }) {
   const isSending = useCell(kept)?.slips.some(isPending);
   // Someone who waits to be authorised is watching the screen.
   const [turn, setTurn] = useState(0);
-  const checked = useChecked(
+  const { shown, showMore } = useShownSlips();
+  const savedIds = shown.filter(isSaved).map(({ entry }) => entry.id);
+  const checked = useChecked<Present>(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
       const funds = grant ? await fundsOf(ask, charity) : [];
       await changeStaff((old) => (old?.key.publicKey === key.publicKey ? { ...old, grant, funds } : undefined));
+      const rows = new Map((await entriesNumbered(ask, savedIds)).map((row) => [row.id, row]));
+      return new Map(savedIds.map((id) => [id, rows.get(id) ?? null]));
     },
     key.publicKey,
-    turn,
+    `${turn} ${savedIds}`,
   );
+  const present = checked.answer?.value;
   useEffect(() => {
     const timer = !grant && checked.answer ? setTimeout(() => setTurn(turn + 1), 2000) : undefined;
     return () => clearTimeout(timer);
@@ -98,7 +103,7 @@ function Desk({ staff }: { staff: Staff }) {
   );
   return (
     <>
-      <Stamp of={checked}>
+      <Stamp of={{ ...checked, isPartial: savedIds.some((id) => !present?.has(id)) }}>
         <p role="status">
           {standing === "waiting" &&
             `Charity ${charity} has not authorised this phone yet. Send it this link, or let it scan the code.`}
@@ -115,8 +120,8 @@ function Desk({ staff }: { staff: Staff }) {
       {standing === "waiting" && charity === DEMO_CHARITY && <DemoGrant publicKey={key.publicKey} proof={proof} />}
       {standing === "waiting" && <div class="card stack">{identity}</div>}
       {isSpent && newKey}
-      {standing === "writing" && <Recorder staff={staff} />}
-      <Slips funds={staff.funds} />
+      <Recorder staff={staff} />
+      <Slips shown={shown} showMore={showMore} funds={staff.funds} present={present} />
       {standing === "writing" && (
         <details class="card">
           <summary>This phone's key</summary>
@@ -127,7 +132,10 @@ function Desk({ staff }: { staff: Staff }) {
         <details class="card">
           <summary>Start again</summary>
           <div class="stack">
-            <p class="quiet">This phone gives up its key, and records nothing until the new one is authorised.</p>
+            <p class="quiet">
+              This phone gives up its key, and records nothing until the new one is authorised.
+              {grant && " The old key stays authorised until your charity revokes it."}
+            </p>
             {newKey}
           </div>
         </details>
