@@ -81,7 +81,7 @@ function Grounds({ warrants }: { warrants: readonly Warrant[] }) {
       <p>
         This phone took no server's word. It checked a proof that these figures are in the ledger, that none is missing,
         and that they were recent when they came. The time since then is by this phone's own clock, and is not proven.
-        It cannot check that a charity recorded the truth.
+        No proof can show that a charity recorded the truth.
       </p>
       <dl class="facts">
         <dt>Ledger as of</dt>
