@@ -3,7 +3,7 @@
 [An independent review](2027-01-05-bound-small-bodies-broadcasts-and-credentials.md) had one validator ask each peer for 64 blocks of 2.4 MB
 a second. Only the number of requests was limited, so each peer sent it about 50 MB a second (*measured*).
 
-Each peer now has a token bucket of 8 MB a second that holds 64 MB, in [reply_budget.rs](../crates/node/src/p2p/reply_budget.rs).
+Each peer now has a token bucket of 8 MB a second that holds 64 MB, in [reply_budget.rs](../crates/node/src/consensus/log/reply_budget.rs).
 Replay executes up to 20,000 writes of about 200 bytes a second, or 4 MB, so one peer can feed it twice over and 11 peers 22 times (*computed*).
 A test repeats the review's requests for 120 s of simulated time and counts the bytes. The attack was not repeated on real servers.
 

@@ -2,6 +2,7 @@
 
 use std::{fmt, time::Duration};
 use troth_model::{Height, PublicKey, Reason, Reply};
+use troth_sql::SqlError;
 use troth_verify::{AnswerError, Fork, Rejection};
 
 /// Enough for the longest notes of a committee of 64.
@@ -52,12 +53,33 @@ pub struct TooLarge {
 #[derive(Debug, thiserror::Error)]
 pub enum Unsent {
     #[error(transparent)]
-    Invalid(#[from] crate::Invalid),
+    Invalid(#[from] Invalid),
     /// One of its reads got no answer, or no server told the time for its expiry.
     #[error(transparent)]
     Unanswered(#[from] Error),
     #[error(transparent)]
     TooLarge(#[from] TooLarge),
+}
+
+/// Why a statement was not run. Nothing of it has been sent.
+#[derive(Debug, thiserror::Error)]
+pub enum Invalid {
+    #[error(transparent)]
+    Sql(#[from] SqlError),
+    #[error(transparent)]
+    Answer(#[from] AnswerError),
+    #[error("a transaction is already open; ROLLBACK and begin again")]
+    Nested,
+    #[error("this COMMIT matches a nested BEGIN; the outer transaction is still open and cannot commit, so ROLLBACK")]
+    NestedCommit,
+    #[error("this transaction is READ ONLY")]
+    ReadOnly,
+    #[error("there is no transaction to commit; start one with BEGIN")]
+    NotBegun,
+    #[error("an earlier statement of this transaction failed, so nothing was committed; begin again")]
+    Spoiled,
+    #[error("this transaction is not ended in SQL; call `commit`, or drop it")]
+    NotAStatement,
 }
 
 /// What each server that was asked did last.

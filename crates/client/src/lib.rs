@@ -9,40 +9,43 @@
 //! A [`LightClientOn`] some [`Platform`] drives that core. The default feature, `native`, is the device of tokio, HTTP and
 //! files: start from its `LightClient`.
 
-mod client;
 mod error;
+mod expected;
 mod light_client;
 #[cfg(feature = "native")]
 mod native;
+mod now;
 mod paging;
 mod platform;
-mod question;
 mod request;
+mod selector;
 #[cfg(test)]
 mod tests;
 mod trust;
+mod turns;
 mod write;
 
-pub use client::{Client, Limits};
-pub use error::{Error, Failure, Failures, Fault, TooLarge, Unsent};
+pub use error::{Error, Failure, Failures, Fault, Invalid, TooLarge, Unsent};
+pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]
 pub use native::{
     Arriving, HttpClient, LightClient, Native, Restore, ServerStatus, Servers, SetupError, Sighting, Transacted,
     Transaction, tls_provider,
 };
+pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery};
 pub use platform::{Platform, SharedClient};
-pub use question::{Outcome, Question};
-pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body, expected::Expected};
+pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use trust::{
     certifier::Certifier,
-    clock::Now,
+    client::{Client, Limits},
+    question::{Outcome, Question},
     state::TrustedState,
     warrant::{Accepted, Warrant, WinningCall},
 };
 pub use write::{
     backoff::Backoff,
     builder::{TransactionBody, TransactionBuilder},
-    session::{Action, Invalid, Session},
+    session::{Action, Session},
 };

@@ -1,9 +1,11 @@
 //! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
+mod writing;
+
 use crate::{
     Accepted, Backoff, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest,
-    PagedQuery, Platform, Question, RequestTask, SharedClient, Step, Warrant, question::Reached,
-    request::buffers::Buffers, trust::clock::TimeBound,
+    PagedQuery, Platform, Question, RequestTask, SharedClient, Step, Warrant, request::buffers::Buffers,
+    trust::clock::TimeBound, trust::question::Reached,
 };
 use futures_util::future::{Either, select};
 use std::{

@@ -10,16 +10,13 @@
 //! A page that arrives too slowly to be of use is cut off, and the request then asks for small pages.
 
 pub(crate) mod buffers;
-pub(crate) mod expected;
 pub(crate) mod lag;
 mod route;
 mod schedule;
-pub(crate) mod selector;
-pub(crate) mod turns;
 
 use crate::{
     Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, WinningCall,
-    trust::accept::Terms,
+    trust::accept::Terms, turns,
 };
 use bytes::Bytes;
 pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};

@@ -2,6 +2,8 @@
 
 pub mod accept;
 pub mod certifier;
+pub mod client;
 pub mod clock;
+pub mod question;
 pub mod state;
 pub mod warrant;

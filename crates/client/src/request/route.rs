@@ -23,7 +23,7 @@ impl<Q> Route<Q> {
     }
 }
 
-/// A reply is cut off after `bytes_max`. Among servers with the same turn, [`super::selector`] decides.
+/// A reply is cut off after `bytes_max`. Among servers with the same turn, [`crate::selector`] decides.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Turn {
     First {

@@ -12,8 +12,7 @@
 //! Each call to a further server is a handshake, so the schedule is bounded however quickly its calls fail. Among twelve
 //! silent servers a query calls at 0, 5 and 10 s, and 14 times in all. See `docs/overload.md`.
 
-use super::selector::ServerSelector;
-use crate::{Expected, Fault, Limits};
+use crate::{Expected, Fault, Limits, selector::ServerSelector};
 use std::time::Duration;
 
 /// How long a server has to itself when no call can be spared.

@@ -2,6 +2,7 @@
 //!
 //! The wall clock may say anything. It serves only to notice that the monotonic clock has stopped, as it does in sleep.
 
+use crate::Now;
 use std::time::Duration;
 use troth_model::{Coverage, Domain, Nonce, Timestamp, digest, wire};
 
@@ -9,15 +10,6 @@ use troth_model::{Coverage, Domain, Nonce, Timestamp, digest, wire};
 const READING_LIFE: Duration = Duration::from_secs(300);
 /// How far the phone's two clocks may drift apart before neither is believed.
 const DRIFT_MAX: Duration = Duration::from_secs(1);
-
-/// What the phone's own clocks say.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Now {
-    /// It need not be right, but it should go on while the phone sleeps.
-    pub wall: Timestamp,
-    /// Counts from any moment, and never runs backwards. It times every wait.
-    pub steady: Duration,
-}
 
 /// When the phone's clocks said `at`, the network's time was at most `time`. It is never stored, so a restart ends it.
 #[derive(Clone, Copy, Debug)]
@@ -39,13 +31,6 @@ pub(crate) struct Clock {
     pub wakings: u32,
     secret: [u8; 32],
     drawn: u64,
-}
-
-impl Now {
-    /// By whichever clock has gone further.
-    pub(crate) fn since(self, earlier: Self) -> Duration {
-        self.steady.saturating_sub(earlier.steady).max(self.wall.since(earlier.wall))
-    }
 }
 
 impl TimeBound {

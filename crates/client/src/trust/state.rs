@@ -2,7 +2,7 @@
 
 use crate::{
     Certifier,
-    request::turns::{Turn, Turns},
+    turns::{Turn, Turns},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;

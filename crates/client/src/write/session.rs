@@ -3,10 +3,9 @@
 //! Statements keep coming after an error. So a `BEGIN` that is refused still opens a transaction, one that cannot commit.
 //! Otherwise the writes after it would commit one by one.
 
-use crate::{PagedQuery, TransactionBody, TransactionBuilder, Warrant};
+use crate::{Invalid, PagedQuery, TransactionBody, TransactionBuilder, Warrant};
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Boundary, Command, SqlError};
-use troth_verify::AnswerError;
+use troth_sql::{Boundary, Command};
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
@@ -24,27 +23,6 @@ pub enum Action {
     Read(Box<PagedQuery>),
     /// Sign and submit this. If it has no statements, that only proves that its reads were still true.
     Commit(TransactionBody),
-}
-
-/// Why a statement was not run. Nothing of it has been sent.
-#[derive(Debug, thiserror::Error)]
-pub enum Invalid {
-    #[error(transparent)]
-    Sql(#[from] SqlError),
-    #[error(transparent)]
-    Answer(#[from] AnswerError),
-    #[error("a transaction is already open; ROLLBACK and begin again")]
-    Nested,
-    #[error("this COMMIT matches a nested BEGIN; the outer transaction is still open and cannot commit, so ROLLBACK")]
-    NestedCommit,
-    #[error("this transaction is READ ONLY")]
-    ReadOnly,
-    #[error("there is no transaction to commit; start one with BEGIN")]
-    NotBegun,
-    #[error("an earlier statement of this transaction failed, so nothing was committed; begin again")]
-    Spoiled,
-    #[error("this transaction is not ended in SQL; call `commit`, or drop it")]
-    NotAStatement,
 }
 
 impl Session {

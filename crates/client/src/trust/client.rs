@@ -1,10 +1,8 @@
-//! All that one phone knows. `current` says which replies it accepts.
+//! All that one phone knows. `accept` says which replies it accepts.
 
-use crate::{
-    Certifier, Now, TooLarge, TransactionBody, TrustedState, request::selector::ServerSelector, trust::clock::Clock,
-};
+use crate::{Certifier, Now, TrustedState, selector::ServerSelector, trust::clock::Clock};
 use std::{sync::Arc, time::Duration};
-use troth_model::{PublicKey, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
+use troth_model::{Timestamp, Transaction};
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
 const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
@@ -141,31 +139,5 @@ impl Client {
     /// The latest that the network's time can be. If that is not known, the answer to any question makes it so.
     pub fn time(&self, now: Now) -> Option<Timestamp> {
         self.clock.time(now)
-    }
-
-    /// Sign once, and send the result as often as it takes. `time` is from [`Self::time`], and `salt` must be random.
-    pub fn sign(
-        &self,
-        key: &SecretKey,
-        intent: impl Into<TransactionBody>,
-        time: Timestamp,
-        salt: [u8; 16],
-    ) -> Result<SignedTransaction, TooLarge> {
-        Ok(Self::unsigned(key.public(), intent, time.after(self.limits.life()), salt)?
-            .sign(self.certifier.trust().id(), key))
-    }
-
-    pub(crate) fn unsigned(
-        signer: PublicKey,
-        intent: impl Into<TransactionBody>,
-        expiry: Timestamp,
-        salt: [u8; 16],
-    ) -> Result<Transaction, TooLarge> {
-        let TransactionBody { reads, statements } = intent.into();
-        let transaction = Transaction { signer, salt, expiry, reads, statements };
-        match wire::encode(&transaction).len() + size_of::<Signature>() {
-            bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),
-            _ => Ok(transaction),
-        }
     }
 }

@@ -1,0 +1,109 @@
+//! From an intent to a signed transaction, and from that to its proven outcome.
+
+use crate::{Client, Error, LightClientOn, Outcome, Platform, TooLarge, TransactionBody, Unsent};
+use std::time::Duration;
+use troth_model::{
+    Datum, Ending, Hash, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
+};
+use troth_sql::Command;
+
+impl<D: Platform> LightClientOn<D> {
+    /// The expiry counts from [`Self::time`]. By a fast wall clock it could let a liar keep the write for a day.
+    pub async fn sign(&self, key: &SecretKey, intent: impl Into<TransactionBody>) -> Result<SignedTransaction, Unsent> {
+        Ok(self.unsigned(key.public(), intent).await?.sign(self.network(), key))
+    }
+
+    /// The same, for a key that is held elsewhere.
+    pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<TransactionBody>) -> Result<Transaction, Unsent> {
+        let time = self.time().await?;
+        Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
+    }
+
+    /// For when no server tells the time. The expiry counts from the newest header seen, so it may be past already.
+    pub fn sign_offline(
+        &self,
+        key: &SecretKey,
+        intent: impl Into<TransactionBody>,
+    ) -> Result<SignedTransaction, TooLarge> {
+        let client = self.client();
+        let time = client.memory.newest.as_ref().map_or(Timestamp(0), |newest| newest.header().time);
+        client.sign(key, intent, time, self.salt())
+    }
+
+    /// Only asks how a transaction ended.
+    pub async fn outcome(&self, id: TransactionId) -> Outcome {
+        self.run(self.task(id)).await.into()
+    }
+
+    /// Tells [`crate::Backoff`] how a transaction that read has ended. If it is worth trying again, says after how long.
+    ///
+    /// Only an abort is. A rejection would only recur, an expiry means that the network is already struggling, and a
+    /// transaction whose outcome is unknown may yet commit.
+    pub fn wait_before_retry(&self, outcome: &Outcome) -> Option<Duration> {
+        match outcome.ending()? {
+            Ending::Aborted(_) => return Some(self.backoff().lost()),
+            Ending::Committed => self.backoff().won(),
+            Ending::Rejected(_) => {}
+        }
+        None
+    }
+
+    pub fn network(&self) -> Hash {
+        self.client().certifier.trust().id()
+    }
+
+    fn salt(&self) -> [u8; 16] {
+        let random = self.platform.random();
+        std::array::from_fn(|n| random[n])
+    }
+
+    /// However often a transaction is sent, it applies at most once.
+    ///
+    /// Servers refuse a stranger's key without a receipt, so that strangers cannot fill the state. Once many have
+    /// refused, there is no need to wait for those that are down: the list of keys proves whether they were right.
+    pub async fn send(&self, transaction: &SignedTransaction) -> Outcome {
+        self.for_one_write().send_in_time(transaction).await
+    }
+
+    async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
+        let quorum = self.client().certifier.trust().committee().quorum();
+        let refusals = match self.run(self.task(transaction.clone()).until_refused_by(quorum)).await {
+            Err(refusals @ Error::Refused(_)) => refusals,
+            ended => return ended.into(),
+        };
+        match self.prove_unknown(transaction.signer()).await {
+            Ok(Some(unknown)) => return Outcome::Unknown(unknown),
+            Ok(None) => {}
+            Err(_) => return Outcome::Unknown(refusals),
+        }
+        // A revocation is taken even then, so the others are still asked.
+        let over_quota = self.prove_over_quota(transaction.signer()).await;
+        let mut ended = self.run(self.task(transaction.clone())).await.map_err(|error| match error {
+            Error::Refused(_) | Error::Timeout(_) => over_quota.unwrap_or(error),
+            other => other,
+        });
+        ended.iter_mut().for_each(|accepted| accepted.warrant.recall(refusals.failures().to_vec()));
+        ended.into()
+    }
+
+    async fn prove_over_quota(&self, key: PublicKey) -> Option<Error> {
+        let sql = "SELECT k.member, (time_ms + (used_bytes - quota_bytes + 1) * 86400000 / bytes_per_day) / 1000 + 1 \
+                   FROM troth_keys k JOIN troth_quotas q ON q.member = k.member WHERE key = $1 AND used_bytes >= quota_bytes";
+        let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Bytes(key.0.into())], &self.catalogue()) else {
+            return None;
+        };
+        let found = self.select(plan).await.ok()?;
+        let [Datum::Integer(member), Datum::Integer(room_at)] = found.rows.first()?[..] else { return None };
+        let (member, room_at) = (member as i64, room_at as i64);
+        (room_at > found.warrant.header.header().time.int() / 1000).then_some(Error::OverQuota { member, room_at })
+    }
+
+    async fn prove_unknown(&self, key: PublicKey) -> Result<Option<Error>, Error> {
+        let sql = "SELECT member FROM troth_keys WHERE key = $1";
+        let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Bytes(key.0.into())], &self.catalogue()) else {
+            return Ok(None);
+        };
+        let members = self.select(plan).await?;
+        Ok(members.rows.is_empty().then_some(Error::UnknownKey { key, height: members.warrant.as_of }))
+    }
+}
