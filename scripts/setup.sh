@@ -15,6 +15,13 @@ need_c_compiler() {
   macOS:           xcode-select --install"
 }
 
+# GNU tar needs it to unpack the golden files. The tar of macOS does not.
+need_xz() {
+  if have xz || [ "$(uname)" = Darwin ]; then return; fi
+  say "Installing xz"
+  apt_install xz-utils || die "The tests need xz. Install it, then run this again."
+}
+
 # Uses the machine's Rust if it is new enough. Otherwise adds one, and leaves the default and the shell's profile alone.
 need_rust() {
   local wanted rustup_bin=${CARGO_HOME:-$HOME/.cargo}/bin

@@ -24,6 +24,7 @@ mod faulty_machine;
 mod forks;
 #[cfg(target_os = "linux")]
 mod founding_crashes;
+mod golden;
 mod halts;
 mod harness;
 mod import;

@@ -1,0 +1,201 @@
+//! Today's binary opens the folders and files that a released binary wrote. `golden/README.md` says what they hold.
+
+use crate::{
+    harness::{Site, until},
+    mirrors::{said, url},
+    restores::until_ready,
+};
+use serde_json::{Value, json};
+use std::{fs, path::Path, process::Command};
+
+const VALIDATORS: [&str; 4] = ["net/server-0", "net/server-1", "net/server-2", "net/server-3"];
+const MIRROR: u16 = 4;
+const CLIENT_OPTIONS: [&str; 4] = ["--network", "net/network.json", "--timeout", "55"];
+
+#[test]
+fn v1_servers_that_were_stopped_keep_everything_and_go_on() {
+    assert_resumes("v1/folders/stopped.tar.xz");
+}
+
+#[test]
+fn v1_servers_that_were_killed_keep_everything_and_go_on() {
+    assert_resumes("v1/folders/killed.tar.xz");
+}
+
+fn assert_resumes(archive: &str) {
+    let (mut site, expected) = unpack(archive);
+    start_validators(&mut site, &expected);
+    site.mirror(MIRROR, &[]);
+    for server in 0..=MIRROR {
+        assert_has_every_row(&site, server, &expected);
+        // A server that cannot read its data fetches its peers' instead, which would hide the failure.
+        let log = said(&site, server);
+        assert!(!log.contains("snapshot") && !log.contains("damaged"), "{log}");
+    }
+    assert_outcomes_stand(&site, &expected);
+    assert_outbox_settles(&site, &expected);
+    assert_imports_resume(&site);
+    assert_chain_goes_on(&site);
+}
+
+#[test]
+fn v1_state_sync_that_was_interrupted_is_finished() {
+    let (mut site, expected) = unpack("v1/folders/syncing.tar.xz");
+    start_validators(&mut site, &expected);
+    site.mirror(MIRROR, &[]);
+    assert_has_every_row(&site, 3, &expected);
+    let log = said(&site, 3);
+    assert!(log.contains(&format!("installed the snapshot height={} ", expected["snapshot_height"])), "{log}");
+    assert_chain_goes_on(&site);
+}
+
+#[test]
+fn v1_backup_can_be_rebuilt_into_a_network() {
+    let (mut site, expected) = unpack("v1/folders/killed.tar.xz");
+    for folder in VALIDATORS {
+        fs::rename(site.path(folder).join("data"), site.path(folder).join("data.kept")).unwrap();
+        succeed(&site, &["disk", "rebuild", "--from", "net/server-0/data.kept", folder]);
+    }
+    move_to_own_ports(&site, &expected);
+    succeed(&site, &[&["disk", "vouch", "--despite-lost-votes"], &VALIDATORS[..]].concat());
+    (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
+    assert_has_every_row(&site, 1, &expected);
+    site.sql("UPDATE funds SET budget = 9").expect("committed");
+}
+
+#[test]
+fn v1_network_with_tls_that_never_ran_starts() {
+    let (mut site, expected) = unpack("v1/folders/unstarted-tls.tar.xz");
+    // The recorded certificates last two years, so each operator signs a new one for its recorded key.
+    let mut network = site.network();
+    for folder in VALIDATORS {
+        let key = rcgen::KeyPair::from_pem(&site.read(&format!("{folder}/tls/key.pem"))).unwrap();
+        let certificate = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap().self_signed(&key).unwrap();
+        site.write(&format!("{folder}/tls/certificate.pem"), certificate.pem());
+        network.tls_roots.push(certificate.pem());
+    }
+    site.write("net/network.json", serde_json::to_string(&network).unwrap());
+    start_validators(&mut site, &expected);
+
+    assert!(network.servers.iter().all(|server| server.url.starts_with("https://")));
+    until("a server answers", || site.sql("SELECT * FROM funds").code == 0);
+    site.sql("UPDATE funds SET budget = 9").expect("committed");
+    assert_eq!(site.rows("SELECT id, budget FROM funds"), json!([[7, 9]]));
+}
+
+#[test]
+fn v1_saved_answers_and_fork_evidence_prove_the_same() {
+    let (site, expected) = unpack("v1/folders/evidence.tar.xz");
+    let proven = ["status", "as_of", "height", "header", "heights", "headers", "signers", "columns", "rows"];
+    for (file, verdicts) in expected["verdicts"].as_object().unwrap() {
+        let lines = site.run(&["verify", file, "--network", "net/network.json", "--format", "json"]).lines();
+        let verdicts = verdicts.as_array().unwrap();
+        assert_eq!(lines.len(), verdicts.len(), "{file}: {lines:?}");
+        for (line, verdict) in lines.iter().zip(verdicts) {
+            assert!(proven.iter().all(|field| line[field] == verdict[field]), "{file} gave {verdict}, and now {line}");
+        }
+    }
+}
+
+#[test]
+fn v1_home_that_has_seen_a_fork_still_refuses() {
+    let (site, _) = unpack("v1/folders/evidence.tar.xz");
+    let query = ["sql", "--home", "home", "--server", &url(&site, 0), "--format", "json", "-c", "SELECT * FROM funds"];
+    let refusal = site.run(&[&query[..], &CLIENT_OPTIONS].concat()).expect("refused");
+    assert!(refusal["reason"].as_str().unwrap().contains("fork"), "{refusal}");
+}
+
+/// Also returns what the released binary said about the files.
+fn unpack(archive: &str) -> (Site, Value) {
+    let site = Site::new();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(archive);
+    let tar = Command::new("tar").args(["--no-same-owner", "-xJf"]).arg(archive).current_dir(site.path("")).status();
+    assert!(tar.unwrap().success(), "unpacking needs tar and xz");
+    let expected = serde_json::from_str(&site.read("expected.json")).unwrap();
+    (site, expected)
+}
+
+/// The unpacked folders are copies, so their operators vouch for them, as `docs/restoring.md` says to after a move.
+fn start_validators(site: &mut Site, expected: &Value) {
+    move_to_own_ports(site, expected);
+    succeed(site, &[&["disk", "vouch"], &VALIDATORS[..]].concat());
+    (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
+}
+
+/// Edits the addresses as text, so that everything else in these files stays as the release wrote it.
+fn move_to_own_ports(site: &Site, expected: &Value) {
+    let recorded_port = expected["port"].as_u64().unwrap() as u16;
+    let settings = VALIDATORS.map(|folder| format!("{folder}/settings.toml"));
+    let networks = VALIDATORS.into_iter().chain(["net", "net/mirror-4"]).map(|folder| format!("{folder}/network.json"));
+    for file in networks.chain(settings).filter(|file| site.path(file).exists()) {
+        let moved = (0..100).fold(site.read(&file), |text, n| {
+            text.replace(&format!(":{}\"", recorded_port + n), &format!(":{}\"", site.ports.first() + n))
+        });
+        site.write(&file, moved);
+    }
+}
+
+/// That includes old versions, receipts, keys, quotas and headers.
+fn assert_has_every_row(site: &Site, server: u16, expected: &Value) {
+    until_ready(site, server);
+    let sorted = |rows: &Value| {
+        let mut rows = Vec::from_iter(rows.as_array().unwrap().iter().map(Value::to_string));
+        rows.sort();
+        rows
+    };
+    for (sql, recorded) in expected["rows"].as_object().unwrap() {
+        let found = sorted(&site.sql_with(&["--server", &url(site, server)], sql).expect("verified")["rows"]);
+        let recorded = sorted(recorded);
+        for (found, recorded) in found.iter().zip(&recorded) {
+            assert_eq!(found, recorded, "server {server}: {sql}");
+        }
+        assert_eq!(found.len(), recorded.len(), "server {server}: {sql}");
+    }
+}
+
+fn assert_outcomes_stand(site: &Site, expected: &Value) {
+    for told in expected["outcomes"].as_array().unwrap() {
+        let ask = ["outcome", told["id"].as_str().unwrap(), "--home", "home", "--format", "json"];
+        let proven = site.run(&[&ask[..], &CLIENT_OPTIONS].concat()).expect(told["status"].as_str().unwrap());
+        for field in ["height", "position", "header", "code"] {
+            assert_eq!(proven[field], told[field], "the client was told {told}, and now {proven}");
+        }
+    }
+}
+
+fn assert_outbox_settles(site: &Site, expected: &Value) {
+    let settle = || site.run(&[&["outcome", "--home", "unsettled", "--format", "json"][..], &CLIENT_OPTIONS].concat());
+    let lines = settle().lines();
+    let outcomes = lines.iter().map(|line| (line["id"].as_str().unwrap(), line["status"].clone()));
+    assert_eq!(Value::from_iter(outcomes), expected["unsettled"]);
+    assert_eq!(settle().stdout, "");
+    assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 2"), json!([[1]]));
+}
+
+/// An import that had lost its record would send rows twice, and fail on their primary keys.
+fn assert_imports_resume(site: &Site) {
+    for (table, rows) in [("shares", 100), ("comments", 2500)] {
+        let file = format!("{table}.csv");
+        let import = ["import", table, &file, "--home", "importer", "--key", "net/keys/charity-1.key"];
+        succeed(site, &[&import[..], &CLIENT_OPTIONS].concat());
+        assert_eq!(site.rows(&format!("SELECT count(*) FROM {table}")), json!([[rows]]));
+    }
+}
+
+/// Server 0 is killed first, so that each of the other validators has to vote.
+fn assert_chain_goes_on(site: &Site) {
+    (0..=MIRROR).for_each(|server| until_ready(site, server));
+    site.kill([0]);
+    let write = "BEGIN; UPDATE paths SET body = 'new' WHERE n % 50 = 0; DELETE FROM numbers WHERE id < 9; COMMIT";
+    assert_eq!(site.sql_with(&["--key", "staff.key"], write).statuses(), ["ok", "ok", "ok", "committed"]);
+    for server in 1..=MIRROR {
+        let found = site.sql_with(&["--server", &url(site, server)], "SELECT count(*) FROM paths WHERE body = 'new'");
+        assert_eq!(found.expect("verified")["rows"], json!([[16]]));
+    }
+}
+
+#[track_caller]
+fn succeed(site: &Site, args: &[&str]) {
+    let output = site.run(args);
+    assert_eq!(output.code, 0, "{args:?}: {}", output.stderr);
+}
