@@ -10,7 +10,7 @@ The second tap on Discard hit the next entry's button, and the second tap on Rev
 |---|---|
 | Ask before each such action | Not built: the question's own button can land under the finger too |
 | Disable a control for a moment after it appears | Not built: the next entry's Discard has only moved, and is not new |
-| **Drop any tap within 600 ms and 40 px of the last click, in one listener** | Chosen. It also fixed two cases that nobody had reported: Apply reached the page behind its sheet, and a month in the chart was chosen and at once unchosen |
+| **Drop any tap within 600 ms and 40 px of the last click, in one listener** | Chosen. It also fixed two cases that nobody had reported: a double tap on "Record it" reached the page behind its sheet, and a month in the chart was chosen and at once unchosen |
 
 The first version failed an existing fault test, which taps Change, types, and taps Review on the same spot. Typing now ends a double tap.
 That version also put Change where Review had been, so a slow second tap left the review again. A line of text stands there now.
