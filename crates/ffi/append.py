@@ -7,6 +7,8 @@ import functools as _functools
 import itertools as _itertools
 import os as _os
 import threading as _threading
+from collections.abc import Callable as _Callable
+from collections.abc import Coroutine as _Coroutine
 from collections.abc import Sequence as _Sequence
 
 __all__ = [name for name in __all__ if not name.startswith("internal_")]
@@ -108,37 +110,87 @@ if hasattr(_os, "register_at_fork"):
     _os.register_at_fork(after_in_child=_after_fork)
 
 
-# Transactions. Rust never hears of a statement that is cancelled before it starts, is not awaited, or has a parameter
-# of the wrong type. So statements are counted here, from the call until they succeed.
+# Transactions. A task that is cancelled before it starts runs no code, so nothing can notice that its statement is
+# missing. A transaction therefore takes calls only from the task that began it, and a program that spreads one over
+# several tasks fails on every run. See journal/2027-01-08-a-transaction-belongs-to-one-task.md.
+
+_Method = _Callable[..., _Coroutine[object, object, object]]
+
+_NOT_THE_OWNER = (
+    "this transaction was begun by another task or thread, and now it cannot commit; "
+    "call begin, run and commit from one task"
+)
 
 
-def _counted(run):
+def _caller() -> object:
+    """Returns the current task, or the current thread if it runs no event loop."""
+    try:
+        # A callback of the loop has no task, and can be cancelled like one, so it never counts as an owner.
+        return _asyncio.current_task() or object()
+    except RuntimeError:
+        return _threading.current_thread()
+
+
+async def _refuse_caller() -> object:
+    raise TrothError.Invalid(reason=_NOT_THE_OWNER)
+
+
+def _recording_owner(begin: _Callable[[Phone], Transaction]) -> _Callable[[Phone], Transaction]:
+    @_functools.wraps(begin)
+    def recording(self: Phone) -> Transaction:
+        transaction = begin(self)
+        transaction._owner = _caller()
+        transaction._unfinished = []
+        return transaction
+
+    return recording
+
+
+def _only_for_owner(method: _Method) -> _Method:
+    """Checks who makes the call. The owner may have another task await it, as `wait_for` and `shield` do."""
+
+    @_functools.wraps(method)
+    def checked(self: Transaction, *args: object, **kwargs: object) -> _Coroutine[object, object, object]:
+        if _caller() is not self._owner:
+            self.abandon()
+            return _refuse_caller()
+        return method(self, *args, **kwargs)
+
+    return checked
+
+
+def _counted(run: _Method) -> _Method:
+    """Counts a statement as unfinished from the call until it succeeds.
+
+    Rust never hears of one that is cancelled before it starts, is not awaited, or has a parameter of the wrong type.
+    """
+
     @_functools.wraps(run)
-    def counted(self, *args, **kwargs):
-        async def statement():
+    def counted(self: Transaction, *args: object, **kwargs: object) -> _Coroutine[object, object, object]:
+        async def statement() -> object:
             rows = await run(self, *args, **kwargs)
-            unfinished.pop()
+            self._unfinished.pop()
             return rows
 
-        unfinished = vars(self).setdefault("_unfinished", [])
-        unfinished.append(None)
+        self._unfinished.append(None)
         return statement()
 
     return counted
 
 
-def _only_if_whole(end):
+def _only_if_whole(end: _Method) -> _Method:
     @_functools.wraps(end)
-    async def checked(self, *args, **kwargs):
-        # A task that was created and not awaited gets its turn to call `run`.
+    async def checked(self: Transaction, *args: object, **kwargs: object) -> object:
+        # A task that was created and not awaited gets its turn to call `run`, and so to spoil the transaction.
         await _asyncio.sleep(0)
-        if vars(self).get("_unfinished"):
+        if self._unfinished:
             self.abandon()
         return await end(self, *args, **kwargs)
 
     return checked
 
 
-Transaction.run = _counted(Transaction.run)
-Transaction.sign = _only_if_whole(Transaction.sign)
-Transaction.commit = _only_if_whole(Transaction.commit)
+Phone.begin = _recording_owner(Phone.begin)
+Transaction.run = _only_for_owner(_counted(Transaction.run))
+Transaction.sign = _only_for_owner(_only_if_whole(Transaction.sign))
+Transaction.commit = _only_for_owner(_only_if_whole(Transaction.commit))

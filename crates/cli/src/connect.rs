@@ -35,7 +35,8 @@ pub struct Args {
     // old costs a second round trip, and because a phone whose clocks have both stopped can then be shown an old state.
     // Turn it on behind a cache, where many clients ask the same and their clocks keep running. See journal/mirrors.md
     // and journal/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
-    /// Ask first in a way that an HTTP cache in front of a server can answer. Every check stays the same
+    /// Ask first in a way that an HTTP cache in front of a server can answer. An answer's age, and so --max-age,
+    /// then rests on this device's clock, and the answer says so
     #[arg(long)]
     cached: bool,
 }

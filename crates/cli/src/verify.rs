@@ -127,7 +127,7 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
         None => age,
     };
     let saved = Some(Box::new(Saved { sql, parameters, as_of_time }));
-    Ok(Report::Verified { sheet, warrant: Warrant { age, ..warrant }, saved })
+    Ok(Report::Verified { sheet, warrant: Warrant { age, age_proven: args.max_age.is_some(), ..warrant }, saved })
 }
 
 /// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,
@@ -184,6 +184,7 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<V
         as_of,
         header,
         age: Duration::ZERO,
+        age_proven: false,
         wire_bytes,
         replies: 1,
         with_reading: false,

@@ -497,6 +497,7 @@ impl<Q: Question> RequestTask<Q> {
                 as_of,
                 header,
                 age,
+                age_proven: with_reading,
                 wire_bytes,
                 replies: 1,
                 with_reading,

@@ -15,11 +15,11 @@ use std::sync::{
 use tokio::sync::Mutex;
 use troth_client::TransactionBuilder;
 
-const ENDED: &str =
-    "this transaction has ended: it was signed, or a statement failed, was cancelled or was not awaited; begin again";
+const ENDED: &str = "this transaction has ended: it was signed, another task used it, or a statement failed, was \
+                     cancelled or was not awaited; begin again";
 
 /// Its queries all show one height, together with its own writes. No server hears of those before it is whole, so to
-/// roll it back, drop it.
+/// roll it back, drop it. In Python and Kotlin it belongs to one task or coroutine, and a call from another spoils it.
 #[derive(uniffi::Object)]
 pub struct Transaction {
     phone: Arc<Phone>,

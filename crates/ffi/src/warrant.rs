@@ -14,6 +14,9 @@ pub struct Warrant {
     pub time: SystemTime,
     /// The most that its age can have been when it was accepted.
     pub age: Duration,
+    /// Whether servers signed the time for this very query, as they do for each one about the present. Otherwise `age`
+    /// rests on this device's clock.
+    pub age_proven: bool,
     /// The servers that signed it.
     pub signers: Vec<u32>,
     pub wire_bytes: u64,
@@ -41,6 +44,7 @@ impl From<troth_client::Warrant> for Warrant {
             header: warrant.header.hash().to_string(),
             time: UNIX_EPOCH + Duration::from_millis(header.time.0),
             age: warrant.age,
+            age_proven: warrant.age_proven,
             signers: warrant.header.signers().iter().map(|&server| server as u32).collect(),
             wire_bytes: warrant.wire_bytes,
             server: warrant.server as u32,

@@ -15,6 +15,42 @@ object CancelOnWaking : AbstractCoroutineContextElement(ContinuationInterceptor)
     }
 }
 
+suspend fun refuses(words: String, call: suspend () -> Any) {
+    val error = runCatching { call() }.exceptionOrNull()
+    check(error is TrothException.Invalid && words in error.reason) { "expected a refusal with `$words`, and got $error" }
+}
+
+suspend fun aTransactionBelongsToOneCoroutine(phone: Phone, key: Key) = coroutineScope {
+    val debit = "INSERT INTO samples (id, n) VALUES (-11, -5)"
+    val credit = "INSERT INTO samples (id, n) VALUES (-12, 5)"
+    suspend fun debited() = phone.begin().also { it.run(debit) }
+
+    val calls = listOf<suspend (Transaction) -> Any>({ it.run(credit) }, { it.sign(key) }, { it.commit(key) })
+    for (call in calls) for (start in listOf(CoroutineStart.DEFAULT, CoroutineStart.UNDISPATCHED)) {
+        val shared = debited()
+        launch(start = start) { refuses("another coroutine") { withContext(Dispatchers.IO) { call(shared) } } }.join()
+        refuses("has ended") { shared.commit(key) }
+    }
+
+    val delegated = phone.begin()
+    async { delegated.run(debit) }.await()
+    refuses("another coroutine") { delegated.commit(key) }
+
+    val cutShort = debited()
+    withTimeoutOrNull(1000) {
+        cutShort.run("UPDATE samples SET s = 'sent' WHERE id = -11")
+        delay(60_000)
+        cutShort.run(credit)
+    }
+    refuses("has ended") { cutShort.commit(key) }
+
+    // Blocks that the owner waits for are part of it. This also shows that none of the debits above was stored.
+    val whole = phone.begin()
+    withContext(Dispatchers.IO) { withTimeout(55_000) { whole.run(debit) } }
+    coroutineScope { whole.run(credit) }
+    check(withContext(NonCancellable) { whole.commit(key) } is Outcome.Committed)
+}
+
 fun main(args: Array<String>): Unit = runBlocking {
     val (network, home, key) = Triple(File(args[0]).readText(), args[1], importKey(File(args[2]).readText()))
     val phone = connect(network, home, Options(timeout = Duration.ofSeconds(55)))
@@ -22,6 +58,9 @@ fun main(args: Array<String>): Unit = runBlocking {
     val sum = Long.MAX_VALUE.toBigInteger() * 3.toBigInteger() - 5.toBigInteger()
     val totals = phone.query("SELECT sum(amount), avg(amount) FROM entries WHERE fund = 9").rows
     check(totals == listOf(listOf(Value.Integer(sum), Value.Decimal((Long.MAX_VALUE - 2).toBigDecimal())))) { totals }
+
+    check(phone.query("SELECT * FROM funds").warrant.ageProven)
+    check(!phone.query("SELECT * FROM funds AS OF HEIGHT 0").warrant.ageProven) { "no server signed the time for this query" }
 
     val transaction = phone.begin()
     transaction.run("INSERT INTO samples (id, s) VALUES (-1, $1)", listOf(Value.Text("Kotlin")))
@@ -34,6 +73,8 @@ fun main(args: Array<String>): Unit = runBlocking {
     half.run("INSERT INTO samples (id) VALUES (-2)")
     check(runCatching { half.run("INSERT INTO samples (id, s) VALUES (-3, $1)", listOf(Value.Text("\uD800"))) }.isFailure)
     check(runCatching { half.commit(key) }.exceptionOrNull() is TrothException.Invalid) { "half of it was committed" }
+
+    aTransactionBelongsToOneCoroutine(phone, key)
 
     // It is cancelled just as it is woken to take its outcome.
     val signed = phone.sign(key, "INSERT INTO samples (id) VALUES (-4)")

@@ -104,6 +104,11 @@ class Reading(WithPhone):
         self.assertEqual(self.phone.servers(), cluster().honest)
         self.assertEqual(self.phone.network(), json.loads(cluster().network)["id"])
 
+    async def test_an_age_that_rests_on_the_devices_clock_is_not_called_proven(self):
+        for moment, is_proven in ("", True), ("AS OF HEIGHT 0", False), ("", True):
+            answer = await self.phone.query(f"SELECT * FROM funds {moment}")
+            self.assertIs(answer.warrant.age_proven, is_proven)
+
     async def test_the_pages_of_a_long_answer_show_one_height(self):
         pages = [await self.phone.first_page("SELECT id, memo FROM entries WHERE id >= $1 ORDER BY id", [LONG[0]])]
         late = await self.write("INSERT INTO entries VALUES ($1, 1, 8, 'donation', 1, '2026-01-01')", LONG[-1] + 1)
@@ -287,11 +292,9 @@ class Cancelling(WithPhone):
     async def test_so_does_one_in_a_task_that_was_not_awaited(self):
         transaction, credit = await self.half_a_transfer(33)
         task = asyncio.create_task(credit())
-        # If the credit is quick, it is part of what commits.
-        with contextlib.suppress(TrothError.Invalid):
-            await transaction.commit(self.key)
-        await asyncio.gather(task, return_exceptions=True)
-        self.assertIn(await self.rows("SELECT id FROM samples WHERE id IN (33, 34) ORDER BY id"), [[], [[33], [34]]])
+        await self.refuses(transaction.commit(self.key), "has ended")
+        await self.refuses(task, "another task")
+        self.assertEqual(await self.rows("SELECT id FROM samples WHERE id IN (33, 34)"), [])
 
     async def test_so_does_one_that_comes_while_it_is_being_signed(self):
         transaction, credit = await self.half_a_transfer(35)
@@ -304,15 +307,44 @@ class Cancelling(WithPhone):
             await self.refuses(credit(), "has ended")
         await self.refuses(commit, "has ended")
 
-    async def test_so_does_a_task_that_is_cancelled_before_it_calls_run(self):
-        """A known issue. No line of the task runs, so the library cannot tell it from a statement that was left out."""
-        transaction, credit = await self.half_a_transfer(37)
-        task = asyncio.create_task(credit())
-        task.cancel()
-        await asyncio.wait([task])
-        # An expected failure. unittest's own mark would accept any other failure too.
-        with self.assertRaisesRegex(AssertionError, "not raised"):
-            await self.refuses(transaction.sign(self.key), "has ended")
+    async def test_a_statement_from_another_task_or_thread_always_fails_and_spoils_the_transaction(self):
+        def in_a_task(transaction, credit):
+            return asyncio.create_task(credit())
+
+        def in_another_loop(transaction, credit):
+            return asyncio.to_thread(lambda: asyncio.run(credit()))
+
+        def in_a_thread(transaction, credit):
+            return asyncio.to_thread(lambda: asyncio.run(transaction.run("INSERT INTO samples (id) VALUES (38)")))
+
+        for elsewhere in in_a_task, in_another_loop, in_a_thread:
+            for end in troth.Transaction.sign, troth.Transaction.commit:
+                with self.subTest(elsewhere.__name__):
+                    transaction, credit = await self.half_a_transfer(37)
+                    await self.refuses(elsewhere(transaction, credit), "another task")
+                    await self.refuses(end(transaction, self.key), "has ended")
+        self.assertEqual(cluster().rows("SELECT id FROM samples WHERE id IN (37, 38)"), [])
+
+    async def test_another_task_cannot_commit_what_the_owner_left_half_done(self):
+        for end in troth.Transaction.sign, troth.Transaction.commit:
+            transaction, _ = await asyncio.create_task(self.half_a_transfer(137))
+            await self.refuses(end(transaction, self.key), "another task")
+
+    async def test_the_owner_may_have_its_calls_awaited_by_other_tasks(self):
+        transaction = self.phone.begin()
+        insert = "INSERT INTO samples (id) VALUES ($1)"
+        await asyncio.wait_for(transaction.run(insert, [141]), PATIENCE)
+        await asyncio.gather(transaction.run(insert, [142]), transaction.run(insert, [143]))
+        self.assertIsInstance(await asyncio.shield(transaction.commit(self.key)), Outcome.COMMITTED)
+        self.assertEqual(await self.rows("SELECT count(*) FROM samples WHERE id IN (141, 142, 143)"), [[3]])
+
+    async def test_a_transaction_that_is_begun_outside_any_task_belongs_to_its_thread(self):
+        def blocking():
+            transaction = self.phone.begin()
+            asyncio.run(transaction.run("INSERT INTO samples (id) VALUES (144)"))
+            return asyncio.run(transaction.commit(self.key))
+
+        self.assertIsInstance(await asyncio.to_thread(blocking), Outcome.COMMITTED)
 
     async def test_a_write_that_is_cancelled_once_it_has_ended_stays_outstanding(self):
         signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (22)")

@@ -61,6 +61,7 @@ pub fn warrant(warrant: &Warrant) -> JsValue {
         ("header", header.hash().to_string().into()),
         ("time", date(header.header().time.0 as f64)),
         ("ageMs", (warrant.age.as_millis() as f64).into()),
+        ("ageProven", warrant.age_proven.into()),
         ("signers", header.signers().iter().map(|&server| JsValue::from(server)).collect::<Array>().into()),
         ("wireBytes", (warrant.wire_bytes as f64).into()),
         ("server", warrant.server.into()),

@@ -12,13 +12,16 @@ export interface Transaction {
   run<Row = AnyRow>(statement: Sql): Promise<Row[]>;
 }
 
-/** Runs `body` in a new transaction, and signs what it did. The write's timeout `began` when the body ended. */
+/**
+ * Runs `body` in a new transaction, and signs what it did. The write's timeout `began` when the body ended.
+ * `checkWhole` throws if a statement has come too late, so call it at the last moment at which nothing need be sent.
+ */
 export async function drafted<T>(
   engine: Engine,
   { publicKey, secret }: Key,
   body: (transaction: Transaction) => T | Promise<T>,
   signal: AbortSignal | undefined,
-): Promise<{ value: T; bytes: Uint8Array; began: number }> {
+): Promise<{ value: T; bytes: Uint8Array; began: number; checkWhole: () => void }> {
   const draft = newHandle();
   // Statements run one after another. The first error ends them all.
   let last: Promise<unknown> = Promise.resolve();
@@ -41,13 +44,14 @@ export async function drafted<T>(
 
   try {
     const value = await body(transaction);
+    // A body such as `lines.map(async ...)` hands back its unfinished work, which belongs to the transaction.
+    if (Array.isArray(value)) await Promise.all(value.filter((item) => item instanceof Promise));
     isOpen = false;
     checkWhole();
     await last;
     const began = performance.now();
     const bytes = await callUnless(signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
-    checkWhole();
-    return { value, bytes, began };
+    return { value, bytes, began, checkWhole };
   } finally {
     isOpen = false;
     await last.catch(() => {});

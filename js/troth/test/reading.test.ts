@@ -20,6 +20,14 @@ import { LINES } from "./world.js";
 const FEW = sql`SELECT id FROM lines WHERE id < ${3} ORDER BY id`;
 const FEW_ROWS = [{ id: 0n }, { id: 1n }, { id: 2n }];
 
+test("an age that rests on the device's clock is not called proven", async () => {
+  const mine = await phone();
+  const past = sql`SELECT id FROM lines AS OF HEIGHT 0 WHERE id < 3`;
+  const proven = [];
+  for (const query of [FEW, past, FEW]) proven.push((await mine.query(query)).warrant.ageProven);
+  expect(proven).toEqual([true, false, true]);
+});
+
 test("every type comes back exactly as it was written, and so do sums beyond 64 bits", async () => {
   const [mine, most] = [await phone(), 2n ** 63n - 1n];
   const rows = [

@@ -41,6 +41,7 @@ fn verified(sheet: Sheet, warrant: &Warrant, saved: Option<&Saved>) -> io::Resul
         ("height", json!(warrant.header.header().height)),
         ("header", json!(warrant.header.hash())),
         ("age_ms", json!(warrant.age.as_millis() as u64)),
+        ("age_proven", json!(warrant.age_proven)),
         ("signers", json!(warrant.header.signers())),
         ("wire_bytes", json!(warrant.wire_bytes)),
         ("columns", json!(sheet.columns)),

@@ -1,6 +1,6 @@
 //! What goes with an answer that came from a file. Its author chose the query and the moment, so the reader is told both.
 
-use super::{Format, duration, inert, number};
+use super::{Format, duration, inert, number, words::age_caveat};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 use troth_client::Warrant;
@@ -25,8 +25,11 @@ impl Saved {
         }));
         let date = time::format(self.as_of_time.int() / 1000);
         let height = number(warrant.as_of.0);
-        lines
-            .push(format!("The rows are AS OF HEIGHT {height}, dated {date}, which is {} ago:", duration(warrant.age)));
+        let age = duration(warrant.age);
+        lines.push(format!(
+            "The rows are AS OF HEIGHT {height}, dated {date}, which is {age} ago{}:",
+            age_caveat(warrant)
+        ));
         lines.iter().map(|line| inert(line)).try_for_each(|line| match format {
             Format::Table => writeln!(io::stdout(), "{line}"),
             Format::Csv => writeln!(io::stderr(), "{line}"),

@@ -9,11 +9,16 @@ pub fn warrant(rows: u64, warrant: &Warrant) -> String {
     let mut parts = vec![count(rows, "row"), "complete".into()];
     parts.extend((warrant.as_of != height).then(|| format!("as of {}", number(warrant.as_of.0))));
     parts.push(format!("height {}", number(height.0)));
-    parts.push(format!("{} old", duration(warrant.age)));
+    parts.push(format!("{} old{}", duration(warrant.age), age_caveat(warrant)));
     parts.push(count(warrant.header.signers().len() as u64, "signer"));
     parts.push(format!("proof {}", bytes(warrant.wire_bytes)));
     parts.extend((warrant.replies > 1).then(|| count(warrant.replies.into(), "page")));
     parts.join(" · ")
+}
+
+/// What must follow an age wherever it is shown, so that one which no server vouched for does not pass for proven.
+pub(super) fn age_caveat(warrant: &Warrant) -> &'static str {
+    if warrant.age_proven { "" } else { " by this device's clock" }
 }
 
 pub fn count(n: u64, noun: &str) -> String {

@@ -9,6 +9,8 @@ use troth_model::{Datum, Height, SecretKey};
 pub struct Transaction<'a> {
     light_client: &'a LightClient,
     draft: TransactionBuilder,
+    /// Statements that were given to `run` and have not ended.
+    unfinished: usize,
 }
 
 /// How the last try of [`LightClient::transact`] ended, and what its body returned.
@@ -22,7 +24,7 @@ pub struct Transacted<T> {
 
 impl LightClient {
     pub fn begin(&self) -> Transaction<'_> {
-        Transaction { light_client: self, draft: TransactionBuilder::default() }
+        Transaction { light_client: self, draft: TransactionBuilder::default(), unfinished: 0 }
     }
 
     /// Runs `body` and commits. If that is aborted, it waits as [`crate::Backoff`] says, and runs `body` on new reads.
@@ -48,8 +50,19 @@ impl LightClient {
 }
 
 impl Transaction<'_> {
-    /// Runs one statement, and returns its rows: none, if it is a write. After an error the transaction cannot commit.
-    pub async fn run(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>, Unsent> {
+    /// Runs one statement, and returns its rows: none, if it is a write. The transaction cannot commit after an error,
+    /// or if the future is dropped before it has ended.
+    pub fn run(&mut self, sql: &str, parameters: &[Datum]) -> impl Future<Output = Result<Vec<Vec<Datum>>, Unsent>> {
+        // This is counted outside the future, which `select!` may drop without ever polling it.
+        self.unfinished += 1;
+        async move {
+            let rows = self.execute(sql, parameters).await;
+            self.unfinished -= 1;
+            rows
+        }
+    }
+
+    async fn execute(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>, Unsent> {
         let catalogue = self.light_client.catalogue();
         let command = troth_sql::parse(sql, parameters, &catalogue).inspect_err(|_| self.draft.spoil());
         let Some(mut reading) = self.draft.run(command.map_err(Invalid::from)?, &catalogue)? else {
@@ -65,7 +78,10 @@ impl Transaction<'_> {
         self.draft.height()
     }
 
-    pub async fn commit(self, key: &SecretKey) -> Result<Outcome, Unsent> {
+    pub async fn commit(mut self, key: &SecretKey) -> Result<Outcome, Unsent> {
+        if self.unfinished > 0 {
+            self.draft.spoil();
+        }
         let light_client = self.light_client.for_one_write();
         let signed = light_client.sign(key, self.draft.close()?).await?;
         Ok(light_client.submit(&signed).await)

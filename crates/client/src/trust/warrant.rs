@@ -45,6 +45,9 @@ pub struct Warrant {
     pub header: CertifiedHeader,
     /// The most that the answer's age can have been when it was handed over: that of its first page's header.
     pub age: Duration,
+    /// Whether servers signed the time for this very request. Otherwise `age` was counted on from an earlier reading by
+    /// the device's own clocks, and is too small if both have stood still since.
+    pub age_proven: bool,
     /// The accepted replies in full, HTTP's own lines included.
     pub wire_bytes: u64,
     pub replies: u32,
@@ -66,7 +69,8 @@ impl Warrant {
         let (wire_bytes, replies) = (self.wire_bytes + next.wire_bytes, self.replies + next.replies);
         let (with_reading, lineage_bytes) =
             (self.with_reading || next.with_reading, self.lineage_bytes + next.lineage_bytes);
-        Self { wire_bytes, replies, with_reading, lineage_bytes, ..next }
+        // The first page fixes the state that the answer shows, so it is the one that needs a nonce.
+        Self { age_proven: self.age_proven, wire_bytes, replies, with_reading, lineage_bytes, ..next }
     }
 
     /// Adds the failures of an earlier request. A lie is never forgotten for a later failure of the same server.

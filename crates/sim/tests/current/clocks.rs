@@ -110,12 +110,20 @@ fn a_phone_whose_clocks_both_stopped_and_that_does_not_know_it() {
     assert!(light_client().ask_of(new.header().height, &old).is_err(), "that block was said not to exist");
 }
 
-/// A known issue. To such a client, the liar's reply is just what an honest cache would have sent a week ago.
+/// To such a client, the liar's reply is just what an honest cache would have sent a week ago. The guarantees assume that
+/// one of its clocks runs, and this shows that the assumption is needed.
 #[test]
 #[should_panic(expected = "a week-old answer was accepted")]
 fn a_phone_that_uses_caches_and_whose_clocks_both_stopped() {
     let (old, new) = a_week_apart();
     assert_current(&old, &new, || frozen_for_a_week(&old, &new, Limits { cached: true, ..Limits::default() }));
+}
+
+#[test]
+fn such_a_phone_does_not_call_the_age_proven() {
+    let (old, new) = a_week_apart();
+    let mut light_client = frozen_for_a_week(&old, &new, Limits { cached: true, ..Limits::default() });
+    assert!(!light_client.ask_of(notes(&old), &old).unwrap().warrant.age_proven);
 }
 
 /// Only such a client judges an answer about the present by a reading that it holds.

@@ -34,6 +34,7 @@ impl TestChain {
                 age,
                 wire_bytes: 0,
                 replies: 1,
+                age_proven: false,
                 with_reading: false,
                 lineage_bytes: 0,
                 server: 0,

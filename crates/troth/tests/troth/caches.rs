@@ -1,7 +1,7 @@
 //! Replies may pass through an HTTP cache, and one that keeps them too long, or mixes them up, fools nobody.
 
 use crate::{
-    harness::{Site, payment},
+    harness::{Output, Site, payment},
     relay::{Exchange, Response, relay},
 };
 use std::{
@@ -86,6 +86,32 @@ async fn a_cache_that_mixes_replies_up_is_caught_as_a_liar() {
     let funds = select(&light_client, "SELECT id FROM funds ORDER BY id").await;
     assert_eq!(funds.rows, [[Datum::Integer(7)], [Datum::Integer(8)]]);
     assert!(matches!(&funds.warrant.failures[..], [failure] if failure.server == 0 && failure.fault.is_lie()));
+}
+
+#[test]
+fn an_age_that_rests_on_the_devices_clock_is_not_called_proven() {
+    const CAVEAT: &str = "by this device's clock";
+    let site = Site::openhand(1);
+    let proven = |output: Output| Vec::from_iter(output.lines().iter().map(|line| line["age_proven"].clone()));
+    let cached = ["--cached", "--max-age", "300"];
+
+    // A process holds no time reading at first, so its first query carries a nonce.
+    let twice = format!("{COUNT}; {COUNT};");
+    assert_eq!(proven(site.sql_with(&[], &twice)), [true, true]);
+    assert_eq!(proven(site.sql_with(&[&cached[..], &["--save", "saved"]].concat(), &twice)), [true, false]);
+    assert_eq!(proven(site.sql_with(&[], &format!("{COUNT}; {COUNT} AS OF HEIGHT 0;"))), [true, false]);
+    let table = site.sql_with(&[&cached[..], &["--format", "table"]].concat(), &twice).stdout;
+    let warrants = table.lines().filter(|line| line.contains(" old"));
+    assert_eq!(Vec::from_iter(warrants.map(|line| line.contains(CAVEAT))), [false, true], "{table}");
+
+    let verify =
+        |options: &[&str]| site.run(&[&["verify", "saved", "--network", "net/network.json"], options].concat());
+    assert_eq!(proven(verify(&["--format", "json"])), [false, false]);
+    assert_eq!(proven(verify(&["--format", "json", "--max-age", "3600"])), [true, true]);
+    let table = verify(&[]).stdout;
+    assert!(table.contains(&format!("ago {CAVEAT}:")) && table.contains(&format!("old {CAVEAT}")), "{table}");
+    let table = verify(&["--max-age", "3600"]).stdout;
+    assert!(table.contains(" ago:") && !table.contains(CAVEAT), "{table}");
 }
 
 #[test]

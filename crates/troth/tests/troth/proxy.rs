@@ -169,6 +169,21 @@ fn psql_and_psycopg_get_the_rows_that_are_proven_and_no_others() {
 }
 
 #[test]
+fn the_warrant_of_a_cached_answer_says_that_its_age_rests_on_the_devices_clock() {
+    let site = site();
+    // The second answer has many pages, of which only the first can carry a nonce.
+    let sql = "SELECT * FROM entries; SHOW troth.warrant";
+    for (options, has_caveat) in [(&[][..], false), (&["--cached", "--max-age", "300"], true)] {
+        let proxy = Proxy::start(&site, options);
+        assert_eq!(proxy.psql("SELECT count(*) FROM funds").ok(), "2\n");
+        let said = proxy.psql(sql);
+        let warrant = said.ok().lines().last().unwrap();
+        assert!(warrant.ends_with(" pages"), "{warrant}");
+        assert_eq!(warrant.contains(" old by this device's clock"), has_caveat, "{warrant}");
+    }
+}
+
+#[test]
 fn an_answer_that_fails_after_its_first_page_shows_no_row() {
     let site = site();
     let all = "SELECT * FROM entries; SHOW troth.warrant";

@@ -242,3 +242,14 @@ fn a_key_of_staff_writes_is_named_in_the_history_and_is_revoked_at_once() {
     assert_eq!(site.rows(history), json!([[10, format!("\\x{key}"), "Ana"], [11, format!("\\x{own}"), null]]));
     assert_eq!(site.rows("SELECT amount FROM entries"), json!([[11]]));
 }
+
+#[tokio::test]
+async fn a_statement_that_is_dropped_before_it_starts_keeps_the_rest_from_committing() {
+    let site = Site::openhand(1);
+    let light_client = site.light_client();
+    let mut transaction = light_client.begin();
+    transaction.run("DELETE FROM funds WHERE id = 7", &[]).await.unwrap();
+    drop(transaction.run("INSERT INTO funds (id, charity, name) VALUES (9, 1, 'Wells')", &[]));
+    assert!(matches!(transaction.commit(&site.key()).await, Err(Unsent::Invalid(_))));
+    assert_eq!(site.rows("SELECT count(*) FROM funds"), json!([[2]]));
+}
