@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&str>) -> Result<Report> {
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at) = match lines.next()? {
-        Some(Line::Query { sql, parameters, pinned_at }) => (sql, parameters, pinned_at),
+        Some(Line::Query { sql, parameters, pinned_at, planner: _ }) => (sql, parameters, pinned_at),
         Some(Line::Fork(evidence)) if expected.is_none() => return Ok(Report::Fork(Fork::decode(&evidence, trust)?)),
         _ => bail!("a query should start here"),
     };

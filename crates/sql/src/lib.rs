@@ -32,6 +32,12 @@ pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, S
 pub use schema::Schema;
 pub use split::Splitter;
 
+/// The version of the way in which a query becomes scans, which a saved answer records.
+///
+/// Its proofs fit only the scans that were asked then. So if a query that the last release accepted is to give other scans,
+/// raise this, and keep the old choice for answers that record a lower number.
+pub const PLANNER_VERSION: u32 = 2;
+
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
 

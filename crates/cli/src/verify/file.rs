@@ -16,6 +16,7 @@ use std::{
 use tempfile::SpooledTempFile;
 use troth_client::PagedQuery;
 use troth_model::{Datum, Hash, Height, Network, Reply};
+use troth_sql::PLANNER_VERSION;
 
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
 const NO_ROOM: &str = "cannot hold the proofs in a temporary file; set TMPDIR";
@@ -29,11 +30,19 @@ pub enum Line {
         /// The height that its transaction read.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pinned_at: Option<Height>,
+        /// The [`PLANNER_VERSION`] that made the scans which the replies answer.
+        #[serde(default = "first_version")]
+        planner: u32,
     },
     Reply(#[serde(with = "hex")] Vec<u8>),
     /// A reply to the look-up of the header at the answer's height. It follows an answer whose own header is later.
     Date(#[serde(with = "hex")] Vec<u8>),
     Fork(#[serde(with = "hex")] Vec<u8>),
+}
+
+/// The first release wrote no version numbers.
+fn first_version() -> u32 {
+    1
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,7 +113,7 @@ impl Archive {
             first_catalogue: self.first_catalogue,
         };
         let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
-        draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
+        draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at, planner: PLANNER_VERSION })?;
         Ok(draft)
     }
 
