@@ -82,7 +82,7 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
     };
     let mut reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
-    let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
+    let catalogue = catalogue(&Reply::decode_saved(&reply)?, trust)?;
     let parameters: Vec<_> =
         parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
     // What is checked is the very text that is shown.
@@ -169,14 +169,14 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &TrustAnchor) -> Result<Time
     let Some(Line::Date(bytes)) = lines.next()? else {
         bail!("the rows are as of the earlier height {}, and the proof of its date is missing", answer.as_of)
     };
-    let reply = Reply::decode(&bytes)?;
+    let reply = Reply::decode_saved(&bytes)?;
     let header = trust.certify(reply.header.clone(), reply.certificate)?;
     let past = troth_verify::past_header(answer.as_of, &header, &catalogue(&reply, trust)?, reply.proofs)?;
     Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
 
 fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<Verified<ScanResults>>> {
-    let reply = Reply::decode(&bytes)?;
+    let reply = Reply::decode_saved(&bytes)?;
     let header = trust.certify(reply.header.clone(), reply.certificate)?;
     let value = troth_verify::verify(query, &header, &catalogue(&reply, trust)?, reply.proofs)?;
     let (as_of, wire_bytes) = (value.as_of, bytes.len() as u64);

@@ -1,7 +1,7 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, time::Duration};
-use troth_model::{Height, PublicKey, Reason, Reply};
+use troth_model::{Height, OtherVersion, PublicKey, Reason, Reply};
 use troth_sql::SqlError;
 use troth_verify::{AnswerError, Fork, Rejection};
 
@@ -17,7 +17,7 @@ pub enum Error {
     /// Only a write ends so. More servers than could be lying have signed that they hold too many of its member's.
     #[error("the network is overloaded; try again in a while: {0}")]
     Busy(Failures),
-    /// Every server lied or refused for good, or one proved that the query is about a time before the founding.
+    /// Every server lied, refused for good or speaks another version, or one proved that the query is about a time before the founding.
     #[error("no server gave an acceptable reply: {0}")]
     Refused(Failures),
     #[error(
@@ -150,6 +150,11 @@ pub enum Fault {
 }
 
 impl Error {
+    /// Whether most of the servers that were asked seem to run a release that this client cannot understand.
+    pub fn is_other_version(&self) -> bool {
+        2 * self.failures().iter().filter(|failure| failure.fault.is_other_version()).count() > self.failures().len()
+    }
+
     pub fn failures(&self) -> &[Failure] {
         match self {
             Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,
@@ -164,7 +169,12 @@ impl Fault {
         Self::refusal_with_backlog(status, detail, "")
     }
 
-    /// The same, if its body had a `backlog`. One that cannot be read is dropped.
+    /// A server's claim to speak `version` of the wire, if that is not this client's.
+    pub fn of_version(version: u8) -> Option<Self> {
+        OtherVersion::check(version).err().map(|other| Rejection::OtherVersion(other).into())
+    }
+
+    /// A [`Self::refusal`] whose body had a `backlog`. One that cannot be read is dropped.
     pub fn refusal_with_backlog(status: u16, detail: &str, proof_in_hex: &str) -> Self {
         let proof = Some(proof_in_hex).filter(|hex| hex.len() <= 2 * BACKLOG_PROOF_BYTES_MAX);
         Self::Refused {
@@ -177,10 +187,24 @@ impl Fault {
     /// Whether no honest server could have done this.
     pub fn is_lie(&self) -> bool {
         match self {
-            Self::Rejected(Rejection::NotYet(_) | Rejection::BeforeFounding | Rejection::OtherEpoch(_)) => false,
-            Self::Rejected(_) | Self::Endless => true,
+            Self::Rejected(Rejection::NotYet(_) | Rejection::BeforeFounding) => false,
+            Self::Rejected(_) | Self::Endless => !self.is_other_version(),
             _ => false,
         }
+    }
+
+    /// Whether the server seems to run a release that this client cannot understand.
+    pub fn is_other_version(&self) -> bool {
+        matches!(
+            self,
+            Self::Rejected(Rejection::OtherVersion(_) | Rejection::UnknownCatalogue | Rejection::OtherEpoch(_))
+        )
+    }
+
+    /// Whether to prefer all other servers for a long while. Anyone can claim another version, so that must earn a server no
+    /// more turns than a lie would.
+    pub(crate) fn disqualifies(&self) -> bool {
+        self.is_lie() || self.is_other_version()
     }
 
     /// Whether the server seems to have too much to do, as all the others then may.

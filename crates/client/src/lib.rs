@@ -30,8 +30,8 @@ pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]
 pub use native::{
-    Arriving, HttpClient, LightClient, Native, Restore, ServerStatus, Servers, SetupError, Sighting, Transacted,
-    Transaction, tls_provider,
+    Arriving, HttpClient, LightClient, Native, Restore, ServerStatus, ServerVersions, Servers, SetupError, Sighting,
+    Transacted, Transaction, WIRE_VERSION_HEADER, tls_provider,
 };
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery};
@@ -41,7 +41,7 @@ pub use trust::{
     certifier::Certifier,
     client::{Client, Limits},
     question::{Outcome, Question},
-    state::TrustedState,
+    state::{StateError, TrustedState},
     warrant::{Accepted, Warrant, WinningCall},
 };
 pub use write::{

@@ -9,8 +9,10 @@ mod sending;
 mod servers;
 mod sockets;
 mod transaction;
+mod versions;
 
 pub use http::{HttpClient, tls_provider};
 pub use light_client::{LightClient, Native};
 pub use servers::{Arriving, Restore, ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};
+pub use versions::{ServerVersions, WIRE_VERSION_HEADER};

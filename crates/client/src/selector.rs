@@ -194,7 +194,7 @@ impl ServerSelector {
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
         self.standings[server].open_until = Duration::ZERO;
-        self.avoid(server, now + if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE });
+        self.avoid(server, now + if fault.disqualifies() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE });
     }
 
     /// A server could make an answer last for ever without lying: one row a page, padded or not with seals that nobody

@@ -19,7 +19,7 @@ pub enum TrothError {
     /// The network is overloaded. More servers have signed that than could be lying.
     #[error("{reason}")]
     Busy { reason: String, failures: Vec<Failure> },
-    /// The servers' fault: each one lied, or refused for good.
+    /// Each server lied, refused for good, or speaks another version.
     #[error("{reason}")]
     Refused { reason: String, failures: Vec<Failure> },
     /// The servers signed two histories. The evidence is in the home, and the phone accepts nothing more.

@@ -33,6 +33,9 @@ pub struct Failure {
     pub lied: bool,
     /// It reads on from "server 3".
     pub reason: String,
+    /// Whether it seems to run a release that this library cannot understand. That is no lie.
+    #[uniffi(default = false)]
+    pub other_version: bool,
 }
 
 impl From<troth_client::Warrant> for Warrant {
@@ -55,6 +58,11 @@ impl From<troth_client::Warrant> for Warrant {
 
 impl From<&troth_client::Failure> for Failure {
     fn from(troth_client::Failure { server, fault }: &troth_client::Failure) -> Self {
-        Self { server: *server as u32, lied: fault.is_lie(), reason: fault.to_string() }
+        Self {
+            server: *server as u32,
+            lied: fault.is_lie(),
+            reason: fault.to_string(),
+            other_version: fault.is_other_version(),
+        }
     }
 }

@@ -111,6 +111,18 @@ fun main(args: Array<String>): Unit = runBlocking {
     check(stranger is Outcome.Unknown && stranger.error is TrothException.UnknownKey) { stranger }
     check(runCatching { phone.query("SELECT nothing FROM funds") }.exceptionOrNull() is TrothException.Invalid)
 
+    val newer = ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))
+    kotlin.concurrent.thread(isDaemon = true) {
+        val socket = newer.accept()
+        socket.getInputStream().read()
+        socket.getOutputStream().write("HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n".toByteArray() + 200.toByte())
+        runCatching { socket.getInputStream().readAllBytes() }
+    }
+    val outdated = connect(network, home, Options(servers = listOf("http://127.0.0.1:${newer.localPort}")))
+    val refusal = runCatching { outdated.query("SELECT * FROM funds") }.exceptionOrNull()
+    check(refusal is TrothException.Refused && "may need an update" in refusal.reason) { "$refusal" }
+    check(refusal.failures.single().run { otherVersion && !lied }) { "a newer server was called a liar" }
+
     val silent = ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))
     val waiting = connect(network, home, Options(servers = listOf("http://127.0.0.1:${silent.localPort}")))
     val query = launch(Dispatchers.Default) { waiting.query("SELECT * FROM funds") }

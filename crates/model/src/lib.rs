@@ -10,6 +10,7 @@
 //! Nothing here does I/O or reads a clock.
 
 mod chain;
+mod compatibility;
 mod data;
 mod hash;
 mod message;
@@ -29,6 +30,7 @@ pub use chain::{
     network::{Committee, Founding, Network, ServerAddress},
     version::{Height, Version},
 };
+pub use compatibility::{OtherVersion, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSION};
 pub use data::{
     datum::Datum,
     decimal::Decimal,
@@ -36,7 +38,7 @@ pub use data::{
     value::{Cell, Type, Value},
 };
 pub use hash::{Domain, Hash, digest};
-pub use message::{FORMAT, Reply, Request, Submission};
+pub use message::{MessageError, Reply, Request, Submission};
 pub use proof::{
     requirement::{Need, Place, Requirement},
     seal, state,

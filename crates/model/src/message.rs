@@ -1,12 +1,19 @@
-//! What passes between a client and a server. Each message starts with the number of its format.
+//! What passes between a client and a server. Each message starts with its [`WIRE_VERSION`].
 
 use crate::{
-    Freshness, Hash, Header, Height, Malformed, Query, SignedTransaction, TimeReading,
+    Freshness, Hash, Header, Height, Malformed, OtherVersion, Query, SignedTransaction, TimeReading, WIRE_VERSION,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub const FORMAT: u8 = 1;
+/// Why a message cannot be read. Only a malformed one is its sender's fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("the message is in {0}")]
+    OtherVersion(OtherVersion),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -57,18 +64,18 @@ impl Request {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::encode(&(FORMAT, self));
+        let mut bytes = wire::encode(&(WIRE_VERSION, self));
         bytes.extend(Some(self.page_halvings).filter(|&halvings| halvings > 0));
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
         let decode = |bytes| wire::decode::<Self>(bytes, Self::BYTES_MAX, "request");
-        let bytes = after_format(bytes)?;
+        let bytes = after_version(bytes)?;
         // No request is the start of another, so at most one of the two readings succeeds.
         decode(bytes).or_else(|error| match bytes.split_last() {
             Some((&page_halvings @ 1..=Self::PAGE_HALVINGS_MAX, rest)) => Ok(Self { page_halvings, ..decode(rest)? }),
-            _ => Err(error),
+            _ => Err(error.into()),
         })
     }
 }
@@ -77,11 +84,11 @@ impl Submission {
     pub const BYTES_MAX: usize = SignedTransaction::BYTES_MAX + 1024;
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode(&(FORMAT, self))
+        wire::encode(&(WIRE_VERSION, self))
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        wire::decode(after_format(bytes)?, Self::BYTES_MAX, "submission")
+    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
+        Ok(wire::decode(after_version(bytes)?, Self::BYTES_MAX, "submission")?)
     }
 }
 
@@ -97,7 +104,7 @@ impl<'a> Reply<'a> {
 
     /// How every reply under one header starts, until it is given a reading.
     pub fn head(header: &Header, certificate: &[u8]) -> Vec<u8> {
-        let mut bytes = wire::encode(&(FORMAT, None::<TimeReading>, header));
+        let mut bytes = wire::encode(&(WIRE_VERSION, None::<TimeReading>, header));
         wire::put_bytes(&mut bytes, certificate);
         bytes
     }
@@ -108,17 +115,33 @@ impl<'a> Reply<'a> {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::encode(&(FORMAT, &self.reading, &self.header));
+        let mut bytes = wire::encode(&(WIRE_VERSION, &self.reading, &self.header));
         [self.certificate, self.catalogue, self.lineage].into_iter().for_each(|part| wire::put_bytes(&mut bytes, part));
         bytes.extend_from_slice(self.proofs);
         bytes
     }
 
-    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        if bytes.len() > Self::BYTES_MAX {
+    /// Reads a reply from a server, which must be in this program's version.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, MessageError> {
+        Ok(Self::decode_body(after_version(bytes)?)?)
+    }
+
+    /// Reads a reply from a saved answer, which may be in any version up to this program's.
+    ///
+    /// When the layout changes, the versions before the change get an arm of their own here, which stays for good.
+    pub fn decode_saved(bytes: &'a [u8]) -> Result<Self, MessageError> {
+        match bytes {
+            [1..=WIRE_VERSION, body @ ..] => Ok(Self::decode_body(body)?),
+            [] | [0, ..] => Err(Malformed("reply: it has no version").into()),
+            [newer, ..] => Err(MessageError::OtherVersion(OtherVersion(*newer))),
+        }
+    }
+
+    fn decode_body(body: &'a [u8]) -> Result<Self, Malformed> {
+        if size_of_val(&WIRE_VERSION) + body.len() > Self::BYTES_MAX {
             return Err(Malformed("reply: it is too long"));
         }
-        let mut reader = Reader(after_format(bytes)?);
+        let mut reader = Reader(body);
         let (reading, header) = (reader.get("time reading")?, reader.get("header")?);
         let (certificate, catalogue, lineage) = (reader.bytes()?, reader.bytes()?, reader.bytes()?);
         if lineage.len() > Self::LINEAGE_BYTES_MAX {
@@ -128,8 +151,14 @@ impl<'a> Reply<'a> {
     }
 }
 
-fn after_format(bytes: &[u8]) -> Result<&[u8], Malformed> {
-    bytes.strip_prefix(&[FORMAT]).ok_or(Malformed("message: it is not in format 1"))
+fn after_version(bytes: &[u8]) -> Result<&[u8], MessageError> {
+    // No version's messages are text, so an update would not help whoever posts some.
+    let is_text = bytes.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace());
+    match bytes {
+        [WIRE_VERSION, body @ ..] => Ok(body),
+        &[version @ 1..=u8::MAX, ..] if !is_text => Err(MessageError::OtherVersion(OtherVersion(version))),
+        _ => Err(Malformed("message: it has no version").into()),
+    }
 }
 
 #[test]

@@ -119,12 +119,12 @@ impl Run {
     /// Checks a stranger's reply to our request for the blocks `from` this height on.
     pub fn check(from: Height, message: &[u8], chain: &Chain, certifier: &Certifier) -> Result<Self, Rejection> {
         let mut reader = Reader(message);
-        let proof = reader.bytes()?;
+        let proof_bytes = reader.bytes()?;
+        let proof = Reply::decode(proof_bytes)?;
         // Parts of a reply are never read, and a mirror keeps whole runs on its disk during a snapshot.
-        if proof.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
+        if proof_bytes.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
             return Err(Malformed("run of blocks: its proof is padded").into());
         }
-        let proof = Reply::decode(proof)?;
         let newest = certifier.certify(proof.header, proof.certificate)?;
 
         let mut blocks = Vec::<Block>::new();

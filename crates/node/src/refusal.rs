@@ -2,13 +2,19 @@
 
 use std::time::Duration;
 use troth_database::Inadmissible;
-use troth_model::{Height, Malformed};
+use troth_model::{Height, Malformed, MessageError, PROGRAM_VERSION, WIRE_VERSION};
 
 /// Why a server did not do as it was asked. It proves nothing: another server may do it.
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    #[error(
+        "the request is in version {} of the protocol, but this server runs Troth {PROGRAM_VERSION} and speaks version \
+         {WIRE_VERSION}; {} may need an update",
+        .0, if *.0 < WIRE_VERSION { "the client" } else { "this server" }
+    )]
+    OtherVersion(u8),
     #[error("the request is over {0} bytes; split it")]
     TooLarge(usize),
     #[error("the signature is not the signer's, or was made for another network")]
@@ -34,4 +40,13 @@ pub enum Refusal {
     NoReading,
     #[error("this server is stopping; ask another")]
     Stopping,
+}
+
+impl From<MessageError> for Refusal {
+    fn from(error: MessageError) -> Self {
+        match error {
+            MessageError::Malformed(malformed) => Self::Malformed(malformed),
+            MessageError::OtherVersion(version) => Self::OtherVersion(version.0),
+        }
+    }
 }

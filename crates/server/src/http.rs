@@ -28,7 +28,8 @@ use tokio::{
 };
 use troth_client::Restore;
 use troth_model::{
-    Freshness, Hash, Height, Malformed, Receipt, Reply, Request, SignedTransaction, Submission, Timestamp,
+    Freshness, Hash, Height, Malformed, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request, SignedTransaction,
+    Submission, Timestamp, WIRE_VERSION,
 };
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -62,6 +63,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The release of Troth that it runs.
+    pub version: String,
+    /// The version of the protocol that it speaks with clients and mirrors.
+    pub wire_version: u8,
+    /// Validators connect to each other only if this is equal.
+    pub peer_version: u8,
     /// Its number in the committee. A mirror has none.
     #[schema(required)]
     pub server: Option<u16>,
@@ -292,6 +299,9 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let restore = api.service.status.restore();
     let restore_stuck = restore.is_some() && api.service.status.is_stuck();
     Json(Status {
+        version: PROGRAM_VERSION.into(),
+        wire_version: WIRE_VERSION,
+        peer_version: PEER_VERSION,
         server: api.server,
         ready: stall.is_some_and(|stall| stall <= STALL_MAX)
             && !api.service.states.is_behind()

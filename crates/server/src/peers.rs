@@ -2,6 +2,7 @@
 
 mod dials;
 mod port;
+pub mod versions;
 
 pub(super) use dials::Dials;
 pub(super) use port::PeerAddresses;
@@ -12,6 +13,7 @@ use commonware_runtime::{Handle, Quota, Spawner, Supervisor};
 use commonware_stream::{cups, sake};
 use commonware_utils::{NZU32, NZUsize};
 use std::{collections::BTreeSet, time::Duration};
+use troth_model::PEER_VERSION;
 
 use super::{address::Address, folder::Folder, machine::RealContext, sockets};
 use crate::Error;
@@ -39,7 +41,7 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     // The engine's "recommended" settings suit an open network: no private addresses, and a minute between dials.
     let closed_network = lookup::Config::local(
         cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-        &network.founding.namespace(),
+        &versions::namespace(&network.founding, PEER_VERSION),
         settings.peer_listen,
         NZUsize!(servers.len()),
         message_bytes_max(&network.founding)?,

@@ -15,7 +15,7 @@ pub use insider::Insider;
 pub use pruned::{Node, Pruned};
 
 use troth_model::{
-    Catalogue, Era, Header, Malformed, Moment, Query, Reply, Scan, TimeReading, TrieId, Versions,
+    Catalogue, Era, Header, MessageError, Moment, Query, Reply, Scan, TimeReading, TrieId, Versions,
     proof::PieceHead,
     wire::{self, Reader},
 };
@@ -41,7 +41,7 @@ pub struct PieceProof<'a> {
 
 impl<'a> Forgery<'a> {
     /// Takes apart an honest `reply` to `query`.
-    pub fn read(query: &Query, catalogue: &'a Catalogue, reply: &[u8]) -> Result<Self, Malformed> {
+    pub fn read(query: &Query, catalogue: &'a Catalogue, reply: &[u8]) -> Result<Self, MessageError> {
         let reply = Reply::decode(reply)?;
         let mut proofs = Reader(reply.proofs);
         let mut piece = |scan: &Scan, is_past: bool| {
@@ -49,7 +49,7 @@ impl<'a> Forgery<'a> {
             let eras = [Era::Live, Era::History].into_iter();
             let eras = eras.take(if is_past || scan.versions == Versions::All { 2 } else { 1 });
             let trie = |era| Pruned::read(catalogue, TrieId { table: scan.table, index: head.index, era }, &mut proofs);
-            Ok(PieceProof { tries: eras.map(trie).collect::<Result<_, _>>()?, head })
+            Ok::<_, MessageError>(PieceProof { tries: eras.map(trie).collect::<Result<_, _>>()?, head })
         };
         let (mut pieces, is_past) = match query.as_of {
             Moment::Now => (Vec::new(), false),

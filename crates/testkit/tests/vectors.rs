@@ -7,8 +7,8 @@
 use serde_json::{Value as Json, json};
 use std::{env, fs};
 use troth_model::{
-    Cell, ColumnId, Cursor, FORMAT, Hash, Header, Height, Moment, Network, Nonce, Order, Query, Receipt, Reply,
-    Request, Scan, SignedTransaction, Sort, TimeReading, Timestamp, proof::PieceHead, row, system::receipts, wire,
+    Cell, ColumnId, Cursor, Hash, Header, Height, Moment, Network, Nonce, Order, Query, Receipt, Reply, Request, Scan,
+    SignedTransaction, Sort, TimeReading, Timestamp, WIRE_VERSION, proof::PieceHead, row, system::receipts, wire,
 };
 use troth_testkit::{
     TestChain,
@@ -25,7 +25,7 @@ fn the_format_is_as_pinned() {
     }
     let file: Json = serde_json::from_slice(&fs::read(FILE).unwrap()).unwrap();
     let bytes = |text: &Json| hex::decode(text.as_str().unwrap()).unwrap();
-    assert_eq!(file["format"], FORMAT);
+    assert_eq!(file["format"], WIRE_VERSION);
     let network: Network = serde_json::from_value(file["network"].clone()).unwrap();
     let verifier = Verifier::new(&network).unwrap();
 
@@ -88,7 +88,7 @@ fn write() -> String {
     let (network, start, cases) = (json!(test_chain.network), hex::encode(&start), cases.join(",\n"));
     let (readings, forks) = (readings(&test_chain).join(",\n"), forks().join(",\n"));
     format!(
-        "{{\"format\": {FORMAT},\n\"network\": {network},\n\"transaction\": {transaction},\n\"start\": \"{start}\",\n\
+        "{{\"format\": {WIRE_VERSION},\n\"network\": {network},\n\"transaction\": {transaction},\n\"start\": \"{start}\",\n\
          \"cases\": [\n{cases}\n],\n\"readings\": [\n{readings}\n],\n\"forks\": [\n{forks}\n]}}\n"
     )
 }

@@ -13,5 +13,5 @@ pub fn catalogue(header: &CertifiedHeader, with_proof: &[u8]) -> Result<Catalogu
     if state::root(digest(Domain::Catalogue, reader.0), tries) != header.header().state {
         return Err(Rejection::WrongCatalogue);
     }
-    Ok(Catalogue::decode(reader.0)?)
+    Catalogue::decode(reader.0).map_err(|_| Rejection::UnknownCatalogue)
 }

@@ -5,8 +5,8 @@
 use crate::Rejection;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Committee, Founding, Hash, Header, HeaderDomain, HeaderId, Malformed, Network, PublicKey, Signature,
-    StampDomain, wire::Reader,
+    Catalogue, Committee, Domain, Founding, Hash, Header, HeaderDomain, HeaderId, Malformed, Network, PublicKey,
+    Signature, StampDomain, digest, wire::Reader,
 };
 
 /// A network's founding, checked for consistency. It is all that is believed without proof.
@@ -49,8 +49,10 @@ impl TrustAnchor {
         if keys.is_empty() || !keys.is_sorted_by(|a, b| a < b) || keys.iter().any(PublicKey::is_weak) {
             return Err(Rejection::BadNetwork("its committee's keys are not sound, distinct and sorted"));
         }
-        let catalogue = Catalogue::decode(catalogue).ok().filter(|catalogue| catalogue.hash() == founding.catalogue);
-        let catalogue = catalogue.ok_or(Rejection::BadNetwork("its catalogue is not the one it was founded with"))?;
+        if digest(Domain::Catalogue, catalogue) != founding.catalogue {
+            return Err(Rejection::BadNetwork("its catalogue is not the one it was founded with"));
+        }
+        let catalogue = Catalogue::decode(catalogue).map_err(|_| Rejection::UnknownCatalogue)?;
         let validators = Validators::first(founding);
         Ok(Self { id: *id, validators, catalogue: catalogue.into(), stamp_domain: StampDomain::new(founding) })
     }

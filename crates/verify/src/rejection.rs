@@ -1,18 +1,25 @@
 //! Why something was not believed.
 
-use troth_model::{Hash, Height, Malformed};
+use troth_model::{Hash, Height, Malformed, MessageError, OtherVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error("the network file is damaged: {0}; get a new copy from someone you trust")]
     BadNetwork(&'static str),
 
+    /// Not a lie: the server may run another release.
+    #[error("the reply is in {0}")]
+    OtherVersion(OtherVersion),
+    /// Not a lie either. The catalogue is the one that the founding or a certified header commits to, but it does not decode.
+    #[error("the network's catalogue is in an unknown format, so this program may need an update")]
+    UnknownCatalogue,
+
     #[error(transparent)]
     Malformed(#[from] Malformed),
 
     #[error("the header is of another network, {0}")]
     OtherNetwork(Hash),
-    #[error("the header is of epoch {0}, whose committee this client does not know")]
+    #[error("the header is of epoch {0}, whose committee is unknown, so this program may need an update")]
     OtherEpoch(u64),
     #[error("the certificate is for another header")]
     OtherHeader,
@@ -51,4 +58,13 @@ pub enum Rejection {
     /// Not a lie either.
     #[error("the query asks about a time before the network was founded")]
     BeforeFounding,
+}
+
+impl From<MessageError> for Rejection {
+    fn from(error: MessageError) -> Self {
+        match error {
+            MessageError::Malformed(malformed) => Self::Malformed(malformed),
+            MessageError::OtherVersion(version) => Self::OtherVersion(version),
+        }
+    }
 }

@@ -11,7 +11,9 @@ use std::{
     },
     time::Duration,
 };
-use troth_client::{Body, Call, Certifier, Client, Delivery, Error, Fault, Now, Platform, SharedClient, TrustedState};
+use troth_client::{
+    Body, Call, Certifier, Client, Delivery, Error, Fault, Now, Platform, SharedClient, StateError, TrustedState,
+};
 use troth_model::Timestamp;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
@@ -108,8 +110,13 @@ impl Script {
         let Some(stored) = stored else { return Ok(TrustedState::blank(&self.certifier)) };
         let bytes = stored.subarray(0, TrustedState::BYTES_MAX as u32 + 1).to_vec();
         // Starting afresh without a word would lower the floor.
-        TrustedState::decode(&bytes, &self.certifier).map_err(|rejection| {
-            Error::Home(format!("what this phone has seen is damaged ({rejection}); clear its storage to forget it"))
+        TrustedState::decode(&bytes, &self.certifier).map_err(|error| {
+            Error::Home(match error {
+                StateError::Newer(_) => "what this phone has seen is of a newer version; update this program".into(),
+                StateError::Damaged(rejection) => {
+                    format!("what this phone has seen is damaged ({rejection}); clear its storage to forget it")
+                }
+            })
         })
     }
 }
@@ -142,6 +149,9 @@ async fn receive(
 
 fn refusal(status: u16, body: &[u8]) -> Fault {
     let problem = str::from_utf8(body).ok().and_then(|text| JSON::parse(text).ok()).unwrap_or_default();
+    if let Some(fault) = field(&problem, "wire_version").as_f64().and_then(|version| Fault::of_version(version as u8)) {
+        return fault;
+    }
     let [detail, backlog] = ["detail", "backlog"].map(|name| field(&problem, name).as_string());
     Fault::refusal_with_backlog(status, detail.as_deref().unwrap_or("no reason given"), &backlog.unwrap_or_default())
 }

@@ -71,7 +71,12 @@ pub fn warrant(warrant: &Warrant) -> JsValue {
 
 pub fn failures(failures: &[Failure]) -> JsValue {
     let failure = |Failure { server, fault }: &Failure| {
-        object(&[("server", (*server).into()), ("lied", fault.is_lie().into()), ("reason", fault.to_string().into())])
+        object(&[
+            ("server", (*server).into()),
+            ("lied", fault.is_lie().into()),
+            ("otherVersion", fault.is_other_version().into()),
+            ("reason", fault.to_string().into()),
+        ])
     };
     failures.iter().map(failure).collect::<Array>().into()
 }

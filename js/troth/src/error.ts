@@ -7,7 +7,7 @@ export type ErrorKind =
   | "timeout"
   /** It is proven that the network is overloaded. */
   | "busy"
-  /** Every server lied, or refused for good. */
+  /** Every server lied, refused for good, or speaks another version. */
   | "refused"
   /** The servers signed two histories. The phone accepts nothing more. */
   | "fork"

@@ -54,6 +54,12 @@ test("a damaged home is not taken for an empty one", async () => {
   await expect(phone({ storage: fileStorage(home) })).rejects.toThrow("is damaged");
 });
 
+test("a home of a newer version is not called damaged", async () => {
+  const home = folder();
+  writeFileSync(join(home, `${JSON.parse(NETWORK).id}.seen`), Uint8Array.of(31, 0));
+  await expect(phone({ storage: fileStorage(home) })).rejects.toThrow("of a newer version; update");
+});
+
 test("a server that failed is still avoided after a restart", async () => {
   const [storage, asked] = [memoryStorage(), [] as string[]];
   const watched: typeof fetch = (url, init) => {

@@ -89,13 +89,13 @@ impl Cluster {
             let mut unadvised_since = Some(Instant::now());
             while self.pid(server).is_some() {
                 let status = runtime.block_on(servers.status(server)).ok();
-                if status.is_some_and(|status| status.ready) {
+                if status.as_ref().is_some_and(|status| status.ready) {
                     break;
                 }
-                if let Some(restore) = status.and_then(|status| status.restore)
+                if let Some(restore) = status.as_ref().and_then(|status| status.restore)
                     && unadvised_since.take_if(|since| since.elapsed() > ADVICE_WAIT).is_some()
                 {
-                    let is_stuck = status.is_some_and(|status| status.restore_stuck);
+                    let is_stuck = status.as_ref().is_some_and(|status| status.restore_stuck);
                     eprintln!(
                         "server {server}: {}",
                         restore.advice(&self.folder(server).display().to_string(), is_stuck)

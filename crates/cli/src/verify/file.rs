@@ -15,9 +15,11 @@ use std::{
 };
 use tempfile::SpooledTempFile;
 use troth_client::PagedQuery;
-use troth_model::{Datum, Hash, Height, Network, Reply};
+use troth_model::{Datum, Hash, Height, MessageError, Network, OtherVersion, Reply};
 use troth_sql::PLANNER_VERSION;
 
+/// The version of a line, including the bytes of fork evidence. A line of any later version has it in the field `version`.
+const FILE_VERSION: u32 = 1;
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
 const NO_ROOM: &str = "cannot hold the proofs in a temporary file; set TMPDIR";
 
@@ -40,9 +42,44 @@ pub enum Line {
     Fork(#[serde(with = "hex")] Vec<u8>),
 }
 
+/// The version numbers of a line, which can be read whatever else a later release has changed in it.
+#[derive(Deserialize)]
+struct LineVersions {
+    #[serde(default = "first_version")]
+    version: u32,
+    query: Option<QueryVersion>,
+}
+
+#[derive(Deserialize)]
+struct QueryVersion {
+    #[serde(default = "first_version")]
+    planner: u32,
+}
+
 /// The first release wrote no version numbers.
 fn first_version() -> u32 {
     1
+}
+
+impl Line {
+    fn parse(line: &[u8]) -> Result<Self> {
+        let newer =
+            |what| format!("it was written by a newer version of Troth ({what}); update this program to check it");
+        if let Ok(LineVersions { version, query }) = serde_json::from_slice(line) {
+            ensure!(version <= FILE_VERSION, newer(format!("file format {version}")));
+            if let Some(QueryVersion { planner }) = query {
+                ensure!(planner <= PLANNER_VERSION, newer(format!("planner {planner}")));
+            }
+        }
+        let line = serde_json::from_slice(line).ok().filter(|line| !matches!(line, Self::Query { planner: 0, .. }));
+        let line = line.context("`troth sql --save` did not write this")?;
+        if let Self::Reply(bytes) | Self::Date(bytes) = &line
+            && let Err(MessageError::OtherVersion(OtherVersion(version))) = Reply::decode_saved(bytes)
+        {
+            bail!(newer(format!("protocol {version}")));
+        }
+        Ok(line)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,8 +112,7 @@ impl Lines {
         self.number += 1;
         self.input.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
         ensure!((line.len() as u64) < LINE_BYTES_MAX, "the line is longer than any reply");
-        let parse = || serde_json::from_slice(&line).ok().context("`troth sql --save` did not write this");
-        (!line.is_empty()).then(parse).transpose()
+        (!line.is_empty()).then(|| Line::parse(&line)).transpose()
     }
 
     pub fn next_reply(&mut self) -> Result<Vec<u8>> {

@@ -1,7 +1,7 @@
 //! A client's [`TrustedState`] and its [`Outbox`], kept in a folder that several processes may share.
 
 use super::outbox::Outbox;
-use crate::{Certifier, Client, Error, SharedClient, TrustedState};
+use crate::{Certifier, Client, Error, SharedClient, StateError, TrustedState};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
@@ -75,9 +75,15 @@ impl Home {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(TrustedState::blank(&self.certifier)),
             Err(error) => Err(self.unusable(error)),
             // Starting afresh without a word would lower the floor.
-            Ok(_) => TrustedState::decode(&bytes, &self.certifier).map_err(|rejection| {
+            Ok(_) => TrustedState::decode(&bytes, &self.certifier).map_err(|error| {
                 let file = self.file.display();
-                Error::Home(format!("{file} is damaged ({rejection}); delete it to forget what this client has seen"))
+                Error::Home(match error {
+                    StateError::Newer(version) => format!(
+                        "{file} was written by a newer version of Troth (home format {version}), and has been left as it \
+                         is; update this program, or use another home"
+                    ),
+                    StateError::Damaged(rejection) => format!("{file} is damaged ({rejection}); delete it to forget what this client has seen"),
+                })
             }),
         }
     }

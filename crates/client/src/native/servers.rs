@@ -1,6 +1,9 @@
 //! HTTP to a network's servers, over connections that stay open.
 
-use super::http::{HttpClient, unreachable};
+use super::{
+    ServerVersions, WIRE_VERSION_HEADER,
+    http::{HttpClient, unreachable},
+};
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -95,8 +98,10 @@ pub struct Arriving {
 }
 
 /// What a server says of itself. It is not proven.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct ServerStatus {
+    #[serde(flatten)]
+    pub versions: ServerVersions,
     pub ready: bool,
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]
@@ -191,6 +196,12 @@ struct Problem {
     backlog: String,
 }
 
+/// All that is read of a refusal or a status from a server of another version.
+#[derive(Deserialize)]
+struct VersionClaim {
+    wire_version: u8,
+}
+
 impl Servers {
     /// Connects to nothing yet.
     pub fn new(network: &Network) -> Result<Self, SetupError> {
@@ -238,7 +249,9 @@ impl Servers {
         let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
         let unread = &AtomicUsize::new(0);
         let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, Reply::BYTES_MAX, unread, unread).await?;
-        serde_json::from_slice(&body).map_err(|_| Fault::Unreachable("what answered is not a Troth server".into()))
+        serde_json::from_slice(&body).map_err(|_| {
+            other_version(&body).unwrap_or_else(|| Fault::Unreachable("what answered is not a Troth server".into()))
+        })
     }
 
     pub fn certifier(&self) -> &Certifier {
@@ -308,6 +321,10 @@ impl Server {
 
     async fn begin(&self, request: hyper::http::Result<Request<Full<Bytes>>>) -> Result<Arriving, Fault> {
         let (head, body) = self.pool.request(request.map_err(|error| unreachable(&error))?).await?.into_parts();
+        let version = head.headers.get(WIRE_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        if let Some(fault) = version.and_then(Fault::of_version) {
+            return Err(fault);
+        }
         Ok(Arriving { head, body, received: crate::Body::default(), piece: Bytes::new() })
     }
 }
@@ -332,9 +349,13 @@ impl Arriving {
         let body = mem::take(&mut self.received).finish();
         match self.head.status {
             StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&self.head) + body.len()) as u64, body }),
-            status => Err(refusal(status, &body)),
+            status => Err(other_version(&body).unwrap_or_else(|| refusal(status, &body))),
         }
     }
+}
+
+fn other_version(json: &[u8]) -> Option<Fault> {
+    Fault::of_version(serde_json::from_slice::<VersionClaim>(json).ok()?.wire_version)
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> Fault {

@@ -114,7 +114,7 @@ struct Share {
     /// Whether its next page has been cut off as too slow. Other servers' pages may be quick only because they are at an
     /// easier part of the answer, so it is asked for a small one until that has come.
     is_cut_off: bool,
-    has_lied: bool,
+    is_disqualified: bool,
     is_given_up: bool,
     /// The most that its reply may take, if one is on its way. Otherwise several liars could each fill the same room.
     reserved_bytes: Option<u64>,
@@ -122,7 +122,7 @@ struct Share {
 
 impl Share {
     fn is_out(&self) -> bool {
-        self.has_lied || self.is_given_up
+        self.is_disqualified || self.is_given_up
     }
 
     /// A server that is out ranks first, as the faulty one that it is, so that the rule never calls for it.
@@ -377,7 +377,7 @@ impl ByteBudget {
         let is_charged = self.has_met_slow_link() && *fault != Fault::TooSlow;
         let lost_millis = if is_charged { took.as_millis() as u64 } else { 0 };
         let share = self.of(server);
-        share.has_lied |= fault.is_lie();
+        share.is_disqualified |= fault.disqualifies();
         share.has_failed |= !fault.is_blameless();
         share.is_cut_off |= *fault == Fault::TooSlow;
         share.lost_bytes += lost_bytes;
@@ -465,7 +465,7 @@ impl ByteBudget {
     /// `server` is asked for no further page of this answer.
     pub fn dismiss(&mut self, server: usize) {
         let share = self.of(server);
-        (share.has_lied, share.attempt_bytes) = (true, 0);
+        (share.is_disqualified, share.attempt_bytes) = (true, 0);
     }
 
     pub fn give_up(&mut self, server: usize, error: AnswerError) {

@@ -64,8 +64,8 @@ pub(super) struct CallSchedule {
     has_asked_all: bool,
     /// How many calls have failed as they would in an overload.
     overloads: u32,
-    /// Whether a server has lied, or shown a header far older than the newest. A slow network causes neither, so the
-    /// spare call that follows need not be earned.
+    /// Whether a server has lied, claimed another version, or shown a header far older than the newest. A slow network
+    /// causes none of these, so the spare call that follows need not be earned.
     has_met_faulty: bool,
     called_at: Duration,
     /// Whether it fetches a state, or a later page of an answer. Few requests do, and they meet every bad server in turn.
@@ -226,7 +226,7 @@ impl CallSchedule {
             Fault::WasIdle => self.calls -= 1,
             _ => self.may_double &= !fault.is_blameless(),
         }
-        self.has_met_faulty |= fault.is_lie() || matches!(fault, Fault::Lagging { .. });
+        self.has_met_faulty |= fault.disqualifies() || matches!(fault, Fault::Lagging { .. });
         self.bytes_heard = 0;
         if unasked == 0 && !fault.is_blameless() {
             self.owed_at = self.owed_at.min(now + self.turn(unasked, now));

@@ -150,5 +150,8 @@ fn memory_that_is_damaged_or_of_another_network_is_refused() {
     let mut founding = stage.network.founding.clone();
     founding.time.0 += 1;
     let other = crate::Certifier::new(&Network { id: founding.id(), founding, ..stage.network.clone() }).unwrap();
-    assert_eq!(TrustedState::decode(&bytes, &other).unwrap_err(), Rejection::OtherNetwork(stage.network.id));
+    assert_eq!(
+        TrustedState::decode(&bytes, &other).unwrap_err(),
+        crate::StateError::Damaged(Rejection::OtherNetwork(stage.network.id))
+    );
 }

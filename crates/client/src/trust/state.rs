@@ -6,7 +6,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use troth_model::{Catalogue, FORMAT, Hash, Header, Height, Malformed, wire};
+use troth_model::{Catalogue, Hash, Header, Height, Malformed, wire};
 use troth_verify::{CertifiedHeader, Fork, Rejection};
 
 /// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
@@ -22,7 +22,7 @@ pub struct TrustedState {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
-    format: u8,
+    version: u8,
     newest: Option<Signed>,
     /// Absent while it is the network's first.
     catalogue: Option<Vec<u8>>,
@@ -31,7 +31,20 @@ struct Stored {
 
 type Signed = (Header, Vec<u8>);
 
+/// Why a stored [`TrustedState`] cannot be used. Either way it must be left as it is.
+#[derive(Debug, PartialEq, Eq)]
+pub enum StateError {
+    /// It is in this version, which is above [`TrustedState::VERSION`].
+    Newer(u8),
+    Damaged(Rejection),
+}
+
 impl TrustedState {
+    /// The version of a client's home, which is the first byte of this record. It covers the outbox too, and is independent
+    /// of the wire's version.
+    pub const VERSION: u8 = 1;
+    /// No version will be higher, so that a file which was overwritten with text is not taken for a newer one.
+    const VERSION_MAX: u8 = 31;
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + (64 << 10);
 
     /// Of a client that has seen nothing.
@@ -58,7 +71,7 @@ impl TrustedState {
         let signed = |header: &CertifiedHeader| (header.header().clone(), header.certificate().to_vec());
         let is_changed = self.catalogue.hash() != certifier.trust().catalogue().hash();
         let mut bytes = wire::encode(&Stored {
-            format: FORMAT,
+            version: Self::VERSION,
             newest: self.newest.as_ref().map(signed),
             catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
             fork: self.fork.as_ref().map(Fork::encode),
@@ -68,16 +81,21 @@ impl TrustedState {
     }
 
     /// Headers are certified again, which refuses those that are damaged or of another network.
-    pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
+    pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, StateError> {
+        match *bytes {
+            [Self::VERSION, ..] => Self::decode_current(bytes, certifier).map_err(StateError::Damaged),
+            [version @ Self::VERSION..=Self::VERSION_MAX, ..] => Err(StateError::Newer(version)),
+            _ => Err(StateError::Damaged(Malformed("record of what was seen: it is in no known version").into())),
+        }
+    }
+
+    fn decode_current(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
         let what = "record of what was seen";
         let (stored, turn) = match wire::decode::<Stored>(bytes, Self::BYTES_MAX, what) {
             Ok(stored) => (stored, None),
             Err(_) => wire::decode::<(Stored, Turn)>(bytes, Self::BYTES_MAX, what)
                 .map(|(stored, turn)| (stored, Some(turn)))?,
         };
-        if stored.format != FORMAT {
-            return Err(Malformed("record of what was seen: it is in another format").into());
-        }
         let certify = |(header, certificate): Signed| certifier.certify(header, &certificate);
         let mut memory = Self { newest: stored.newest.map(certify).transpose()?, ..Self::blank(certifier) };
         memory.turns.turn = turn;

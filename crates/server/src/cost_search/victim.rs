@@ -14,8 +14,8 @@ use std::{
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::{Database, MemoryBudget, State, StateBuilder};
 use troth_model::{
-    Committee, FORMAT, Founding, Freshness, Hash, Height, Nonce, Receipt, Request, SecretKey, Signature,
-    SignedTransaction, Submission, Timestamp, Transaction, Value, wire,
+    Committee, Founding, Freshness, Hash, Height, Nonce, Receipt, Request, SecretKey, Signature, SignedTransaction,
+    Submission, Timestamp, Transaction, Value, WIRE_VERSION, wire,
 };
 use troth_trie::MemoryStore;
 
@@ -124,7 +124,7 @@ impl Victim {
     }
 
     fn query(&self, freshness: Freshness, query: &[u8]) -> Vec<u8> {
-        let fields = wire::encode(&(FORMAT, Height(0), false, freshness, self.state.catalogue().hash()));
+        let fields = wire::encode(&(WIRE_VERSION, Height(0), false, freshness, self.state.catalogue().hash()));
         post("/v1/query", &[&fields, query].concat())
     }
 
@@ -133,7 +133,7 @@ impl Victim {
         let bytes = transaction(0, rest);
         let decoded = wire::decode::<Transaction>(&bytes, usize::MAX, "transaction");
         let Ok(signed) = decoded.map(|transaction| transaction.sign(self.chain.network, &member())) else {
-            return post("/v1/submit", &wire::encode(&(FORMAT, bytes)));
+            return post("/v1/submit", &wire::encode(&(WIRE_VERSION, bytes)));
         };
         let request = Request::new(Height(0), self.state.catalogue().hash(), Receipt::query(signed.id()));
         post("/v1/submit", &Submission { transaction: signed.bytes().into(), request }.encode())

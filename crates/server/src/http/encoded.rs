@@ -1,7 +1,7 @@
 //! A request as it is held while it waits for a height, a time reading or a thread.
 
 use axum::body::Bytes;
-use troth_model::{Freshness, Malformed, Request};
+use troth_model::{Freshness, MessageError, Request};
 
 use super::worker_pools::cheap_pages;
 use troth_node::Refusal;
@@ -27,7 +27,7 @@ impl EncodedRequest {
         Ok(Self { bytes, freshness, cheap_pages })
     }
 
-    pub fn decode(&self) -> Result<Request, Malformed> {
+    pub fn decode(&self) -> Result<Request, MessageError> {
         Request::decode(&self.bytes)
     }
 }

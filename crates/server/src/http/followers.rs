@@ -13,7 +13,8 @@ use tokio::{
     sync::oneshot,
     time::{Instant, sleep, timeout},
 };
-use troth_model::{Hash, Height, Malformed, wire};
+use troth_client::WIRE_VERSION_HEADER;
+use troth_model::{Hash, Height, Malformed, WIRE_VERSION, wire};
 use utoipa::ToSchema;
 
 use super::{
@@ -24,6 +25,8 @@ use super::{
 };
 use troth_node::{Refusal, consensus::Log, feed::Excerpt};
 
+/// These replies answer requests that name no version, and their bodies do not start with one.
+const VERSIONED: [(&str, u16); 1] = [(WIRE_VERSION_HEADER, WIRE_VERSION as u16)];
 /// How long a request waits for its first block, for its turn at the log, or for a thread.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// The log also serves consensus. So all followers take turns at it, and it rests this many times as long as each took.
@@ -69,7 +72,7 @@ pub async fn blocks(
     let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, &states));
     // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
     let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
-    Ok(([(CACHE_CONTROL, "no-store")], reply))
+    Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], reply))
 }
 
 /// Have voters stamp a mirror's batch of nonces with the time
@@ -85,12 +88,16 @@ pub async fn blocks(
         Refused
     )
 )]
-pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: Body) -> Result<Vec<u8>, Refused> {
+pub async fn time(
+    State(api): State<Arc<Api>>,
+    RawQuery(flags): RawQuery,
+    body: Body,
+) -> Result<impl IntoResponse, Refused> {
     let bytes_max = size_of::<Hash>();
     let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
     api.service.states.newest()?;
     let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
-    Ok(wire::encode(&api.service.readings.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?))
+    Ok((VERSIONED, wire::encode(&api.service.readings.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?)))
 }
 
 /// Name a height at which a validator can begin after a state sync
@@ -113,7 +120,7 @@ pub async fn anchor(
     } else {
         api.service.states.anchor()
     };
-    Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*anchor?)))
+    Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], wire::encode(&*anchor?)))
 }
 
 impl Api {

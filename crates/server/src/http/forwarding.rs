@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use troth_client::{Call, Certifier, Fault, Servers};
-use troth_model::{Catalogue, Freshness, Hash, Malformed, Order, Reply, Request, Submission, Timestamp, system};
+use troth_model::{Catalogue, Freshness, Hash, MessageError, Order, Reply, Request, Submission, Timestamp, system};
 use troth_verify::{Rejection, ScanResults};
 
 use super::{
@@ -234,7 +234,7 @@ impl Forwarder {
 
     /// A large reply waits unread for its turn, and fails as [`Fault::OverShare`] if that does not come. If it were asked for
     /// again, a liar would have its time twice.
-    async fn fetch(&self, call: impl Fn() -> Result<Call, Malformed>, may_be_large: bool) -> Fetched<'_> {
+    async fn fetch(&self, call: impl Fn() -> Result<Call, MessageError>, may_be_large: bool) -> Fetched<'_> {
         let (called, unread) = (Instant::now(), &AtomicUsize::new(0));
         let call = || call().map_err(Rejection::from);
         let mut reply = None;

@@ -7,6 +7,7 @@ use axum::{
 };
 use serde::Serialize;
 use strum::{EnumMessage, VariantArray};
+use troth_model::WIRE_VERSION;
 use utoipa::ToSchema;
 
 use troth_node::Refusal;
@@ -27,6 +28,10 @@ pub struct Problem<'a> {
     #[serde(skip_serializing_if = "String::is_empty")]
     #[schema(required = false, pattern = "^[0-9a-f]*$")]
     backlog: String,
+    /// Only with `other_version`: the version of the protocol that this server speaks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    wire_version: Option<u8>,
 }
 
 /// What went wrong. Programs may rely on it.
@@ -35,6 +40,8 @@ pub struct Problem<'a> {
 pub enum Code {
     /// The body or a parameter does not decode.
     Malformed,
+    /// The message is in a version of the protocol that this server does not speak.
+    OtherVersion,
     /// The transaction's signature is not its signer's, or was made for another network.
     BadSignature,
     /// No block may include the transaction: it has expired, or expires too late, or its key is not a member's.
@@ -62,7 +69,9 @@ pub enum Code {
 impl Code {
     pub fn status(self) -> StatusCode {
         match self {
-            Self::Malformed | Self::BadSignature | Self::Inadmissible | Self::Unanswerable => StatusCode::BAD_REQUEST,
+            Self::Malformed | Self::OtherVersion | Self::BadSignature | Self::Inadmissible | Self::Unanswerable => {
+                StatusCode::BAD_REQUEST
+            }
             Self::NoSuchPath => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
@@ -77,7 +86,8 @@ impl Code {
 
     fn body(self, detail: &str, backlog: &[u8]) -> Bytes {
         let (status, title) = (self.status().as_u16(), self.status().canonical_reason().unwrap_or_default());
-        serde_json::to_vec(&Problem { status, title, code: self, detail, backlog: hex::encode(backlog) })
+        let wire_version = matches!(self, Self::OtherVersion).then_some(WIRE_VERSION);
+        serde_json::to_vec(&Problem { status, title, code: self, detail, backlog: hex::encode(backlog), wire_version })
             .expect("it is plain data")
             .into()
     }
@@ -97,6 +107,7 @@ impl IntoResponse for Refused {
     fn into_response(self) -> Response {
         let code = match self.0 {
             Refusal::Malformed(_) => Code::Malformed,
+            Refusal::OtherVersion(_) => Code::OtherVersion,
             Refusal::TooLarge(_) => Code::TooLarge,
             Refusal::BadSignature => Code::BadSignature,
             Refusal::Inadmissible(_) => Code::Inadmissible,

@@ -31,7 +31,7 @@ const RIVAL_EVERY: Duration = Duration::from_secs(2);
 const SURE_CALL_EVERY_BYTES: usize = 16 << 20;
 /// How long a reply may take while it keeps arriving. A full run then needs 140 kbit/s.
 const RUN_TIME_MAX: Duration = Duration::from_secs(120);
-/// How long an upstream is left alone after a reply with no blocks, and after a lie.
+/// How long an upstream is left alone after a reply with no blocks, and after a lie or a reply of another version.
 const PAUSE: Duration = Duration::from_millis(250);
 const DISGRACE: Duration = Duration::from_secs(5);
 
@@ -159,6 +159,10 @@ impl Puller {
             Ok((run, _)) if !run.blocks.is_empty() => Duration::ZERO,
             Err(fault) if fault.is_lie() => {
                 tracing::warn!(url, "an upstream's blocks were refused: {fault}");
+                DISGRACE
+            }
+            Err(fault) if fault.is_other_version() => {
+                tracing::warn!(url, "an upstream {fault}");
                 DISGRACE
             }
             _ => PAUSE,

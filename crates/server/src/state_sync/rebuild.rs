@@ -198,7 +198,7 @@ fn copy_rows(replica: &Replica, height: Height, genesis: &mut StateBuilder) -> R
                     other => Error::Failed(other.to_string()),
                 }
             })?;
-            let proofs = Reply::decode(&reply).map_err(StoreError::from)?.proofs;
+            let proofs = Reply::decode(&reply).map_err(|error| Error::Failed(error.to_string()))?.proofs;
             let page = troth_verify::unproven_piece(&scan, height, header, catalogue, proofs)
                 .map_err(|_| Error::Foreign(header.height))?;
             genesis_state::restore(genesis, scan.table, &page)?;

@@ -177,9 +177,12 @@ fn no_09_limits_options_or_another_format_carried_in_the_proof() {
     let (query, honest) = asked(AUDIT);
     let limited = INSIDER.prove(&query, |_| PieceHead { last: Some(vec![2.into()]), ..PieceHead::default() });
     assert_eq!(refusal(&query, &limited), Malformed("proof: it limits a scan that has no limit").into());
-    for format in [0, 2] {
+    let newer = troth_model::OtherVersion(troth_model::WIRE_VERSION + 1);
+    for (format, rejection) in
+        [(0, Malformed("message: it has no version").into()), (newer.0, Rejection::OtherVersion(newer))]
+    {
         let reply = [&[format], &honest.encode()[1..]].concat();
-        assert_eq!(INSIDER.check(&query, &reply).unwrap_err(), Malformed("message: it is not in format 1").into());
+        assert_eq!(INSIDER.check(&query, &reply).unwrap_err(), rejection);
     }
 
     // A server may cut a piece, but not a lookup, and not without saying where.

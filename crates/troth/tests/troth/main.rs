@@ -63,6 +63,7 @@ mod sync_liars;
 mod sync_resumption;
 mod tls;
 mod transactions;
+mod versions;
 #[cfg(target_os = "linux")]
 mod volumes;
 mod writes;

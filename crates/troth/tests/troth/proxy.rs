@@ -184,6 +184,14 @@ fn the_warrant_of_a_cached_answer_says_that_its_age_rests_on_the_devices_clock()
 }
 
 #[test]
+fn servers_of_another_version_are_not_reported_as_corrupt() {
+    let site = Site::openhand(1);
+    let said = Proxy::start(&site, &["--server", &crate::versions::newer_server()]).psql("SELECT id FROM funds");
+    said.fails_with(&["58000", "may need an update"]);
+    assert!(!said.err.contains("lied"), "{}", said.err);
+}
+
+#[test]
 fn an_answer_that_fails_after_its_first_page_shows_no_row() {
     let site = site();
     let all = "SELECT * FROM entries; SHOW troth.warrant";

@@ -1,0 +1,29 @@
+//! What a server says of its versions. None of it is proven.
+
+use serde::{Deserialize, Deserializer};
+
+/// The HTTP header that gives the wire version of a reply whose body does not start with it.
+pub const WIRE_VERSION_HEADER: &str = "troth-wire-version";
+
+/// The fields of a server's status that every release keeps.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default = "ServerVersions::first_release")]
+pub struct ServerVersions {
+    #[serde(deserialize_with = "short_and_printable")]
+    pub version: String,
+    pub wire_version: u8,
+    pub peer_version: u8,
+}
+
+impl ServerVersions {
+    /// Only the first release has a status without versions.
+    fn first_release() -> Self {
+        Self { version: "0.1.0".into(), wire_version: 1, peer_version: 1 }
+    }
+}
+
+/// The text is a stranger's, and goes to terminals and logs.
+fn short_and_printable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let is_allowed = |letter: &char| letter.is_ascii_alphanumeric() || ".-+".contains(*letter);
+    Ok(String::deserialize(deserializer)?.chars().filter(is_allowed).take(40).collect())
+}
