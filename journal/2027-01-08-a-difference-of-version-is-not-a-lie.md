@@ -34,3 +34,22 @@ one asks nothing. Version 1 adds nothing to the namespace, so it still connects 
 
 The numbers help only if they are raised. The pinned vectors and the golden files are what notice a change. Clients of the first
 release still call a reply of another version a lie, but they get none: a newer server refuses their requests, with advice that they print.
+
+## An independent review
+
+The review built Troth with the wire and peer versions raised to 2, and upgraded four servers of the first release one by one.
+The raised build opened the old home and saved answer, and committed the two writes in the old outbox. It read 60,005 rows in
+7 pages while three of its four servers were old. A new mirror synced past three old upstreams, and a wiped validator synced too.
+
+It changed three things:
+
+- A status could be 8 MiB, and `serde(flatten)` holds every unknown value in memory, at about 16 times its size (computed).
+  Stuck validators now ask their peers for one, so a status is limited to 64 KiB.
+- A version text could start with `+` or `-`, as a spreadsheet's formula does. It now starts with a letter or a digit.
+- The app stated as a fact that the servers run another version, though liars may be the only ones that failed. It now reports a claim.
+
+A liar cannot use the undecodable catalogue, since the hash is checked against a certified header first. A server that once claimed
+another version is only asked last, so it is used as soon as it is the one that can answer.
+
+Two gaps appear once the wire version is raised. A mirror of the first release logs that newer upstreams lied, which no later
+release can mend. A server of the first release refuses a newer client as `malformed`, so that client accuses nobody but gives no advice.

@@ -36,7 +36,8 @@ export const spaced = (hex: string) => hex.replace(/.{8}(?!$)/g, "$& ");
 export function trouble(error: unknown): string {
   const failures = error instanceof TrothError ? error.failures : [];
   if (2 * failures.filter(({ otherVersion }) => otherVersion).length > failures.length) {
-    return "The servers run another version. This app may need an update.";
+    // Nothing proves the claim, and liars may be the only servers that failed.
+    return "No answer was proven, and some servers say that they run another version. This app may need an update.";
   }
   if (error instanceof TrothError && error.kind === "timeout") {
     return navigator.onLine ? "No server proved an answer in time." : "This phone is offline.";

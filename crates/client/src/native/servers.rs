@@ -22,10 +22,12 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use troth_model::{Catalogue, Height, Network, Reply};
+use troth_model::{Catalogue, Height, Network};
 use troth_verify::Rejection;
 
 const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
+/// A status is under 2 KB. Parsing one can take over 16 times its size in memory, and validators parse each other's.
+const STATUS_BYTES_MAX: usize = 64 << 10;
 
 /// All that the phones of one process can share: connections, and the work of checking certificates.
 /// Cloning it is cheap.
@@ -248,7 +250,7 @@ impl Servers {
         let server = &self.servers[server];
         let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
         let unread = &AtomicUsize::new(0);
-        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, Reply::BYTES_MAX, unread, unread).await?;
+        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, STATUS_BYTES_MAX, unread, unread).await?;
         serde_json::from_slice(&body).map_err(|_| {
             other_version(&body).unwrap_or_else(|| Fault::Unreachable("what answered is not a Troth server".into()))
         })

@@ -22,8 +22,9 @@ impl ServerVersions {
     }
 }
 
-/// The text is a stranger's, and goes to terminals and logs.
+/// The text is a stranger's, and goes to terminals, logs and spreadsheets, where a leading sign would start a formula.
 fn short_and_printable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     let is_allowed = |letter: &char| letter.is_ascii_alphanumeric() || ".-+".contains(*letter);
-    Ok(String::deserialize(deserializer)?.chars().filter(is_allowed).take(40).collect())
+    let text = String::deserialize(deserializer)?;
+    Ok(text.chars().skip_while(|letter| !letter.is_ascii_alphanumeric()).filter(is_allowed).take(40).collect())
 }

@@ -10,9 +10,13 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
 };
-use troth_client::{Call, Servers};
+use troth_client::{Call, Fault, Servers};
 use troth_model::{Domain, Network, PEER_VERSION, ServerAddress, WIRE_VERSION, digest};
 
 const NEWER: u8 = WIRE_VERSION + 1;
@@ -145,6 +149,34 @@ fn status_shows_each_servers_version() {
     let table = site.run(&["status", "--network", "mixed.json", "--format", "csv"]).stdout;
     let rows = Vec::from_iter(table.lines().skip(1));
     assert!(rows[0].ends_with(own) && rows[2].contains(UPDATE) && rows[3].contains(UPDATE), "{table}");
+}
+
+#[tokio::test]
+async fn a_hostile_status_is_made_inert_or_refused() {
+    let site = Site::openhand(1);
+    let version = format!("\r-+9\n\u{1b}[\u{202e}\",={}", "9".repeat(1000));
+    let statuses =
+        [json!({ "ready": true, "version": version }), json!({ "ready": true, "padding": vec![0; 100_000] })];
+    let servers = Servers::new(&with_servers(&site, statuses.map(server_with_status))).unwrap();
+    assert_eq!(servers.status(0).await.unwrap().versions.version, "9".repeat(40));
+    assert_eq!(servers.status(1).await.unwrap_err(), Fault::Endless);
+}
+
+#[test]
+fn a_server_that_has_changed_to_this_version_is_used_at_once() {
+    let site = Site::openhand(4);
+    let has_changed = Arc::new(AtomicBool::new(false));
+    let changing = {
+        let has_changed = has_changed.clone();
+        let before = refusing_server(NEWER);
+        let after = url(&site, 0);
+        relay(move |request| request.pass_to(if has_changed.load(Relaxed) { &after } else { &before }))
+    };
+    let servers = [newer_server(), refusing_server(u8::MAX), refusing_server(0), changing];
+    sql_at(&site, "home", &servers, FUNDS).expect("refused");
+    has_changed.store(true, Relaxed);
+    sql_at(&site, "home", &servers, FUNDS).expect("verified");
+    sql_at(&site, "home", &servers, &payment(1, 1, 7, 500)).expect("committed");
 }
 
 #[test]
