@@ -40,7 +40,7 @@ pub enum Error {
     Diverged { height: Height, own: Hash, certified: Hash },
     #[error(
         "the chain has forked: a quorum made the block {own} final at height {height}, and a quorum now certifies {certified} \
-         there. The folder `data` may hold the last copy of confirmed writes, and all of those have been kept. To follow the \
+         in its place. The folder `data` may hold the last copy of confirmed writes, and all of those have been kept. To follow the \
          other history, move it away and keep it"
     )]
     Fork { height: Height, own: Hash, certified: Hash },

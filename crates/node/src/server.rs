@@ -211,6 +211,7 @@ impl Server {
         certifier.recall(database.certificate(), anchors.max_by_key(|anchor| anchor.header.height));
         let acknowledged = log.acknowledged().await;
         tracing::info!(server = seat.number, height = %header.height, "started");
+        service.status.executed_blocks().note_replay_end(log.end_of_run_at_start(header.height.max(acknowledged)));
         service.states.note_executed(&header, &saved);
         // It may have signed the headers of blocks whose states it had not saved.
         clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)), &runtime);

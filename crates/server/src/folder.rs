@@ -7,11 +7,13 @@
 //! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
 //! voted/          the record of its last vote, by which it notices a restore
+//! executed        the newest block that it has executed, by which a state sync notices a fork
 //! data/network-ID an empty file that names the network, as another does in data/log/
-//! data/state/     the tries, and as damaged-N each state that a state sync found unreadable, which is never read
+//! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers
 //! data/shortcut/  the same, while replaying remains a choice
+//! data/kept-N/    a state and a log that a state sync could not compare with what it fetched, which are never read
 //! data/damaged/   the last log that was found damaged, which is never read and may be deleted once writes commit again
 //!                 If data/log is a link or a mount point, that is data/log/damaged/
 //! rebuilding/     the work of `troth disk rebuild`, while that runs. It is in data/ if that exists
@@ -40,10 +42,13 @@ pub const KEY: &str = "key";
 pub const NETWORK: &str = "network.json";
 const PID: &str = "pid";
 pub const VOTED: &str = "voted";
+pub const EXECUTED: &str = "executed";
 pub const DATA: &str = "data";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
 pub const DAMAGED_LOG: &str = "data/damaged";
+/// A number follows this.
+pub const KEPT: &str = "data/kept-";
 pub const SNAPSHOT: &str = "data/snapshot";
 pub const SHORTCUT: &str = "data/shortcut";
 pub const REBUILDING: &str = "rebuilding";

@@ -74,9 +74,10 @@ impl Mirror {
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
         settings.limits = memory::fit_to_memory(settings.limits, servers, self.network.founding.committee.0.len())?;
         let mut acceptor = None;
-        run::keep_running(dir, settings.limits.memory_bytes, servers, |phones, threads, trouble| {
+        let memory_bytes = settings.limits.memory_bytes;
+        run::keep_running(dir, self.network.id, memory_bytes, servers, |phones, threads, trouble, attempts| {
             let acceptor = tls::Acceptor::resume(&mut acceptor, dir, settings.tls.as_ref(), phones.handle())?;
-            self.serve(dir, (&settings, acceptor), phones, threads, trouble, stop.as_mut())
+            self.serve(dir, (&settings, acceptor, attempts), phones, threads, trouble, stop.as_mut())
         })
     }
 
@@ -84,7 +85,7 @@ impl Mirror {
     fn serve(
         &self,
         dir: &Path,
-        (settings, acceptor): (&Settings, tls::Acceptor),
+        (settings, acceptor, attempts): (&Settings, tls::Acceptor, &mut state_sync::Attempts),
         phones: &Runtime,
         threads: &http::Threads,
         trouble: Option<&Error>,
@@ -123,7 +124,7 @@ impl Mirror {
                     spool =
                         Some(Spool::start(dir, puller_after(&newest), last).map_err(cannot("keep blocks in", dir))?);
                 }
-                state_sync::fetch(dir, &upstreams.servers, None, &limits, trouble, false, &mut Default::default()).await
+                state_sync::fetch(dir, &upstreams.servers, None, &limits, trouble, false, attempts).await
             };
             let Some(fetched) = run::until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
             fetched?;
@@ -156,7 +157,8 @@ impl Mirror {
             }
             puller_after(&last).run(runs, |run, _, _| run).await
         };
-        let follower = Follower { database, service, started, timing, limits };
+        phones.spawn(attempts.record.clone().sync_periodically());
+        let follower = Follower { database, service, record: attempts.record.clone(), started, timing, limits };
         thread::scope(|scope| {
             let follower = scope.spawn(|| follower.run(header, saved, pulled));
             // On this thread, so that no crowd of clients delays a block. Each side ends when the other does.

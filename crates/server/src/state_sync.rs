@@ -8,9 +8,12 @@
 //! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
 
 mod anchor;
+mod executed_record;
 pub mod fast_catch_up;
 mod frames;
 mod genesis_state;
+mod history;
+mod kept;
 mod part;
 mod peer_selector;
 mod plan;
@@ -18,6 +21,7 @@ mod rebuild;
 mod repair;
 mod volumes;
 
+pub use executed_record::ExecutedRecord;
 pub use frames::FrameFile;
 pub use part::ask_until_proven;
 pub use peer_selector::{PeerSelector, Turn};
@@ -39,42 +43,29 @@ use troth_trie::DiskStore;
 
 use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::Error;
+use history::OwnHistory;
+use kept::KeptData;
 use plan::Plan;
 use repair::RepairError;
-use troth_node::{
-    Anchor, Error as NodeError, Limits,
-    history::{ExecutedBlocks, FinalBlock},
-};
+use troth_node::{Anchor, Error as NodeError, Limits, history::ExecutedBlocks};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// What a validator remembers of its earlier attempts to run, for as long as its process does.
-#[derive(Default)]
+/// What a server remembers of its earlier attempts to run, for as long as its process does.
 pub struct Attempts {
     /// How often it has left its present snapshot unfinished, to try its own data. Each time doubles its wait for the rows,
     /// so that a slow peer's still all come in the end.
     interruptions: u32,
     pub executed: ExecutedBlocks,
+    pub record: ExecutedRecord,
 }
 
-/// What the history of a snapshot must contain.
-#[derive(Default)]
-struct OwnHistory {
-    /// The block of the state that is to be replaced.
-    saved: Option<FinalBlock>,
-    executed: ExecutedBlocks,
-}
-
-impl OwnHistory {
-    fn new(state: &OwnState, attempts: &Attempts) -> Self {
-        Self { saved: state.header.as_ref().and_then(FinalBlock::of), executed: attempts.executed.clone() }
-    }
-
-    /// The blocks to look for in a snapshot at `height`.
-    fn blocks_for(&self, height: Height) -> Vec<FinalBlock> {
-        let executed = self.executed.newest_up_to(height).filter(|&block| Some(block) != self.saved);
-        self.saved.into_iter().chain(executed).collect()
+impl Attempts {
+    /// Call it once `dir` has been claimed.
+    pub fn new(dir: &Path, network: Hash) -> Result<Self, Error> {
+        kept::warn_of_kept_data(dir);
+        Ok(Self { interruptions: 0, executed: ExecutedBlocks::default(), record: ExecutedRecord::read(dir, network)? })
     }
 }
 
@@ -85,7 +76,7 @@ struct OwnState {
     least: Height,
     /// Nor is it replaced by one of another history. It is `None` for the first state.
     header: Option<Header>,
-    /// Nothing then shows its height or its history, so it is set aside.
+    /// It then shows neither its height nor its history.
     is_unreadable: bool,
 }
 
@@ -137,11 +128,15 @@ pub async fn fetch(
         };
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
-            match check_built(&work, OwnHistory::new(&own, attempts), limits).await {
+            let history = OwnHistory::new(dir, &OwnState { is_unreadable: now.is_unreadable, ..own }, attempts)?;
+            match history.check_built(&work, limits).await {
                 Err(fork @ Error::Node(NodeError::Fork { .. })) => return discard_work(dir).and(Err(fork)),
                 checked => checked?,
             }
-            return install(dir, height, now.is_unreadable, began).await;
+            if !history.has_data() {
+                attempts.record.forget()?;
+            }
+            return install(dir, height, !history.is_covered_by(height), began).await;
         }
         tracing::warn!("this server's own state has come into reach, so the snapshot is planned again");
         repair::wait_until_released(&work.join("state")).await;
@@ -162,7 +157,8 @@ async fn prepare(
     let work = dir.join(SNAPSHOT);
     let mut stored = Plan::load(&work);
     let least = stored.as_ref().map_or(own.least, |plan| plan.least.max(own.least));
-    let (saved, own) = (own.header.as_ref(), &OwnHistory::new(own, attempts));
+    let saved = own.header.as_ref();
+    let own = &OwnHistory::new(dir, own, attempts)?;
     // A plan without a least height was made while no state could be read, so this one may be of another history.
     let is_unchecked = |plan: &Plan| plan.least == Height(0) && saved.is_some_and(|saved| *saved != plan.header);
     // One that is too low would keep the server from trying its own state, which is newer.
@@ -208,6 +204,10 @@ async fn prepare(
                 }
             };
             if let Some(Error::Node(NodeError::DamagedLog(_))) = trouble {
+                let height = if let Either::Left(plan) = &found { plan.header.height } else { Height(0) };
+                if !own.is_covered_by(height) {
+                    KeptData::begin(dir)?.keep_log()?;
+                }
                 volumes::set_log_aside(dir)?;
             }
             let plan = match found {
@@ -309,7 +309,9 @@ fn try_own_data() -> Result<(), Error> {
 
 async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Result<OwnState, Error> {
     let (folder, budget) = (dir.join(STATE), limits.memory_budget());
-    if !exists(&folder.join(DiskStore::FILE_NAME))? {
+    let file = folder.join(DiskStore::FILE_NAME);
+    // Opening a state that is missing leaves an empty file.
+    if !exists(&file)? || fs::metadata(&file).map_err(cannot("look for", &file))?.len() == 0 {
         return Ok(OwnState::default());
     }
     repair::wait_until_released(&folder).await;
@@ -328,38 +330,21 @@ async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Resu
     .await
 }
 
-/// Fails unless the state that has been built in `work` has the blocks of `own` in its history.
-///
-/// Peers are asked that before any row is fetched. But after a fork, the one that answers may have another history than the
-/// one that made the offer.
-async fn check_built(work: &Path, own: OwnHistory, limits: &Limits) -> Result<(), Error> {
-    if own.blocks_for(Height(u64::MAX)).is_empty() {
-        return Ok(());
-    }
-    let (folder, budget) = (work.join("state"), limits.memory_budget());
-    repair::wait_until_released(&folder).await;
-    blocking(move || {
-        let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), budget)?;
-        own.blocks_for(state.height()).into_iter().try_for_each(|own| {
-            let found = if state.height() == own.height { database.header() } else { state.past_header(own.height)? };
-            let found = found.ok_or(Error::Failed("the snapshot is older than this server's state".into()))?;
-            Ok(NodeError::unless_same_hash(own, found.block)?)
-        })
-    })
-    .await
-}
-
-/// Puts the state that has been built in `data/snapshot/` in the place of the old one, which it deletes unless it `keeps_old`.
+/// Puts the state that has been built in `data/snapshot/` in the place of the old one.
+/// If it `keeps_old`, the old state and log are kept. Otherwise the state is deleted, and the log will be trimmed.
 async fn install(dir: &Path, height: Height, keeps_old: bool, began: Instant) -> Result<(), Error> {
     // The folder stays, and with it any lock that the threads of the last attempt still hold.
     repair::wait_until_released(&dir.join(STATE)).await;
     let dir = dir.to_owned();
     blocking(move || {
-        if keeps_old {
-            volumes::set_state_aside(&dir.join(STATE))?;
+        let kept = if keeps_old { Some(KeptData::begin(&dir)?) } else { KeptData::unfinished(&dir)? };
+        if let Some(kept) = &kept {
+            kept.keep_log()?;
+            kept.keep_state()?;
         }
         volumes::replace_state(&dir.join(SNAPSHOT).join("state"), &dir.join(STATE))?;
         volumes::finish_setting_log_aside(&dir)?;
+        kept.map_or(Ok(()), KeptData::finish)?;
         discard_work(&dir)
     })
     .await?;

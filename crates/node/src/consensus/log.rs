@@ -45,7 +45,12 @@ pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
 pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
 
 #[derive(Clone)]
-pub struct Log(Mailbox, HedgeWatch);
+pub struct Log {
+    mailbox: Mailbox,
+    hedge_watch: HedgeWatch,
+    /// The first and last height of each unbroken run of blocks that it held when it was opened.
+    runs_at_start: Arc<[(u64, u64)]>,
+}
 
 impl Log {
     /// Opens the log, and starts to deliver final blocks to `follower`, from about where it last saved.
@@ -63,9 +68,10 @@ impl Log {
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
         let config = archive(seat, "blocks", seat.chain.clone());
         let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
+        let runs_at_start: Arc<[_]> = blocks.ranges().collect();
         // A file of blocks from another time can hold a whole block of another height. The log would loop for ever over a gap
         // that ends in one.
-        for (first, _) in Vec::from_iter(blocks.ranges()) {
+        for &(first, _) in runs_at_start.iter() {
             let block: Option<Arc<Block>> = blocks.get(Identifier::Index(first)).await.ok().flatten();
             if let Some(found) = block.map(|block| block.head().height).filter(|&found| found != Height(first)) {
                 return Err(Error::DamagedLog(format!("it holds block {found} in the place of block {first}")));
@@ -113,31 +119,37 @@ impl Log {
 
         let (follower, acknowledge) = Deliveries::new(follower);
         runtime.child("deliveries").spawn(|_| acknowledge);
-        Ok((Self(mailbox, watch), marshal.start(follower, proposed, backfill)))
+        Ok((Self { mailbox, hedge_watch: watch, runs_at_start }, marshal.start(follower, proposed, backfill)))
     }
 
     pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
-        self.0.get_block(types::Height::new(height.0)).await
+        self.mailbox.get_block(types::Height::new(height.0)).await
+    }
+
+    /// How far the blocks after `height` went without a gap when the log was opened.
+    pub fn end_of_run_at_start(&self, height: Height) -> Height {
+        let run = self.runs_at_start.iter().find(|&&(first, last)| (first..=last).contains(&height.next().0));
+        run.map_or(height, |&(_, last)| Height(last))
     }
 
     /// The log delivers no block up to this one again.
     pub async fn acknowledged(&self) -> Height {
-        Height(self.0.get_processed().await.map_or(0, |processed| processed.height().get()))
+        Height(self.mailbox.get_processed().await.map_or(0, |processed| processed.height().get()))
     }
 
     /// A block that became final through a descendant has none of its own.
     pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
-        Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
+        Some(self.mailbox.get_finalization(types::Height::new(height.0)).await?.encode().into())
     }
 
     pub(super) async fn newest_finalization(&self) -> Option<Finalization> {
-        let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
-        self.0.get_finalization(height).await
+        let (height, _) = self.mailbox.get_info(marshal::Identifier::Latest).await?;
+        self.mailbox.get_finalization(height).await
     }
 
     /// The date of the newest final block that it holds.
     pub async fn newest_date(&self) -> Option<Timestamp> {
-        let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
+        let (height, _) = self.mailbox.get_info(marshal::Identifier::Latest).await?;
         Some(self.block(Height(height.get())).await?.inner().head().time)
     }
 
@@ -150,16 +162,16 @@ impl Log {
     pub fn trim(&self, saved: Height, kept: u64) {
         // The engine ignores the whole request if it reaches a block that is not yet acknowledged.
         let kept = kept.max(UNSAVED_BLOCKS_MAX.get() as u64);
-        self.0.prune(types::Height::new(saved.0.saturating_sub(kept)));
+        self.mailbox.prune(types::Height::new(saved.0.saturating_sub(kept)));
     }
 
     /// It must be told what the engine does.
     pub(super) fn hedge_watch(&self) -> HedgeWatch {
-        self.1.clone()
+        self.hedge_watch.clone()
     }
 
     pub(super) fn mailbox(&self) -> Mailbox {
-        self.0.clone()
+        self.mailbox.clone()
     }
 }
 

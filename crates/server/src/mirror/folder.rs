@@ -4,7 +4,8 @@
 //! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
 //! pid             its process id, while it runs
 //! data/state/     the tries, which may be copied from any server or mirror that is stopped
-//!                 Each state that a state sync found unreadable stays there as damaged-N
+//! data/kept-N/    a state that a state sync could not compare with what it fetched
+//! executed        the newest block that it has executed, by which a state sync notices a fork
 //! data/snapshot/  a state that is being fetched
 //! ```
 

@@ -3,9 +3,10 @@
 use std::{sync::mpsc as sync, thread, time::Instant};
 use tokio::sync::mpsc;
 use troth_database::{Database, State};
-use troth_model::{Header, Timestamp};
+use troth_model::{Header, Height, Timestamp};
 use troth_verify::CertifiedHeader;
 
+use crate::state_sync::ExecutedRecord;
 use troth_node::{
     Error as NodeError, Limits, Service, Timing,
     consensus::UNSAVED_BLOCKS_MAX,
@@ -19,6 +20,7 @@ use crate::Error;
 pub struct Follower {
     pub database: Database,
     pub service: Service,
+    pub record: ExecutedRecord,
     pub started: Timestamp,
     pub timing: Timing,
     pub limits: Limits,
@@ -27,6 +29,7 @@ pub struct Follower {
 impl Follower {
     /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
     pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
+        self.note_executed(&header);
         // It holds nothing, so a save can be asked for only once the last has ended.
         let (saves, wanted) = sync::sync_channel(0);
         thread::scope(|scope| {
@@ -57,6 +60,7 @@ impl Follower {
                 }
                 let included = last.execute(block)?.included;
                 self.compare(last.header(), last_header.as_ref())?;
+                self.note_executed(last.header());
                 last.finalize();
                 self.service.feed.push(block);
                 self.service.states.note_certified(newest.header().time);
@@ -82,6 +86,11 @@ impl Follower {
         // So that the next start has less to pull. A checkpointer that has failed says why.
         let _ = (unsaved_blocks > 0).then(|| saves.send(()));
         Ok(())
+    }
+
+    /// A mirror has no log to replay.
+    fn note_executed(&self, header: &Header) {
+        self.record.note(header, Height(0));
     }
 
     /// Answers from `last` on, if its certificate is at hand. A mirror that lags gets runs that end short of their

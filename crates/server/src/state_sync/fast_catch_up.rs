@@ -17,9 +17,7 @@ use tokio::time::{sleep, timeout};
 use troth_client::{LightClient, Servers};
 use troth_model::{Founding, Height};
 
-use super::{
-    Attempts, OwnHistory, Plan, check_built, drop_unfinished, install, own_state, plan::check_history, remove,
-};
+use super::{Attempts, OwnHistory, Plan, drop_unfinished, install, own_state, plan::check_history, remove};
 use crate::{
     Error,
     folder::{SHORTCUT, SNAPSHOT, cannot},
@@ -111,7 +109,7 @@ pub async fn take(
     }
 }
 
-/// Returns the new state's height, and whether the old state is unreadable.
+/// Returns the new state's height, and whether the old data must be kept.
 async fn prepare(
     dir: &Path,
     work: &Path,
@@ -123,7 +121,8 @@ async fn prepare(
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
     let (own, light_client) =
         (own_state(dir, limits, None).await?, LightClient::new(peers, troth_client::Limits::default()));
-    let (height, history) = (plan.header.height, OwnHistory::new(&own, attempts));
+    let height = plan.header.height;
+    let history = OwnHistory::new(dir, &own, attempts)?;
     timeout(PATIENCE, check_history(&light_client, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
     let fetched = Arc::<AtomicU64>::default();
     let rows = tokio::select! {
@@ -134,8 +133,8 @@ async fn prepare(
         () = sleep(replay + PATIENCE) => return Err(Error::SlowSnapshot),
     };
     plan.build(rows, work.into()).await?;
-    check_built(work, history, limits).await?;
-    Ok((height, own.is_unreadable))
+    history.check_built(work, limits).await?;
+    Ok((height, !history.is_covered_by(height)))
 }
 
 async fn stalled(fetched: &AtomicU64) {

@@ -17,7 +17,7 @@ use troth_verify::Validators;
 use super::{exists, genesis_state, remove, sync, volumes};
 use crate::{
     Error, diagnosis, fit_to_memory,
-    folder::{Claim, DATA, Folder, LOG, REBUILDING, STATE, cannot},
+    folder::{Claim, DATA, EXECUTED, Folder, LOG, REBUILDING, STATE, cannot},
     genesis::{copy_tree, sync_tree},
     ownership,
 };
@@ -55,6 +55,9 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
     remove(&work)?;
     let rebuilt = rebuild(backup, &work, founding, &seat, &limits).and_then(|rebuilt| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
+        // The record is of the data that was moved away, and may name a block that the new data gives up.
+        remove(&dir.join(EXECUTED))?;
+        sync(dir)?;
         if has_folder {
             return volumes::fill(&work, dir).map(|()| rebuilt);
         }

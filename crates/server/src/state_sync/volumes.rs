@@ -22,6 +22,10 @@ use crate::{
 const SETTING_ASIDE: &str = "setting-aside";
 /// What that is called once the new state is in place.
 const SET_ASIDE: &str = "damaged";
+/// An empty file in a log that was set aside after it had been compared with the fetched history, or kept elsewhere.
+const DISPOSABLE: &str = ".disposable";
+/// The new name of a damaged log without that file, such as one that release 0.1.0 has set aside.
+const UNCOMPARED: &str = "damaged-uncompared";
 
 /// Moves the state in the folder `new` to the folder `state`. The old one stays whole until a single rename replaces it.
 pub fn replace_state(new: &Path, state: &Path) -> Result<(), Error> {
@@ -44,28 +48,8 @@ pub fn replace_state(new: &Path, state: &Path) -> Result<(), Error> {
     sync(state.parent().expect("the state is inside the data folder"))
 }
 
-/// Keeps the state in the folder `state` under a name of its own. An earlier one is never replaced, since either may be the
-/// one that has confirmed writes of a first history.
-pub fn set_state_aside(state: &Path) -> Result<(), Error> {
-    let file = state.join(DiskStore::FILE_NAME);
-    // Opening a state that is missing leaves an empty file.
-    if fs::metadata(&file).map_err(cannot("look for", &file))?.len() == 0 {
-        return Ok(());
-    }
-    let mut number = 1;
-    let aside = loop {
-        match state.join(format!("{SET_ASIDE}-{number}")) {
-            taken if exists(&taken)? => number += 1,
-            free => break free,
-        }
-    };
-    fs::rename(&file, &aside).map_err(cannot("set aside", &file))?;
-    tracing::warn!(
-        "the damaged state is now in {}. Delete it once writes commit again, unless the network has been started again from \
-         backups since it was saved: it may then hold the last copy of confirmed writes",
-        aside.display()
-    );
-    sync(state)
+pub fn has_damaged_log(dir: &Path) -> Result<bool, Error> {
+    exists(&dir.join(DAMAGED_LOG))
 }
 
 pub fn has_log(dir: &Path) -> Result<bool, Error> {
@@ -79,17 +63,30 @@ pub fn set_log_aside(dir: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let (log, aside) = (dir.join(LOG), dir.join(DAMAGED_LOG));
-    remove(&aside)?;
+    clear_earlier_log(&aside)?;
     if !log.is_symlink() {
         match fs::rename(&log, &aside) {
             Err(cause) if matches!(cause.kind(), ErrorKind::ResourceBusy | ErrorKind::CrossesDevices) => {}
-            renamed => return renamed.map_err(cannot("set aside", &log)).map(|()| say_where(&aside)),
+            renamed => return renamed.map_err(cannot("set aside", &log)).and_then(|()| mark_disposable(&aside)),
         }
     }
     // This one step loses the whole log, so that no crash can leave a part of it that passes for the whole.
     fs::create_dir(log.join(SETTING_ASIDE)).map_err(cannot("set aside", &log))?;
     sync(&log)?;
-    remove(&log.join(SET_ASIDE))
+    clear_earlier_log(&log.join(SET_ASIDE))
+}
+
+/// Makes room for another damaged log at `aside`.
+fn clear_earlier_log(aside: &Path) -> Result<(), Error> {
+    let uncompared = aside.with_file_name(UNCOMPARED);
+    if !exists(aside)? || exists(&aside.join(DISPOSABLE))? || exists(&uncompared)? {
+        return remove(aside);
+    }
+    tracing::warn!(
+        "an earlier damaged log is now in {}. Delete it, unless the network has ever been started again from backups",
+        uncompared.display()
+    );
+    fs::rename(aside, &uncompared).map_err(cannot("rename", aside))
 }
 
 /// Empties a log that could not be renamed. Call it once the new state is in place, and before the snapshot's folder is removed.
@@ -99,15 +96,14 @@ pub fn finish_setting_log_aside(dir: &Path) -> Result<(), Error> {
     if !exists(&work)? {
         return Ok(());
     }
-    remove(&aside)?;
-    for name in entries_of_log(&log)?.iter().filter(|&name| name != SETTING_ASIDE) {
+    clear_earlier_log(&aside)?;
+    for name in entries_of_log(&log)?.iter().filter(|&name| name != SETTING_ASIDE && name != UNCOMPARED) {
         fs::rename(log.join(name), work.join(name)).map_err(cannot("set aside", &log.join(name)))?;
     }
     sync(&work)?;
     sync(&log)?;
     fs::rename(&work, &aside).map_err(cannot("rename", &work))?;
-    say_where(&aside);
-    sync(&log)
+    mark_disposable(&aside)
 }
 
 /// What the file system keeps at the top of a volume is not the server's.
@@ -118,11 +114,18 @@ fn entries_of_log(log: &Path) -> Result<Vec<OsString>, Error> {
     Ok(names)
 }
 
+/// The names of the entries in the log that may hold blocks or votes.
+pub fn log_contents(dir: &Path) -> Result<Vec<OsString>, Error> {
+    let log = dir.join(LOG);
+    let mut names = if exists(&log)? && log.is_dir() { entries_of_log(&log)? } else { Vec::new() };
+    names.retain(|name| name != SET_ASIDE && name != UNCOMPARED && !name.to_string_lossy().starts_with(LABEL));
+    Ok(names)
+}
+
 /// A part of a log, a state or a snapshot, if the folder `dir` has any.
 pub fn any_data(dir: &Path) -> Result<Option<PathBuf>, Error> {
     let log = dir.join(LOG);
-    let mut names = if exists(&log)? { entries_of_log(&log)? } else { Vec::new() };
-    names.retain(|name| name != SET_ASIDE && !name.to_string_lossy().starts_with(LABEL));
+    let names = log_contents(dir)?;
     let others = [dir.join(STATE).join(DiskStore::FILE_NAME), dir.join(SNAPSHOT)];
     for path in names.iter().map(|name| log.join(name)).chain(others) {
         if exists(&path)? {
@@ -149,8 +152,11 @@ pub fn fill(new: &Path, dir: &Path) -> Result<(), Error> {
 }
 
 /// While the chain stands still, the log may hold the last copy of a final block.
-fn say_where(aside: &Path) {
+fn mark_disposable(aside: &Path) -> Result<(), Error> {
     tracing::warn!("the damaged log is now in {}, and may be deleted once writes commit again", aside.display());
+    // Without the mark the log is merely kept for longer, so a full disk need not stop the state sync here.
+    drop(fs::File::create(aside.join(DISPOSABLE)));
+    sync(aside.parent().expect("the log is inside the data folder"))
 }
 
 #[test]
@@ -171,6 +177,12 @@ fn a_linked_log_is_missing_from_the_first_step_of_setting_it_aside_until_it_is_e
     let names = |folder: &Path| {
         std::collections::BTreeSet::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name()))
     };
-    assert_eq!(names(&volume), ["damaged".into(), "lost+found".into()].into());
-    assert_eq!(names(&volume.join(SET_ASIDE)), ["blocks".into(), "votes".into()].into());
+    assert_eq!(names(&volume), ["damaged".into(), UNCOMPARED.into(), "lost+found".into()].into());
+    assert_eq!(names(&volume.join(SET_ASIDE)), [DISPOSABLE.into(), "blocks".into(), "votes".into()].into());
+
+    // The next damaged log replaces that one, but not the one that nobody has compared.
+    set_log_aside(dir).unwrap();
+    finish_setting_log_aside(dir).unwrap();
+    assert_eq!(names(&volume.join(SET_ASIDE)), [DISPOSABLE.into()].into());
+    assert_eq!(names(&volume.join(UNCOMPARED)), ["older".into()].into());
 }

@@ -175,15 +175,137 @@ fn a_server_whose_last_writes_are_only_in_its_log_stops_and_they_can_be_rebuilt(
     assert!(rebuilt_height(&rebuild_from_server_3(&site)) >= paid);
 }
 
-/// What is left of Y15. The folder stands for any reason to fetch a snapshot before the log has been replayed.
-#[test]
-#[should_panic(expected = "it has replaced its state")]
-fn so_does_one_that_fetches_before_it_has_replayed_its_log() {
-    let (mut site, _) = with_an_absent_log();
-    shell(&site, "mkdir net/server-3/data/snapshot");
+/// Server 3 fetches a state before it has replayed its log, because of what `harm` does in its `data`.
+fn stops_before_replaying(harm: &str) {
+    let (mut site, paid) = with_an_absent_log();
+    for _ in 0..2 {
+        shell(&site, &format!("cd net/server-3/data; {harm}"));
+        site.serve_aloud(3);
+        assert!(until_stopped_at_fork(&site, 3, "net/server-3") >= paid);
+    }
+    shell(&site, "mv net/server-3/data first");
     site.serve_aloud(3);
-    until("it has chosen", || ["installed the snapshot", "has forked"].iter().any(|end| said(&site, 3).contains(end)));
-    assert!(!said(&site, 3).contains("installed the snapshot"), "it has replaced its state");
+    until_ready(&site, 3);
+    assert!(said(&site, 3).contains("is joining another history"));
+    shell(&site, "mkdir -p first/state; cp backup-3/data/state/segments first/state");
+    assert_payment_is_recovered(&mut site, "first");
+}
+
+/// Follows the steps in docs/restoring.md.
+fn assert_payment_is_recovered(site: &mut Site, from: &str) {
+    site.kill(0..4);
+    shell(site, &format!("cp -aL {from} recovered; rm -r net/server-[0-3]/data"));
+    for server in 0..4 {
+        let folder = format!("net/server-{server}");
+        rebuilt_height(&site.run(&["disk", "rebuild", "--from", "recovered", &folder]));
+        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &folder]).code, 0);
+    }
+    (0..4).for_each(|server| site.serve(server));
+    until_ready(site, 0);
+    let answer =
+        site.sql_with(&["--home", "recovering"], "SELECT amount FROM entries WHERE id = 1;").expect("verified");
+    assert_eq!(answer["rows"], serde_json::json!([[500]]));
+}
+
+#[test]
+fn so_does_one_whose_state_sync_was_interrupted() {
+    stops_before_replaying("mkdir -p snapshot");
+}
+
+#[test]
+fn so_does_one_whose_state_is_missing() {
+    stops_before_replaying("rm -rf state");
+}
+
+#[test]
+fn so_does_one_whose_state_cannot_be_read() {
+    stops_before_replaying("yes | head -c 100000 > state/segments");
+}
+
+#[test]
+fn so_does_one_whose_log_cannot_be_opened() {
+    let (mut site, paid) = with_an_absent_log();
+    damage_all(&site, "net/server-3/data/log");
+    site.serve_aloud(3);
+    assert!(until_stopped_at_fork(&site, 3, "net/server-3") >= paid);
+}
+
+#[test]
+fn so_does_one_without_a_state_while_the_second_history_is_the_shorter() {
+    let mut site = with_backups();
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "block_interval_ms", 1);
+        site.serve(server);
+    }
+    (0..10).for_each(|_| wait_for_blocks(&site, 50));
+    let reached = status(&site, 0)["height"].as_u64();
+    until("server 3 is level", || status(&site, 3)["height"].as_u64() >= reached);
+    site.kill(0..4);
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    shell(&site, "rm -r net/server-3/data/state");
+    site.serve_aloud(3);
+    let height = until_stopped_at_fork(&site, 3, "net/server-3");
+    assert!(status(&site, 0)["height"].as_u64().unwrap() < height);
+}
+
+#[test]
+fn so_does_a_mirror_whose_state_cannot_be_read() {
+    let mut site = with_backups();
+    site.mirror(4, &[]);
+    assert_serves(&site, 4, 1);
+    crate::mirrors::kill(&site, 4);
+    site.kill(0..4);
+    begin_second_history(&mut site, 4);
+    damage_all(&site, "net/mirror-4/data/state");
+    site.mirror(4, &[]);
+    until_stopped_at_fork(&site, 4, "net/mirror-4");
+}
+
+fn damage_all(site: &Site, folder: &str) {
+    for file in files_in(&site.path(folder)) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+/// The folders of release 0.1.0 have no such record.
+#[test]
+fn without_a_record_of_its_newest_block_a_server_keeps_its_log_and_state() {
+    let (mut site, _) = with_an_absent_log();
+    shell(&site, "rm net/server-3/executed; mkdir net/server-3/data/snapshot");
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    assert!(said(&site, 3).contains("data/kept-1"));
+    wait_for_blocks(&site, 8);
+    assert_payment_is_recovered(&mut site, "net/server-3/data/kept-1");
+}
+
+#[test]
+fn a_record_from_before_the_fork_does_not_let_the_log_go() {
+    let (mut site, _) = with_an_absent_log();
+    shell(
+        &site,
+        "cp backup-3/executed net/server-3; cd net/server-3; mv data old; cp -a old data; mkdir data/snapshot",
+    );
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    assert_payment_is_recovered(&mut site, "net/server-3/data/kept-1");
+}
+
+#[test]
+fn a_state_sync_within_one_history_keeps_nothing() {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 8);
+    for harm in ["mkdir snapshot", "rm -r state", "yes | head -c 100000 > state/segments"] {
+        site.kill([3]);
+        shell(&site, &format!("cd net/server-3/data; {harm}"));
+        site.serve_aloud(3);
+        until_ready(&site, 3);
+        assert!(said(&site, 3).contains("installed the snapshot") && !site.path("net/server-3/data/kept-1").exists());
+    }
 }
 
 /// Y16. A server that replays saves its state with the newest certificate that it has heard of.
@@ -206,10 +328,12 @@ fn a_certificate_of_another_history_does_not_stop_a_rebuild_but_one_of_another_s
 }
 
 /// The snapshot is planned while the volume with the state is out of reach, and so cannot be checked against that state.
+/// The record of the newest block is removed, since it would stop the server before there is a plan.
 #[test]
 fn nor_by_a_snapshot_that_was_planned_without_that_state() {
     let mut site = with_an_absent_server();
     wait_for_blocks(&site, 60);
+    shell(&site, "rm net/server-3/executed");
     shell(&site, "mv net/server-3/data/state away; ln -s ../../../volume net/server-3/data/state");
     site.serve_aloud(3);
     until("it has nowhere to put its snapshot", || {
@@ -223,24 +347,31 @@ fn nor_by_a_snapshot_that_was_planned_without_that_state() {
     assert!(state(&site) == kept);
 }
 
-/// Nothing shows which history such a state is of. The second one must not take the place of the first.
+/// Without a record, nothing shows which history such a state is of. A later one must not take the place of the first.
 #[test]
-fn states_that_cannot_be_read_are_kept() {
+fn states_that_cannot_be_read_are_kept_up_to_a_limit() {
     let mut site = with_an_absent_server();
-    let (state, mut damaged) = (site.path("net/server-3/data/state"), Vec::new());
-    for _ in 0..2 {
-        let mut bytes = fs::read(state.join("segments")).unwrap();
-        bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
-        fs::write(state.join("segments"), &bytes).unwrap();
-        damaged.push(bytes);
-        shell(&site, "rm -rf net/server-3/data/log");
+    let data = site.path("net/server-3/data");
+    let state_in = |folder: &str| fs::read(data.join(folder).join("state/segments")).unwrap();
+    let mut damaged = Vec::new();
+    for folder in ["kept-1", "kept-2", "kept-3", "."] {
+        damage_all(&site, "net/server-3/data/state");
+        damaged.push((folder, state_in(".")));
+        shell(&site, "rm -r net/server-3/data/log net/server-3/executed");
         site.serve_aloud(3);
-        until_ready(&site, 3);
-        site.kill([3]);
-        let files = Vec::from_iter(files_in(&state).iter().map(|file| fs::read(file).unwrap()));
-        assert!(damaged.iter().all(|bytes| files.contains(bytes)), "a damaged state is gone");
-        assert!(said(&site, 3).contains("the damaged state is now in"));
+        if folder == "." {
+            until("it stops", || said(&site, 3).contains("are all in use") && !site.path("net/server-3/pid").exists());
+        } else {
+            until_ready(&site, 3);
+            site.kill([3]);
+            assert!(said(&site, 3).contains(folder));
+        }
+        assert!(damaged.iter().all(|(folder, bytes)| state_in(folder) == *bytes), "a damaged state is gone");
     }
+    shell(&site, "rm -r net/server-3/data/kept-2");
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    assert!(state_in("kept-2") == damaged[3].1);
 }
 
 /// The second history stands still. Whichever peer is asked for an old header answers from the first.

@@ -43,7 +43,7 @@ pub fn said(site: &Site, mirror: u16) -> String {
     site.read(&format!("said-{mirror}"))
 }
 
-fn kill(site: &Site, mirror: u16) {
+pub fn kill(site: &Site, mirror: u16) {
     let pid = site.read(&format!("net/mirror-{mirror}/pid")).trim().parse().unwrap();
     signal(pid, Signal::KILL);
     until("the mirror is dead", || !is_running(pid));
