@@ -32,12 +32,22 @@ These were judged by reading, and not built.
 
 - **A sync for each block** would make the record exact, but slow disks already stall on the syncs in a row.
 - **The hash in the name of the vote record** costs no sync. But a vote precedes the execution of its block, so that record always lags, and a server that is catching up casts no vote at all.
-- **Trusting only a record that was closed** needs no boot id. But then every crash with damage would keep a whole state, and three of them would need an operator.
+- **Trusting only a record that was closed** needs no boot id. But then every crash with damage would keep a whole state.
 - **Moving the log aside** would turn a server with a whole journal of votes into one that has lost its disk, and could hide the last copy of a final block from a halted chain. Hard links leave the log in use.
 - **Deleting the oldest kept folder** would bound the disk without a stop. But the oldest is the likeliest to be of the first history.
 
+## What an independent review changed
+
+- **The limit of three kept folders is gone.** A server that needed a fourth exited. But each power cut that damages the log leaves one, so the fourth would have stopped a server that release 0.1.0 mends unattended,
+  and power cuts strike many servers at once. A test now takes one server through five.
+- **Compared states do not pile up.** A readable state is always compared, so it is never the last copy of a write. It is kept only in the first folder, as a base for replaying the log, and only if another state sync still has room.
+  Unreadable states are kept without limit, as in release 0.1.0.
+- **Two older tests remove the record,** and so still reach the code that they were written for. The one on unreadable states had come to expect an exit, and now again demands that the server mends itself each time.
+  A new test runs its first form with the record in place, where the server must stop and leave the state as it was.
+
 ## What is left
 
+- Kept data is not compared again later, so logs pile up until an operator deletes them. Most are damaged, and so could not show which blocks they held.
 - A final block that the server had stored, but never executed, is not compared. The server did not sign its header, so no confirmation rests on this disk.
 - Before Linux 6.8 a mount id can be used again. A volume that loses its cache and is mounted again without a reboot can then pass off a record that is up to 5 s old as complete.
 - Recovering rows takes a quorum of rebuilt copies, since no command reads rows from a state alone.

@@ -41,13 +41,19 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
     Ok(())
 }
 
+/// The megabytes that a state sync can need in `data`, and those that are free there, if those are too few.
+///
 /// A state sync keeps the old state until it has both the fetched rows and a whole new state.
-fn warn_of_no_room_for_state_sync(dir: &Path) {
-    let Ok(state) = dir.join(STATE).join(DiskStore::FILE_NAME).metadata() else { return };
-    let Ok(disk) = rustix::fs::statvfs(dir.join(DATA)) else { return };
+pub fn state_sync_shortage(dir: &Path) -> Option<(u64, u64)> {
+    let state = dir.join(STATE).join(DiskStore::FILE_NAME).metadata().ok()?;
+    let disk = rustix::fs::statvfs(dir.join(DATA)).ok()?;
     let needed = state.len().saturating_mul(STATE_SYNC_BYTES_PER_STATE_BYTE) / MB;
     let present = disk.f_bavail.saturating_mul(disk.f_frsize) / MB;
-    if needed > present {
+    (needed > present).then_some((needed, present))
+}
+
+fn warn_of_no_room_for_state_sync(dir: &Path) {
+    if let Some((needed, present)) = state_sync_shortage(dir) {
         tracing::warn!(
             "this server may be unable to mend itself: a state sync can need {needed} MB of free disk in `data`, and there are \
              {present} MB; see docs/quotas.md"

@@ -136,7 +136,7 @@ pub async fn fetch(
             if !history.has_data() {
                 attempts.record.forget()?;
             }
-            return install(dir, height, !history.is_covered_by(height), began).await;
+            return install(dir, height, &history, began).await;
         }
         tracing::warn!("this server's own state has come into reach, so the snapshot is planned again");
         repair::wait_until_released(&work.join("state")).await;
@@ -331,16 +331,20 @@ async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Resu
 }
 
 /// Puts the state that has been built in `data/snapshot/` in the place of the old one.
-/// If it `keeps_old`, the old state and log are kept. Otherwise the state is deleted, and the log will be trimmed.
-async fn install(dir: &Path, height: Height, keeps_old: bool, began: Instant) -> Result<(), Error> {
+/// Unless it covers the `old` history, the old data is kept. Otherwise the state is deleted, and the log will be trimmed.
+async fn install(dir: &Path, height: Height, old: &OwnHistory, began: Instant) -> Result<(), Error> {
     // The folder stays, and with it any lock that the threads of the last attempt still hold.
     repair::wait_until_released(&dir.join(STATE)).await;
     let dir = dir.to_owned();
+    let keeps_old = !old.is_covered_by(height);
+    let is_state_compared = old.is_state_compared();
     blocking(move || {
         let kept = if keeps_old { Some(KeptData::begin(&dir)?) } else { KeptData::unfinished(&dir)? };
         if let Some(kept) = &kept {
             kept.keep_log()?;
-            kept.keep_state()?;
+            if !is_state_compared || kept.has_room_for_compared_state() {
+                kept.keep_state()?;
+            }
         }
         volumes::replace_state(&dir.join(SNAPSHOT).join("state"), &dir.join(STATE))?;
         volumes::finish_setting_log_aside(&dir)?;

@@ -96,10 +96,10 @@ pub async fn take(
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SHORTCUT));
     match prepare(dir, &work, peers, limits, replay, attempts).await {
-        Ok((height, keeps_old)) => {
+        Ok((height, history)) => {
             // From here on, a server that is interrupted finishes the snapshot. It needs no peer for that.
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
-            install(dir, height, keeps_old, began).await
+            install(dir, height, &history, began).await
         }
         Err(fork @ Error::Node(NodeError::Fork { .. })) => remove(&work).and(Err(fork)),
         Err(failure) => {
@@ -109,7 +109,7 @@ pub async fn take(
     }
 }
 
-/// Returns the new state's height, and whether the old data must be kept.
+/// Returns the new state's height, and the history that it was compared with.
 async fn prepare(
     dir: &Path,
     work: &Path,
@@ -117,7 +117,7 @@ async fn prepare(
     limits: &Limits,
     replay: Duration,
     attempts: &Attempts,
-) -> Result<(Height, bool), Error> {
+) -> Result<(Height, OwnHistory), Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
     let (own, light_client) =
         (own_state(dir, limits, None).await?, LightClient::new(peers, troth_client::Limits::default()));
@@ -134,7 +134,7 @@ async fn prepare(
     };
     plan.build(rows, work.into()).await?;
     history.check_built(work, limits).await?;
-    Ok((height, !history.is_covered_by(height)))
+    Ok((height, history))
 }
 
 async fn stalled(fetched: &AtomicU64) {

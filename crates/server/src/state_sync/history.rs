@@ -20,6 +20,7 @@ use troth_node::{
 pub struct OwnHistory {
     /// The block of the state that is to be replaced.
     saved: Option<FinalBlock>,
+    is_state_unreadable: bool,
     /// What this process has executed.
     executed: ExecutedBlocks,
     /// The newest block that any process is known to have executed in this folder.
@@ -42,12 +43,24 @@ impl OwnHistory {
             Some(saved_height)
         };
         let has_data = has_unread_data || saved.is_some() || volumes::has_damaged_log(dir)?;
-        Ok(Self { saved, executed: attempts.executed.clone(), recorded, has_data, covered_from })
+        Ok(Self {
+            saved,
+            is_state_unreadable: state.is_unreadable,
+            executed: attempts.executed.clone(),
+            recorded,
+            has_data,
+            covered_from,
+        })
     }
 
     /// Whether the old data may go, once a snapshot at `height` has passed the checks.
     pub fn is_covered_by(&self, height: Height) -> bool {
         self.covered_from.is_some_and(|least| least <= height)
+    }
+
+    /// Whether a snapshot that has passed the checks holds every write of the saved state, whatever the log holds.
+    pub fn is_state_compared(&self) -> bool {
+        !self.is_state_unreadable
     }
 
     /// The blocks to look for in a snapshot at `height`.

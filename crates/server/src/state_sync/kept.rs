@@ -4,7 +4,8 @@
 //! The log's files get hard links, because the server still needs the votes in its log, and the chain may need its blocks.
 //! The engine appends to files of blocks and removes them whole, so the links preserve every block.
 //!
-//! Nothing shows which of these folders matters, so only an operator deletes one, and a server that has too many stops.
+//! Nothing shows which of these folders matters, so only an operator deletes one. Their number has no limit, because
+//! ordinary power cuts with damage leave them too, and a server must go on mending itself unattended.
 
 use std::{
     fs, io,
@@ -14,12 +15,11 @@ use troth_trie::DiskStore;
 
 use super::{exists, sync, volumes};
 use crate::{
-    Error,
+    Error, capacity,
     folder::{DATA, KEPT, LOG, STATE, cannot},
     genesis::sync_tree,
 };
 
-const FOLDERS_MAX: usize = 3;
 /// It is written last, so a folder without it belongs to a state sync that has not ended.
 const NOTE: &str = "README";
 const ADVICE: &str = "Delete it once writes commit again, unless the network has been started again from backups since \
@@ -35,8 +35,8 @@ pub struct KeptData {
 impl KeptData {
     /// The one that has been begun and not finished, if there is any.
     pub fn unfinished(dir: &Path) -> Result<Option<Self>, Error> {
-        for folder in folders(dir) {
-            if exists(&folder)? && !exists(&folder.join(NOTE))? {
+        for folder in folders(dir).map_err(cannot("read", &dir.join(DATA)))? {
+            if !exists(&folder.join(NOTE))? {
                 return Ok(Some(Self { dir: dir.into(), folder }));
             }
         }
@@ -48,18 +48,14 @@ impl KeptData {
         if let Some(unfinished) = Self::unfinished(dir)? {
             return Ok(unfinished);
         }
-        for folder in folders(dir) {
-            if !exists(&folder)? {
-                fs::create_dir(&folder).map_err(cannot("create", &folder))?;
-                sync(&dir.join(DATA))?;
-                return Ok(Self { dir: dir.into(), folder });
-            }
+        let mut number = 1;
+        while exists(&numbered(dir, number))? {
+            number += 1;
         }
-        let problem = format!(
-            "a state sync must keep this server's old data, but {KEPT}1 to {KEPT}{FOLDERS_MAX} are all in use. Move one away \
-             or delete it, as its {NOTE} says, and start the server again"
-        );
-        Err(Error::BadFile { path: dir.into(), problem })
+        let folder = numbered(dir, number);
+        fs::create_dir(&folder).map_err(cannot("create", &folder))?;
+        sync(&dir.join(DATA))?;
+        Ok(Self { dir: dir.into(), folder })
     }
 
     pub fn keep_log(&self) -> Result<(), Error> {
@@ -74,6 +70,12 @@ impl KeptData {
             sync_tree(&kept)
         };
         keep().map_err(cannot("keep", &log))
+    }
+
+    /// A state that has been compared holds no write that the new one lacks, and merely saves an operator from finding a
+    /// backup on which to replay the log. So only the first folder takes one, and only if the next state sync still has room.
+    pub fn has_room_for_compared_state(&self) -> bool {
+        self.folder == numbered(&self.dir, 1) && capacity::state_sync_shortage(&self.dir).is_none()
     }
 
     /// Call it just before the new state is put in place.
@@ -124,15 +126,28 @@ impl KeptData {
     }
 }
 
-/// Reminds the operator at each start, since the folders take room and their number is limited.
+/// Reminds the operator at each start, since the folders take room.
 pub fn warn_of_kept_data(dir: &Path) {
-    for folder in folders(dir).filter(|folder| folder.join(NOTE).exists()) {
+    for folder in folders(dir).unwrap_or_default().iter().filter(|folder| folder.join(NOTE).exists()) {
         tracing::warn!("an earlier state sync has left old data in {}. {ADVICE}", folder.display());
     }
 }
 
-fn folders(dir: &Path) -> impl Iterator<Item = PathBuf> {
-    (1..=FOLDERS_MAX).map(move |number| dir.join(format!("{KEPT}{number}")))
+fn numbered(dir: &Path, number: u64) -> PathBuf {
+    dir.join(format!("{KEPT}{number}"))
+}
+
+/// An operator's own files, such as `kept-1.tar`, are not among them.
+fn folders(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(dir.join(DATA))? {
+        let path = entry?.path();
+        let number = path.to_string_lossy().rsplit_once('-').and_then(|(_, number)| number.parse().ok());
+        if number.is_some_and(|number| path == numbered(dir, number)) && path.is_dir() {
+            folders.push(path);
+        }
+    }
+    Ok(folders)
 }
 
 fn link_tree(from: &Path, to: &Path) -> io::Result<()> {

@@ -349,29 +349,54 @@ fn nor_by_a_snapshot_that_was_planned_without_that_state() {
 
 /// Without a record, nothing shows which history such a state is of. A later one must not take the place of the first.
 #[test]
-fn states_that_cannot_be_read_are_kept_up_to_a_limit() {
+fn states_that_cannot_be_read_are_kept() {
     let mut site = with_an_absent_server();
     let data = site.path("net/server-3/data");
     let state_in = |folder: &str| fs::read(data.join(folder).join("state/segments")).unwrap();
     let mut damaged = Vec::new();
-    for folder in ["kept-1", "kept-2", "kept-3", "."] {
+    for number in 1..=4 {
+        let folder = format!("kept-{number}");
         damage_all(&site, "net/server-3/data/state");
-        damaged.push((folder, state_in(".")));
+        damaged.push((folder.clone(), state_in(".")));
         shell(&site, "rm -r net/server-3/data/log net/server-3/executed");
         site.serve_aloud(3);
-        if folder == "." {
-            until("it stops", || said(&site, 3).contains("are all in use") && !site.path("net/server-3/pid").exists());
-        } else {
-            until_ready(&site, 3);
-            site.kill([3]);
-            assert!(said(&site, 3).contains(folder));
-        }
+        until_ready(&site, 3);
+        site.kill([3]);
+        assert!(said(&site, 3).contains(&folder));
         assert!(damaged.iter().all(|(folder, bytes)| state_in(folder) == *bytes), "a damaged state is gone");
     }
-    shell(&site, "rm -r net/server-3/data/kept-2");
+}
+
+#[test]
+fn the_record_alone_stops_a_server_whose_state_cannot_be_read_and_whose_log_is_gone() {
+    let mut site = with_an_absent_server();
+    let state = site.path("net/server-3/data/state/segments");
+    damage_all(&site, "net/server-3/data/state");
+    let damaged = fs::read(&state).unwrap();
+    shell(&site, "rm -r net/server-3/data/log");
     site.serve_aloud(3);
-    until_ready(&site, 3);
-    assert!(state_in("kept-2") == damaged[3].1);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+    assert!(fs::read(&state).unwrap() == damaged);
+}
+
+/// A new label makes the record incomplete, as a reboot does.
+#[test]
+fn a_server_mends_itself_after_each_of_many_power_cuts_and_keeps_only_one_compared_state() {
+    let mut site = Site::openhand(4);
+    let data = site.path("net/server-3/data");
+    fs::create_dir(data.join("kept-1.copy")).unwrap();
+    for number in 1..=5 {
+        wait_for_blocks(&site, 8);
+        site.kill([3]);
+        shell(&site, "cd net/server-3/data; touch label; mv label network-*");
+        damage_all(&site, "net/server-3/data/log");
+        site.serve_aloud(3);
+        until_ready(&site, 3);
+        let kept = data.join(format!("kept-{number}"));
+        assert!(!files_in(&kept.join("log")).is_empty());
+        assert_eq!(kept.join("state").exists(), number == 1);
+    }
+    assert!(files_in(&data.join("kept-1.copy")).is_empty());
 }
 
 /// The second history stands still. Whichever peer is asked for an old header answers from the first.
