@@ -15,7 +15,7 @@ def line(id, memo, amount=1, at=DAY):
 def begin(run, options, name, prefix=()):
     with open(run.root / f"{name}.out", "a") as out, open(run.root / f"{name}.err", "w") as err:
         return subprocess.Popen([*prefix, run.troth, "import", "notes", run.root / name, "--network", run.out / "network.json", "--home", run.root / f"home-{name}",
-                                 "--key", run.root / "net/keys/charity-38.key", "--timeout=30", *options], stdin=subprocess.DEVNULL, stdout=out, stderr=err)
+                                 "--key", run.root / "net/keys/charity-38.key", "--timeout=30", "--skip-bad-lines", *options], stdin=subprocess.DEVNULL, stdout=out, stderr=err)
 
 
 def end(process, seconds):

@@ -35,12 +35,18 @@ impl<'a, R: Read> Rows<'a, R> {
         Self { records: Records::new(input), table, notation, places: Vec::new(), row }
     }
 
-    /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
-    pub fn advance(&mut self) -> Result<bool> {
+    /// Does nothing if the header has been read.
+    pub fn read_header(&mut self) -> Result<()> {
         if self.places.is_empty() {
             ensure!(self.records.advance()?, "the file is empty; its first line must name the columns");
             self.places = places(self.records.fields()?, self.table)?;
         }
+        Ok(())
+    }
+
+    /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
+    pub fn advance(&mut self) -> Result<bool> {
+        self.read_header()?;
         self.records.advance()
     }
 
@@ -52,6 +58,19 @@ impl<'a, R: Read> Rows<'a, R> {
             // Two stray quotes can make one record of many lines, and none of those lines may go unnamed.
             (Err(why), last) => Err(why.context(format!("the record that ends on line {last}"))),
         }
+    }
+
+    /// For a row that cannot be read whole: the value of each declared column, where that is certain.
+    pub fn readable_values(&self) -> Vec<Option<Value>> {
+        let columns = self.table.declared();
+        let mut values = Vec::from_iter(columns.iter().map(|column| Some(column.default.clone())));
+        // If fields are missing or extra, none can be matched with its column.
+        let mut fields = self.records.fields().ok().filter(|fields| fields.len() == self.places.len());
+        for &place in &self.places {
+            let field = fields.as_mut().and_then(Iterator::next);
+            values[place] = field.and_then(|field| self.notation.read(field, &columns[place]).ok());
+        }
+        values
     }
 
     fn read_row(&mut self) -> Result<()> {
@@ -78,6 +97,8 @@ fn places<'a>(header: impl Iterator<Item = Option<&'a [u8]>>, table: &Table) -> 
         let name = String::from_utf8_lossy(name.unwrap_or_default().trim_ascii());
         let find = |name: &str| columns.iter().position(|column| column.name == name);
         let Some(place) = find(&name).or_else(|| find(&name.to_lowercase())) else {
+            ensure!(!name.contains(['\0', char::REPLACEMENT_CHARACTER]), "this is not UTF-8; save the file as UTF-8");
+            ensure!(!name.contains([';', '\t']), "semicolons or tabs separate the fields; save the file with commas");
             let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
             bail!("{} has no column {name:?}; the first line must name some of: {}", table.name, names.join(", "));
         };

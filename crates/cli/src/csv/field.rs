@@ -18,6 +18,8 @@ pub struct Notation {
 /// A number with a decimal point or comma, perhaps between signs, brackets or the name of a currency.
 static DECIMAL: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\D{0,5}[\d\s,.']*[.,]\d+\D{0,5}$"));
 
+static THOUSANDS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[+-]?\d{1,3}(,\d{3})+$"));
+
 /// Common ways to write a time that cannot be read, each with the reason. The first that matches applies.
 static TIME_FLAWS: LazyLock<[(Regex, &str); 7]> = LazyLock::new(|| {
     [
@@ -65,6 +67,10 @@ impl Notation {
                 ensure!(!has_length || kind.admits(value.cell()), "this text is longer than a {kind} can hold");
                 Ok(value)
             }
+            Err(_) if kind.is_integer() && THOUSANDS.is_match(text.trim()) => bail!(
+                "{text:?} has a comma; remove it if it separates thousands, but if it marks decimals, the file's \
+                 units may differ from the column's"
+            ),
             Err(_) if kind.is_integer() && DECIMAL.is_match(text.trim()) => bail!(
                 "{text:?} is not a whole number, so the file's units may differ from the column's, as pounds do from \
                  pence; if they do, convert every line, including those without decimals"

@@ -1,48 +1,85 @@
-//! Where to cut a run of rows into transactions.
-//!
-//! A `FOR EACH` rule is checked as each transaction ends, and may hold only once all the lines of a group are in, as
-//! with the legs of a double entry. So adjacent lines of one group are kept together wherever there is a choice.
+//! The unit that an import sends: lines that go in one transaction. Without a `FOR EACH` rule, each line is a group.
 
-use std::ops::RangeInclusive;
-use troth_model::{ColumnId, Comparison, RuleKind, Table, Value};
+use super::{scratch::Items, source::Line};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{io, ops::Add};
+use troth_model::{SignedTransaction, Value};
 
-/// The columns that each `FOR EACH` rule of a table groups by, as places among the declared ones.
-#[derive(Default)]
-pub struct Groups(Vec<Vec<usize>>);
+/// The most that one transaction is asked to hold. The rows keep an ordinary table within the limit on work, and the
+/// bytes leave room for the signature and the other fields.
+pub const GROUP_MAX: Size = Size { rows: 5000, bytes: SignedTransaction::BYTES_MAX - (1 << 10) };
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Group {
+    pub lines: Vec<u64>,
+    pub rows: Vec<Vec<Value>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+/// A group as it stands in the file.
+pub struct Gathered {
+    pub first_line: u64,
+    pub readable: Group,
+    pub unreadable_lines: u64,
+}
+
+/// Reads lines that are sorted by their groups.
+pub struct Groups {
+    lines: Items<Line>,
+    next: Option<Line>,
+}
 
 impl Groups {
-    pub fn of(table: &Table) -> Self {
-        let mut rules = Vec::from_iter(table.rules.iter().filter_map(|rule| match &rule.kind {
-            RuleKind::Balance(balance) => Some(balance),
-            _ => None,
-        }));
-        // Part of a group seldom satisfies an equation, so those rules come first where not all can be respected.
-        rules.sort_by_key(|rule| rule.claim.comparison != Comparison::Equal);
-        let place = |column: &ColumnId| column.index().checked_sub(ColumnId::HIDDEN);
-        Self(rules.iter().map(|rule| rule.group_by.iter().filter_map(place).collect()).collect())
+    pub fn new(mut lines: Items<Line>) -> io::Result<Self> {
+        Ok(Self { next: lines.read()?, lines })
     }
 
-    #[cfg(test)]
-    pub fn by(rules: &[&[usize]]) -> Self {
-        Self(rules.iter().map(|places| places.to_vec()).collect())
+    pub fn read(&mut self) -> io::Result<Option<Gathered>> {
+        let Some(&Line { group, .. }) = self.next.as_ref() else { return Ok(None) };
+        let mut gathered = Gathered { first_line: group, readable: Group::default(), unreadable_lines: 0 };
+        while let Some(line) = self.next.take_if(|line| line.group == group) {
+            match line.row {
+                Ok(row) => {
+                    gathered.readable.lines.push(line.number);
+                    gathered.readable.rows.push(row);
+                }
+                Err(_) => gathered.unreadable_lines += 1,
+            }
+            self.next = self.lines.read()?;
+        }
+        Ok(Some(gathered))
+    }
+}
+
+impl Group {
+    pub fn size(&self) -> Size {
+        self.rows.iter().fold(Size::default(), |size, row| size + Size::of(row))
     }
 
-    pub fn has_rules(&self) -> bool {
-        !self.0.is_empty()
+    pub fn into_single_lines(self) -> impl Iterator<Item = Self> {
+        self.lines.into_iter().zip(self.rows).map(|(line, row)| Self { lines: vec![line], rows: vec![row] })
+    }
+}
+
+impl Size {
+    pub fn of(row: &[Value]) -> Self {
+        Self { rows: 1, bytes: borsh::object_length(row).expect("a record's length is bounded") }
     }
 
-    /// The best of these cuts, in order. Cut `n` lies between `rows[n - 1]` and `rows[n]`, which must both exist.
-    pub fn best_cuts(&self, rows: &[Vec<Value>], cuts: RangeInclusive<usize>) -> Vec<usize> {
-        let parted_groups = |cut: usize| {
-            let is_alike = |&place: &usize| rows[cut - 1].get(place) == rows[cut].get(place);
-            Vec::from_iter(self.0.iter().map(|places| places.iter().all(is_alike)))
-        };
-        let least = cuts.clone().map(parted_groups).min();
-        cuts.filter(|&cut| Some(parted_groups(cut)) == least).collect()
+    pub fn fits(self, limit: Self) -> bool {
+        self.rows <= limit.rows && self.bytes <= limit.bytes
     }
+}
 
-    /// The last of the best cuts that leave at most `most` rows before them. There must be more rows than that.
-    pub fn last_cut(&self, rows: &[Vec<Value>], most: usize) -> usize {
-        if self.has_rules() { self.best_cuts(rows, 1..=most).pop().unwrap_or(most) } else { most }
+impl Add for Size {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { rows: self.rows + other.rows, bytes: self.bytes + other.bytes }
     }
 }

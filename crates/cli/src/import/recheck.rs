@@ -3,9 +3,8 @@
 //! The record of a finished import is kept, since its run may have been killed before it could report. So the record
 //! cannot tell such a rerun from a wish to load the file again after its rows were deleted. Only the table can.
 
-use crate::csv::Rows;
-use anyhow::{Context, Result, bail};
-use std::io::Read;
+use super::{scratch::Items, source::Line};
+use anyhow::{Context, Result, anyhow, bail};
 use troth_client::LightClient;
 use troth_model::{ColumnId, Condition, Datum, Scan, Table, Value};
 use troth_sql::Command;
@@ -17,7 +16,7 @@ const KEYS_MAX: usize = 256;
 pub async fn first_missing_line(
     light_client: &LightClient,
     table: &Table,
-    rows: &mut Rows<'_, impl Read>,
+    mut lines: Items<Line>,
     last_line: u64,
 ) -> Result<Option<u64>> {
     let sql = format!("SELECT * FROM \"{}\"", table.name.replace('"', "\"\""));
@@ -27,8 +26,12 @@ pub async fn first_missing_line(
     let keys_max = KEYS_MAX.min(Scan::SIZE_MAX / 2 / (1 + table.primary_key.len()));
     loop {
         let mut wanted = Vec::new();
-        while wanted.len() < keys_max && rows.line() < last_line && rows.advance()? {
-            wanted.push((rows.line(), rows.row()?.to_vec()));
+        while wanted.len() < keys_max
+            && let Some(Line { number, row, .. }) = lines.read()?.filter(|line| line.number <= last_line)
+        {
+            let row =
+                row.map_err(|row| anyhow!("an earlier run imported line {number}, which is now refused: {}", row.why));
+            wanted.push((number, row?));
         }
         if wanted.is_empty() {
             return Ok(None);

@@ -10,8 +10,8 @@ use crate::{State, choose::Sought};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
-    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, Reason, RuleKind, Scalar, Table, TableId,
-    Tally, Transaction, Unmet, Value,
+    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Reason, RuleKind, Scalar, Table, TableId, Tally,
+    Transaction, Unmet, Value,
     reason::{Columns, Comparands, Constraint},
     row,
 };
@@ -97,7 +97,7 @@ impl Balances {
         for (name, Balance { figures, .. }) in groups_of(id, table, row) {
             let none = || Figures { values: vec![0; figures.len()], rows_added: 0 };
             let Figures { values, rows_added } = self.changes.entry(name).or_insert_with(none);
-            values.iter_mut().zip(figures).for_each(|(value, figure)| *value += sign * share(figure, row));
+            values.iter_mut().zip(figures).for_each(|(value, figure)| *value += sign * figure.share_of(row));
             *rows_added += sign;
         }
     }
@@ -160,16 +160,6 @@ fn figures_before(parent: &State, (id, number, group): &GroupName, work: &mut Wo
     let rule = &parent.catalogue().tables()[usize::from(id.0)].rules[*number];
     let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances have groups") };
     balance.figures.iter().map(|figure| add_up(parent, *id, &balance.group_by, group, figure, work)).collect()
-}
-
-/// What `row` adds to `figure`. Its filter is defined for the row, or `rules::is_sound` would have refused the row.
-fn share(figure: &Figure, row: &[Cell]) -> i128 {
-    match figure.measure {
-        _ if !figure.condition.selects(row) => 0,
-        None => 1,
-        Some(Measure::Sum(column)) => row::cell(row, column).int().unwrap_or(0).into(),
-        Some(measure) => (row::cell(row, measure.column()) != Cell::Null).into(),
-    }
 }
 
 fn add_up(

@@ -1,6 +1,6 @@
 //! Claims about totals, which servers check as a transaction commits. Nothing is read beforehand, so nothing conflicts.
 
-use crate::{ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId, Undefined};
+use crate::{Cell, ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId, Undefined, row};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// One number about the rows that meet a condition. Unlike in a query, a sum of no rows is 0.
@@ -41,6 +41,18 @@ pub enum Unmet<'a> {
     /// What the two sides came to. NULL makes no claim true.
     NotTrue([Scalar<'a>; 2]),
     Undefined(Undefined),
+}
+
+impl Figure {
+    /// What `row` adds to a count or a sum. Servers refuse a row for which the condition is undefined.
+    pub fn share_of(&self, row: &[Cell]) -> i128 {
+        match self.measure {
+            _ if !self.condition.selects(row) => 0,
+            None => 1,
+            Some(Measure::Sum(column)) => row::cell(row, column).int().unwrap_or(0).into(),
+            Some(measure) => (row::cell(row, measure.column()) != Cell::Null).into(),
+        }
+    }
 }
 
 impl Claim {

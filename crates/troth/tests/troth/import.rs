@@ -15,6 +15,10 @@ pub fn args(file: &str) -> Vec<&str> {
     ["import", "entries", file].into_iter().chain(options.split(' ')).collect()
 }
 
+pub fn skipping(file: &str) -> Vec<&str> {
+    [args(file), vec!["--skip-bad-lines"]].concat()
+}
+
 /// The entry on line `n` has the id `n`, and that amount.
 fn donation(n: u64) -> String {
     format!("{n},1,7,donation,{n},2026-03-14\n")
@@ -32,7 +36,7 @@ fn bad_lines_are_named_and_all_the_others_are_imported() {
         _ => donation(n),
     };
     site.write("gifts.csv", HEADER.to_string() + &(2..=5000).map(line).collect::<String>());
-    let output = site.run(&args("gifts.csv"));
+    let output = site.run(&skipping("gifts.csv"));
 
     let mut lines: Vec<_> = output.stdout.lines().collect();
     lines.sort_by_key(|line| line[5..line.find(':').unwrap()].parse::<u64>().unwrap());
@@ -96,9 +100,9 @@ fn an_import_that_is_killed_again_and_again_writes_each_row_once() {
 fn a_file_that_cannot_be_read_on_stops_the_import_at_that_line() {
     let site = Site::openhand(4);
     site.write("header.csv", "id,colour\n1,red\n");
-    site.run(&args("header.csv")).expect_complaint(&["header.csv", "line 1", "no column \"colour\""]);
+    site.run(&skipping("header.csv")).expect_complaint(&["header.csv", "line 1", "no column \"colour\""]);
     site.write("quote.csv", [HEADER, &donation(2), "3,1,7,\"donation\n", &donation(4)].concat());
-    site.run(&args("quote.csv")).expect_complaint(&["1 row imported", "line 3", "never closed"]);
+    site.run(&skipping("quote.csv")).expect_complaint(&["1 row imported", "line 3", "never closed"]);
     assert_eq!(site.rows("SELECT id FROM entries"), json!([[2]]));
 }
 
@@ -147,8 +151,8 @@ fn a_bad_line_that_could_not_be_printed_is_named_by_the_next_run() {
     site.write("gifts.csv", [HEADER, &donation(2), "3,1\n", &donation(4)].concat());
     let (reader, closed) = std::io::pipe().unwrap();
     drop(reader);
-    assert!(!site.troth(&args("gifts.csv")).stdout(closed).status().unwrap().success());
-    let output = site.run(&args("gifts.csv"));
+    assert!(!site.troth(&skipping("gifts.csv")).stdout(closed).status().unwrap().success());
+    let output = site.run(&skipping("gifts.csv"));
     assert!(output.code == 1 && output.stdout.starts_with("line 3:"), "{}{}", output.stdout, output.stderr);
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[2], [4]]));
 }
@@ -164,7 +168,7 @@ fn a_file_that_is_cut_short_during_the_import_leaves_no_torn_row() {
     ]
     .concat();
     site.write("gifts.csv", &whole);
-    let mut import = site.troth(&args("gifts.csv")).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut import = site.troth(&skipping("gifts.csv")).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     import.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     File::options().write(true).open(site.path("gifts.csv")).unwrap().set_len(whole.len() as u64 - 3).unwrap();
     let said = String::from_utf8(import.wait_with_output().unwrap().stderr).unwrap();
@@ -181,13 +185,13 @@ fn a_file_that_is_rewritten_and_put_back_is_stored_as_it_was() {
         site.write("gifts.csv", format!("{HEADER}{bad}2,1,7,donation,{amount},2026-03-14\n"));
     };
     gifts(1234);
-    let mut import = site.troth(&args("gifts.csv")).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut import = site.troth(&skipping("gifts.csv")).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     import.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     gifts(9999);
     let said = String::from_utf8(import.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("the file changed"), "{said}");
     gifts(1234);
-    let output = site.run(&args("gifts.csv"));
+    let output = site.run(&skipping("gifts.csv"));
     assert_eq!(site.rows("SELECT amount FROM entries"), json!([[1234]]));
     assert!(output.stderr.contains("1 row imported; 30,000 bad lines"), "{}", output.stderr);
 }

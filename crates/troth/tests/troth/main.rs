@@ -29,6 +29,7 @@ mod halts;
 mod harness;
 mod import;
 mod import_times;
+mod import_whole;
 mod isolation;
 mod liars;
 #[cfg(target_os = "linux")]

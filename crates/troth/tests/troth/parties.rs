@@ -223,3 +223,15 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
     let query = r#"SELECT f."begin", "start" FROM funds f LEFT JOIN "commit" ON "start" = f.id"#;
     assert_eq!(site.sql_with(&["--key", "11.key"], query).expect("verified")["rows"], json!([[1, null]]));
 }
+
+/// Version 0.1.0 founded networks from such files without being asked to.
+#[test]
+fn a_founding_from_early_unix_times_is_checked_and_joined_on_request() {
+    let site = agree("");
+    site.write("entries.csv", "id,charity,fund,kind,amount,at\n1,1,7,donation,5,46085\n");
+    let load = "--load entries=entries.csv";
+    for command in [format!("cluster init founded {AGREED}"), check(1, "founded"), join(0, "founded")] {
+        run(&site, &format!("{command} {load}")).expect_complaint(&["line 2", "--unix-seconds"]);
+        succeed(&site, &format!("{command} {load} --unix-seconds"));
+    }
+}

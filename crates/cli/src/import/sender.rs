@@ -1,0 +1,112 @@
+//! Sending the groups of a checked file.
+//!
+//! It works in rounds: sign a number of batches, store them, send them side by side, and wait for every receipt. A run
+//! that finds a stored round sends the very same transactions again, so each applies once and tells how it ended.
+//! A [`Window`] keeps what is sent at once within what the link has shown that it can carry.
+
+use super::{
+    groups::Groups,
+    progress::{BadLine, Batch, Fate, Progress},
+    record::Record,
+    window::Window,
+};
+use crate::show;
+use anyhow::{Result, bail, ensure};
+use futures_util::future;
+use indicatif::ProgressBar;
+use std::{
+    cell::Cell,
+    io::{self, Write},
+    time::Instant,
+};
+use troth_client::{LightClient, Outcome};
+use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement, TableId};
+
+/// So many rounds in a row in which everything expired mean that the network is taking no writes.
+const IDLE_ROUNDS_MAX: u32 = 3;
+
+pub struct Sender {
+    pub light_client: LightClient,
+    pub network: Hash,
+    pub key: SecretKey,
+    pub table: TableId,
+    pub bar: ProgressBar,
+    pub window: Window,
+}
+
+impl Sender {
+    pub async fn send_all(&mut self, mut groups: Groups, progress: &mut Progress, record: &Record) -> Result<()> {
+        let mut idle_rounds = 0;
+        loop {
+            while progress.wants_more()
+                && let Some(group) = groups.read()?
+            {
+                progress.take(group).into_iter().try_for_each(|line| self.print(line))?;
+            }
+            let round = self.sign_round(progress).await?;
+            // Nothing is sent before this, and every bad line so far has been printed.
+            record.store(progress)?;
+            if round.is_empty() {
+                return Ok(());
+            }
+            let (fates, over_quota) = self.send(&round).await?;
+            idle_rounds = if fates.iter().all(|fate| *fate == Fate::Expired) { idle_rounds + 1 } else { 0 };
+            progress.settle(fates).into_iter().try_for_each(|line| self.print(line))?;
+            self.bar.set_message(show::count(progress.imported, "row"));
+            self.bar.set_position(progress.imported + progress.bad);
+            if let Some(reason) = over_quota {
+                // Otherwise the next run would only learn of the same rejections.
+                record.store(progress)?;
+                bail!("{reason}; run this again then to go on");
+            }
+            ensure!(idle_rounds < IDLE_ROUNDS_MAX, "the transactions keep expiring; run this again later to go on");
+        }
+    }
+
+    async fn sign_round(&self, progress: &mut Progress) -> Result<Vec<SignedTransaction>> {
+        let mut round = Vec::new();
+        for Batch { groups, signed, .. } in progress.round(self.window.bytes()) {
+            let transaction = match signed {
+                Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
+                None => {
+                    let rows = groups.iter().flat_map(|group| group.rows.iter().cloned()).collect();
+                    self.light_client.sign(&self.key, vec![Statement::Insert { table: self.table, rows }]).await?
+                }
+            };
+            *signed = Some(transaction.bytes().to_vec());
+            round.push(transaction);
+        }
+        Ok(round)
+    }
+
+    /// Also returns the last rejection for being over the quota, which is no fault of any line's.
+    pub async fn send(&mut self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
+        let over_quota = Cell::new(None);
+        let fate = async |transaction| match self.light_client.submit(transaction).await {
+            Outcome::Included { receipt, .. } => Ok(match receipt.ending {
+                Ending::Committed => Fate::Committed(receipt.version),
+                Ending::Rejected(reason @ Reason::OverQuota { .. }) => {
+                    over_quota.set(Some(reason));
+                    Fate::Expired
+                }
+                Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),
+            }),
+            Outcome::Expired(_) => Ok(Fate::Expired),
+            Outcome::Unknown(error) => bail!("{error}; run this again to go on"),
+        };
+        // A round that an earlier run stored may be larger than the window.
+        let mut fates = Vec::new();
+        while fates.len() < round.len() {
+            let rest = &round[fates.len()..];
+            let (count, bytes) = self.window.fit(rest.iter().map(|transaction| transaction.bytes().len()));
+            let began = Instant::now();
+            fates.extend(future::try_join_all(rest[..count].iter().map(fate)).await?);
+            self.window.carried(bytes, began.elapsed());
+        }
+        Ok((fates, over_quota.take()))
+    }
+
+    pub fn print(&self, BadLine { line, why }: BadLine) -> io::Result<()> {
+        self.bar.suspend(|| writeln!(io::stdout(), "line {line}: {}", show::inert(&why)))
+    }
+}
