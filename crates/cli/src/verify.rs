@@ -21,8 +21,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 use troth_client::{Accepted, LightClient, Limits, PagedQuery, Servers, Warrant};
-use troth_model::{Catalogue, Datum, Network, Query, Reply, ServerAddress, Timestamp};
-use troth_sql::{Command, Dialect, Splitter};
+use troth_model::{Catalogue, Datum, Moment, Network, Query, Reply, ServerAddress, Timestamp};
+use troth_sql::{Command, Dialect, Plan, Splitter};
 use troth_verify::{Fork, ScanResults, TrustAnchor, Verified};
 
 #[derive(clap::Args)]
@@ -75,8 +75,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
 fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&str>) -> Result<Report> {
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
-    let (sql, parameters, pinned_at) = match lines.next()? {
-        Some(Line::Query { sql, parameters, pinned_at, planner: _ }) => (sql, parameters, pinned_at),
+    let (sql, parameters, pinned_at, dialect) = match lines.next()? {
+        Some(Line::Query { sql, parameters, pinned_at, planner }) => {
+            (sql, parameters, pinned_at, Dialect::of_planner(planner))
+        }
         Some(Line::Fork(evidence)) if expected.is_none() => return Ok(Report::Fork(Fork::decode(&evidence, trust)?)),
         _ => bail!("a query should start here"),
     };
@@ -87,14 +89,17 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
         parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
     // What is checked is the very text that is shown.
     let sql = troth_sql::without_comments(&sql)?;
-    // The first dialect takes all that a later one does.
-    let dialect = Dialect::V1;
     let command = troth_sql::parse_in(dialect, &sql, &parameters, &catalogue)?;
     if let Some(expected) = expected {
         let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
         let expected = troth_sql::parse_in(dialect, expected, &values, &catalogue).context("in --expect")?;
         let is_expected = command == expected;
         ensure!(is_expected, "it answers another query than the one expected, or has other parameters: {sql:.200}");
+    }
+    if dialect == Dialect::V1 && matches!(&command, Command::Select(Plan { as_of: Moment::Time(_), .. })) {
+        show::note(
+            "This answer is in the format of Troth 0.1, whose AS OF leaves out the writes during the second that it names.",
+        );
     }
     let reading = match command {
         Command::Select(plan) => PagedQuery::new(plan),

@@ -2,7 +2,7 @@
 
 use crate::error::{Result, invalid};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use troth_model::{Datum, Decimal, Type, time};
+use troth_model::{Datum, Decimal, Timestamp, Type, time};
 use troth_sql::{Heading, Kind};
 
 #[derive(uniffi::Enum)]
@@ -64,7 +64,10 @@ pub fn parameters(sql: &str, cells: Vec<Cell>) -> Result<Vec<Datum>> {
     if let Some(n) = troth_sql::unused_parameter(sql, cells.len()) {
         return Err(invalid(format!("{} values were given, but the statement does not use ${n}", cells.len())));
     }
-    let datum = |(Cell(value), n): (Cell, usize)| value.datum().map_err(|fault| invalid(format!("${n} {fault}")));
+    let datum = |(Cell(value), n): (Cell, usize)| match value.as_moment(sql, n) {
+        Some(moment) => Ok(moment),
+        None => value.datum().map_err(|fault| invalid(format!("${n} {fault}"))),
+    };
     cells.into_iter().zip(1..).map(datum).collect()
 }
 
@@ -73,6 +76,13 @@ pub fn rows(rows: Vec<Vec<Datum>>) -> Vec<Vec<Cell>> {
 }
 
 impl Value {
+    /// Only `AS OF` takes a time with a fraction of a second, such as a warrant's.
+    fn as_moment(&self, sql: &str, number: usize) -> Option<Datum> {
+        let Self::Time { value } = self else { return None };
+        let since_1970 = value.duration_since(UNIX_EPOCH).ok().filter(|since| since.subsec_nanos() > 0)?;
+        troth_sql::moment_parameter(sql, number, Timestamp(0).after(since_1970))
+    }
+
     /// An error reads on from the parameter's name.
     fn datum(self) -> Result<Datum, &'static str> {
         let integer = |Whole(digits)| digits.parse().map_err(|_| "is not a whole number of at most 128 bits");

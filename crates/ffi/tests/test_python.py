@@ -93,6 +93,11 @@ class Reading(WithPhone):
             last = f"SELECT id FROM entries WHERE id = 1000 AND month({time}) = '9998-12-01'"
             self.assertEqual(await self.rows(last, 10**15), [[1000]])
 
+    async def test_a_query_as_of_a_warrants_time_holds_all_that_its_header_did(self):
+        warrant = (await self.phone.query("SELECT * FROM funds")).warrant
+        again = (await self.phone.query("SELECT * FROM funds AS OF $1", [warrant.time])).warrant
+        self.assertGreaterEqual(again.as_of, warrant.height)
+
     async def test_the_warrant_says_why_to_believe_the_answer(self):
         self.phone.resume()
         warrant = (await self.phone.query("SELECT * FROM funds")).warrant

@@ -8,6 +8,7 @@ pub mod constants;
 mod group;
 mod heading;
 mod literal;
+mod moment;
 mod parameter;
 mod select;
 mod value;
@@ -20,18 +21,20 @@ use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
-use crate::{Aggregate, Command, Description, Kind, Zone};
+use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
 pub use call::{period, period_name};
+pub use moment::moment_parameter;
 
 pub fn command(
+    dialect: Dialect,
     statement: &Statement,
     parameters: &[Datum],
     kinds: &[Kind],
     zone: Zone,
     catalogue: &Catalogue,
 ) -> Checked<Command> {
-    bind(Binder { kinds, zone, ..Binder::new(parameters) }, statement, catalogue)
+    bind(Binder { kinds, zone, dialect, ..Binder::new(parameters) }, statement, catalogue)
 }
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
@@ -76,6 +79,7 @@ pub struct Binder<'a> {
     /// The parameters' types, if they were settled before their values came.
     kinds: &'a [Kind],
     zone: Zone,
+    dialect: Dialect,
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
@@ -111,6 +115,7 @@ impl<'a> Binder<'a> {
             parameters,
             kinds: &[],
             zone: Zone::Utc,
+            dialect: Dialect::default(),
             unbound: None,
             tables: Vec::new(),
             all_tables: &[],
@@ -130,6 +135,7 @@ impl<'a> Binder<'a> {
             all_tables: self.all_tables,
             kinds: self.kinds,
             zone: self.zone,
+            dialect: self.dialect,
             unbound: self.unbound,
             parameters: self.parameters,
             reach: self.reach,

@@ -23,6 +23,7 @@ mod syntax;
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
+pub use bind::moment_parameter;
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{Boundary, boundary, is_write, quoted_name, swallows_boundary};
@@ -67,9 +68,16 @@ pub enum Zone {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Dialect {
     V1,
-    /// Reserves the words that begin and end transactions.
+    /// Reserves the words that begin and end transactions, and takes `AS OF` a second for its end rather than its start.
     #[default]
     V2,
+}
+
+impl Dialect {
+    /// The dialect of a saved answer that records this [`PLANNER_VERSION`].
+    pub fn of_planner(version: u32) -> Self {
+        if version < 2 { Self::V1 } else { Self::V2 }
+    }
 }
 
 /// Reads one statement, with or without its `;`. `$1` is the first of `parameters`.
@@ -108,7 +116,7 @@ fn parse_and_bind(
     catalogue: &Catalogue,
 ) -> Result<Command, SqlError> {
     let command = grammar::statement_in(dialect, text)
-        .and_then(|statement| bind::command(&statement, parameters, kinds, zone, catalogue));
+        .and_then(|statement| bind::command(dialect, &statement, parameters, kinds, zone, catalogue));
     command.map_err(|mistake| mistake.within(text))
 }
 

@@ -50,7 +50,10 @@ export class Sql {
     this.#pieces[this.#pieces.length - 1] += text;
   }
 
-  #add(value: unknown) {
+  #add(given: unknown) {
+    // Only AS OF takes a time with a fraction of a second, such as a warrant's, and it takes it as text.
+    const hasFraction = given instanceof Date && given.getUTCMilliseconds() > 0;
+    const value = hasFraction && /\bAS\s+OF\s*$/i.test(this.#pieces.at(-1) ?? "") ? given.toISOString() : given;
     const isPart = value instanceof Sql;
     if (isPart && value.#refusal) throw value.#refusal;
     const [pieces, parameters] = isPart ? [value.#pieces, value.#parameters] : [["", ""], [spell(value)]];

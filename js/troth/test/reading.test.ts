@@ -170,3 +170,12 @@ test("a network's file that is damaged or was tampered with is refused", async (
     await expect(connect(network, { storage: memoryStorage() })).rejects.toMatchObject({ kind: "invalid" });
   }
 });
+
+test("a query as of a warrant's time holds all that its header did", async () => {
+  const mine = await phone();
+  const { warrant } = await mine.query(FEW);
+  const again = await mine.query(sql`SELECT count(*) FROM lines AS OF ${warrant.time}`);
+  expect(again.warrant.asOf).toBeGreaterThanOrEqual(warrant.height);
+  const compared = mine.query(sql`SELECT id FROM troth_receipts WHERE at < ${new Date(1500)}`);
+  await expect(compared).rejects.toThrow("whole second");
+});

@@ -1,6 +1,6 @@
 //! A SELECT as a plan that is right but plain: every scan takes its whole table. `pushdown` then makes it cheap.
 
-use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Timestamp, Value, Versions, wire};
+use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Value, Versions, wire};
 
 use super::{Binder, find_table, heading};
 use crate::error::{Checked, ErrorKind, Span};
@@ -123,13 +123,7 @@ impl<'a> Binder<'a> {
                 self.set_moment(plan, moment, height.span)?;
             }
             Some(SystemTime::AsOfTime(time)) => {
-                let seconds = self.blank().constant(time, &Kind::TIME)?.to_value();
-                let seconds = seconds.and_then(|seconds| u64::try_from(seconds.cell().int()?).ok());
-                self.set_moment(
-                    plan,
-                    seconds.map(|seconds| Moment::Time(Timestamp(seconds.saturating_mul(1000)))),
-                    time.span,
-                )?;
+                self.set_moment(plan, self.moment(time)?.map(Moment::Time), time.span)?;
             }
         }
         let slots = self.see(&name.text, table);

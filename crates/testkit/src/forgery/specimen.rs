@@ -62,7 +62,7 @@ pub const QUESTIONS: [&str; 33] = [
     "SELECT * FROM entries AS OF HEIGHT 4 WHERE fund = 7 AND amount > 1000",
     "SELECT COUNT(*), SUM(amount) FROM entries AS OF HEIGHT 5 WHERE fund IN (7, 9)",
     "SELECT * FROM entries AS OF HEIGHT 5 ORDER BY amount LIMIT 3",
-    "SELECT * FROM entries AS OF '2027-01-15T08:00:01Z' WHERE fund = 7",
+    "SELECT * FROM entries AS OF '2027-01-15T08:00:01.001Z' WHERE fund = 7",
     "SELECT _since, _until, amount FROM entries FOR SYSTEM_TIME ALL WHERE id = 12",
     "SELECT COUNT(_until), MAX(_until), MIN(_since) FROM entries FOR SYSTEM_TIME ALL",
     "SELECT id, _until FROM entries FOR SYSTEM_TIME ALL ORDER BY _until DESC LIMIT 20",

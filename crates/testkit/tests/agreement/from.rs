@@ -55,10 +55,10 @@ impl<'a> Author<'a> {
                 let height = self.dice.within(0..=self.height);
                 (height, format!(" AS OF HEIGHT {}", self.given(Kind::Integer, &height.into()).troth))
             }
-            25..35 => {
-                let seconds = self.dice.within(0..=(self.height - 1) / blocks_a_second);
+            25..35 if self.height >= blocks_a_second => {
+                let seconds = self.dice.within(0..=self.height / blocks_a_second - 1);
                 let time = self.given(Kind::Time, &(TestChain::FOUNDED.int() / 1000 + seconds).into());
-                (seconds * blocks_a_second, format!(" FOR SYSTEM_TIME AS OF {}", time.troth))
+                ((seconds + 1) * blocks_a_second - 1, format!(" FOR SYSTEM_TIME AS OF {}", time.troth))
             }
             _ => (self.height, String::new()),
         }

@@ -37,6 +37,7 @@ mod log_failures;
 mod measure;
 mod mending;
 mod mirrors;
+mod moments;
 mod narrow_mirrors;
 #[cfg(target_os = "linux")]
 mod open_files;

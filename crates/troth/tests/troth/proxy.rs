@@ -669,3 +669,12 @@ fn it_listens_only_on_loopback() {
         Site::new().run(&["proxy", "--network", "none", "--listen", address]).expect_complaint(&["only on loopback"]);
     }
 }
+
+#[test]
+fn a_query_as_of_the_time_of_a_write_holds_that_write() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    proxy.psql("UPDATE funds SET budget = 5 WHERE id = 7").ok();
+    let at = proxy.psql("SELECT at FROM troth_receipts").ok().trim().to_owned();
+    assert_eq!(proxy.psql(&format!("SELECT budget FROM funds AS OF '{at}' WHERE id = 7")).ok(), "5\n");
+}
