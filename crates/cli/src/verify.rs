@@ -92,11 +92,20 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
     let command = troth_sql::parse_in(dialect, &sql, &parameters, &catalogue)?;
     if let Some(expected) = expected {
         let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
-        let expected = troth_sql::parse_in(dialect, expected, &values, &catalogue).context("in --expect")?;
-        let is_expected = command == expected;
+        let expected_in = |dialect| troth_sql::parse_in(dialect, expected, &values, &catalogue).context("in --expect");
+        let is_expected = command == expected_in(dialect)?;
         ensure!(is_expected, "it answers another query than the one expected, or has other parameters: {sql:.200}");
+        // The file's author chose the dialect, which must not decide what moment the reader has asked for.
+        if let Some(time) = named_time(&command) {
+            ensure!(
+                named_time(&expected_in(Dialect::default())?) == Some(time),
+                "it is in the format of Troth 0.1, and leaves out the writes during the second that --expect names; \
+                 to accept the start of that second, expect AS OF '{}'",
+                troth_model::time::format(time.int() / 1000).replace('Z', ".0001Z")
+            );
+        }
     }
-    if dialect == Dialect::V1 && matches!(&command, Command::Select(Plan { as_of: Moment::Time(_), .. })) {
+    if dialect == Dialect::V1 && named_time(&command).is_some() {
         show::note(
             "This answer is in the format of Troth 0.1, whose AS OF leaves out the writes during the second that it names.",
         );
@@ -133,6 +142,15 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
     };
     let saved = Some(Box::new(Saved { sql, parameters, as_of_time }));
     Ok(Report::Verified { sheet, warrant: Warrant { age, age_proven: args.max_age.is_some(), ..warrant }, saved })
+}
+
+/// The time that the query's `AS OF` names.
+fn named_time(command: &Command) -> Option<Timestamp> {
+    match command {
+        Command::Select(Plan { as_of: Moment::Time(time), .. })
+        | Command::Explain(Plan { as_of: Moment::Time(time), .. }) => Some(*time),
+        _ => None,
+    }
 }
 
 /// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,

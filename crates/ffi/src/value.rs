@@ -2,7 +2,7 @@
 
 use crate::error::{Result, invalid};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use troth_model::{Datum, Decimal, Timestamp, Type, time};
+use troth_model::{Datum, Decimal, Type, time};
 use troth_sql::{Heading, Kind};
 
 #[derive(uniffi::Enum)]
@@ -80,7 +80,7 @@ impl Value {
     fn as_moment(&self, sql: &str, number: usize) -> Option<Datum> {
         let Self::Time { value } = self else { return None };
         let since_1970 = value.duration_since(UNIX_EPOCH).ok().filter(|since| since.subsec_nanos() > 0)?;
-        troth_sql::moment_parameter(sql, number, Timestamp(0).after(since_1970))
+        troth_sql::moment_parameter(sql, number, since_1970)
     }
 
     /// An error reads on from the parameter's name.

@@ -98,6 +98,14 @@ class Reading(WithPhone):
         again = (await self.phone.query("SELECT * FROM funds AS OF $1", [warrant.time])).warrant
         self.assertGreaterEqual(again.as_of, warrant.height)
 
+    async def test_less_than_a_millisecond_is_not_taken_for_the_end_of_the_second(self):
+        time = (await self.phone.query("SELECT * FROM funds")).warrant.time + timedelta(seconds=1)
+        heights = [
+            (await self.phone.query("SELECT * FROM funds AS OF $1", [time.replace(microsecond=part)])).warrant.as_of
+            for part in (400, 1000)
+        ]
+        self.assertLessEqual(*heights)
+
     async def test_the_warrant_says_why_to_believe_the_answer(self):
         self.phone.resume()
         warrant = (await self.phone.query("SELECT * FROM funds")).warrant

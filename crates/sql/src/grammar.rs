@@ -92,7 +92,8 @@ pub fn parameters(text: &str) -> Checked<Vec<usize>> {
 pub fn is_only_used_by_as_of(text: &str, number: usize) -> bool {
     let Some(Ok(tokens)) = (text.len() <= TEXT_BYTES_MAX).then(|| token::tokens(text)) else { return false };
     let is_use = |token: &Token| token.kind == Kind::Parameter && token.text[1..].parse() == Ok(number);
-    tokens.windows(3).filter(|three| is_use(&three[2])).all(|three| three[0] == "as" && three[1] == "of")
+    let follows_as_of = |at: usize| matches!(&tokens[..at], [.., first, second] if *first == "as" && *second == "of");
+    (0..tokens.len()).filter(|&at| is_use(&tokens[at])).all(follows_as_of)
 }
 
 /// Expressions with commas between them.

@@ -49,7 +49,7 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{rows, replies, failures, warrant, date}`, of which only the last page has the last two.
+    /// Gives `{rows, replies, planner, failures, warrant, date}`, of which only the last page has the last two.
     pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let light_client = &self.core.light_client;
         let mut reading = self.reading.take().ok_or_else(|| invalid("this answer has ended"))?;
@@ -77,6 +77,7 @@ impl Reading {
         Ok(object(&[
             ("rows", rows),
             ("replies", replies.into()),
+            ("planner", troth_sql::PLANNER_VERSION.into()),
             ("failures", failures),
             ("warrant", warrant),
             ("date", date),

@@ -34,6 +34,8 @@ export interface Step {
   warrant?: Warrant;
   /** Those that have become part of the answer, if they are kept. */
   replies: Uint8Array[];
+  /** The version of the planner that made the scans which the replies answer. */
+  planner: number;
   /** Proves the date of the state that the answer shows, if the answer's own header is later. */
   date?: Uint8Array;
 }

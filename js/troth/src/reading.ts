@@ -80,7 +80,7 @@ function proof(statement: Sql, taken: Step[]): string {
   const { text, parameters } = Sql.spell(statement);
   const replies = taken.flatMap((step) => step.replies.map((reply) => ({ reply: toHex(reply) })));
   const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));
-  return [{ query: { sql: text, parameters } }, ...replies, ...dates]
+  return [{ query: { sql: text, parameters, planner: taken[0]?.planner } }, ...replies, ...dates]
     .map((line) => `${JSON.stringify(line)}\n`)
     .join("");
 }

@@ -150,6 +150,12 @@ test("`troth verify` accepts a kept proof, and only for its own question", async
   const old = JSON.parse(await verify((await (await phone()).query(past, { keepProof: true })).proof ?? ""));
   expect(old).toMatchObject({ sql: "SELECT id FROM lines AS OF HEIGHT 0 WHERE id < $1", parameters: ["3"], as_of: 0 });
   expect(old.age_ms).toBeGreaterThan(JSON.parse(await verify(proof)).age_ms);
+
+  const { time } = (await (await phone()).query(statement)).warrant;
+  for (const moment of [time, new Date(time.getTime() - time.getUTCMilliseconds())]) {
+    const timed = await (await phone()).query(sql`SELECT id FROM lines AS OF ${moment} LIMIT 1`, { keepProof: true });
+    expect(JSON.parse(await verify(timed.proof ?? "")).as_of).toBe(Number(timed.warrant.asOf));
+  }
 });
 
 test.each([

@@ -3,6 +3,8 @@
 //! Blocks are dated in milliseconds, but tables show whole seconds. So a whole second means the end of that second, or a
 //! query as of the time that a receipt shows would miss that very write. A time with a fraction means that millisecond.
 
+use std::time::Duration;
+
 use troth_model::{Datum, Timestamp, time};
 
 use super::Binder;
@@ -14,8 +16,10 @@ const LAST_MILLISECOND: u64 = 999;
 
 /// The value for parameter `number` of `text` that stands for a time with a fraction of a second, such as a header's.
 /// It is `None` unless only `AS OF` uses that parameter, since all other times are whole seconds.
-pub fn moment_parameter(text: &str, number: usize, moment: Timestamp) -> Option<Datum> {
-    let written = || time::format(moment.int() / 1000).replace('Z', &format!(".{:03}Z", moment.0 % 1000));
+pub fn moment_parameter(text: &str, number: usize, since_1970: Duration) -> Option<Datum> {
+    let seconds = i64::try_from(since_1970.as_secs()).ok()?;
+    // Less than a millisecond must not be written as `.000`, which would mean the end of the second.
+    let written = || time::format(seconds).replace('Z', &format!(".{:09}Z", since_1970.subsec_nanos()));
     grammar::is_only_used_by_as_of(text, number).then(|| Datum::Text(written()))
 }
 
@@ -30,8 +34,8 @@ impl Binder<'_> {
             _ => None,
         };
         let (time, milliseconds) = match fraction {
-            _ if self.dialect == Dialect::V1 => (time, 0),
             Some((whole, milliseconds)) => (&Expr { form: Form::Text(whole), span: time.span }, milliseconds),
+            None if self.dialect == Dialect::V1 => (time, 0),
             None => (time, LAST_MILLISECOND),
         };
         let seconds = self.blank().constant(time, &Kind::TIME)?.to_value();

@@ -58,3 +58,18 @@ fn an_answer_that_the_first_release_saved_keeps_its_names_and_its_moment() {
     verify(&site, "network.json", &quoted).expect("verified");
     verify(&site, "network.json", &quoted.replace(r#""sql":"#, r#""planner":2,"sql":"#)).expect("refused");
 }
+
+#[test]
+fn a_file_cannot_choose_the_moment_that_its_reader_expects() {
+    let site = Site::new();
+    site.write("network.json", include_str!("moments/network.json"));
+    site.write("saved", include_str!("moments/saved-by-0.1.0.jsonl"));
+    let expecting = |time: &str| {
+        let sql = format!(r#"SELECT count("begin") FROM terms AS OF {time}"#);
+        site.run(&["verify", "saved", "--network", "network.json", "--format", "json", "--expect", &sql])
+    };
+    let start_of_second = "'2027-01-08T09:59:31.0001Z'";
+    let refusal = expecting("1799402371").expect("refused");
+    assert!(refusal["reason"].as_str().unwrap().contains(start_of_second), "{refusal}");
+    assert_eq!(expecting(start_of_second).expect("verified")["rows"], json!([[0]]));
+}
