@@ -29,3 +29,11 @@ Tests of real processes repeat the cuts through `-f`, `-c`, a pipe and psql, and
 
 **What remains.** Damage that leaves a sound script, such as the loss of a whole `WHERE` clause before its `;`, cannot be seen. On stdin and through psql, nor can a `BEGIN`
 that vanishes without a trace. A psql file that is cut off in its very first statement looks like `psql -c`.
+
+**An independent review** cut a script of its own at every byte, with and without a transaction spliced after the cut. It ran the 3,998 cases against a real server of a network
+that the first release had founded, through `-f`, `-c`, a pipe, a pipe that was fed line by line, and psql (measured). Sixteen cases wrote what was not meant.
+In all of them a `--` comment had swallowed the `BEGIN`, eight in the slow pipe and eight through psql.
+
+- A comment that ends in `BEGIN;` after other text now counts as a refused `BEGIN`. That also keeps a transaction that is cut off in a comment from committing with the next one.
+- A cut that leaves exactly `-- BEGIN;`, or prose that ends in ` begin;`, is still caught only by reading ahead, since people write both on purpose. psql drops such comments, so the proxy never sees them.
+- On stdin, sound writes before a lone `COMMIT` or `ROLLBACK` were refused after a rejected write, after an earlier lone `COMMIT`, or if their text held the word "start". None of these is a sign of damage any longer.

@@ -16,7 +16,7 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
 
-pub use self::boundary::{Boundary, boundary, swallows_boundary};
+pub use self::boundary::{Boundary, boundary, comment_swallows_begin, may_hide_begin, swallows_boundary};
 pub use self::token::{BYTE_ORDER_MARK, is_in_word};
 use self::token::{Kind, Token};
 use crate::error::{Checked, Mistake, Span, excerpt};

@@ -26,7 +26,9 @@ pub use bind::constants::{Arguments, Constants};
 pub use bind::moment_parameter;
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
-pub use grammar::{Boundary, boundary, is_write, quoted_name, swallows_boundary};
+pub use grammar::{
+    Boundary, boundary, comment_swallows_begin, is_write, may_hide_begin, quoted_name, swallows_boundary,
+};
 pub use kind::Kind;
 pub use operand::Operand;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};

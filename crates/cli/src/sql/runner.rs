@@ -66,7 +66,7 @@ impl Runner {
             None => self.run(&statement.text)?,
         };
         if report.exit_code() != 0 {
-            script.fail();
+            script.fail(matches!(report, Report::Invalid { .. }));
         }
         Ok(Some((report, statement.first_line)))
     }

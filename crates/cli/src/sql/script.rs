@@ -43,6 +43,7 @@ pub enum Damage {
     NotUtf8,
     Unterminated,
     LostBegin,
+    BeginInComment,
 }
 
 pub struct Script {
@@ -58,8 +59,9 @@ pub struct Script {
     queue_bytes: usize,
     /// The boundaries among the statements of `queue`.
     boundaries: VecDeque<Boundary>,
-    /// Whether a statement since the last boundary has failed, or has mentioned `BEGIN`, such as in a comment.
+    /// Whether a statement since the last boundary was invalid, or may have hidden a `BEGIN`, such as in a comment.
     may_have_lost_begin: bool,
+    last_was_boundary: bool,
     is_stopped: bool,
 }
 
@@ -77,6 +79,7 @@ impl Script {
             queue_bytes: 0,
             boundaries: VecDeque::new(),
             may_have_lost_begin: false,
+            last_was_boundary: false,
             is_stopped: false,
         }
     }
@@ -106,12 +109,12 @@ impl Script {
         }
         let Some(mut statement) = self.queue.pop_front() else { return Ok(None) };
         self.queue_bytes -= statement.size();
+        self.last_was_boundary = statement.is_boundary;
         if statement.is_boundary {
             self.boundaries.pop_front();
             self.may_have_lost_begin = false;
         } else if !is_in_transaction {
-            let text = statement.text.to_ascii_lowercase();
-            self.may_have_lost_begin |= text.contains("begin") || text.contains("start");
+            self.may_have_lost_begin |= troth_sql::may_hide_begin(&statement.text);
             // On stdin, what a statement does depends on later ones only once there has been a sign of damage.
             let looks_ahead = self.origin != Origin::Stdin || self.may_have_lost_begin;
             if looks_ahead && self.next_boundary()? == Some(Boundary::End) && troth_sql::is_write(&statement.text) {
@@ -122,8 +125,10 @@ impl Script {
     }
 
     /// Records that the last statement failed. That stops any script but stdin's.
-    pub fn fail(&mut self) {
-        self.may_have_lost_begin = true;
+    ///
+    /// Only invalid SQL is a sign of damage. A write that was rejected is none, and nor is a `COMMIT` that failed.
+    pub fn fail(&mut self, was_invalid: bool) {
+        self.may_have_lost_begin |= was_invalid && !self.last_was_boundary;
         self.is_stopped = self.origin != Origin::Stdin;
     }
 
@@ -194,6 +199,8 @@ impl Script {
 
     fn enqueue(&mut self, text: String, damage: Option<Damage>) {
         let boundary = troth_sql::boundary(&text);
+        let is_in_comment = boundary == Some(Boundary::Begin) && troth_sql::comment_swallows_begin(&text);
+        let damage = damage.or(is_in_comment.then_some(Damage::BeginInComment));
         let statement = Statement {
             first_line: self.line - text.matches('\n').count(),
             damage: mem::take(&mut self.is_garbled).then_some(Damage::NotUtf8).or(damage),
@@ -218,6 +225,9 @@ impl Damage {
             Self::NotUtf8 => "the statement is not UTF-8; save it as UTF-8",
             Self::Unterminated => {
                 "the input ends in a write without `;`, so it may be cut off; if it is whole, add `;`"
+            }
+            Self::BeginInComment => {
+                "a comment before this statement ends in a BEGIN, so it may be cut off; put the BEGIN on a line of its own, or reword the comment"
             }
             Self::LostBegin => {
                 "this write is followed by a COMMIT or ROLLBACK that has no BEGIN; add the BEGIN, or remove that statement"

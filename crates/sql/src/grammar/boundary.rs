@@ -34,6 +34,7 @@ pub fn boundary(text: &str) -> Option<Boundary> {
     match super::statement_in(Dialect::V1, text) {
         Ok(Statement::Begin { .. }) => Some(Boundary::Begin),
         Ok(Statement::Commit | Statement::Rollback) => Some(Boundary::End),
+        _ if comment_swallows_begin(text) => Some(Boundary::Begin),
         // A name that is cut off may have run into a BEGIN, as in `SELECT * FROM funBEGIN`.
         Ok(_) => trailing_boundary(&code(text)),
         Err(_) => guess(text),
@@ -46,6 +47,30 @@ pub fn swallows_boundary(text: &str) -> bool {
     let tokens = token::tokens(&text).unwrap_or_default();
     let last = tokens.iter().rfind(|token| token.kind != Kind::End && **token != ";" && !is_mode(token.text));
     last.is_some_and(keyword::controls_transaction) || ends_in_opening(&code(&text))
+}
+
+/// Whether a `--` comment before the statement seems to have been cut off and to have run into a `BEGIN;`.
+///
+/// A `BEGIN;` that is the whole comment was disabled on purpose, and a line of prose may end in "begin;" or "start;".
+pub fn comment_swallows_begin(text: &str) -> bool {
+    let is_begin = |text| matches!(super::statement_in(Dialect::V1, text), Ok(Statement::Begin { .. }));
+    let lines = text.lines().map(|line| line.trim_start_matches('\u{feff}').trim()).filter(|line| !line.is_empty());
+    let swallows = lines.map_while(|line| line.strip_prefix("--")).any(|comment| {
+        let is_prose = comment.ends_with(" begin;") || comment.ends_with(" start;");
+        comment.ends_with(';')
+            && ends_in_opening(comment)
+            && !is_prose
+            && !is_begin(comment.trim_start_matches(['-', ' ']))
+    });
+    swallows && !is_begin(text)
+}
+
+/// Whether a `;` anywhere in the text follows the letters of a `BEGIN` or `START`, even as the end of a longer word.
+pub fn may_hide_begin(text: &str) -> bool {
+    text.split(';').filter_map(|piece| words_from_end(piece).find(|word| !is_mode(word))).any(|word| {
+        let word = word.to_ascii_lowercase();
+        word.ends_with("begin") || word.ends_with("start")
+    })
 }
 
 fn guess(text: &str) -> Option<Boundary> {
@@ -87,9 +112,8 @@ fn is_remnant_of_opening(letters: &str) -> bool {
 
 /// Whether the last words of `text` would begin a transaction if they stood alone.
 fn ends_in_opening(text: &str) -> bool {
-    let words = text.rsplit(|letter: char| letter.is_ascii_whitespace() || letter == ',' || letter == ';');
     let mut has_modes = false;
-    for word in words.filter(|word| !word.is_empty()) {
+    for word in words_from_end(text) {
         if !is_mode(word) {
             // Many ordinary words end in "start".
             let is_start = word.eq_ignore_ascii_case("start") || (has_modes && ends_in_keyword(word, "START"));
@@ -98,6 +122,11 @@ fn ends_in_opening(text: &str) -> bool {
         has_modes = true;
     }
     false
+}
+
+fn words_from_end(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.rsplit(|letter: char| letter.is_ascii_whitespace() || letter == ',' || letter == ';');
+    words.filter(|word| !word.is_empty())
 }
 
 /// Whether `word` ends in `keyword`, which is in upper case. A name such as `period_begin` does not count.

@@ -80,6 +80,7 @@ fn a_begin_that_is_damaged_or_swallowed_holds_back_the_next_write() {
         "SELECT * FROM funds f WHERE f.\nBEGIN",
         "SELECT * FROM\nSTART TRANSACTION",
         "SELECT * FROM\nSAVEPOINT a",
+        "-- the month's repoBEGIN;\nDELETE FROM funds WHERE id = 7",
         "SELECT * FROM funBEGIN",
         "SELECT * FROM funds WHEBEGIN",
         "SELECT 'a\nBEGIN; -- Ana's\nSELECT 1",
@@ -108,6 +109,15 @@ fn only_stdin_goes_on_after_a_failure() {
         }
     }
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[12]]));
+}
+
+#[test]
+fn a_lone_commit_or_rollback_on_stdin_refuses_no_write_without_a_sign_of_damage() {
+    let site = Site::openhand(1);
+    let write = "UPDATE funds SET name = 'A fresh start' WHERE id = 7;";
+    let script = format!("{write} COMMIT; {write} COMMIT; DELETE FROM funds WHERE id = 8; {write} ROLLBACK;");
+    let statuses = ["committed", "invalid", "committed", "invalid", "rejected", "committed", "ok"];
+    assert_eq!(site.pipe(&[], script).statuses(), statuses);
 }
 
 #[test]

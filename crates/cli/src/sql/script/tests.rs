@@ -45,7 +45,7 @@ fn run(origin: Origin, text: &[u8]) -> Run {
             Some(_) => {}
             None => {
                 run.failed_after.get_or_insert(run.commits.len());
-                script.fail();
+                script.fail(true);
             }
         }
     }
@@ -78,6 +78,30 @@ fn a_transaction_after_a_cut_at_any_byte_is_still_rolled_back() {
                 let text = [&SCRIPT.as_bytes()[..end], rest.as_bytes()].concat();
                 assert!(meant.starts_with(&run(origin, &text).commits), "{origin:?}: {}", text.escape_ascii());
             }
+        }
+    }
+}
+
+#[test]
+fn a_transaction_that_is_cut_off_in_a_comment_does_not_commit_with_the_next() {
+    let text = b"BEGIN; DELETE FROM entries;\n-- and now the creBEGIN;\nDELETE FROM funds;\nCOMMIT;";
+    for origin in ORIGINS {
+        assert_eq!(run(origin, text), Run { commits: Vec::new(), failed_after: Some(0) }, "{origin:?}");
+    }
+}
+
+#[test]
+fn ordinary_comments_are_not_taken_for_damage() {
+    for text in [
+        "-- BEGIN;\nDELETE FROM funds;\n-- COMMIT;",
+        "--START TRANSACTION;\nDELETE FROM funds;",
+        "-- Clear up before we begin;\n-- it is quick.\nDELETE FROM funds;",
+        "-- It all follows one BEGIN;\nBEGIN; DELETE FROM funds; COMMIT;",
+        "UPDATE funds SET name = '\n-- aBEGIN;\n';",
+    ] {
+        for origin in ORIGINS {
+            let run = run(origin, text.as_bytes());
+            assert_eq!((run.commits.len(), run.failed_after), (1, None), "{origin:?}: {text}");
         }
     }
 }
