@@ -18,9 +18,9 @@ use std::{
     time::Duration,
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Network};
+use troth_model::{Catalogue, Network, Rules};
 use troth_server::{Addresses, Extras, Plan};
-use troth_sql::{Dialect, Schema};
+use troth_sql::Schema;
 
 const SERVERS: usize = 12;
 const PORT: u16 = 7400;
@@ -214,7 +214,7 @@ fn found(
     contents: &Contents,
     interrupt: &Interrupt,
 ) -> Result<Network> {
-    let catalogue = contents.catalogue(Dialect::default())?;
+    let catalogue = contents.catalogue(Rules::NEWEST)?;
     let (members, member_name) = (MEMBERS, MEMBER_NAME.into());
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
     troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
@@ -222,8 +222,8 @@ fn found(
 
 impl Contents {
     /// Also warns of what the schema leaves open.
-    fn catalogue(&self, dialect: Dialect) -> Result<Catalogue> {
-        let catalogue = catalogue(&self.schema, dialect)?;
+    fn catalogue(&self, rules: &'static Rules) -> Result<Catalogue> {
+        let catalogue = catalogue(rules, &self.schema)?;
         let warnings = exposure::warnings(&catalogue);
         warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
         if !warnings.is_empty() {
@@ -258,13 +258,13 @@ impl Contents {
     }
 }
 
-pub fn catalogue(schema_files: &[PathBuf], dialect: Dialect) -> Result<Catalogue> {
-    let mut schema = Schema::new();
+pub fn catalogue(rules: &'static Rules, schema_files: &[PathBuf]) -> Result<Catalogue> {
+    let mut schema = Schema::with_rules(rules);
     if schema_files.is_empty() {
         schema.read(DEFAULT_SCHEMA)?;
     }
     for path in schema_files {
-        schema.read_in(dialect, &files::text(path)?).with_context(|| path.display().to_string())?;
+        schema.read(&files::text(path)?).with_context(|| path.display().to_string())?;
     }
     Ok(schema.finish())
 }

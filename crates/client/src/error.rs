@@ -197,7 +197,12 @@ impl Fault {
     pub fn is_other_version(&self) -> bool {
         matches!(
             self,
-            Self::Rejected(Rejection::OtherVersion(_) | Rejection::UnknownCatalogue | Rejection::OtherEpoch(_))
+            Self::Rejected(
+                Rejection::OtherVersion(_)
+                    | Rejection::UnknownCatalogue
+                    | Rejection::UnknownRules(_)
+                    | Rejection::OtherEpoch(_)
+            )
         )
     }
 

@@ -5,8 +5,8 @@
 
 use crate::{Allowance, Executed, State, execute, saved};
 use std::sync::{Arc, Mutex, MutexGuard};
-use troth_model::{Header, Height, SignedTransaction, Timestamp};
-use troth_trie::{Journal, MemoryBudget, Store, StoreError, Usage};
+use troth_model::{Header, Height, Rules, SignedTransaction, Timestamp};
+use troth_trie::{MemoryBudget, Store, StoreError, Usage};
 
 #[derive(Clone)]
 pub struct Database(Arc<Inner>);
@@ -16,7 +16,7 @@ struct Inner {
     certificate: Vec<u8>,
     progress: Mutex<Progress>,
     /// Locked for the whole of a save.
-    journal: Mutex<Journal>,
+    writer: Mutex<saved::Writer>,
 }
 
 struct Progress {
@@ -45,10 +45,11 @@ impl Checkpoint {
 impl Database {
     /// Also returns the state that was last saved.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<(Self, State), StoreError> {
-        let saved::Saved { journal, state, header, certificate, anchor } = saved::open(store, budget)?;
+        let saved::Saved { writer, state, header, certificate } = saved::open(store, budget)?;
+        let anchor = writer.anchor.clone();
         let progress =
-            Progress { finalized: state.clone(), header, made_bytes: 0, saved_bytes: 0, usage: journal.usage() };
-        Ok((Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), journal: journal.into() })), state))
+            Progress { finalized: state.clone(), header, made_bytes: 0, saved_bytes: 0, usage: writer.journal.usage() };
+        Ok((Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), writer: writer.into() })), state))
     }
 
     /// The header and finalization that the store began from, if it began from a state sync and not from genesis.
@@ -64,6 +65,11 @@ impl Database {
     /// The header of the newest finalised state, unless that is the network's first.
     pub fn header(&self) -> Option<Header> {
         self.progress().header.clone()
+    }
+
+    /// The rules of the newest finalised state.
+    pub fn rules(&self) -> &'static Rules {
+        self.progress().finalized.rules()
     }
 
     /// Makes the state after a block dated `time`, whose parent has this state and header. Nothing is saved until
@@ -120,13 +126,13 @@ impl Database {
 
     /// Has each save park tails and patches until they take at most this much, even if their share has room for more.
     pub fn limit_resident_bytes(&self, bytes: u64) {
-        self.0.journal.lock().expect("no holder panics").limit_resident_bytes(bytes);
+        self.0.writer.lock().expect("no holder panics").journal.limit_resident_bytes(bytes);
     }
 
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.
     pub fn save(&self) -> Result<Height, StoreError> {
-        let mut journal = self.0.journal.lock().expect("no holder panics");
-        self.write(&mut journal, self.checkpoint(), &[])
+        let mut writer = self.0.writer.lock().expect("no holder panics");
+        self.write(&mut writer, self.checkpoint(), &[])
     }
 
     /// The newest finalised state.
@@ -138,16 +144,21 @@ impl Database {
     /// Like [`Self::save`], for a state that may not be the newest. It must not be older than the last that was saved.
     /// The `certificate` of its header, or of a later one, is saved with it, and may be empty.
     pub fn save_checkpoint(&self, checkpoint: Checkpoint, certificate: &[u8]) -> Result<Height, StoreError> {
-        self.write(&mut self.0.journal.lock().expect("no holder panics"), checkpoint, certificate)
+        self.write(&mut self.0.writer.lock().expect("no holder panics"), checkpoint, certificate)
     }
 
-    fn write(&self, journal: &mut Journal, checkpoint: Checkpoint, certificate: &[u8]) -> Result<Height, StoreError> {
+    fn write(
+        &self,
+        writer: &mut saved::Writer,
+        checkpoint: Checkpoint,
+        certificate: &[u8],
+    ) -> Result<Height, StoreError> {
         let Checkpoint { state, header, made_bytes } = checkpoint;
         assert!(made_bytes >= self.progress().saved_bytes, "states are saved in order");
-        saved::save(journal, &state, header.as_ref(), certificate)?;
+        writer.save(&state, header.as_ref(), certificate)?;
         let mut progress = self.progress();
         progress.saved_bytes = made_bytes;
-        progress.usage = journal.usage();
+        progress.usage = writer.journal.usage();
         Ok(state.height())
     }
 

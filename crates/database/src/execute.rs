@@ -84,7 +84,7 @@ pub fn block(
     let decoded: Vec<_> = first.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
     let admit = |candidate| parent.admits(candidate, time);
     let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
-    let may_start = work::may_start(allowance, candidates, &signers);
+    let may_start = work::may_start(parent.rules(), allowance, candidates, &signers);
     // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
     let likely = (0..decoded.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));
     let likely = ahead::affordable(parent, likely);
@@ -94,7 +94,7 @@ pub fn block(
 
     let mut tables = Tables::new(parent);
     let mut run = Run {
-        spending: Spending::within(allowance),
+        spending: Spending::within(parent.rules(), allowance),
         ledger: Ledger::new(parent, time),
         included_bytes: BTreeMap::new(),
         revoked: BTreeSet::new(),
@@ -141,6 +141,7 @@ fn run_in_turn(
 ) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
     let (mut included, mut left_out) = (HashSet::with_capacity(candidates.len()), Vec::new());
     let mut decoded = decoded.into_iter();
+    let rules = tables.schema().catalogue.rules();
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
         let decoded = decoded.next();
         let admitted = match (signer, u16::try_from(included.len())) {
@@ -158,7 +159,7 @@ fn run_in_turn(
 
         let transaction = &decoded.unwrap_or_else(|| candidate.transaction());
         tables.apply_if_much_waits()?;
-        tables.begin(version, work::TRANSACTION_MAX);
+        tables.begin(version, rules.transaction_work_max);
         let ran = match over_quota {
             Some(reason) => Err(Failure::Rejected(reason)),
             None => statement::run(tables, signer, transaction),
@@ -176,7 +177,7 @@ fn run_in_turn(
         included.insert(candidate.id());
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
         let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
-        spending.add(signer.member, work::least(candidate), tables.work.done() + receipt_work);
+        spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
         ledger.pay(signer.member, account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
     }

@@ -143,7 +143,7 @@ impl StateBuilder {
     }
 
     fn add(&mut self, table: TableId, era: Era, row: &[u8]) -> Result<(), StateBuilderError> {
-        self.entries += self.schema.indexes(table, era).count() as u64;
+        self.entries += self.schema.ready_tries(table, era).count() as u64;
         self.intake.add(table, era, row, &self.sizes)
     }
 

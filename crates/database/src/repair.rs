@@ -9,11 +9,11 @@ use troth_model::{
     Cell, ColumnId, Comparison, Condition, Era, Header, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions,
     row, wire::Reader,
 };
-use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError};
+use troth_trie::{DamagedSegment, MemoryBudget, Shape, Store, StoreError};
 
 /// A saved state that is open for repair. The store does not change until [`Self::save`].
 pub struct Repair {
-    journal: Journal,
+    writer: saved::Writer,
     state: State,
     header: Option<Header>,
     certificate: Vec<u8>,
@@ -24,15 +24,15 @@ pub struct Damage {
     pub trie: TrieId,
     /// As of [`Repair::height`], this finds every lost row. It may find others too.
     pub scan: Scan,
-    position: usize,
+    trie_number: usize,
     segment: DamagedSegment,
 }
 
 impl Repair {
     /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
-        let saved::Saved { journal, state, header, certificate, .. } = saved::open(store, budget)?;
-        Ok(Self { journal, state, header, certificate })
+        let saved::Saved { writer, state, header, certificate } = saved::open(store, budget)?;
+        Ok(Self { writer, state, header, certificate })
     }
 
     pub fn height(&self) -> Height {
@@ -52,12 +52,12 @@ impl Repair {
     pub fn scrub(&self) -> Result<Vec<Damage>, StoreError> {
         let state = &self.state.0;
         let mut found = Vec::new();
-        for (position, (shape, root)) in state.schema.shapes.iter().zip(&state.roots).enumerate() {
+        for (trie_number, (shape, root)) in state.schema.shapes.iter().zip(&state.roots).enumerate() {
             for segment in root.scrub(&state.storage)? {
                 let rows = Some(Rows { order: Order::total([], &shape.table, Versions::All), limit: None });
                 let condition = bounds_of(shape, segment.summary())?;
                 let scan = Scan { versions: Versions::All, rows, ..Scan::new(shape.id.table, condition) };
-                found.push(Damage { trie: shape.id, scan, position, segment });
+                found.push(Damage { trie: shape.id, scan, trie_number, segment });
             }
         }
         Ok(found)
@@ -65,7 +65,7 @@ impl Repair {
 
     /// Whether a row that meets the damage's condition is one of the lost ones. Its `_until` is as of [`Self::height`].
     pub fn is_lost(&self, damage: &Damage, row: &[Cell]) -> bool {
-        let shape = &self.state.0.schema.shapes[damage.position];
+        let shape = &self.state.0.schema.shapes[damage.trie_number];
         let until = row::cell(row, ColumnId::UNTIL).int().filter(|&until| until <= Version::end_of(self.height()).0);
         let era = if until.is_some() { Era::History } else { Era::Live };
         era == shape.id.era && damage.segment.holds(&shape.key.of(row, era))
@@ -74,19 +74,19 @@ impl Repair {
     /// Builds the segment again from its encoded `rows`. It returns false unless they are exactly the lost ones.
     pub fn restore(&mut self, damage: &Damage, rows: &[Vec<u8>]) -> bool {
         let old = &self.state.0;
-        let shape = &old.schema.shapes[damage.position];
-        let Some(root) = old.roots[damage.position].repaired(shape, &old.storage, &damage.segment, rows) else {
+        let shape = &old.schema.shapes[damage.trie_number];
+        let Some(root) = old.roots[damage.trie_number].repaired(shape, &old.storage, &damage.segment, rows) else {
             return false;
         };
         let mut roots = old.roots.clone();
-        roots[damage.position] = root;
+        roots[damage.trie_number] = root;
         self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);
         true
     }
 
     /// Makes the repairs so far durable.
     pub fn save(&mut self) -> Result<(), StoreError> {
-        saved::save(&mut self.journal, &self.state, self.header.as_ref(), &self.certificate)
+        self.writer.save(&self.state, self.header.as_ref(), &self.certificate)
     }
 }
 

@@ -9,35 +9,43 @@ use troth_trie::{Journal, MemoryBudget, Recovery, Store, StoreError};
 pub type Anchor = (Header, Vec<u8>);
 
 pub struct Saved {
-    pub journal: Journal,
+    pub writer: Writer,
     pub state: State,
     /// A state that was built for a new network has none, since the header depends on its root.
     pub header: Option<Header>,
     /// Of that header or a later one. It is empty if none was saved.
     pub certificate: Vec<u8>,
+}
+
+/// Saves the states of one store, each after the one that it was made from.
+pub struct Writer {
+    pub journal: Journal,
+    /// The hash of the catalogue in the journal's metadata.
+    catalogue: Hash,
     pub anchor: Option<Anchor>,
 }
 
 /// Saves the first state of an empty store.
 pub fn create(state: &State, anchor: Option<Anchor>, certificate: &[u8]) -> Result<(), StoreError> {
-    let metadata = wire::encode(&(state.catalogue().bytes(), &anchor));
-    save(
-        &mut Journal::create(state.0.storage.clone(), metadata)?,
-        state,
-        anchor.as_ref().map(|(header, _)| header),
-        certificate,
-    )
+    let journal = Journal::create(state.0.storage.clone(), metadata(state, anchor.as_ref()))?;
+    let header = anchor.as_ref().map(|(header, _)| header.clone());
+    Writer { journal, catalogue: state.catalogue().hash(), anchor }.save(state, header.as_ref(), certificate)
 }
 
-pub fn save(
-    journal: &mut Journal,
-    state: &State,
-    header: Option<&Header>,
-    certificate: &[u8],
-) -> Result<(), StoreError> {
-    let mut note = wire::encode(&(state.height(), state.root(), header));
-    note.extend(certificate);
-    journal.save(&state.0.schema.shapes, &state.0.roots, &note)
+impl Writer {
+    pub fn save(&mut self, state: &State, header: Option<&Header>, certificate: &[u8]) -> Result<(), StoreError> {
+        if self.catalogue != state.catalogue().hash() {
+            self.catalogue = state.catalogue().hash();
+            self.journal.replace_metadata(metadata(state, self.anchor.as_ref()));
+        }
+        let mut note = wire::encode(&(state.height(), state.root(), header));
+        note.extend(certificate);
+        self.journal.save(&state.0.schema.shapes, &state.0.roots, &note)
+    }
+}
+
+fn metadata(state: &State, anchor: Option<&Anchor>) -> Vec<u8> {
+    wire::encode(&(state.catalogue().bytes(), anchor))
 }
 
 pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreError> {
@@ -53,5 +61,6 @@ pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreE
     if state.root() != root {
         return Err(StoreError::Damaged("its segments do not add up to the root that was saved".into()));
     }
-    Ok(Saved { journal, state, header, certificate, anchor })
+    let writer = Writer { journal, catalogue: state.catalogue().hash(), anchor };
+    Ok(Saved { writer, state, header, certificate })
 }

@@ -4,7 +4,7 @@
 //! - What a trie commits to: the [`Summary`] of some rows, and their [`seal`].
 //! - What is asked: a [`Query`] of [`Scan`]s, and the [`Requirement`] that a scan makes of its proof.
 //! - What is written: a [`Transaction`], which leaves a [`Receipt`].
-//! - What is agreed: a [`Header`], by the [`Committee`] of a [`Network`].
+//! - What is agreed: a [`Header`], by the [`Committee`] of a [`Network`], under one version of the [`Rules`].
 //! - What shows it to be current: a [`TimeReading`] of the client's [`Nonce`].
 //!
 //! Nothing here does I/O or reads a clock.
@@ -16,6 +16,7 @@ mod hash;
 mod message;
 pub mod proof;
 mod query;
+mod rules;
 mod schema;
 mod signing;
 pub mod sorting;
@@ -54,12 +55,13 @@ pub use query::{
     totals::{Group, Grouping, Measure, Tally, Totals},
 };
 pub use reason::Reason;
+pub use rules::{Rules, UnknownRules};
 pub use schema::{
-    catalogue::{Catalogue, Era, TableId, TrieId},
+    catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
     paging::PAGE_ENDS_BYTES_MAX,
     system,
-    table::{Column, ColumnId, Index, Rule, RuleKind, Table},
+    table::{Column, ColumnId, Index, IndexState, Rule, RuleKind, Table},
 };
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};
 pub use time::{Period, Timestamp};

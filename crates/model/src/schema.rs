@@ -6,3 +6,4 @@ pub mod key;
 pub mod paging;
 pub mod system;
 pub mod table;
+mod trailer;

@@ -12,7 +12,7 @@ use commonware_cryptography::{Digested, Digestible, blake3::Digest};
 use commonware_utils::ordered::Set;
 use std::sync::Arc;
 use troth_database::Allowance;
-use troth_model::{Domain, Founding, Hash, Height, SignedTransaction, Timestamp, digest, wire};
+use troth_model::{Domain, Founding, Hash, Height, Rules, SignedTransaction, Timestamp, digest, wire};
 
 use crate::{Error, PeerKey, peer_keys};
 
@@ -74,7 +74,8 @@ impl Head {
             parent: founding.id(),
             body: SignedTransaction::body_hash(&[]),
             last_filled: [Height(0); 2],
-            allowance: Allowance::WHOLE,
+            // Every chain descends from this block's digest, so it must not follow the limits of newer rules.
+            allowance: Allowance { block: Rules::V1.block_work_max, ..Allowance::WHOLE },
         }
     }
 

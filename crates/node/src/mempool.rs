@@ -17,7 +17,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use troth_database::{Allowance, Signer, work};
+use troth_database::{Allowance, Signer};
 use troth_model::{Height, SignedTransaction, Timestamp, TransactionId};
 
 use crate::PeerKey;
@@ -296,13 +296,11 @@ impl Mempool {
         turns.sort_unstable_by_key(|(turn, ..)| *turn);
         let mut taken_bytes = 0;
         let mut likely_work = 0;
-        let mut least_work = 0;
         let fits = |(_, work, transaction): &(_, u64, SignedTransaction)| {
             let starts_in_time = taken_bytes < bytes && likely_work < allowance.block;
             taken_bytes += crate::block::encoded_len(transaction);
             likely_work += work;
-            least_work += work::least(transaction);
-            starts_in_time && least_work <= work::BLOCK_MAX
+            starts_in_time
         };
         turns.into_iter().take_while(fits).map(|(.., transaction)| transaction).collect()
     }

@@ -34,7 +34,7 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use troth_database::{Allowance, Executed, GRACE_BLOCKS};
-use troth_model::{Hash, Height, SignedTransaction, Signer, Timestamp, TransactionId};
+use troth_model::{Hash, Height, Rules, SignedTransaction, Signer, Timestamp, TransactionId};
 
 use crate::{
     Limits,
@@ -90,6 +90,8 @@ impl Throttle {
 pub struct Orderer(Arc<Shared>);
 
 struct Shared {
+    /// A vote reads no state, so these hold for as long as the orderer runs.
+    rules: &'static Rules,
     server: u16,
     block_bytes: usize,
     mempool: Mempool,
@@ -114,6 +116,7 @@ struct Shared {
 impl Orderer {
     /// `saved` is the height of the state that the server starts from. Also returns the executor's queue of final blocks.
     pub fn new(
+        rules: &'static Rules,
         server: u16,
         limits: &Limits,
         mempool: Mempool,
@@ -125,6 +128,7 @@ impl Orderer {
         let shares = BlockShares::new(limits.member_work).into();
         let block_bytes = limits.block_bytes;
         let shared = Shared {
+            rules,
             server,
             block_bytes,
             mempool,
@@ -179,7 +183,7 @@ impl Orderer {
         let excluded = excluded.filter(|_| !is_behind && !self.0.suspensions.lock().is_suspended(self.0.server));
         let shares = self.0.shares.lock().clone();
         let allowance = shares.allowance(|allowance| self.0.back_pressure.restrict(allowance, time));
-        let estimate = |member, transaction: &_| shares.estimate(member, transaction);
+        let estimate = |member, transaction: &_| shares.estimate(self.0.rules, member, transaction);
         let (lane_bytes_max, throttles) = (self.lane_bytes_max(&slot), self.0.throttles.lock().clone());
         let lane_bytes = |signer: &Signer| match throttles.get(signer) {
             Some(throttle) if throttle.applies_in(slot.round.view().get()) => lane_bytes_max.min(Throttle::LANE_BYTES),
@@ -189,6 +193,7 @@ impl Orderer {
         let choose =
             |excluded| self.0.mempool.candidates(block_bytes, lane_bytes, windows, &allowance, excluded, estimate);
         let mut transactions = excluded.map(choose).unwrap_or_default();
+        transactions.truncate(validity::count_affordable(self.0.rules, &transactions));
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
         transactions.retain(|transaction| transaction.id().expiry >= time);
         let head = Head {
@@ -240,7 +245,7 @@ impl Orderer {
     /// Blocks its thread while it checks signatures.
     pub fn is_valid(&self, block: &Block, parent: &Block, random: &mut impl CryptoRng) -> bool {
         let Head { leader, view, .. } = block.head();
-        let checked = validity::check(block, parent, &self.0.mempool, random);
+        let checked = validity::check(self.0.rules, block, parent, &self.0.mempool, random);
         checked.inspect_err(|flaw| tracing::warn!(leader, view, "refused a block: {flaw}")).is_ok()
     }
 

@@ -183,6 +183,7 @@ impl Server {
 
         let back_pressure = BackPressure::new(seat.number, seat.chain.servers.len(), limits.work_per_s);
         let (orderer, final_blocks) = Orderer::new(
+            database.rules(),
             seat.number,
             &limits,
             mempool.clone(),

@@ -30,7 +30,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use troth_model::{Network, SecretKey};
+use troth_model::{Catalogue, Network, SecretKey};
 
 use super::{address::Address, tls};
 use crate::{Error, vote_record};
@@ -102,6 +102,7 @@ impl Folder {
         if network.id != network.founding.id() {
             return Err(bad_file(&dir.join(NETWORK))("its id is not that of its founding; copy the file afresh"));
         }
+        Catalogue::rules_of(&network.catalogue).map_err(bad_file(&dir.join(NETWORK)))?;
         let (peers, servers) = (settings.peers.len(), network.founding.committee.0.len());
         if peers != servers {
             let problem = format!("`peers` has {peers} addresses; give one for each of the {servers} servers");

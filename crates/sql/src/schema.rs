@@ -6,7 +6,7 @@ mod table;
 
 use std::collections::BTreeSet;
 
-use troth_model::{Catalogue, ColumnId, KeyPart, Rule, RuleKind, Table, Term, Type, system, wire};
+use troth_model::{Catalogue, ColumnId, KeyPart, Rule, RuleKind, Rules, Table, Term, Type, system};
 
 use crate::bind::find_table;
 use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
@@ -19,37 +19,40 @@ const VARCHAR_MAX: u32 = 10 << 20;
 /// A catalogue in the making. Later files may use the types and tables of earlier ones.
 #[derive(Clone, Debug)]
 pub struct Schema {
+    rules: &'static Rules,
     tables: Vec<Table>,
     enumerations: Vec<Type>,
 }
 
 impl Default for Schema {
     fn default() -> Schema {
-        Schema { tables: system::tables(), enumerations: Vec::new() }
+        Schema::with_rules(Rules::NEWEST)
     }
 }
 
 impl Schema {
+    /// The schema of a new network.
     pub fn new() -> Schema {
         Schema::default()
     }
 
-    /// Adds all of one file's definitions, or none.
-    pub fn read(&mut self, text: &str) -> Result<(), SqlError> {
-        self.read_in(Dialect::default(), text)
+    /// The schema of a network that is founded under `rules`. Under released rules, a file always gives the same catalogue.
+    pub fn with_rules(rules: &'static Rules) -> Schema {
+        Schema { rules, tables: system::tables(), enumerations: Vec::new() }
     }
 
-    /// Like [`Self::read`], for a file that was written in `dialect`.
-    pub fn read_in(&mut self, dialect: Dialect, text: &str) -> Result<(), SqlError> {
-        *self = self.clone().with(dialect, text).map_err(|mistake| mistake.within(text))?;
+    /// Adds all of one file's definitions, or none.
+    pub fn read(&mut self, text: &str) -> Result<(), SqlError> {
+        *self = self.clone().with(text).map_err(|mistake| mistake.within(text))?;
         Ok(())
     }
 
     pub fn finish(self) -> Catalogue {
-        Catalogue::new(self.tables)
+        Catalogue::with_rules(self.rules, self.tables)
     }
 
-    fn with(mut self, dialect: Dialect, text: &str) -> Checked<Schema> {
+    fn with(mut self, text: &str) -> Checked<Schema> {
+        let dialect = if self.rules.reserves_transaction_words { Dialect::V2 } else { Dialect::V1 };
         let mut definitions = grammar::definitions(dialect, text)?;
         table::gather_primary_keys(&mut definitions);
         for definition in definitions {
@@ -59,7 +62,7 @@ impl Schema {
                 Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
                 Definition::Index(index) => self.create_index(index).map(|()| &index.table),
             }?;
-            if wire::encode(&self.tables).len() > Catalogue::BYTES_MAX {
+            if Catalogue::encoded_len(self.rules, &self.tables) > Catalogue::BYTES_MAX {
                 return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));
             }
         }

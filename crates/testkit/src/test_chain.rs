@@ -52,6 +52,13 @@ impl TestChain {
         Self::with_rows(schema, |_| Ok(())).expect("there is no row to break a rule")
     }
 
+    /// The same, for a catalogue that no schema file can give.
+    pub fn with_catalogue(catalogue: Catalogue) -> Self {
+        let no_rows = |_: &mut StateBuilder| Ok::<_, StateBuilderError>(());
+        Self::found(catalogue, Arc::new(MemoryStore::default()), &std::env::temp_dir(), 64 << 20, no_rows)
+            .expect("there is no row to break a rule")
+    }
+
     /// The same, with a quota for each member.
     pub fn with_quotas(schema: &str, quota_of: impl Fn(i64) -> Quota) -> Self {
         let mut tables = Schema::new();

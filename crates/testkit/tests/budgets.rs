@@ -1,7 +1,7 @@
 //! What a transaction's budget allows. These tests count units, and `crates/database/examples/costliest` times them.
 
 use troth_database::work;
-use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Reason, Statement, TableId, Value};
+use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Reason, Rules, Statement, TableId, Value};
 use troth_testkit::{
     TestChain,
     openhand::{SCHEMA, SOLVENCY},
@@ -30,7 +30,7 @@ fn work_of(test_chain: &mut TestChain, statements: Vec<Statement>) -> u64 {
         .database
         .execute(test_chain.state(), test_chain.header(), time, std::slice::from_ref(&signed))
         .unwrap();
-    executed.work[&1] - work::least(&signed)
+    executed.work[&1] - work::least(Rules::NEWEST, &signed)
 }
 
 fn work_of_sql(test_chain: &mut TestChain, sql: &str) -> u64 {
@@ -224,7 +224,7 @@ fn a_delete_that_unites_two_segments_is_charged_for_both() {
             .map(|(member, sql)| test_chain.sign(&TestChain::key(member), test_chain.statements(sql)));
         let time = test_chain.header().time.after(TestChain::BLOCK_INTERVAL);
         test_chain.database.execute(test_chain.state(), test_chain.header(), time, &block).unwrap().work[&1]
-            - work::least(&block[1])
+            - work::least(Rules::NEWEST, &block[1])
     };
     // An insert that is rolled back must not make the segment look too heavy to unite.
     for rolled_back in ["DELETE FROM t WHERE id = -1", "INSERT INTO t VALUES (600), (600)"] {

@@ -4,7 +4,7 @@ use std::time::Duration;
 use troth_client::TransactionBody;
 use troth_database::{Allowance, GRACE_BLOCKS, Inadmissible, Quota};
 use troth_model::{
-    Condition, Ending, Range, Reads, Reason, SecretKey, SignedTransaction, Statement, TableId, Timestamp, Value,
+    Condition, Ending, Range, Reads, Reason, Rules, SecretKey, SignedTransaction, Statement, TableId, Timestamp, Value,
 };
 use troth_testkit::TestChain;
 
@@ -162,7 +162,7 @@ fn a_member_pays_for_what_an_honest_leader_may_order_in_vain_and_the_leader_for_
 
     // It did not fit, since the one before it cost more than it seemed to.
     let insert = test_chain.sign(&own, test_chain.statements("INSERT INTO notes VALUES (1, '')"));
-    let tight = Allowance { member: troth_database::work::least(&insert) + 1, ..Allowance::WHOLE };
+    let tight = Allowance { member: troth_database::work::least(Rules::NEWEST, &insert) + 1, ..Allowance::WHOLE };
     let block = [insert, padding(&mut test_chain, &thief)];
     assert!(is_paid(&test_chain, &block, &tight));
 

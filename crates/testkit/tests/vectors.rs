@@ -1,4 +1,5 @@
-//! docs/vectors.json pins the format. After a deliberate change, mend docs/protocol.md, and write the file anew:
+//! docs/vectors.json pins the format under rules 1, and never changes. docs/vectors-rules-2.json pins it under rules 2. After a
+//! deliberate change to those, update docs/protocol.md, and write that file anew:
 //!
 //! ```text
 //! TROTH_WRITE_VECTORS=1 cargo test -p troth-testkit --test vectors
@@ -7,8 +8,9 @@
 use serde_json::{Value as Json, json};
 use std::{env, fs};
 use troth_model::{
-    Cell, ColumnId, Cursor, Hash, Header, Height, Moment, Network, Nonce, Order, Query, Receipt, Reply, Request, Scan,
-    SignedTransaction, Sort, TimeReading, Timestamp, WIRE_VERSION, proof::PieceHead, row, system::receipts, wire,
+    Catalogue, Cell, ColumnId, Cursor, Hash, Header, Height, Moment, Network, Nonce, Order, Query, Receipt, Reply,
+    Request, Rules, Scan, SignedTransaction, Sort, TimeReading, Timestamp, WIRE_VERSION, proof::PieceHead, row,
+    system::receipts, wire,
 };
 use troth_testkit::{
     TestChain,
@@ -16,18 +18,38 @@ use troth_testkit::{
     wasm_twin::{Verifier, show},
 };
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+const RULES_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+const RULES_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors-rules-2.json");
 
 #[test]
 fn the_format_is_as_pinned() {
+    check(RULES_1, specimen::catalogue(Rules::V1));
+}
+
+#[test]
+fn the_format_is_as_pinned_under_rules_2() {
     if env::var_os("TROTH_WRITE_VECTORS").is_some() {
-        fs::write(FILE, write()).unwrap();
+        fs::write(RULES_2, write()).unwrap();
     }
-    let file: Json = serde_json::from_slice(&fs::read(FILE).unwrap()).unwrap();
+    check(RULES_2, specimen::evolved_catalogue());
+}
+
+fn database() -> TestChain {
+    specimen::database_with(specimen::evolved_catalogue())
+}
+
+fn check(path: &str, catalogue: Catalogue) {
+    let file: Json = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
     let bytes = |text: &Json| hex::decode(text.as_str().unwrap()).unwrap();
     assert_eq!(file["format"], WIRE_VERSION);
     let network: Network = serde_json::from_value(file["network"].clone()).unwrap();
     let verifier = Verifier::new(&network).unwrap();
+    let rebuilt = specimen::database_with(catalogue);
+    assert_eq!(rebuilt.network, network);
+    assert!(
+        file["start"].as_str().unwrap().contains(&hex::encode(wire::encode(rebuilt.header()))),
+        "the state differs"
+    );
 
     let transaction = SignedTransaction::decode(network.id, &bytes(&file["transaction"]["signed"])).unwrap();
     assert!(transaction.is_signed());
@@ -64,7 +86,7 @@ fn judge_fork(verifier: &Verifier, evidence: &[u8]) -> Json {
 
 /// With one case on each line. What a case expects is first held to a plain scan.
 fn write() -> String {
-    let mut test_chain = specimen::database();
+    let mut test_chain = database();
     let sql = "INSERT INTO funds VALUES (-1, 'é', NULL); UPDATE entries SET amount = amount * 2 WHERE memo LIKE 'a%'";
     let transaction = test_chain.sign(&TestChain::key(0), test_chain.statements(sql));
     let (id, signed) = (transaction.id().to_string(), hex::encode(transaction.bytes()));
@@ -121,7 +143,7 @@ fn readings(test_chain: &TestChain) -> Vec<String> {
 
 /// One header, against the next three of its own history and of another.
 fn forks() -> Vec<String> {
-    let [mut ours, mut theirs] = [specimen::database(), specimen::database()];
+    let [mut ours, mut theirs] = [database(), database()];
     ours.commit(&[]);
     theirs.write(0, "DELETE FROM funds");
     let (mut first, floor, mut cases) = (Vec::new(), ours.header().height, Vec::new());
@@ -156,12 +178,19 @@ fn ending(end: Cursor) -> impl Fn(&Scan) -> PieceHead {
     move |_| PieceHead { end: Some(end.clone()), ..PieceHead::default() }
 }
 
+fn from_index(index: u8) -> impl Fn(&Scan) -> PieceHead {
+    move |_| PieceHead { index, ..PieceHead::default() }
+}
+
 fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
     let honest = |name, query: Query| (name, query.clone(), insider.honest(&query));
     let mut cases: Cases = specimen::QUESTIONS.map(|sql| honest(sql, specimen::query(insider.test_chain, sql))).into();
     let receipt =
         Receipt::from_row(insider.test_chain.network.id, &row::cells(&insider.rows(receipts::TABLE)[0])).unwrap();
     cases.push(honest("a receipt", Receipt::query(receipt.id)));
+
+    let funds = specimen::query(insider.test_chain, "SELECT * FROM funds");
+    cases.push(("from an index that was added later", funds.clone(), insider.prove(&funds, from_index(2))));
 
     let (_, mut query, reply) = cases[0].clone();
     cases.push((
@@ -197,7 +226,11 @@ fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
     let mut resumed = audit.clone();
     resumed.scans[0].resume(cut(2, 2));
     let dated = Query { as_of: Moment::Time(Timestamp(test_chain.header().time.0 - 1)), ..audit.clone() };
+    let entries = ask(specimen::ALL_ENTRIES);
+    let unready = |name, index| (name, entries.clone(), insider.prove(&entries, from_index(index)));
     vec![
+        unready("an index that is being built", specimen::BUILDING_INDEX),
+        unready("an index that was dropped", specimen::DROPPED_INDEX),
         edited("a row behind its true seal", &|forgery, at| forgery.trie().seal(at)),
         edited("a row dropped", &|forgery, at| forgery.trie().remove(at)),
         edited("a row changed", &|forgery, at| forgery.trie().alter(at, |row| row[4] = Cell::Int(1))),

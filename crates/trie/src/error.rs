@@ -1,7 +1,7 @@
 //! The ways in which the store can fail. Each needs a different remedy, so each has its own variant.
 
 use std::io::{self, ErrorKind};
-use troth_model::Malformed;
+use troth_model::{CatalogueError, Malformed, UnknownRules};
 
 /// A fault of this machine, never of a peer or a client.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,8 @@ pub enum StoreError {
     Failed(String),
     #[error("the store was made by another version of Troth, and this one cannot read {0}; run that version")]
     Unknown(String),
+    #[error(transparent)]
+    UnknownRules(UnknownRules),
     #[error(
         "this data needs at least {} MB more memory than this server has; raise its limit",
         needed_bytes.saturating_sub(*available_bytes).div_ceil(1_000_000).max(1)
@@ -51,6 +53,15 @@ impl StoreError {
 
 fn is_full(cause: &io::Error) -> bool {
     matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+}
+
+impl From<CatalogueError> for StoreError {
+    fn from(error: CatalogueError) -> Self {
+        match error {
+            CatalogueError::Malformed(what) => what.into(),
+            CatalogueError::UnknownRules(rules) => Self::UnknownRules(rules),
+        }
+    }
 }
 
 impl From<Malformed> for StoreError {

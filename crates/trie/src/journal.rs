@@ -33,8 +33,10 @@ const SAVED: u32 = 1;
 
 pub struct Journal {
     storage: Arc<Storage>,
-    /// The caller's bytes that never change.
+    /// The caller's bytes that seldom change.
     metadata: Extent,
+    /// What the next save puts in their place.
+    next_metadata: Option<Vec<u8>>,
     /// What the superblock had no room for. Holding it keeps it from being overwritten.
     rest_of_note: Option<Extent>,
     log: Log,
@@ -53,6 +55,7 @@ impl Journal {
     pub fn create(storage: Arc<Storage>, metadata: Vec<u8>) -> Result<Self, StoreError> {
         Ok(Self {
             metadata: storage.file.write(metadata)?,
+            next_metadata: None,
             rest_of_note: None,
             storage,
             log: Log::default(),
@@ -64,9 +67,15 @@ impl Journal {
         })
     }
 
+    /// Has the next save replace the metadata, atomically with the roots.
+    pub fn replace_metadata(&mut self, metadata: Vec<u8>) {
+        self.next_metadata = Some(metadata);
+    }
+
     /// Makes `roots` durable, together with a `note`, or changes nothing that a recovery would see.
     ///
-    /// There is one root for each of `shapes`. They are the roots of the last save, or were made from those.
+    /// `shapes` and `roots` are indexed by trie number. The roots are those of the last save, or were made from those, and
+    /// the roots of new tries may follow them.
     pub fn save(&mut self, shapes: &[Shape], roots: &[Root], note: &[u8]) -> Result<(), StoreError> {
         if self.failure.is_none() {
             self.failure = self.try_save(shapes, roots, note).err();
@@ -95,6 +104,9 @@ impl Journal {
         self.log.flush(&storage.file)?;
         let (note, rest) = note.split_at(note.len().min(superblock::NOTE_BYTES_MAX));
         self.rest_of_note = (!rest.is_empty()).then(|| storage.file.write(rest.to_vec())).transpose()?;
+        if let Some(metadata) = self.next_metadata.take() {
+            self.metadata = storage.file.write(metadata)?;
+        }
 
         storage.file.sync()?;
         let superblock = Superblock {

@@ -13,5 +13,5 @@ pub fn catalogue(header: &CertifiedHeader, with_proof: &[u8]) -> Result<Catalogu
     if state::root(digest(Domain::Catalogue, reader.0), tries) != header.header().state {
         return Err(Rejection::WrongCatalogue);
     }
-    Catalogue::decode(reader.0).map_err(|_| Rejection::UnknownCatalogue)
+    Catalogue::decode(reader.0).map_err(Rejection::of_proven_catalogue)
 }

@@ -52,7 +52,7 @@ impl TrustAnchor {
         if digest(Domain::Catalogue, catalogue) != founding.catalogue {
             return Err(Rejection::BadNetwork("its catalogue is not the one it was founded with"));
         }
-        let catalogue = Catalogue::decode(catalogue).map_err(|_| Rejection::UnknownCatalogue)?;
+        let catalogue = Catalogue::decode(catalogue).map_err(Rejection::of_proven_catalogue)?;
         let validators = Validators::first(founding);
         Ok(Self { id: *id, validators, catalogue: catalogue.into(), stamp_domain: StampDomain::new(founding) })
     }

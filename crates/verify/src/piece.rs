@@ -79,6 +79,11 @@ impl<'a> Proofs<'a> {
         let index = self.read_head(&mut requirement)?;
         let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
         let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
+        // The state root commits to the tries of an unfinished or dropped index too. A true proof from one of those would
+        // show that rows are absent which the table has.
+        if !layouts.is_ready() {
+            return Err(Rejection::IndexNotReady);
+        }
 
         let follows_index =
             requirement.end.as_ref().is_some_and(|end| is_order_of_an_index(&end.order, scan, self.catalogue));
@@ -181,7 +186,7 @@ impl<'a> Proofs<'a> {
         let path =
             (0..state::path_length(self.catalogue.trie_count())).map(|_| self.reader.get("path to the state root"));
         let path = path.collect::<Result<Vec<Hash>, _>>()?;
-        self.tries = state::climb(state::trie_hash(root), self.catalogue.position(trie), &path);
+        self.tries = state::climb(state::trie_hash(root), self.catalogue.trie_number(trie), &path);
         let root = state::root(self.catalogue.hash(), self.tries);
         if root == self.state_root { Ok(()) } else { Err(Rejection::WrongRoot) }
     }

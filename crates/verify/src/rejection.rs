@@ -1,6 +1,6 @@
 //! Why something was not believed.
 
-use troth_model::{Hash, Height, Malformed, MessageError, OtherVersion};
+use troth_model::{CatalogueError, Hash, Height, Malformed, MessageError, OtherVersion, UnknownRules};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -45,6 +45,8 @@ pub enum Rejection {
     WrongCatalogue,
     #[error("the rows are not those that the signed header commits to")]
     WrongRoot,
+    #[error("the proof is from an index that is unfinished or dropped, and so may lack rows")]
+    IndexNotReady,
     #[error("the proof hides {hidden} row(s) that may belong in the answer")]
     Incomplete { hidden: u64 },
     #[error("the page stops after {got} of {limit} rows, without proving that there are no more")]
@@ -58,6 +60,28 @@ pub enum Rejection {
     /// Not a lie either.
     #[error("the query asks about a time before the network was founded")]
     BeforeFounding,
+    /// Nobody lied, and nothing is damaged: the founding or a certified header commits to rules that are newer than this client.
+    #[error(transparent)]
+    UnknownRules(UnknownRules),
+}
+
+impl Rejection {
+    /// For a catalogue that the founding or a certified header commits to, and that therefore is not damaged.
+    pub(crate) fn of_proven_catalogue(error: CatalogueError) -> Self {
+        match error {
+            CatalogueError::Malformed(_) => Self::UnknownCatalogue,
+            CatalogueError::UnknownRules(rules) => Self::UnknownRules(rules),
+        }
+    }
+}
+
+impl From<CatalogueError> for Rejection {
+    fn from(error: CatalogueError) -> Self {
+        match error {
+            CatalogueError::Malformed(what) => Self::Malformed(what),
+            CatalogueError::UnknownRules(rules) => Self::UnknownRules(rules),
+        }
+    }
 }
 
 impl From<MessageError> for Rejection {

@@ -9,9 +9,8 @@ use std::{
     path::{Path, PathBuf},
 };
 use troth_database::StateBuilder;
-use troth_model::{Network, PublicKey};
+use troth_model::{Catalogue, Network, PublicKey, Rules};
 use troth_server::{Agreement, Parties, Validator};
-use troth_sql::Dialect;
 
 pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY` \
     and `tls-root FILE`. Members are listed in order, from 0";
@@ -51,7 +50,7 @@ struct Agreed {
 }
 
 pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt) -> Result<()> {
-    let parties = read(file, contents, Dialect::default())?;
+    let parties = read(file, contents, Rules::NEWEST)?;
     let network = parties.found(dir, contents.first_rows_of(&parties, interrupt)?)?;
     writeln!(io::stdout(), "founded {}", summary(&network, &parties))?;
     let file = dir.join("network.json");
@@ -63,8 +62,7 @@ pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt
 }
 
 pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
-    let network = files::network(&agreed.network)?;
-    let parties = agreed.parties()?;
+    let (network, parties) = agreed.read()?;
     let first_rows = agreed.contents.first_rows_of(&parties, interrupt)?;
     // A founder can hand out the founding of a rehearsal again. All that was signed in it would then pass for this network's.
     let joined = key.with_added_extension(format!("joined-{}", network.id));
@@ -87,8 +85,7 @@ pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()
 }
 
 pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Result<()> {
-    let network = files::network(&agreed.network)?;
-    let parties = agreed.parties()?;
+    let (network, parties) = agreed.read()?;
     let key = files::key(&key)?.public();
     let is_listed = parties.agreement().members.get(member) == Some(&key);
     ensure!(is_listed, "{} does not give member {member} the key {key}", agreed.parties.display());
@@ -97,9 +94,18 @@ pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Res
 }
 
 impl Agreed {
-    /// The network exists already, so its schema may have names that a new one would have to quote.
-    fn parties(&self) -> Result<Parties> {
-        read(&self.parties, &self.contents, Dialect::V1)
+    /// The schema is read under the founding's rules, since the founder may have run an older version.
+    fn read(&self) -> Result<(Network, Parties)> {
+        let network = files::network(&self.network)?;
+        let rules = Catalogue::rules_of(&network.catalogue).with_context(|| self.network.display().to_string())?;
+        if rules != Rules::NEWEST {
+            show::note(&format!(
+                "This network is founded under version {} of the rules. The newest is version {}.",
+                rules.version,
+                Rules::NEWEST.version
+            ));
+        }
+        Ok((network, read(&self.parties, &self.contents, rules)?))
     }
 }
 
@@ -126,8 +132,8 @@ fn summary(network: &Network, parties: &Parties) -> String {
     format!("network {}, with {servers} and {members}", network.id)
 }
 
-fn read(path: &Path, contents: &Contents, dialect: Dialect) -> Result<Parties> {
-    let catalogue = contents.catalogue(dialect)?;
+fn read(path: &Path, contents: &Contents, rules: &'static Rules) -> Result<Parties> {
+    let catalogue = contents.catalogue(rules)?;
     let mut agreement = Agreement { catalogue, servers: Vec::new(), members: Vec::new(), tls_roots: Vec::new() };
     for (number, line) in (1..).zip(files::text(path)?.lines()) {
         read_line(line, path, &mut agreement).with_context(|| format!("{}, line {number}", path.display()))?;

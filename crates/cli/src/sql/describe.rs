@@ -15,7 +15,7 @@ pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
 
 pub fn indexes(catalogue: &Catalogue) -> io::Result<()> {
     let rows = declared_first(catalogue).flat_map(|table| {
-        table.indexes.iter().map(|index| [table.name.clone(), index.name.clone(), key(table, index)])
+        table.ready_indexes().map(|(_, index)| [table.name.clone(), index.name.clone(), key(table, index)])
     });
     print(["table", "index", "ordered by"], rows)
 }
@@ -36,7 +36,7 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
         [column.name.clone(), kind, if column.nullable { "" } else { "not null" }.into(), default]
     });
     print(["column", "type", "nullable", "default"], rows)?;
-    list("Indexes", table.indexes.iter().map(|index| format!("{} ({})", index.name, key(table, index))))?;
+    list("Indexes", table.ready_indexes().map(|(_, index)| format!("{} ({})", index.name, key(table, index))))?;
     list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue))))
 }
 

@@ -89,7 +89,7 @@ impl History {
 }
 
 pub fn position(catalogue: &Catalogue, table: TableId) -> usize {
-    catalogue.position(TrieId { table, index: 0, era: Era::Live })
+    catalogue.trie_number(TrieId { table, index: 0, era: Era::Live })
 }
 
 fn halves(heights: Range<usize>) -> [Range<usize>; 2] {

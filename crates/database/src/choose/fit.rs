@@ -53,7 +53,7 @@ impl Fit {
     }
 }
 
-/// The index that no count could improve on by much, if there is one. `fits` has one for each of the table's indexes.
+/// The index that no count could improve on by much, if there is one. `fits` has one for each ready index.
 pub fn plain_choice(table: &Table, fits: &[Fit], goal: &Goal) -> Option<u8> {
     if fits.len() == 1 || set_of(table.primary_key.iter().copied()) & !goal.pinned == 0 {
         return Some(0);

@@ -33,8 +33,8 @@ pub fn affordable<'a>(
     let mut all = 0;
     let fits = |&(candidate, transaction): &(&SignedTransaction, &Transaction)| {
         let rows = inserted(state, transaction).chain(replaced(state, transaction)).count() as u64;
-        all += work::least(candidate) + rows * UNITS_PER_ROW;
-        all <= work::BLOCK_MAX
+        all += work::least(state.rules(), candidate) + rows * UNITS_PER_ROW;
+        all <= state.rules().block_work_max
     };
     candidates.take_while(fits).map(|(_, transaction)| transaction).collect()
 }

@@ -153,7 +153,7 @@ mod tests {
         assert_eq!(execute(14, &three, &Allowance { member: 1, used: [(0, 1)].into(), ..Allowance::WHOLE }), (3, 3));
         // Checking a key costs more than the transaction's size shows, so only the last was plainly beyond the allowance.
         let three = [signed(&member, 94, vec![grant]), three[0].clone(), three[1].clone()];
-        let block = execute::work::least(&three[0]) + 1;
+        let block = execute::work::least(troth_model::Rules::NEWEST, &three[0]) + 1;
         assert_eq!(execute(15, &three, &Allowance { block, ..Allowance::WHOLE }), (2, 1));
 
         assert_eq!(execute(20, &[signed(&member, 99, vec![revoke]), empty(&staff, 99)], whole), (1, 0));

@@ -132,7 +132,7 @@ pub fn fits_among_others(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resu
 /// REFERENCES from the other side, for a row that has been taken out.
 pub fn leaves_no_orphan(tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
     let table = tables.table(id)?;
-    for &(child_id, number) in &tables.schema().rules(id).referrers {
+    for &(child_id, number) in &tables.schema().constraints(id).referrers {
         let child = tables.table(child_id)?;
         let rule = &child.rules[number];
         tables.work.charge(1)?;

@@ -22,7 +22,7 @@ pub struct Search<'a> {
     pub price: Price,
 }
 
-/// The position of the trie of `state` that best suits what is sought, and the price of testing for it.
+/// The number of the trie of `state` that best suits what is sought, and the price of testing for it.
 pub fn plan(
     state: &State,
     table: TableId,
@@ -33,14 +33,14 @@ pub fn plan(
     let schema = &state.0.schema;
     let price =
         if let Sought::Conflict(range) = sought { Price::of_range(range) } else { Price::of(sought.condition()) };
-    work.charge(Work::of_choice(&schema.shapes[schema.primary(table)].table, price))?;
+    work.charge(Work::of_choice(&schema.shapes[schema.primary(table)], price))?;
     let index = choose::index_to_search(state, table, era, sought, &mut |shape, step| {
         work.charge(match step {
             Step::ReadNode => Work::of_visit(shape, price),
             Step::OpenComb(comb) => effort::of_opening(comb),
         })
     })?;
-    Ok((schema.position(table, index, era), price))
+    Ok((schema.trie_number(table, index, era), price))
 }
 
 enum Met<'m, 'a> {

@@ -7,17 +7,17 @@
 use super::{Failure, Inadmissible, Signer, price::Price};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use troth_model::{Reason, SignedTransaction, Table};
+use troth_model::{Reason, Rules, SignedTransaction};
 use troth_trie::Shape;
 
-/// A transaction that needs more is rejected.
-pub const TRANSACTION_MAX: u64 = 600_000;
-/// A block may take no more transactions once it has done this much.
-pub const BLOCK_MAX: u64 = 2_000_000;
+/// No version of the rules lets a transaction do more. It is for estimates: execution goes by [`Rules::transaction_work_max`].
+pub const TRANSACTION_MAX: u64 = Rules::NEWEST.transaction_work_max;
+/// No version of the rules lets a block do more. It is for estimates: execution and validity go by [`Rules::block_work_max`].
+pub const BLOCK_MAX: u64 = Rules::NEWEST.block_work_max;
 
 /// What a transaction costs before its statements run: its signature, its receipt, and its bytes on every wire.
-pub fn least(transaction: &SignedTransaction) -> u64 {
-    64 + transaction.bytes().len() as u64 / 4
+pub fn least(rules: &Rules, transaction: &SignedTransaction) -> u64 {
+    rules.work_per_transaction + transaction.bytes().len() as u64 / rules.transaction_bytes_per_work
 }
 
 /// How much work a leader lets into its block. A transaction that starts within it runs to its end.
@@ -36,20 +36,22 @@ impl Allowance {
 
 /// Whether each candidate is admissible, and would start within the allowance if all before it cost their [`least`].
 pub(super) fn may_start(
+    rules: &Rules,
     allowance: &Allowance,
     candidates: &[SignedTransaction],
     signers: &[Result<Signer, Inadmissible>],
 ) -> Vec<bool> {
-    let mut spending = Spending::within(allowance);
+    let mut spending = Spending::within(rules, allowance);
     let starts = |(candidate, signer): (_, &Result<Signer, _>)| {
         let starter = signer.ok().filter(|signer| spending.has_room_for(signer.member));
-        starter.inspect(|signer| spending.add(signer.member, least(candidate), 0)).is_some()
+        starter.inspect(|signer| spending.add(signer.member, least(rules, candidate), 0)).is_some()
     };
     candidates.iter().zip(signers).map(starts).collect()
 }
 
 /// What a block has taken so far.
 pub(super) struct Spending<'a> {
+    rules: &'a Rules,
     allowance: &'a Allowance,
     total: u64,
     pub by_member: BTreeMap<i64, u64>,
@@ -57,8 +59,8 @@ pub(super) struct Spending<'a> {
 }
 
 impl<'a> Spending<'a> {
-    pub fn within(allowance: &'a Allowance) -> Self {
-        Self { allowance, total: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
+    pub fn within(rules: &'a Rules, allowance: &'a Allowance) -> Self {
+        Self { rules, allowance, total: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
     }
 
     pub fn has_room_for(&self, member: i64) -> bool {
@@ -67,7 +69,7 @@ impl<'a> Spending<'a> {
             .into_iter()
             .filter_map(|work| work.get(&member))
             .fold(0u64, |all, work| all.saturating_add(*work));
-        self.total < BLOCK_MAX.min(*block) && spent < *share
+        self.total < self.rules.block_work_max.min(*block) && spent < *share
     }
 
     pub fn add(&mut self, member: i64, least: u64, more: u64) {
@@ -90,7 +92,8 @@ impl Work {
 
     /// Changing one row in one trie. Its neighbours' summaries are redone too, so a wide table costs more.
     pub fn of_change(shape: &Shape, row_bytes: usize) -> u64 {
-        ((shape.table.columns.len() + shape.layout().slots.len()).max(16) + row_bytes / 64) as u64
+        let width = (shape.table.columns.len() + shape.layout().slots.len()) as u64;
+        width.max(shape.rules.work_per_change_min) + row_bytes as u64 / 64
     }
 
     /// Reading one node's summary, and judging a condition by it.
@@ -103,9 +106,10 @@ impl Work {
         bytes as u64 / 32
     }
 
-    /// Comparing a table's indexes with a condition, before any node is read.
-    pub fn of_choice(table: &Table, condition: Price) -> u64 {
-        (4 * table.indexes.len() + table.rules.len() / 16) as u64 + 4 * condition.per_summary()
+    /// Comparing a table's ready indexes with a condition, before any node is read.
+    pub fn of_choice(Shape { table, rules, .. }: &Shape, condition: Price) -> u64 {
+        let indexes = rules.work_per_index_considered * table.ready_indexes().count() as u64;
+        indexes + table.rules.len() as u64 / 16 + 4 * condition.per_summary()
     }
 
     pub fn up_to(most: u64) -> Self {
@@ -134,5 +138,12 @@ impl Work {
             return Err(Failure::Rejected(Reason::TooMuchWork { limit: self.most }));
         }
         Ok(())
+    }
+}
+
+#[test]
+fn no_version_of_the_rules_exceeds_the_estimates() {
+    for rules in Rules::ALL {
+        assert!(rules.transaction_work_max <= TRANSACTION_MAX && rules.block_work_max <= BLOCK_MAX, "{rules:?}");
     }
 }

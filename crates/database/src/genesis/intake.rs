@@ -103,7 +103,8 @@ impl Batch {
         let rows = Vec::from_iter(self.rows.iter().map(|eras| eras.each_ref().map(Packed::slices)));
         // One index at a time, so that memory does not grow with their number.
         let sort = || {
-            schema.shapes.iter().zip(&mut runs.by_trie).try_for_each(|(shape, spill)| {
+            let tries = schema.shapes.iter().zip(&mut runs.by_trie);
+            tries.filter(|(shape, _)| shape.index().is_ready()).try_for_each(|(shape, spill)| {
                 let rows = &rows[usize::from(shape.id.table.0)][shape.id.era as usize];
                 Ok::<_, StateBuilderError>(spill.add_run(&sorter::sort(shape, rows)?, to)?)
             })

@@ -56,7 +56,7 @@ impl<'a> Piece<'a> {
             }
         }
 
-        let key = &state.0.schema.shapes[state.0.schema.position(scan.table, index, Era::Live)].key;
+        let key = &state.0.schema.shapes[state.0.schema.trie_number(scan.table, index, Era::Live)].key;
         let by_index = Order::total(key.columns().map(Sort::ascending), table, scan.versions);
         let by_primary_key = Order::total([], table, scan.versions);
         let roomy = Budget { nodes: utmost.nodes.min(2 * budget.nodes), bytes: utmost.bytes.min(2 * budget.bytes) };
@@ -115,7 +115,7 @@ impl<'a> Piece<'a> {
         let room = Rc::new(Cell::new(opened_bytes_max));
         let (state, table) = (self.state, self.requirement.scan.table);
         let open = |&era| {
-            let position = state.0.schema.position(table, index, era);
+            let position = state.0.schema.trie_number(table, index, era);
             let walk = state.walk(position);
             let top = state.0.roots[position].node();
             Trie { layout: walk.shape().layout(), walk, top, era, position, room: room.clone(), counted: 0.into() }

@@ -144,7 +144,7 @@ fn load(folder: &Path, LoadArgs { rows, ids, schemas, seed }: LoadArgs, interrup
     let catalogue = if schemas.is_empty() {
         openhand::catalogue(Rules::Solvent)
     } else {
-        cluster::catalogue(&schemas, troth_sql::Dialect::default())?
+        cluster::catalogue(troth_model::Rules::NEWEST, &schemas)?
     };
     let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
     show::note(&format!("Loading {} from seed {seed}", show::count(rows, "row")));

@@ -1,7 +1,7 @@
 //! The state root: one hash over the catalogue and the root seal of every trie.
 //!
-//! Tries are the leaves of a complete binary tree, in the catalogue's order, padded with zero hashes. The catalogue
-//! alone fixes a trie's position and the length of its path, so one trie cannot answer for another.
+//! Tries are the leaves of a complete binary tree, in the order of their numbers, padded with zero hashes. The catalogue
+//! alone fixes a trie's number and the length of its path, so one trie cannot answer for another.
 
 use crate::{Domain, Hash, Tree, digest};
 

@@ -1,7 +1,15 @@
 //! The schema of a whole network. The state root commits to it, so no server can say what a trie means.
 
-use crate::{Domain, Hash, Malformed, Table, digest, system, wire};
+use super::trailer::{self, IndexId};
+use crate::{
+    Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, digest, system,
+    wire::{self, Reader},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Starts a catalogue that names its rules. One of version 1 starts with its number of tables instead, which is never 0.
+/// The version comes before the tables, since a program cannot read past tables whose types it does not know.
+const VERSION_MARK: [u8; 4] = [0; 4];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct TableId(pub u16);
@@ -22,9 +30,21 @@ pub struct TrieId {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Catalogue {
+    rules: &'static Rules,
     tables: Vec<Table>,
+    /// Every index, in the order of its tries' numbers.
+    creation_order: Vec<IndexId>,
     bytes: Vec<u8>,
     hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CatalogueError {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// Nothing is wrong with the catalogue. This program is too old for it.
+    #[error(transparent)]
+    UnknownRules(#[from] UnknownRules),
 }
 
 impl Catalogue {
@@ -32,29 +52,84 @@ impl Catalogue {
     /// The most indexes on one table.
     pub const INDEXES_MAX: usize = 32;
 
-    /// `tables` starts with [`system::tables`].
+    /// The first catalogue of a new network. `tables` starts with [`system::tables`].
     pub fn new(tables: Vec<Table>) -> Self {
+        Self::with_rules(Rules::NEWEST, tables)
+    }
+
+    /// The first catalogue of a network that is founded under `rules`.
+    pub fn with_rules(rules: &'static Rules, tables: Vec<Table>) -> Self {
         assert!(tables.starts_with(&system::tables()), "system tables come first");
-        let bytes = wire::encode(&tables);
-        Self { hash: digest(Domain::Catalogue, &bytes), tables, bytes }
+        assert!(tables.iter().flat_map(|table| &table.indexes).all(Index::is_ready), "the first indexes are ready");
+        let creation_order = added_indexes(&[], &tables);
+        Self::assemble(rules, tables, creation_order)
+    }
+
+    /// How many bytes [`Self::with_rules`] would make of `tables`.
+    pub fn encoded_len(rules: &Rules, tables: &[Table]) -> usize {
+        encode(rules, tables, &added_indexes(&[], tables)).len()
     }
 
     /// Adds [`system::quotas`], which needs a row for each member.
     pub fn with_quotas(mut self) -> Self {
+        self.creation_order.push((TableId(self.tables.len() as u16), 0));
         self.tables.push(system::quotas::table());
-        Self::new(self.tables)
+        Self::assemble(self.rules, self.tables, self.creation_order)
+    }
+
+    /// The catalogue after a change of the schema or of the rules. Every trie keeps its number, and the tries of new indexes
+    /// take the next ones.
+    ///
+    /// It fails unless `tables` only appends to this catalogue's tables, columns and indexes. Whether the rows satisfy the
+    /// new catalogue is the caller's concern.
+    pub fn evolve(&self, rules: &'static Rules, tables: Vec<Table>) -> Result<Self, CatalogueError> {
+        if !rules.has_catalogue_trailer || rules.version < self.rules.version {
+            return Err(Malformed("change of the catalogue: it needs newer rules").into());
+        }
+        if tables.len() < self.tables.len() || !tables.iter().zip(&self.tables).all(|(new, old)| new.extends(old)) {
+            return Err(Malformed("change of the catalogue: it does more than append").into());
+        }
+        check_bounds(&tables)?;
+        let creation_order = self.creation_order.iter().copied().chain(added_indexes(&self.tables, &tables));
+        // Decoding it applies every check that clients will.
+        Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order)))
     }
 
     /// For bytes that are trusted. A catalogue from a server goes through `troth_verify::catalogue`.
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let tables: Vec<Table> = wire::decode(bytes, Self::BYTES_MAX, "catalogue")?;
-        if !tables.iter().all(Table::is_within_bounds) {
-            return Err(Malformed("catalogue"));
+    pub fn decode(bytes: &[u8]) -> Result<Self, CatalogueError> {
+        let (rules, mut reader) = read_rules(bytes)?;
+        if bytes.len() > Self::BYTES_MAX {
+            return Err(Malformed("message: it is too long").into());
         }
+        let mut tables: Vec<Table> = reader.get("catalogue")?;
+        check_bounds(&tables)?;
         if !tables.iter().all(|table| table.has_only_enforceable_rules(&tables)) {
-            return Err(Malformed("catalogue: it has a constraint that validators cannot enforce"));
+            return Err(Malformed("catalogue: it has a constraint that validators cannot enforce").into());
         }
-        Ok(Self { tables, bytes: bytes.to_vec(), hash: digest(Domain::Catalogue, bytes) })
+        let mut creation_order = added_indexes(&[], &tables);
+        if rules.has_catalogue_trailer {
+            trailer::read(&mut reader, &mut tables, &mut creation_order)?;
+        }
+        reader.finish()?;
+        Ok(Self::from_parts(rules, tables, creation_order, bytes.to_vec()))
+    }
+
+    /// The rules that an encoded catalogue names. The rest of it is not read.
+    pub fn rules_of(bytes: &[u8]) -> Result<&'static Rules, CatalogueError> {
+        read_rules(bytes).map(|(rules, _)| rules)
+    }
+
+    fn assemble(rules: &'static Rules, tables: Vec<Table>, creation_order: Vec<IndexId>) -> Self {
+        let bytes = encode(rules, &tables, &creation_order);
+        Self::from_parts(rules, tables, creation_order, bytes)
+    }
+
+    fn from_parts(rules: &'static Rules, tables: Vec<Table>, creation_order: Vec<IndexId>, bytes: Vec<u8>) -> Self {
+        Self { rules, tables, creation_order, hash: digest(Domain::Catalogue, &bytes), bytes }
+    }
+
+    pub fn rules(&self) -> &'static Rules {
+        self.rules
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -82,24 +157,54 @@ impl Catalogue {
         (0..).map(TableId).zip(&self.tables).find(|(_, table)| table.name == name)
     }
 
-    /// Every trie, in the order in which the state root commits to them.
+    /// Every trie, whatever the state of its index, in the order of their numbers.
     pub fn tries(&self) -> impl Iterator<Item = TrieId> {
-        (0..).map(TableId).zip(&self.tables).flat_map(|(table, Table { indexes, .. })| {
-            (0..indexes.len() as u8)
-                .flat_map(move |index| [Era::Live, Era::History].map(|era| TrieId { table, index, era }))
-        })
+        let both = |&(table, index): &IndexId| [Era::Live, Era::History].map(|era| TrieId { table, index, era });
+        self.creation_order.iter().flat_map(both)
     }
 
     pub fn trie_count(&self) -> usize {
-        count_tries(&self.tables)
+        2 * self.creation_order.len()
     }
 
-    /// Where `trie` stands among [`Self::tries`].
-    pub fn position(&self, trie: TrieId) -> usize {
-        count_tries(&self.tables[..trie.table.0.into()]) + 2 * usize::from(trie.index) + trie.era as usize
+    /// The permanent number by which the state root and the store know `trie`. Its table and its index must exist.
+    pub fn trie_number(&self, trie: TrieId) -> usize {
+        let place = self.creation_order.iter().position(|&index| index == (trie.table, trie.index));
+        2 * place.expect("the index exists") + trie.era as usize
     }
 }
 
-fn count_tries(tables: &[Table]) -> usize {
-    tables.iter().map(|table| 2 * table.indexes.len()).sum()
+fn encode(rules: &Rules, tables: &[Table], creation_order: &[IndexId]) -> Vec<u8> {
+    if rules.has_catalogue_trailer {
+        wire::encode(&(VERSION_MARK, rules.version, tables, trailer::entries(tables, creation_order)))
+    } else {
+        wire::encode(&tables)
+    }
+}
+
+/// Returns the rules of an encoded catalogue, and its bytes from the tables on.
+fn read_rules(bytes: &[u8]) -> Result<(&'static Rules, Reader<'_>), CatalogueError> {
+    let Some(rest) = bytes.strip_prefix(&VERSION_MARK) else { return Ok((Rules::V1, Reader(bytes))) };
+    let mut reader = Reader(rest);
+    let version = reader.get("catalogue")?;
+    if version <= Rules::V1.version {
+        return Err(Malformed("catalogue").into());
+    }
+    Ok((Rules::of_version(version)?, reader))
+}
+
+fn check_bounds(tables: &[Table]) -> Result<(), Malformed> {
+    let is_bounded = tables.len() < usize::from(u16::MAX) && tables.iter().all(Table::is_within_bounds);
+    if is_bounded { Ok(()) } else { Err(Malformed("catalogue")) }
+}
+
+/// The indexes that the `new` tables have beyond the `old` ones, table by table.
+fn added_indexes(old: &[Table], new: &[Table]) -> Vec<IndexId> {
+    let mut added = Vec::new();
+    for (n, table) in new.iter().enumerate() {
+        for index in old.get(n).map_or(0, |old| old.indexes.len())..table.indexes.len() {
+            added.push((TableId(n as u16), index as u8));
+        }
+    }
+    added
 }

@@ -46,6 +46,8 @@ pub mod keys {
 /// One row for each member: what it may make every server keep, and what it has used of that.
 pub mod quotas {
     use crate::{Column, ColumnId, Table, Type};
+    /// Servers find the table by this name alone, since its number and its definition may differ between networks.
+    pub const NAME: &str = "troth_quotas";
     pub const MEMBER: ColumnId = ColumnId(2);
     pub const QUOTA_BYTES: ColumnId = ColumnId(3);
 

@@ -49,6 +49,20 @@ pub struct Index {
     key: Vec<u8>,
     live: Layout,
     history: Layout,
+    /// It is encoded in the catalogue's trailer, and not with the table.
+    #[borsh(skip)]
+    pub state: IndexState,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum IndexState {
+    /// It holds every row. Only such an index may be searched, or prove anything.
+    #[default]
+    Ready,
+    /// It does not hold every row yet.
+    Building,
+    /// Its tries are empty for good. It keeps its place, so that no other index's numbers change.
+    Dropped,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,7 +133,13 @@ impl Table {
             Layout { slots: columns.into_iter().map(|column| self.slot(column)).collect() }
         };
         let (live, history) = (layout(Era::Live), layout(Era::History));
-        self.indexes.push(Index { name: name.into(), key: wire::encode(&key), live, history });
+        self.indexes.push(Index {
+            name: name.into(),
+            key: wire::encode(&key),
+            live,
+            history,
+            state: IndexState::Ready,
+        });
     }
 
     fn slot(&self, id: ColumnId) -> Slot {
@@ -152,6 +172,24 @@ impl Table {
             && self.indexes.iter().all(|index| is_sound(&index.live) && is_sound(&index.history))
     }
 
+    /// Whether the tries that were made for the `old` table mean the same under this one.
+    pub(crate) fn extends(&self, old: &Self) -> bool {
+        let is_same_column = |(new, old): (&Column, &Column)| {
+            new.name == old.name && new.kind == old.kind && new.nullable == old.nullable
+        };
+        self.name == old.name
+            && self.primary_key == old.primary_key
+            && self.columns.len() >= old.columns.len()
+            && self.columns.iter().zip(&old.columns).all(is_same_column)
+            && self.indexes.len() >= old.indexes.len()
+            && self.indexes.iter().zip(&old.indexes).all(|(new, old)| new.succeeds(old))
+    }
+
+    /// The indexes that may be searched, each with its place among all of the table's. The primary index is the first.
+    pub fn ready_indexes(&self) -> impl Iterator<Item = (u8, &Index)> {
+        (0..).zip(&self.indexes).filter(|(_, index)| index.is_ready())
+    }
+
     pub fn column(&self, name: &str) -> Option<ColumnId> {
         self.columns.iter().position(|column| column.name == name).map(|n| ColumnId(n as u8))
     }
@@ -163,6 +201,17 @@ impl Table {
 }
 
 impl Index {
+    pub fn is_ready(&self) -> bool {
+        self.state == IndexState::Ready
+    }
+
+    /// Whether this is the `old` index, in the same state or a later one.
+    fn succeeds(&self, old: &Self) -> bool {
+        let may_follow =
+            self.state == old.state || old.state == IndexState::Building || self.state == IndexState::Dropped;
+        may_follow && *self == Self { state: self.state, ..old.clone() }
+    }
+
     /// The declared parts of the key. `None` if this build does not understand them.
     pub fn parts(&self, table: &Table) -> Option<Vec<KeyPart>> {
         let parts: Vec<KeyPart> = wire::decode(&self.key, self.key.len(), "index key").ok()?;

@@ -1,6 +1,7 @@
 use super::*;
 use crate::fixtures::transaction;
-use troth_model::{Condition, Hash, SecretKey, Statement, TableId, Transaction};
+use troth_database::work;
+use troth_model::{Condition, Hash, Rules, SecretKey, Statement, TableId, Transaction};
 
 /// It is well signed, but nests deeper than any server will decode.
 pub fn malformed() -> SignedTransaction {
@@ -33,7 +34,14 @@ fn offer(mempool: &Mempool, signer: Signer, expiries: impl IntoIterator<Item = u
 fn proposed(mempool: &Mempool, bytes: usize, allowance: &Allowance, except: &[u64]) -> Vec<u64> {
     let except = except.iter().map(|&expiry| transaction(expiry).id()).collect();
     mempool
-        .candidates(bytes, |_| usize::MAX, &BTreeMap::new(), allowance, &except, |_, one| work::least(one))
+        .candidates(
+            bytes,
+            |_| usize::MAX,
+            &BTreeMap::new(),
+            allowance,
+            &except,
+            |_, one| work::least(Rules::NEWEST, one),
+        )
         .iter()
         .map(|transaction| transaction.id().expiry.0)
         .collect()
@@ -51,7 +59,7 @@ fn members_take_turns_and_each_keeps_its_order_of_arrival() {
 
 #[test]
 fn a_member_that_has_had_much_work_done_goes_last_and_only_as_far_as_its_share() {
-    let (mempool, one) = (Mempool::new(bytes(100), usize::MAX), work::least(&transaction(0)));
+    let (mempool, one) = (Mempool::new(bytes(100), usize::MAX), work::least(Rules::NEWEST, &transaction(0)));
     offer(&mempool, member(2), [21, 22, 23]);
     offer(&mempool, member(1), [11, 12]);
     let allowance = Allowance { member: 10 * one, used: [(2, 8 * one)].into(), ..Allowance::WHOLE };

@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 use troth_database::{Allowance, work};
-use troth_model::SignedTransaction;
+use troth_model::{Rules, SignedTransaction};
 
 use crate::block::{ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX};
 
@@ -84,10 +84,10 @@ impl BlockShares {
     }
 
     /// What a transaction will probably cost. One that is proposed and then does not fit takes room in the log for nothing.
-    pub fn estimate(&self, member: i64, transaction: &SignedTransaction) -> u64 {
-        let least = work::least(transaction);
+    pub fn estimate(&self, rules: &Rules, member: i64, transaction: &SignedTransaction) -> u64 {
+        let least = work::least(rules, transaction);
         let likely = least as f64 * self.cost_ratios.get(&member).copied().unwrap_or(1.0);
-        (likely as u64).clamp(least, least + work::TRANSACTION_MAX)
+        (likely as u64).clamp(least, least + rules.transaction_work_max)
     }
 
     /// `restrict` may lower it. It travels in the block, so it names only the members that have done the most.

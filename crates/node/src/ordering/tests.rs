@@ -33,6 +33,7 @@ impl Fixture {
         let mempool = Mempool::new(1 << 26, usize::MAX);
         let certified = Watermark::default();
         let (orderer, _) = Orderer::new(
+            Rules::NEWEST,
             0,
             &Limits::default(),
             mempool.clone(),
@@ -69,7 +70,14 @@ impl Fixture {
     fn flaw(&self, body: &[SignedTransaction], alter: fn(&mut Head)) -> Option<Flaw> {
         let mut head = Head { height: Height(1), time: Timestamp(1), ..Head::first(&founding()) };
         alter(&mut head);
-        validity::check(block(head, body).inner(), self.branch[0].inner(), &self.mempool, &mut rand::rng()).err()
+        validity::check(
+            Rules::NEWEST,
+            block(head, body).inner(),
+            self.branch[0].inner(),
+            &self.mempool,
+            &mut rand::rng(),
+        )
+        .err()
     }
 }
 
@@ -92,7 +100,7 @@ fn a_block_with_any_flaw_gets_no_vote() {
     assert_eq!(voter.flaw(&[malformed()], |_| {}), Some(Flaw::Signature));
     assert_eq!(voter.flaw(&[], |head| head.time = Timestamp(0)), Some(Flaw::Time));
     assert_eq!(voter.flaw(&[], |head| head.last_filled[1] = Height(1)), Some(Flaw::LastFilled));
-    let most = (work::BLOCK_MAX / work::least(&good)) as usize;
+    let most = (work::BLOCK_MAX / work::least(Rules::NEWEST, &good)) as usize;
     assert_eq!(voter.flaw(&vec![good.clone(); most + 1], |_| {}), Some(Flaw::TooMuchWork));
     assert_eq!(voter.flaw(&vec![good; most], |_| {}), None);
 }
@@ -166,7 +174,7 @@ fn a_leader_whose_log_is_far_behind_proposes_no_transactions() {
 fn a_members_transactions_are_proposed_at_what_its_last_ones_cost() {
     let mut leader = Fixture::new();
     let all = Vec::from_iter((SOON..SOON + 5).map(large));
-    let least = work::least(&all[0]);
+    let least = work::least(Rules::NEWEST, &all[0]);
     leader.orderer.0.shares.lock().observe(&[(0, 4)].into(), &[(0, 1)].into());
     assert_eq!(leader.lead(&all).len() as u64, (2 * Limits::default().member_work).div_ceil(4 * least));
 }
@@ -214,8 +222,15 @@ fn a_suspended_leader_proposes_and_is_allowed_only_empty_blocks() {
 #[test]
 fn a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once() {
     let mempool = Mempool::new(1 << 26, usize::MAX);
-    let (mut orderer, mut queue) =
-        Orderer::new(0, &Limits::default(), mempool, Watermark::default(), BackPressure::new(0, 4, 1), Height(0));
+    let (mut orderer, mut queue) = Orderer::new(
+        Rules::NEWEST,
+        0,
+        &Limits::default(),
+        mempool,
+        Watermark::default(),
+        BackPressure::new(0, 4, 1),
+        Height(0),
+    );
     let body = [0, 1, 2, 3].map(|n| large(SOON + n));
     // The second burst finds the room that the first has given back.
     for burst in [1..65, 65..129] {
@@ -283,7 +298,7 @@ fn the_executor_knows_when_the_log_waits_for_a_save() {
             crate::execution::checkpointer(database, std::time::Duration::ZERO, Limits::default());
         let (mempool, back_pressure) = (Mempool::new(1 << 26, usize::MAX), BackPressure::new(0, 4, 1));
         let (orderer, mut queue) =
-            Orderer::new(0, &Limits::default(), mempool, Watermark::default(), back_pressure, Height(0));
+            Orderer::new(Rules::NEWEST, 0, &Limits::default(), mempool, Watermark::default(), back_pressure, Height(0));
         let (mut log, acknowledging) = crate::consensus::Deliveries::new(orderer);
         let mut acknowledging = Box::pin(acknowledging);
         deterministic::Runner::default().start(async |clock| {

@@ -5,7 +5,7 @@
 
 use rand::CryptoRng;
 use troth_database::work;
-use troth_model::SignedTransaction;
+use troth_model::{Rules, SignedTransaction};
 
 use crate::{block::Block, mempool::Mempool, signatures};
 
@@ -21,17 +21,33 @@ pub enum Flaw {
     Signature,
 }
 
-pub fn check(block: &Block, parent: &Block, mempool: &Mempool, random: &mut impl CryptoRng) -> Result<(), Flaw> {
+pub fn check(
+    rules: &Rules,
+    block: &Block,
+    parent: &Block,
+    mempool: &Mempool,
+    random: &mut impl CryptoRng,
+) -> Result<(), Flaw> {
     if block.head().time <= parent.head().time {
         return Err(Flaw::Time);
     }
     if block.head().last_filled != parent.last_filled_for_child() {
         return Err(Flaw::LastFilled);
     }
-    if block.transactions().iter().map(work::least).sum::<u64>() > work::BLOCK_MAX {
+    if count_affordable(rules, block.transactions()) < block.transactions().len() {
         return Err(Flaw::TooMuchWork);
     }
     if are_signed(block.transactions(), mempool, random) { Ok(()) } else { Err(Flaw::Signature) }
+}
+
+/// How many of the first `transactions` a valid block can hold, by what they cost before any of them has run.
+pub fn count_affordable(rules: &Rules, transactions: &[SignedTransaction]) -> usize {
+    let mut total = 0;
+    let fits = |transaction: &&SignedTransaction| {
+        total += work::least(rules, transaction);
+        total <= rules.block_work_max
+    };
+    transactions.iter().take_while(fits).count()
 }
 
 /// Checks each signature at most once, whether it comes first by gossip or in a block.

@@ -195,6 +195,7 @@ impl Victim {
         let stock = Stock { mempool: self.mempool.clone(), unchecked: Unchecked::default() };
         let mut assembly = Assembly::new(self.chain.clone(), stock);
         let (orderer, _) = Orderer::new(
+            troth_model::Rules::NEWEST,
             0,
             &Limits::default(),
             self.mempool.clone(),

@@ -18,7 +18,7 @@ pub struct Insider<'a> {
     pub test_chain: &'a TestChain,
     /// For each table, every version of every row.
     rows: Vec<Vec<Vec<Value>>>,
-    /// In the catalogue's order, with nothing sealed.
+    /// Indexed by trie number, with nothing sealed.
     tries: Vec<Pruned<'a>>,
     /// A reply with no pieces yet.
     blank: Forgery<'a>,
@@ -37,9 +37,10 @@ impl<'a> Insider<'a> {
         let mut tries = Vec::new();
         for id in catalogue.tries() {
             let mut trie = Pruned::blank(catalogue, id).expect("the catalogue lists it");
-            let key = trie.table.indexes[usize::from(id.index)].key(trie.table);
-            let key = key.expect("the database has read it");
-            let rows = rows[usize::from(id.table.0)].iter().map(|values| row::cells(values));
+            let index = &trie.table.indexes[usize::from(id.index)];
+            let key = index.key(trie.table).expect("the database has read it");
+            let rows =
+                rows[usize::from(id.table.0)].iter().filter(|_| index.is_ready()).map(|values| row::cells(values));
             let rows = rows.filter(|row| (row::cell(row, ColumnId::UNTIL) == Cell::Null) == (id.era == Era::Live));
             let entered = if id.era == Era::Live { ColumnId::SINCE } else { ColumnId::UNTIL };
             let version = |row: &[Cell]| row::cell(row, entered).int().expect("every row has a version");
@@ -161,7 +162,7 @@ impl<'a> Insider<'a> {
         requirement.end = head.end.clone();
         let trie = |&era| {
             let id = troth_model::TrieId { table: requirement.scan.table, index: head.index, era };
-            let (mut trie, mut at) = (self.tries[self.test_chain.catalogue().position(id)].clone(), 0);
+            let (mut trie, mut at) = (self.tries[self.test_chain.catalogue().trie_number(id)].clone(), 0);
             while at < trie.nodes.len() && trie.nodes[at] != Node::Empty {
                 let (seal, mut summary) = (trie.seal_of(at), Summary::default());
                 trie.layout.read(&mut Reader(seal::summary(&seal)), &mut summary).expect("a true seal decodes");

@@ -2,7 +2,7 @@
 //! the edges of months and bands, text too long for a summary, old versions and an empty table.
 
 use crate::TestChain;
-use troth_model::{Ending, Query};
+use troth_model::{Catalogue, Ending, IndexState, Query, Rules};
 use troth_verify::{Answer, AnswerBudget};
 
 const SCHEMA: &str = "
@@ -70,7 +70,36 @@ pub const QUESTIONS: [&str; 33] = [
 
 /// At height 6. The same every time, to the last bit.
 pub fn database() -> TestChain {
-    let mut test_chain = TestChain::new(SCHEMA);
+    database_with(catalogue(Rules::NEWEST))
+}
+
+pub fn catalogue(rules: &'static Rules) -> Catalogue {
+    parse(rules, SCHEMA)
+}
+
+/// A question about `entries`, whose indexes in [`evolved_catalogue`] include these two.
+pub const ALL_ENTRIES: &str = "SELECT * FROM entries";
+pub const BUILDING_INDEX: u8 = 3;
+pub const DROPPED_INDEX: u8 = 4;
+
+/// The catalogue after a ready index, an unfinished one and a dropped one were appended to tables that are not the last.
+pub fn evolved_catalogue() -> Catalogue {
+    let added = "CREATE INDEX ON funds (logo); CREATE INDEX ON entries (amount); CREATE INDEX ON entries (at)";
+    let mut tables = parse(Rules::NEWEST, &[SCHEMA, added].concat()).tables().to_vec();
+    let entries = tables.iter_mut().find(|table| table.name == "entries").expect("the schema declares it");
+    entries.indexes[usize::from(BUILDING_INDEX)].state = IndexState::Building;
+    entries.indexes[usize::from(DROPPED_INDEX)].state = IndexState::Dropped;
+    catalogue(Rules::V1).evolve(Rules::NEWEST, tables).expect("it only appends")
+}
+
+fn parse(rules: &'static Rules, text: &str) -> Catalogue {
+    let mut schema = troth_sql::Schema::with_rules(rules);
+    schema.read(text).expect("the schema is valid");
+    schema.finish()
+}
+
+pub fn database_with(catalogue: Catalogue) -> TestChain {
+    let mut test_chain = TestChain::with_catalogue(catalogue);
     WRITES.iter().for_each(|sql| assert_eq!(test_chain.write(0, &spelt_out(sql)), Ending::Committed));
     test_chain
 }

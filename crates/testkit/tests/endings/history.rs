@@ -1,11 +1,12 @@
 //! A history in which some transaction ends for each reason. Its schema has every kind of type, index and rule, so its
 //! root pins their encodings too.
 
+use std::{env, sync::Arc};
 use troth_client::TransactionBody;
 use troth_database::Quota;
 use troth_model::{
-    ColumnId, Condition, Consent, Expression, Height, PublicKey, Range, Reads, Reason, Receipt, SecretKey, Statement,
-    TableId, Value, system,
+    ColumnId, Condition, Consent, Expression, Height, PublicKey, Range, Reads, Reason, Receipt, Rules, SecretKey,
+    Statement, TableId, Value, system,
 };
 use troth_testkit::TestChain;
 
@@ -32,7 +33,16 @@ pub struct History {
 impl History {
     pub fn new() -> Self {
         let quota = |member| Quota { bytes: if member == 0 { 1 } else { 1 << 30 }, bytes_per_day: 1000 };
-        let mut history = Self { test_chain: TestChain::with_quotas(SCHEMA, quota), receipts: Vec::new() };
+        // The pinned root is that of the released rules.
+        let mut schema = troth_sql::Schema::with_rules(Rules::V1);
+        schema.read(SCHEMA).unwrap();
+        let store = Arc::new(troth_trie::MemoryStore::default());
+        let test_chain =
+            TestChain::found(schema.finish().with_quotas(), store, &env::temp_dir(), 64 << 20, |genesis| {
+                genesis.add_quotas(quota)
+            })
+            .unwrap();
+        let mut history = Self { test_chain, receipts: Vec::new() };
         history.break_constraints();
         history.pass_limits();
         history.write_by_hand();

@@ -116,7 +116,7 @@ fn no_catalogue_can_make_small_rows_costly() {
     };
     let slot = |column| Slot { column: ColumnId(column), nullable: true, bytes_kept: None, summed: false };
 
-    let unsound = Err(Malformed("catalogue"));
+    let unsound = Err(Malformed("catalogue").into());
     assert_eq!(with_columns(128), Ok(()));
     assert_eq!(with_columns(129), unsound);
     for edit in [|table: &mut Table| table.indexes.clear(), |table: &mut Table| table.primary_key.push(ColumnId(7))] {

@@ -8,6 +8,7 @@ mod named;
 mod narrow;
 mod plain;
 mod timely;
+mod unready;
 
 use std::{iter::repeat_n, sync::LazyLock};
 use troth_model::{Cell, ColumnId, Query};

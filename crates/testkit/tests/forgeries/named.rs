@@ -412,3 +412,24 @@ fn no_20_keys_ground_to_deepen_a_path() {
         troth_model::Ending::Committed
     );
 }
+
+#[test]
+fn only_the_founding_or_a_certified_header_can_tell_a_client_to_update() {
+    let future = wire::encode(&(0u32, 900u16, "tables in a form that is not known yet"));
+    let hash = troth_model::digest(troth_model::Domain::Catalogue, &future);
+    let unknown = Rejection::UnknownRules(troth_model::UnknownRules(900));
+    assert!(!troth_client::Fault::from(unknown.clone()).is_lie());
+
+    let damaged = Network { catalogue: future.clone(), ..TEST_CHAIN.network.clone() };
+    assert!(matches!(Verifier::new(&damaged), Err(Rejection::BadNetwork(_))));
+    let founding = Founding { catalogue: hash, ..damaged.founding.clone() };
+    assert_eq!(Verifier::new(&Network { id: founding.id(), founding, ..damaged }).err(), Some(unknown.clone()));
+
+    let tries = TEST_CHAIN.state().tries();
+    let (query, mut reply) = asked(AUDIT);
+    reply.catalogue = [&tries.0[..], &future].concat();
+    assert_eq!(refusal(&query, &reply), Rejection::WrongCatalogue);
+    reply.header.state = troth_model::state::root(hash, tries);
+    reply.certificate = TEST_CHAIN.certificate(&reply.header, "_HEADER", &TestChain::QUORUM);
+    assert_eq!(refusal(&query, &reply), unknown);
+}

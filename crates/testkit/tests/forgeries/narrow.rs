@@ -115,7 +115,7 @@ fn vouched(test_chain: &TestChain, sql: &str, nodes: Vec<Node>) -> Result<Vec<Ve
     let (query, catalogue) = (specimen::query(test_chain, sql), test_chain.catalogue());
     let mut forgery = Forgery::read(&query, catalogue, &test_chain.reply(&query).unwrap()).unwrap();
     forgery.trie().nodes = nodes;
-    let position = catalogue.position(TrieId { table: ONLY_TABLE, index: 0, era: Era::Live });
+    let position = catalogue.trie_number(TrieId { table: ONLY_TABLE, index: 0, era: Era::Live });
     let tries = state::climb(state::trie_hash(&forgery.trie().seal_of(0)), position, &forgery.trie().path);
     (forgery.header.height, forgery.header.state) = (Height(WRAP + 1), state::root(catalogue.hash(), tries));
     forgery.certificate = test_chain.certificate(&forgery.header, "_HEADER", &TestChain::QUORUM);

@@ -51,7 +51,7 @@ impl Recovery {
         self.storage.clone()
     }
 
-    /// What was given to [`Journal::create`].
+    /// What was given to [`Journal::create`], or the last replacement that was saved.
     pub fn metadata(&self) -> Result<Vec<u8>, StoreError> {
         self.storage.file.read(self.superblock.metadata)
     }
@@ -90,6 +90,7 @@ impl Recovery {
         *lock(&storage.recovered) = Some(recovered);
         let journal = Journal {
             metadata: storage.file.adopt(superblock.metadata),
+            next_metadata: None,
             rest_of_note: superblock.rest_of_note.map(|rest| storage.file.adopt(rest)),
             storage,
             log,

@@ -23,7 +23,7 @@ pub fn shapes() -> Vec<Shape> {
         table.add_column(Column::required("padding", Type::Bytes));
         table.set_primary_key(&[ID], &[AMOUNT]);
         let key = Key::new(&table, Vec::new());
-        Shape { id: TrieId { table: TableId(number), index: 0, era }, table, key }
+        Shape { id: TrieId { table: TableId(number), index: 0, era }, table, key, rules: troth_model::Rules::NEWEST }
     };
     vec![shape(3, Type::Integer, Era::Live), shape(3, Type::Integer, Era::History), shape(4, Type::Bytes, Era::Live)]
 }

@@ -4,7 +4,7 @@ use crate::harness::{Output, Site, payment};
 use rcgen::{CertificateParams, CertifiedKey, DnType, KeyPair};
 use serde_json::json;
 use std::fs;
-use troth_model::{Network, PublicKey, SecretKey, Timestamp};
+use troth_model::{Catalogue, Domain, Network, PublicKey, Rules, SecretKey, Timestamp, digest};
 
 const AGREED: &str = "--parties parties.txt --load funds=funds.csv";
 const FOUNDER: u8 = 99;
@@ -204,7 +204,54 @@ fn negated(point: [u8; 32]) -> [u8; 32] {
     [low, !high - u128::from(borrow)].map(u128::to_le_bytes).concat().try_into().unwrap()
 }
 
-/// Quotes leave no trace in a catalogue, so this network is the one that version 0.1.0 founded from the file without them.
+/// The text of a sound `network.json` that differs from `network` in its catalogue, and so in its id.
+fn founded_on(mut network: Network, catalogue: &[u8]) -> String {
+    network.catalogue = catalogue.to_vec();
+    network.founding.catalogue = digest(Domain::Catalogue, catalogue);
+    network.id = network.founding.id();
+    serde_json::to_string(&network).unwrap()
+}
+
+/// Troth 0.1.0 made each `network.json` in that folder with `cluster init`, from the files beside it.
+#[test]
+fn a_founding_by_the_first_release_is_still_the_agreed_one() {
+    let released = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/troth/parties/rules-1");
+    for (network, schema) in [("default.json", ""), ("declared.json", " --schema schema.sql")] {
+        let site = agree("");
+        fs::create_dir(site.path("net")).unwrap();
+        for (from, to) in [(network, "net/network.json"), ("parties.txt", "parties.txt"), ("schema.sql", "schema.sql")]
+        {
+            fs::copy(released.join(from), site.path(to)).unwrap();
+        }
+        let first_line = format!("checked network {},", site.network().id);
+        for command in [check(1, "net"), join(0, "net")] {
+            assert!(succeed(&site, &(command + schema)).starts_with(&first_line));
+        }
+    }
+}
+
+#[test]
+fn every_command_asks_for_an_update_if_the_rules_are_too_new() {
+    let site = agree("");
+    succeed(&site, &format!("cluster init net {AGREED}"));
+    succeed(&site, &join(0, "net"));
+    let mut catalogue = site.network().catalogue;
+    assert_eq!(Catalogue::rules_of(&catalogue), Ok(Rules::NEWEST));
+    catalogue[4] = 200;
+    let network = founded_on(site.network(), &catalogue);
+    for file in ["net/network.json", "net/server-0/network.json"] {
+        site.write(file, &network);
+    }
+    let mirror = format!("mirror mirror --network net/network.json --listen 127.0.0.1:{}", site.ports.first());
+    let sql = "sql --network net/network.json --home home";
+    for command in [&check(1, "net"), &join(1, "net"), "serve net/server-0", &mirror, sql] {
+        let output = run(&site, command);
+        output.expect_complaint(&["version 200 of the rules", "update Troth"]);
+        assert!(!output.stderr.contains("damaged"), "{command}: {}", output.stderr);
+    }
+}
+
+/// Quotes leave no trace in a catalogue, so under rules 1 this network is the one that version 0.1.0 founded from the file without them.
 #[test]
 fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_and_queried() {
     let mut site = agree("");
@@ -214,6 +261,9 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
     site.write("bare.sql", quoted.replace('"', ""));
     run(&site, &format!("cluster init net {AGREED} --schema bare.sql")).expect_complaint(&["write \"begin\""]);
     succeed(&site, &format!("cluster init net {AGREED} --schema quoted.sql"));
+    run(&site, &(check(1, "net") + " --schema bare.sql")).expect_complaint(&["write \"begin\""]);
+    let tables = Catalogue::decode(&site.network().catalogue).unwrap().tables().to_vec();
+    site.write("net/network.json", founded_on(site.network(), Catalogue::with_rules(Rules::V1, tables).bytes()));
 
     succeed(&site, &(check(1, "net") + " --schema bare.sql"));
     for n in 0..4 {

@@ -86,7 +86,7 @@ impl<'a> Objects<'a> {
     }
 
     fn add_indexes(&mut self, owner @ (_, table): (i64, &'a Table)) {
-        for (n, index) in table.indexes.iter().enumerate() {
+        for (n, index) in table.ready_indexes() {
             let key = if n == 0 { names(table, &table.primary_key) } else { troth_sql::index_key_text(index, table) };
             let part = |text: &str| {
                 let column = table.column(&text.trim_matches('"').replace("\"\"", "\""));

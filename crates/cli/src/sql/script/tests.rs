@@ -20,7 +20,8 @@ DELETE FROM entries;
 ROLLBACK;
 ";
 
-static CATALOGUE: LazyLock<Catalogue> = LazyLock::new(|| crate::cluster::catalogue(&[], Default::default()).unwrap());
+static CATALOGUE: LazyLock<Catalogue> =
+    LazyLock::new(|| crate::cluster::catalogue(troth_model::Rules::NEWEST, &[]).unwrap());
 
 #[derive(Debug, Default, PartialEq)]
 struct Run {

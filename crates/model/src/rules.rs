@@ -1,0 +1,75 @@
+//! The versions of the rules by which a network runs, and everything that differs between them.
+//!
+//! A server that starts executes its last blocks again, and must reach the headers that were signed. So nothing that can
+//! alter a header, a block's validity or the catalogue of a schema file may change under a released version. That includes
+//! every price in work units, the choice of an index in execution, and the shape of a trie.
+//!
+//! To change such a thing, add a field to [`Rules`], give [`Rules::V1`] the behaviour that was released, and add a line to
+//! the open version. Code reads those fields, and never compares version numbers.
+
+/// One version of the rules. The catalogue names the version that its network runs.
+#[derive(Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Rules {
+    pub version: u16,
+    /// Whether the catalogue records its rules, and the trie numbers and the state of each index.
+    pub has_catalogue_trailer: bool,
+    /// Whether a schema file must quote names such as `begin` and `commit`.
+    pub reserves_transaction_words: bool,
+    /// Whether the replaced versions of a member's row in `troth_quotas` are kept, and count against its quota.
+    pub keeps_quota_history: bool,
+    /// A transaction that needs more work units is rejected.
+    pub transaction_work_max: u64,
+    /// A block takes no more transactions once it has done this much work.
+    pub block_work_max: u64,
+    /// What every transaction pays for its signature and its receipt.
+    pub work_per_transaction: u64,
+    /// A transaction also pays one unit for this many of its bytes.
+    pub transaction_bytes_per_work: u64,
+    /// The least that changing one row in one trie costs.
+    pub work_per_change_min: u64,
+    /// What the planner charges for each index that it compares with a condition.
+    pub work_per_index_considered: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the network runs version {0} of the rules, and this version of Troth knows only those up to {newest}; update Troth",
+    newest = Rules::NEWEST.version
+)]
+pub struct UnknownRules(pub u16);
+
+impl Rules {
+    /// Released with Troth 0.1.0. Never change what it does.
+    pub const V1: &Self = &Self {
+        version: 1,
+        has_catalogue_trailer: false,
+        reserves_transaction_words: false,
+        keeps_quota_history: true,
+        transaction_work_max: 600_000,
+        block_work_max: 2_000_000,
+        work_per_transaction: 64,
+        transaction_bytes_per_work: 4,
+        work_per_change_min: 16,
+        work_per_index_considered: 4,
+    };
+
+    /// The open version. It has not been released, so it may still change.
+    #[rustfmt::skip]
+    pub const V2: &Self = &Self {
+        version: 2,
+        has_catalogue_trailer: true,
+        reserves_transaction_words: true,
+        ..*Self::V1
+    };
+
+    /// Every version that this build can run, oldest first.
+    pub const ALL: &[&Self] = &[Self::V1, Self::V2];
+
+    /// New networks are founded under these.
+    pub const NEWEST: &Self = Self::ALL[Self::ALL.len() - 1];
+
+    pub fn of_version(version: u16) -> Result<&'static Self, UnknownRules> {
+        Self::ALL.iter().copied().find(|rules| rules.version == version).ok_or(UnknownRules(version))
+    }
+}
