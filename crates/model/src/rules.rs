@@ -16,8 +16,6 @@ pub struct Rules {
     pub has_catalogue_trailer: bool,
     /// Whether a schema file must quote names such as `begin` and `commit`.
     pub reserves_transaction_words: bool,
-    /// Whether the replaced versions of a member's row in `troth_quotas` are kept, and count against its quota.
-    pub keeps_quota_history: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -45,7 +43,6 @@ impl Rules {
         version: 1,
         has_catalogue_trailer: false,
         reserves_transaction_words: false,
-        keeps_quota_history: true,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,

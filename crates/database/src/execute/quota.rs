@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 use troth_model::{
-    Cell, Height, KEY_BYTES_MAX, Malformed, Reason, Rules, SignedTransaction, Slot, Statement, Timestamp, Version,
+    Cell, Height, KEY_BYTES_MAX, Malformed, Reason, SignedTransaction, Slot, Statement, Timestamp, Version,
     row::{self, Cells},
     seal::HASH_BYTES,
     system::{self, quotas},
@@ -116,12 +116,12 @@ impl Accounts {
         ((i128::from(self.time.int()) + wait_ms) / 1000 + 1).min(LAST_SECOND_OF_9999.into()) as i64
     }
 
-    fn pay(&mut self, rules: &Rules, account: Account, height: Height, mut bytes: u64) {
+    fn pay(&mut self, account: Account, height: Height, mut bytes: u64) {
         if self.has_room(account) {
             self.heights[account as usize] = height;
         }
         // The row's own last version goes into the history.
-        if !std::mem::replace(&mut self.is_changed, true) && rules.keeps_quota_history {
+        if !std::mem::replace(&mut self.is_changed, true) {
             bytes += of_row(self.row.len());
         }
         self.used[account as usize] += bytes;
@@ -237,8 +237,7 @@ impl<'a> Ledger<'a> {
 
     pub fn pay(&mut self, member: i64, account: Account, bytes: u64) -> Result<(), StoreError> {
         let height = self.parent.height().next();
-        let rules = self.parent.rules();
-        self.of(member)?.into_iter().for_each(|accounts| accounts.pay(rules, account, height, bytes));
+        self.of(member)?.into_iter().for_each(|accounts| accounts.pay(account, height, bytes));
         Ok(())
     }
 
@@ -246,13 +245,12 @@ impl<'a> Ledger<'a> {
     /// that can have let the transaction into a mempool, so that its debt keeps the next ones out.
     pub fn pay_in_vain(&mut self, signer: Signer, transaction: &SignedTransaction) -> Result<bool, StoreError> {
         let height = self.parent.height().next();
-        let rules = self.parent.rules();
         let Some(accounts) = self.of(signer.member)? else { return Ok(true) };
         let had_room = |account| {
             accounts.has_room(account) || height.0 <= accounts.heights[account as usize].0.saturating_add(GRACE_BLOCKS)
         };
         let Some(account) = accounts.first(signer, transaction, had_room) else { return Ok(false) };
-        accounts.pay(rules, account, height, transaction.bytes().len() as u64);
+        accounts.pay(account, height, transaction.bytes().len() as u64);
         Ok(true)
     }
 

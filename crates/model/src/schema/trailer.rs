@@ -37,7 +37,8 @@ pub fn read(reader: &mut Reader, tables: &mut [Table], creation_order: &mut [Ind
     let mut next_indexes = vec![0u8; tables.len()];
     for place in creation_order {
         let entry: Entry = reader.get(UNSOUND.0)?;
-        let (table, next) = tables.iter_mut().zip(&mut next_indexes).nth(entry.table.0.into()).ok_or(UNSOUND)?;
+        let table = tables.get_mut(usize::from(entry.table.0)).ok_or(UNSOUND)?;
+        let next = &mut next_indexes[usize::from(entry.table.0)];
         let is_unready_primary = entry.index == 0 && entry.state != IndexState::Ready;
         if entry.index != *next || is_unready_primary || entry.attribute_count != 0 {
             return Err(UNSOUND);
