@@ -1,8 +1,8 @@
 //! The state root commits to indexes that are unfinished or dropped, so a liar can make a sound proof from one of them.
 
-use troth_model::proof::PieceHead;
+use troth_model::{Cursor, Order, Sort, proof::PieceHead};
 use troth_testkit::forgery::{Insider, Node, specimen};
-use troth_verify::Rejection;
+use troth_verify::{Handover, Rejection};
 
 #[test]
 fn an_index_that_is_not_ready_cannot_prove_that_a_table_is_empty() {
@@ -35,4 +35,21 @@ fn an_honest_server_passes_over_an_index_that_is_not_ready() {
         let query = specimen::query(&test_chain, sql);
         insider.check(&query, &insider.honest(&query).encode()).expect(sql);
     }
+}
+
+#[test]
+fn a_cursor_in_the_order_of_an_index_that_is_not_ready_is_not_handed_to_other_servers() {
+    let test_chain = specimen::database_with(specimen::evolved_catalogue());
+    let catalogue = test_chain.catalogue();
+    let query = specimen::query(&test_chain, specimen::ALL_ENTRIES);
+    let scan = &query.scans[0];
+    let table = catalogue.table(scan.table).unwrap();
+    let handover = |index: u8| {
+        let key = table.indexes[usize::from(index)].key(table).unwrap();
+        let order = Order::total(key.columns().map(Sort::ascending), table, scan.versions);
+        Handover::of_cursor(&Cursor { order, position: Vec::new() }, scan, catalogue)
+    };
+    assert_eq!(handover(1), Handover::Harmless);
+    assert_eq!(handover(specimen::BUILDING_INDEX), Handover::Unusable);
+    assert_eq!(handover(specimen::DROPPED_INDEX), Handover::Unusable);
 }

@@ -61,9 +61,10 @@ fn judge(order: &Order, scan: &Scan, is_in_order: bool, catalogue: &Catalogue) -
     if scan.totals.is_none() && (is_querys || wants_every_row) { Handover::Harmless } else { Handover::Costly }
 }
 
+/// Only a ready index counts, since no honest server can walk along another.
 pub(crate) fn is_order_of_an_index(order: &Order, scan: &Scan, catalogue: &Catalogue) -> bool {
     let Some(table) = catalogue.table(scan.table) else { return false };
     let order_of =
         |index: &Index| Some(Order::total(index.key(table)?.columns().map(Sort::ascending), table, scan.versions));
-    table.indexes.iter().any(|index| order_of(index).as_ref() == Some(order))
+    table.ready_indexes().any(|(_, index)| order_of(index).as_ref() == Some(order))
 }
