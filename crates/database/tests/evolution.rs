@@ -102,6 +102,12 @@ fn an_index_that_lacks_rows_cannot_become_ready() {
 
 #[test]
 fn a_power_cut_leaves_the_old_catalogue_with_the_old_rows_or_the_new_with_the_new() {
+    for fault in [Fault::Full, Fault::FailedSync, Fault::Halt] {
+        cut_the_power_at_each_write(fault);
+    }
+}
+
+fn cut_the_power_at_each_write(fault: Fault) {
     let store = load(parse(FIRST).with_quotas());
     for writes in 0.. {
         let copy = Arc::new(store.after_power_loss(0));
@@ -109,8 +115,12 @@ fn a_power_cut_leaves_the_old_catalogue_with_the_old_rows_or_the_new_with_the_ne
         let statements = ["INSERT INTO b VALUES (1, 2)", "INSERT INTO c VALUES (3)", "DELETE FROM a WHERE m = 7"];
         let new = commit(&database, &old.with_catalogue(evolved()).unwrap(), &statements);
         assert_eq!(new.versions().unwrap(), old.versions().unwrap() + 2 + 3);
-        copy.fail_after(writes, Fault::Full);
+        copy.fail_after(writes, fault);
         let is_saved = database.save().is_ok();
+        for seed in 0..32 {
+            let root = open(copy.after_power_loss(seed)).1.root();
+            assert!(root == new.root() || !is_saved && root == old.root(), "after {writes} writes, with seed {seed}");
+        }
 
         let survivor = Arc::new(copy.after_power_loss(writes as u64));
         let (database, found) = open(survivor.clone());

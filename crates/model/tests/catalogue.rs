@@ -114,3 +114,21 @@ fn an_index_is_built_then_ready_then_dropped_and_never_goes_back() {
         }
     }
 }
+
+#[test]
+fn a_trailer_with_any_byte_changed_is_refused_or_is_the_only_encoding_of_another_catalogue() {
+    let sound = encode(2, &entries());
+    let trailer_start = sound.len() - wire::encode(&entries()).len();
+    let mut accepted = 0;
+    for place in (0..10).chain(trailer_start..sound.len()) {
+        for byte in (0..=u8::MAX).filter(|&byte| byte != sound[place]) {
+            let mut bytes = sound.clone();
+            bytes[place] = byte;
+            let Ok(catalogue) = Catalogue::decode(&bytes) else { continue };
+            assert_eq!(evolve(&catalogue, |_| {}).unwrap().bytes(), bytes);
+            accepted += 1;
+        }
+    }
+    // Each of the two secondary indexes has two other states.
+    assert_eq!(accepted, 4);
+}

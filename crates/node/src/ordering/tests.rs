@@ -30,12 +30,16 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_limits(&Limits::default())
+    }
+
+    fn with_limits(limits: &Limits) -> Self {
         let mempool = Mempool::new(1 << 26, usize::MAX);
         let certified = Watermark::default();
         let (orderer, _) = Orderer::new(
             Rules::NEWEST,
             0,
-            &Limits::default(),
+            limits,
             mempool.clone(),
             certified.clone(),
             BackPressure::new(0, 4, 1),
@@ -177,6 +181,15 @@ fn a_members_transactions_are_proposed_at_what_its_last_ones_cost() {
     let least = work::least(Rules::NEWEST, &all[0]);
     leader.orderer.0.shares.lock().observe(&[(0, 4)].into(), &[(0, 1)].into());
     assert_eq!(leader.lead(&all).len() as u64, (2 * Limits::default().member_work).div_ceil(4 * least));
+}
+
+#[test]
+fn a_leader_proposes_no_more_work_than_a_valid_block_holds() {
+    let limits =
+        Limits { block_bytes: crate::block::BODY_BYTES_MAX, member_work: work::BLOCK_MAX, ..Limits::default() };
+    let most = Rules::NEWEST.block_work_max / work::least(Rules::NEWEST, &transaction(SOON));
+    let all = Vec::from_iter((SOON..SOON + most + 2).map(transaction));
+    assert_eq!(Fixture::with_limits(&limits).lead(&all).len() as u64, most);
 }
 
 #[test]
