@@ -34,3 +34,14 @@ Each entry has a list of attributes, for later properties such as a partial inde
 
 An index that is not ready is left out of writes, bulk loads and the planner. For one that is being built, that is the state of a build which has not copied
 a row yet. A true proof from its empty trie would show that the table is empty, so the verifier refuses it by its state.
+
+## What an independent review found
+
+- The verifier counted the order of an unready index among those in which an honest server cuts an answer. That could hide no row, but a liar's cursor would have left the other servers a costly scan. Only ready indexes count now.
+- A field for dropping the history of the quotas was the same in both versions, so its other path could never run. It was removed.
+- The leader's limit on work had no test, and the default size of a block is too small to reach it. A test now fills the largest block with the smallest transactions.
+- Every change of one byte in a trailer is refused, or gives another index state. The metadata's replacement was cut at each write, with three kinds of fault and 32 choices of the sectors that survive.
+
+Four real servers and a mirror of the release were stopped under writes, once by `SIGTERM` and once by `SIGKILL`, and started again with this change. No confirmed write was lost.
+`cluster check`, `cluster join`, a saved answer, a state sync and a new mirror all worked, and so did one server that went back to the release.
+The release refused a server's folder, a mirror's folder and a client's home of rules 2, and changed no file in them.
