@@ -1,27 +1,4 @@
-//! `troth proxy`: a phone that speaks PostgreSQL's protocol. `docs/proxy.md` says what a client may expect.
-//!
-//! Each client has a thread. Its `connection` turns messages into calls on a `session`, which sorts each statement:
-//! - one on the ledger's tables is read by `troth_sql`, and proven through `ledger` as part of a `transaction`;
-//! - `control` statements, such as BEGIN and SET, change only the session;
-//! - a query on PostgreSQL's own catalogues, or on no table, is answered by `local`, which can see no row of the ledger.
-
-mod connection;
-mod control;
-mod ledger;
-mod lists;
-mod local;
-mod memory;
-mod opening;
-mod peer;
-mod prepared;
-mod problem;
-mod session;
-mod settings;
-mod spool;
-mod sqlstate;
-mod transaction;
-mod types;
-mod wire;
+//! `troth proxy`: a light client that speaks PostgreSQL's protocol.
 
 use crate::{connect, files, show};
 use anyhow::{Context, Result};
@@ -30,16 +7,8 @@ use std::{
     net::{SocketAddr, TcpListener, ToSocketAddrs},
     path::PathBuf,
     process::ExitCode,
-    sync::Arc,
-    thread,
-    time::Duration,
 };
-use tokio::runtime::Runtime;
-use troth_client::{LightClient, Limits};
-use troth_model::SecretKey;
-
-/// `local` walks a query by recursion, and this is ample for the longest that it takes.
-const STACK_BYTES: usize = 32 << 20;
+use troth_client::Limits;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,40 +31,18 @@ pub struct Args {
     strict: bool,
 }
 
-/// What all connections share. They are one phone, so none is shown an older state than another has seen.
-struct Proxy {
-    light_client: LightClient,
-    key: Option<SecretKey>,
-    runtime: Runtime,
-    clients: opening::Clients,
-}
-
 pub fn run(args: Args) -> Result<ExitCode> {
     let light_client = args.connect.light_client(Limits { strict: args.strict, ..Limits::default() })?;
     let key = args.key.as_deref().map(files::key).transpose()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let listener = TcpListener::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     if key.is_some() {
-        let whose = if peer::IS_KNOWN { "that this user runs" } else { "of any user of this machine" };
+        let whose = if troth_proxy::CHECKS_PEER_USER { "that this user runs" } else { "of any user of this machine" };
         show::note(&format!("Any program {whose} can write with the key, through this port."));
     }
     writeln!(io::stdout(), "ready: psql postgresql://{}/troth", listener.local_addr()?)?;
 
-    let proxy = Arc::new(Proxy { light_client, key, runtime, clients: Default::default() });
-    loop {
-        let served = listener.accept().and_then(|(socket, _)| {
-            // Each thread holds one count, also while its client has said nothing.
-            if Arc::strong_count(&proxy) > 2 * opening::CLIENTS_MAX {
-                return Err(io::Error::other("too many are open"));
-            }
-            let proxy = proxy.clone();
-            thread::Builder::new().stack_size(STACK_BYTES).spawn(move || connection::serve(socket, &proxy))
-        });
-        if let Err(error) = served {
-            show::note(&format!("A connection was turned away: {error}"));
-            thread::sleep(Duration::from_millis(20));
-        }
-    }
+    troth_proxy::serve(listener, light_client, key, runtime, show::note)
 }
 
 fn loopback(text: &str) -> Result<SocketAddr, String> {

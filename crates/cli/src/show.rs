@@ -5,12 +5,11 @@ mod report;
 mod saved;
 mod sheet;
 mod table;
-mod words;
 
 pub use report::Report;
 pub use saved::Saved;
 pub use sheet::Sheet;
-pub use words::{bytes, count, duration, inert, number, warrant};
+pub use troth_client::words::{age_caveat, bytes, count, duration, inert, number, warrant};
 
 use std::io::{self, Write};
 

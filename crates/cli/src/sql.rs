@@ -5,7 +5,6 @@ mod describe;
 mod runner;
 mod script;
 mod shell;
-pub mod spell;
 
 pub use runner::Runner;
 

@@ -23,6 +23,8 @@ mod selector;
 mod tests;
 mod trust;
 mod turns;
+#[cfg(feature = "words")]
+pub mod words;
 mod write;
 
 pub use error::{Error, Failure, Failures, Fault, Invalid, TooLarge, Unsent};

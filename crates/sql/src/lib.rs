@@ -17,6 +17,7 @@ mod operand;
 mod plan;
 mod pushdown;
 mod schema;
+pub mod spell;
 mod split;
 mod syntax;
 

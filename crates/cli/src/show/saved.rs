@@ -1,6 +1,6 @@
 //! What goes with an answer that came from a file. Its author chose the query and the moment, so the reader is told both.
 
-use super::{Format, duration, inert, number, words::age_caveat};
+use super::{Format, age_caveat, duration, inert, number};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 use troth_client::Warrant;

@@ -1,9 +1,9 @@
 //! `\d`, `\dt` and `\di`. They ask no server: the catalogue is already proven.
 
-use super::spell::{self, names};
 use crate::show::{self, Format, Sheet, Style, inert};
 use std::io::{self, Write};
 use troth_model::{Catalogue, Datum, Index, Rule, RuleKind, Table, Value, system};
+use troth_sql::spell::{self, names};
 
 pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
     let row = |table: &Table| {

@@ -6,14 +6,12 @@ use super::{
     value::{Table, Value},
 };
 use crate::{
-    proxy::{
-        problem::{Checked, Problem},
-        types::{self, Field},
-    },
-    sql::spell,
+    problem::{Checked, Problem},
+    types::{self, Field},
 };
 use std::{rc::Rc, sync::LazyLock};
 use troth_model::{Column, RuleKind, Type};
+use troth_sql::spell;
 
 /// The code for a table that is not one of PostgreSQL's own, and so may be the ledger's.
 pub const NOT_OURS: &str = "42P01";

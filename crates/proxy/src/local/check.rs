@@ -9,7 +9,7 @@ use super::{
     expression::{is_arithmetic, sign},
     functions, name, signatures,
 };
-use crate::proxy::{
+use crate::{
     problem::{Checked, Problem},
     types::{
         self, BOOL, BPCHAR, BYTEA, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, OID_VECTOR, Oid, TEXT, TIMESTAMP,

@@ -1,7 +1,7 @@
 //! From a statement's text to what it takes and gives. Nothing is run here.
 
 use super::Session;
-use crate::proxy::{
+use crate::{
     control::{Control, Words},
     local,
     memory::Turn,

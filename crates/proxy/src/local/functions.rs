@@ -10,7 +10,7 @@ use super::{
     signatures,
     value::Value,
 };
-use crate::proxy::{
+use crate::{
     problem::{Checked, Problem},
     settings::VERSION,
     types::{self, BOOL, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, array},

@@ -1,10 +1,11 @@
 //! The catalogue as PostgreSQL would have it: tables, indexes, constraints and types, each with an OID.
 
 use super::value::Value;
-use crate::{proxy::types, sql::spell};
+use crate::types;
 use std::{collections::HashSet, sync::LazyLock};
 use troth_model::{Catalogue, Column, ColumnId, RuleKind, Table, Type};
 use troth_sql::Kind;
+use troth_sql::spell;
 
 pub const SCHEMAS: [(i64, &str); 3] = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
 pub const PG_CATALOG: i64 = 11;

@@ -86,7 +86,7 @@ fn expression(written: &Expression, column: &impl Fn(ColumnId) -> String) -> Str
 }
 
 fn name(table: &Table, column: ColumnId) -> String {
-    troth_sql::quoted_name(&table.columns[column.index()].name)
+    crate::quoted_name(&table.columns[column.index()].name)
 }
 
 fn quoted(text: &str) -> String {
@@ -102,7 +102,7 @@ mod tests {
     fn rules_come_back_as_they_were_written() {
         let check = "(n + 1) * 2 > id AND (kind IN ('a', 'b') OR NOT (s LIKE 'it''s%') OR at < '2026-03-01T00:00:00Z')";
         let each = "FOR EACH (s, at, \"begin\") CHECK (sum(n) FILTER (WHERE kind = 'a') - count(*) <= 7)";
-        let mut schema = troth_sql::Schema::new();
+        let mut schema = crate::Schema::new();
         let columns = "id INT PRIMARY KEY, n INT, kind k, s TEXT, at TIMESTAMPTZ, \"begin\" INT";
         schema
             .read(&format!("CREATE TYPE k AS ENUM ('a', 'b'); CREATE TABLE t ({columns}, CHECK ({check}), {each})"))

@@ -1,7 +1,7 @@
 //! What each [`Control`] statement does.
 
 use super::{NO_WARRANT, Progress, Session};
-use crate::proxy::{
+use crate::{
     control::{Assignment, Control},
     prepared::{Prepared, Statements},
     problem::{Checked, Problem},

@@ -1,7 +1,7 @@
 //! Values, and tables of them.
 
 use super::check::{self, OBJECT};
-use crate::proxy::{
+use crate::{
     problem::{Checked, Problem},
     types::{self, Field, Oid, VECTOR, array},
 };

@@ -4,7 +4,7 @@ use super::{
     check::{self, OBJECT},
     tables::layouts,
 };
-use crate::proxy::types::{self, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, TIMESTAMP, UNKNOWN, VARCHAR};
+use crate::types::{self, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, TIMESTAMP, UNKNOWN, VARCHAR};
 use std::{collections::HashMap, sync::LazyLock};
 
 /// About what it costs to look through the signatures of one name.

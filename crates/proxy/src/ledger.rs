@@ -7,11 +7,10 @@ use super::{
     sqlstate,
     types::Field,
 };
-use crate::show;
 use futures_util::future::OptionFuture;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
-use troth_client::{Outcome, PagedQuery, TransactionBody, Warrant};
+use troth_client::{Outcome, PagedQuery, TransactionBody, Warrant, words};
 use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
 
 pub struct Ledger<'a> {
@@ -71,7 +70,7 @@ impl<'a> Ledger<'a> {
         let own = if reading.shows_own_writes() { " · with writes that have not committed" } else { "" };
         let (rows, warrant) = (spool.finish()?, finish(reading));
         self.tell_of_lies(&warrant);
-        self.warrant = show::warrant(rows.left, &warrant) + own;
+        self.warrant = words::warrant(rows.left, &warrant) + own;
         Ok(rows)
     }
 
@@ -108,9 +107,9 @@ impl<'a> Ledger<'a> {
             Ending::Rejected(reason) => ("rejected", Err(super::transaction::rejection(&reason))),
         };
         self.has_committed = result.is_ok();
-        let signers = show::count(warrant.header.signers().len() as u64, "signer");
+        let signers = words::count(warrant.header.signers().len() as u64, "signer");
         self.warrant =
-            format!("{ending} · height {} · {signers} · transaction {id}", show::number(receipt.version.height().0));
+            format!("{ending} · height {} · {signers} · transaction {id}", words::number(receipt.version.height().0));
         result
     }
 
@@ -122,7 +121,7 @@ impl<'a> Ledger<'a> {
     fn tell_of_lies(&mut self, warrant: &Warrant) {
         for lie in warrant.failures.iter().filter(|failure| failure.fault.is_lie()) {
             let caught = format!("Caught: {lie}. Server {} answered instead.", warrant.server);
-            show::note(&caught);
+            (self.proxy.note)(&caught);
             self.notices.push(Problem::new("01000", caught));
         }
     }

@@ -6,7 +6,7 @@ use super::{
     functions, name, qualified,
     value::{Table, Value},
 };
-use crate::proxy::{
+use crate::{
     problem::{Checked, Problem},
     types::{self, FIELDS_MAX, Field},
 };

@@ -1,9 +1,8 @@
 //! Errors as PostgreSQL's clients know them. Programs go by the SQLSTATE, so each says whether to try again.
 
 use super::sqlstate;
-use crate::show::inert;
 use std::{fmt::Display, io};
-use troth_client::{Error, Invalid, Unsent};
+use troth_client::{Error, Invalid, Unsent, words::inert};
 use troth_model::Reason;
 use troth_sql::SqlError;
 use troth_verify::{AnswerError, Unforeseen};

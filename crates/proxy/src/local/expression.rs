@@ -1,7 +1,7 @@
 //! The value of an expression that has been checked.
 
 use super::{Scope, VALUE_STEPS_MAX, functions, name, value::Value};
-use crate::proxy::{
+use crate::{
     problem::{Checked, Problem},
     types::{self, BOOL, INT4, INT8, NUMERIC, Oid, UNKNOWN},
 };

@@ -1,7 +1,7 @@
 //! Numbers and strangers' text, as people read them.
 
+use crate::Warrant;
 use std::{borrow::Cow, time::Duration};
-use troth_client::Warrant;
 
 /// What follows every answer: `14 rows · complete · height 8,412 · 0.3 s old · 9 signers · proof 3.1 KiB`.
 pub fn warrant(rows: u64, warrant: &Warrant) -> String {
@@ -17,7 +17,7 @@ pub fn warrant(rows: u64, warrant: &Warrant) -> String {
 }
 
 /// What must follow an age wherever it is shown, so that one which no server vouched for does not pass for proven.
-pub(super) fn age_caveat(warrant: &Warrant) -> &'static str {
+pub fn age_caveat(warrant: &Warrant) -> &'static str {
     if warrant.age_proven { "" } else { " by this device's clock" }
 }
 
