@@ -79,7 +79,7 @@ slowest took under 4 s of simulated time, and 1,098 took under 1 s.
 
 - If a quorum's clocks are fast together, or f + 1 are and f liars side with them, a block from the future becomes final. After
   the correction the chain waits for that date, and every server says so. A network of one server is its own quorum.
-  [A later change](2027-01-05-bug-K8-fast-clocks-stop-the-chain-until-their-date.md) keeps jumps out of the chain, and ends that wait.
+  [A later change](bugs/2027-01-05-bug-K8-fast-clocks-stop-the-chain-until-their-date.md) keeps jumps out of the chain, and ends that wait.
 - A slow validator follows the chain and answers queries, but counts among the f until it is corrected.
 - The review saw a fresh answer with an `age_ms` of 300,364 when the client's clock jumped. That figure is an upper bound, and
   the client cannot tell a jump from a sleep while it stores a header, so we left it.

@@ -119,4 +119,4 @@ were served, and the server's memory went from 73 to 136 MiB.
 - A status request or a write passes queries only on an open connection. On a new one it waits with the handshakes.
 - A crowd that comes from a few addresses, such as reverse proxies, is served less well while any other address is connecting.
 - A member's new writes never wait. At 16,000 a second to one server, most of that server's queries were late, though the load's own cores may have been the cause.
-- These runs had four servers, a throttled thread and no throttled phones. [docs/performance.md](../docs/performance.md) has the runs at full size.
+- These runs had four servers, a throttled thread and no throttled phones. [docs/performance.md](2027-01-08-measurements-up-to-the-first-release.md) has the runs at full size.

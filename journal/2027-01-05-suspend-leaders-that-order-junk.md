@@ -39,4 +39,4 @@ No honest leader was suspended in 300 storms, nor under twice the load that the 
 
 A transaction that did not fit because others cost more than their least is not junk. So a faulty leader can still copy waiting transactions in behind costly ones, and a member that helps it can
 supply 4 MiB for each turn. That member could as well fill the state, and a quota for each member must close both. Debts are kept in memory, so a restart forgets them.
-An honest server could also take a replay if it executed seven blocks with transactions while it checked that one signature. [That has been fixed](2027-01-05-bug-H9-the-same-transactions-are-logged-again.md).
+An honest server could also take a replay if it executed seven blocks with transactions while it checked that one signature. [That has been fixed](bugs/2027-01-05-bug-H9-the-same-transactions-are-logged-again.md).

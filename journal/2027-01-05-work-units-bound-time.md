@@ -73,5 +73,5 @@ After, it was rejected within a second, the longest gap was 0.5 s, and a minute 
 ## What is not done
 
 - Units do not count waits for the disk.
-- Reading ahead was bounded by rows, not by their depth. [That has since been fixed](2027-01-06-bug-J4-reading-ahead-for-failing-transactions-took-seconds.md).
+- Reading ahead was bounded by rows, not by their depth. [That has since been fixed](bugs/2027-01-06-bug-J4-reading-ahead-for-failing-transactions-took-seconds.md).
 - The search runs one transaction in a block, and grants no keys. It shows that costly transactions are hard to find, not that there are none.

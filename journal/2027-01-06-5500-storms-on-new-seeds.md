@@ -19,7 +19,7 @@ No storm covers the fetch of the first state (S5).
 ## Again, with the lease of votes
 
 The same numbers of storms ran at d7e6e81, on the seeds 900000, 910000, 920000, 930000 and 940000 onwards among 4, and 950000, 960000, 990000, 970000, 1000000 and 980000 onwards among 12, in the order of the table.
-**None forked the chain or lost a confirmed write.** One failed, seed 930933, because the storm left a stopped server down. That is [K31](2027-01-06-bug-K31-a-storm-took-a-late-stop-for-lag.md), and it passes now.
+**None forked the chain or lost a confirmed write.** One failed, seed 930933, because the storm left a stopped server down. That is [K31](bugs/2027-01-06-bug-K31-a-storm-took-a-late-stop-for-lag.md), and it passes now.
 
 They ran in 103 batches. Ten batches of 50 or 100 storms among 4 also failed the test's own check that a batch meets every kind of fault, because no false block was made in them. Their storms all passed.
 The later changes to the server, T11, Y12 and Y14, have met only the storms of `./check` and 300 more.

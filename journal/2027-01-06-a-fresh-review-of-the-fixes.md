@@ -11,11 +11,11 @@ While the chain stands still it asks with a client that takes headers of any age
 
 This was *measured* among five servers. One had lost its log, and the faulty one stopped voting and replayed one old reply. The honest peers were 400 ms away, so that the liar was nearly always drawn.
 In 4 runs of 4 no write committed for the 150 s that we waited. With the same relay and no replay, 3 runs of 3 recovered in about 30 s.
-It has since been fixed, as [K23](2027-01-06-bug-K23-a-liar-held-the-check-of-the-history.md). [The README](../README.md#known-issues) lists the bugs that are still open.
+It has since been fixed, as [K23](bugs/2027-01-06-bug-K23-a-liar-held-the-check-of-the-history.md). [The README](bugs/known-issues.md#known-issues) lists the bugs that are still open.
 
 Two lesser points in the same code were only *read*:
 
-- That client keeps no header, so the plan and the check may be answered from different histories. After a second history has begun, a peer that still has the first can pass the check. That has since been fixed as [Y9](2027-01-06-bug-Y9-the-first-history-vouched-for-the-second.md).
+- That client keeps no header, so the plan and the check may be answered from different histories. After a second history has begun, a peer that still has the first can pass the check. That has since been fixed as [Y9](bugs/2027-01-06-bug-Y9-the-first-history-vouched-for-the-second.md).
 - The header of an offer is asked of the peer that made it, but a hedged request can reach a liar, whose old reply voids the offer. Each try draws anew, so that only delays.
 
 ## Documents that were corrected

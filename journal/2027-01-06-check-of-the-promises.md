@@ -2,7 +2,7 @@
 
 The check was made twice. [The second check](#the-second-check), at the end of this entry, has the latest results: only the open bugs L1 and L2 broke a promise.
 
-The first time, an independent reviewer, who wrote none of the fixes, ran [the check](../promise-check/README.md) against [the list of promises](../docs/promises.md). No run broke a promise.
+The first time, an independent reviewer, who wrote none of the fixes, ran [the check](../promise-check/README.md) against [the list of promises](../promise-check/PROMISES.md). No run broke a promise.
 All 1,144,359 answers were right, and all 226,382 confirmed writes were kept. The 42 runs had 185 faults, 550 power cuts of single machines, 128 replaced disks and 32,957 lies.
 
 Fixes were still arriving, so four commits were checked. **Only 14afcee had every general scenario.** The later ones had a few, chosen for what had changed.

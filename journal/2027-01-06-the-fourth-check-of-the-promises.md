@@ -7,9 +7,9 @@ All 1,143,627 answers were right, and all 292,769 confirmed writes were kept. Ei
 
 | Bug | Runs | Broken promises | What happened |
 |---|--:|---|---|
-| [K16](2027-01-06-bug-K16-distant-servers-never-connected-again.md) | 1 | 12, 15 | Distant servers did not connect again after a restart |
-| [Y7](2027-01-06-bug-Y7-a-mirror-flooded-its-own-link.md) and [K22](2027-01-06-bug-K22-late-blocks-kept-a-validators-link-full.md) | 4 | 12, 42, 54 | A mirror or a validator that was behind kept its own narrow link full, and never caught up |
-| [P9](2027-01-06-bug-P9-a-receipt-was-refused-for-its-age.md) | 2 | 10, 42 | On very slow disks, included writes ended as `unknown` |
+| [K16](bugs/2027-01-06-bug-K16-distant-servers-never-connected-again.md) | 1 | 12, 15 | Distant servers did not connect again after a restart |
+| [Y7](bugs/2027-01-06-bug-Y7-a-mirror-flooded-its-own-link.md) and [K22](bugs/2027-01-06-bug-K22-late-blocks-kept-a-validators-link-full.md) | 4 | 12, 42, 54 | A mirror or a validator that was behind kept its own narrow link full, and never caught up |
+| [P9](bugs/2027-01-06-bug-P9-a-receipt-was-refused-for-its-age.md) | 2 | 10, 42 | On very slow disks, included writes ended as `unknown` |
 
 The eighth was `crashes --load 5`, in which four long counts outlasted their 30 s (promise 11), as in [the third check](2027-01-06-the-third-check-of-the-promises.md).
 That tester's own harness found nothing wrong, with power cuts at chosen syncs and renames, flipped bits, a trim of the log and random queries.

@@ -3,7 +3,7 @@
 **How it showed.** An independent tester could not run the scenario `twins` at af15947, with 3 of 3 seeds. Twice a twin did not catch up within 60 s, and once the twins signed no conflicting votes.
 It is the only test with real processes in which validators equivocate.
 
-**The fault was in the check.** Since [K3's lease](2027-01-05-bug-K3-restored-servers-voted-twice.md), a server sees a round only once 7 peers have granted it. A twin meets the two others of its set, so it needs 5 of the 9 honest servers,
+**The fault was in the check.** Since [K3's lease](bugs/2027-01-05-bug-K3-restored-servers-voted-twice.md), a server sees a round only once 7 peers have granted it. A twin meets the two others of its set, so it needs 5 of the 9 honest servers,
 and both copies cannot have that. That is the lease's purpose. The twins that were late had been banned for 60 s, rightly, for giving up a round that their other copy had finalised. In all three runs only twinned keys were banned.
 
 **The change.** `promise-check/grants.py` calls each twin with the keys of seven honest servers, and grants it every round. The twin then acts as a liar that has removed the lease from its code. The honest servers keep theirs.

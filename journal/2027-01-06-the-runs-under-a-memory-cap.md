@@ -26,7 +26,7 @@ One server made blocks as quickly as it could, with the default trimming and its
 | Anonymous MB at eccfdcd, capped at the least, 1,091 MB | 49 | 53 | 55 | 58 | 58 | 60 |
 
 - With no cap the log keeps 350,000 blocks. Once it was trimmed, the server had 215 to 226 open files, of which 92 to 96 were the log's. From block 450,000 on it held 422 to 461 MB, with no trend.
-  That is three times what [K6's entry](2027-01-05-bug-K6-the-block-log-grew-for-ever.md) measured, and it had grown by about 700 bytes for each kept block, where the division of memory counts 240.
+  That is three times what [K6's entry](bugs/2027-01-05-bug-K6-the-block-log-grew-for-ever.md) measured, and it had grown by about 700 bytes for each kept block, where the division of memory counts 240.
   This server had 125 GB and so used huge pages and kept freed memory. We did not check that this is the cause.
 - Under the cap it had 91 to 102 open files from block 60,000 on, of which 20 to 24 were the log's. Its memory did not quite level off: it rose by about 11 bytes a block, or 4 MB in a day of an idle chain (*computed*).
   That fits the table of headers, which that entry leaves open, but we did not trace it.
@@ -64,5 +64,5 @@ All ran at eccfdcd.
 | C5: a sort of a million rows in 64 MiB, from one address and from twelve | 10,000 rows after 4.6 and 8.9 s |
 | L2: one of four servers has a fifth of a core during an import | it lagged by 3.1 to 4.7 s, and answered as the only one in reach. A write was confirmed 5 s after another server was killed |
 | 12 servers at 1 Mbit/s | 30,000 rows imported in 27 s, 60,000 read in 30 s, and 400 KiB written in 4 s |
-| 12 servers at 256 kbit/s | imported in 91 s, and read in 113 s. The write of 400 KiB was not run, since it is [a known limit](2027-01-05-bug-L3-an-import-races-its-own-uploads.md) |
+| 12 servers at 256 kbit/s | imported in 91 s, and read in 113 s. The write of 400 KiB was not run, since it is [a known limit](bugs/2027-01-05-bug-L3-an-import-races-its-own-uploads.md) |
 | One server at 400 kbit/s, with a timeout of 60 s | read in 71 s |

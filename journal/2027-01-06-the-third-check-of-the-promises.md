@@ -1,6 +1,6 @@
 # The third check of the promises, and the first testers
 
-Three independent testers took the core, the clients and the operator's tools, all at 49cdcbb. They found eleven bugs that were not known. [docs/bugs.md](../docs/bugs.md) marks those as found by a tester.
+Three independent testers took the core, the clients and the operator's tools, all at 49cdcbb. They found eleven bugs that were not known. [The index of bugs](bugs/README.md) marks those as found by a tester.
 The tester of the core also ran [the check](../promise-check/README.md), on a very busy machine, and added the scenarios `bare-quorum` and `grey`. All 1,130,937 answers were right, and all 209,757 confirmed writes were kept.
 
 | Scenario | Seed | Build | Answers verified | Writes committed | Broken promises |

@@ -52,25 +52,25 @@ All 1,039,067 answers were right, and all 225,391 confirmed writes were kept. **
 
 ## What broke, and what came close
 
-Nothing broke, but that closes none of [the known issues](../README.md#known-issues). Three of them have broken these same scenarios before:
+Nothing broke, but that closes none of [the known issues](bugs/known-issues.md#known-issues). Three of them have broken these same scenarios before:
 
-- `crashes --load 5` broke promise 11 in [the fourth](2027-01-06-the-fourth-check-of-the-promises.md) and [the fifth check](2027-01-07-the-fifth-check-of-the-promises.md), by [C13](2027-01-06-bug-C13-a-long-answer-outlasts-its-timeout.md), which has not been fixed.
+- `crashes --load 5` broke promise 11 in [the fourth](2027-01-06-the-fourth-check-of-the-promises.md) and [the fifth check](2027-01-07-the-fifth-check-of-the-promises.md), by [C13](bugs/2027-01-06-bug-C13-a-long-answer-outlasts-its-timeout.md), which has not been fixed.
   This run was shorter than the fifth check's, and had about half as many answers.
-- In `slow-disks`, syncs of 300 ms on four servers again left 10 blocks in 40 s. The slowest request took 13 s of its 30, where it took 20 s in the fifth check. One run cannot show that the partial fix of [P15](2027-01-06-bug-P15-requests-time-out-when-four-disks-turn-slow.md) is the reason.
+- In `slow-disks`, syncs of 300 ms on four servers again left 10 blocks in 40 s. The slowest request took 13 s of its 30, where it took 20 s in the fifth check. One run cannot show that the partial fix of [P15](bugs/2027-01-06-bug-P15-requests-time-out-when-four-disks-turn-slow.md) is the reason.
 - `near-capacity` broke promise 10 in [an earlier check](#an-earlier-check-whose-table-was-lost). This time none of its requests failed.
 
 The slowest return was in `grey`: all machines were current 63 s after three servers had been paused for 70 s, where 90 s are allowed.
 
 ## What was not run
 
-One fix came after 22e797d, and so no run above had it: 0063156, a further fix of [K33](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). [Eight further runs](#eight-runs-after-the-last-fix) did.
+One fix came after 22e797d, and so no run above had it: 0063156, a further fix of [K33](bugs/2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). [Eight further runs](#eight-runs-after-the-last-fix) did.
 No run had links with a delay, TLS or a large table, so the fixes for distant servers (K28, K30) were only shown to do no harm on quick links.
 The scenarios are older than the other fixes since dd70ae1, and none was written to show those bugs. [What the checker cannot see](../promise-check/README.md#what-it-cannot-see) is left to the tests.
 
 ## An earlier check whose table was lost
 
 On 2027-01-06, at af15947, an independent tester made 38 runs, in which 1,096,307 answers were right and 201,610 confirmed writes were kept.
-`slow-disks` broke promises 10 and 42 once (P15), `near-capacity` broke promise 10 once ([L1](2027-01-05-bug-L1-a-crash-near-capacity-starts-a-collapse.md)), and `twins` could not run until it was [restaged](2027-01-06-the-lease-kept-the-twins-from-lying.md).
+`slow-disks` broke promises 10 and 42 once (P15), `near-capacity` broke promise 10 once ([L1](bugs/2027-01-05-bug-L1-a-crash-near-capacity-starts-a-collapse.md)), and `twins` could not run until it was [restaged](2027-01-06-the-lease-kept-the-twins-from-lying.md).
 
 ## Eight runs after the last fix
 
@@ -89,7 +89,7 @@ All 174,588 answers were right, and all 40,446 confirmed writes were kept. **Eve
 | empty-disks | 558677 | 10342 | 37 | 2529 | 74 | none |
 | **8 runs** | | 174588 | 304 | 40446 | 295 | |
 
-No scenario stops the servers before the first block is final, so none meets [the wait that K33's fixes cause](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). The same tester found that by hand.
+No scenario stops the servers before the first block is final, so none meets [the wait that K33's fixes cause](bugs/2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). The same tester found that by hand.
 
 ## Ten runs of the tests
 

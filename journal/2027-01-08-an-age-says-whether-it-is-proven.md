@@ -3,7 +3,7 @@
 ## The problem
 
 A cache cannot answer a nonce, so a client with `--cached` counts an answer's age from an earlier time reading, by its own clocks.
-If both have stopped, [a week-old state passes for a second old](2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md). Every interface showed that age just as it shows a proven one.
+If both have stopped, [a week-old state passes for a second old](bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md). Every interface showed that age just as it shows a proven one.
 
 ## The options
 

@@ -10,7 +10,7 @@ Independent reviews found three ways in which a file stored what its author did 
 
 ## Times
 
-[The earlier rule](2027-01-05-bug-Q7-a-date-without-dashes-became-a-day-in-1970.md) listed the numbers that look like dates, and such a list is never complete.
+[The earlier rule](bugs/2027-01-05-bug-Q7-a-date-without-dashes-became-a-day-in-1970.md) listed the numbers that look like dates, and such a list is never complete.
 The new rule lists those that cannot be dates. `--unix-seconds` reads every number that 0.1.0 accepted as the same time, so its foundings can still be checked.
 Quoted numbers in SQL and text parameters were already refused. Integers there remain unix seconds, as documented.
 

@@ -2,7 +2,7 @@
 
 **The problem.** An independent review emptied a table with a query that was cut off, followed by `BEGIN; DELETE FROM t; ROLLBACK;`.
 The query took `BEGIN` for a name, so the `DELETE` committed alone. After `AS` the exit code was 0. A file that ended in
-`DELETE FROM t `, before its `WHERE`, deleted every row. [The first fix](2027-01-07-bug-Q34-a-begin-was-taken-for-an-alias.md) covered only a bare alias, and is now deleted.
+`DELETE FROM t `, before its `WHERE`, deleted every row. [The first fix](bugs/2027-01-07-bug-Q34-a-begin-was-taken-for-an-alias.md) covered only a bare alias, and is now deleted.
 
 Programs talk to `troth sql` on stdin, where each statement must be answered at once and a failure must not end the run. So stopping at the first error cannot be the whole fix.
 

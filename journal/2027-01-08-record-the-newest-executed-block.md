@@ -1,6 +1,6 @@
 # Record the newest executed block, and keep what cannot be compared
 
-**The problem.** [The first fix of Y15](2027-01-07-bug-Y15-a-fork-above-the-saved-state-went-unnoticed.md) compared a snapshot only with the saved state and with the blocks that the running process had executed.
+**The problem.** [The first fix of Y15](bugs/2027-01-07-bug-Y15-a-fork-above-the-saved-state-went-unnoticed.md) compared a snapshot only with the saved state and with the blocks that the running process had executed.
 An independent review removed the state of a server that had missed a start from backups. It joined the second history in silence, without 81 confirmed rows that its log held.
 
 ## Every path that discards data

@@ -9,7 +9,7 @@ its link since. It is asked again every 15 s, until nobody has touched it for fi
 The age grows by whichever clock has moved further, in either direction, since the steady one stops in sleep. `navigator.onLine` only
 chooses the words: it is false on a laptop that runs the demo with no network. No answer is stored, so an offline reload shows none.
 
-A view may take several statements, which [all show one height](2027-01-05-bug-A12-one-stamp-covered-several-heights.md).
+A view may take several statements, which [all show one height](bugs/2027-01-05-bug-A12-one-stamp-covered-several-heights.md).
 
 ## Sent once
 | Option | Why not |

@@ -39,7 +39,7 @@ run exactly, also give its seed, sizes and rates, which every report states.
   apart as well. Its [lineage](current.md), if it has one, counts in its bytes but not against its class's limit. The other
   phones are lent a reading, as if they had been awake. The two baselines had no nonces, and asked the same queries.
   It used to be every fifth query, which always fell to the same phones, and of five machines to the first. Now it is drawn.
-  Since [J1](2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md) every query about the present carries a nonce, and so gets that allowance.
+  Since [J1](bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md) every query about the present carries a nonce, and so gets that allowance.
 - **Each wait is held to its own limit:** 150 ms, or for `whole` 1.25 times the download of its bare rows (50 ms, 10 Mbit/s) and
   100 ms. "% of limit" is the p99 of those shares. Only the throttled phones really have that link.
 - **The report says if the load was the limit:** requests begun over 20 ms late at p99, a machine over 80% busy, a call that found

@@ -1,6 +1,6 @@
 # Bindings for Kotlin, Swift and Python
 
-**Decision.** One thin crate over `Phone`, and no code by hand in any of the three languages. [docs/bindings.md](../docs/bindings.md) has the calls.
+**Decision.** One thin crate over `Phone`, and no code by hand in any of the three languages. [docs/sdks.md](../docs/sdks.md) has the calls.
 
 - **Threads of its own.** UniFFI polls a future on the caller's thread. That would check proofs and sync files on the
   thread that draws the screen. So each call is a task on two threads of the library's, which ends when its future is dropped.

@@ -83,7 +83,7 @@ Two things failed first. Lost questions counted against a peer for 2 s after it 
 now an answer cancels earlier questions. And with no stand-ins, a lapse every second gave a p99 of 124 ms, worse than before.
 
 ## Strict reads
-*This argument was unsound. [A later entry](2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md) replaces it.*
+*This argument was unsound. [A later entry](bugs/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md) replaces it.*
 
 A block that was final when the nonce was drawn is dated at most 500 ms ahead of its voters' clocks, and those are at most
 500 ms ahead of the honest stamp's. Dates only rise, so a header dated over a second after the latest stamp is later than
@@ -99,10 +99,10 @@ the write from the newest header that it has seen, which can only be too early, 
 The floor is judged when a reply arrives, and quick requests raise it with every block. A reply that takes 600 ms would be
 overtaken for ever. Now the oldest overtaken request holds back those that began after it, until it ends or for twice the time
 that it took, and never for more than half of their timeout. Nothing is held until something has been overtaken. Processes
-that share a home share the floor, and [wait for each other too](2027-01-06-bug-C12-another-process-starved-a-query.md).
+that share a home share the floor, and [wait for each other too](bugs/2027-01-06-bug-C12-another-process-starved-a-query.md).
 
 ## Catching up
-*A phone [now asks for the lineage every time](2027-01-05-bug-C8-a-client-in-use-missed-a-fork.md).*
+*A phone [now asks for the lineage every time](bugs/2027-01-05-bug-C8-a-client-in-use-missed-a-fork.md).*
 
 Every state holds all earlier headers as rows. So one lookup, the *lineage*, shows that the phone's last header is in this
 history, and there is no second tree or kind of proof. A phone asks for it when it has no reading, or when its newest header
@@ -134,7 +134,7 @@ binary also wrote and read on a real cluster with its wall clock shifted by thos
 named forgeries that need a phone.
 
 - If *both* of a phone's clocks stop and nobody calls `resume`, liars can show it the state of when it slept, for up to the five
-  minutes that its reading has left. [That is now so only with `--cached`](2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md).
+  minutes that its reading has left. [That is now so only with `--cached`](bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md).
 - A phone that only ever sees a single history notices no fork. People can compare `troth header`.
 - With fewer than f + 1 servers up, a phone with no reading gets no answer, whatever age it would allow.
 - All of this assumes that honest servers' clocks are within 500 ms of each other. Nothing else that a phone believes does.

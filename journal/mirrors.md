@@ -19,7 +19,7 @@ neither does a voter for a block that is final. It keeps no log. After a crash i
 **Whom to follow.** One request waits at whoever brought the last block. Another upstream is asked after 350 ms without one, and every 2 s
 in any case, and whoever brings news is followed. Timeouts alone would never leave an upstream that is steadily 5 s late. It costs up to
 one block in eight sent twice (*computed*). A mirror takes a snapshot only if a certificate shows that the chain has gone on, and nobody
-has supplied the next block for 30 s. A rival that only takes a slow link from an earlier call [is cut off](2027-01-06-bug-Y7-a-mirror-flooded-its-own-link.md).
+has supplied the next block for 30 s. A rival that only takes a slow link from an earlier call [is cut off](bugs/2027-01-06-bug-Y7-a-mirror-flooded-its-own-link.md).
 
 **What a voter pays.** The last 64 MiB of blocks are kept encoded, and served by the threads that serve phones. Older ones come from the log,
 which consensus also uses. So all followers take turns of about 20 ms at it, and it then rests four times as long.
@@ -53,7 +53,7 @@ now and then, and can cost a busy phone a second round trip. That is why it is a
 | with one key for all URLs | another query | a hit | "server 0 lied: the rows are not those that the signed header commits to" |
 
 A reply that is merely too old blames nobody, as with [any held reading](current.md).
-Since [K9](2027-01-06-bug-K9-clocks-that-were-set-back-made-old-headers-look-new.md), a phone holds a reading for the cache only for `--max-age`, so one that asks more seldom gains nothing.
+Since [K9](bugs/2027-01-06-bug-K9-clocks-that-were-set-back-made-old-headers-look-new.md), a phone holds a reading for the cache only for `--max-age`, so one that asks more seldom gains nothing.
 
 ## How old a mirror's header is
 

@@ -2,7 +2,7 @@
 
 This was measured before [ordering first](2027-01-05-order-first.md). Previews and block sizing are deleted.
 
-**The peak was carried on quick machines, unless memory was capped. On [slower ones](#slower-machines) it is not.** [performance.md](../docs/performance.md) has the figures, and this
+**The peak was carried on quick machines, unless memory was capped. On [slower ones](#slower-machines) it is not.** [performance.md](2027-01-08-measurements-up-to-the-first-release.md) has the figures, and this
 has the way there. All are from single runs of about a minute, at 16M rows.
 
 The servers were 12 virtual machines of 4 cores in three sites 80 ms apart, and the load came from six of 8 cores, 50 ms away.

@@ -2,7 +2,7 @@
 
 **Decision.** The server that takes a transaction checks it and sends it to the other eleven, in batches 20 ms apart.
 Nobody passes it further. Every server holds it until it is final or expired.
-Since [H1](2027-01-05-bug-H1-a-member-made-every-leader-lose-its-round.md), gossip also waits for room on the links.
+Since [H1](bugs/2027-01-05-bug-H1-a-member-made-every-leader-lose-its-round.md), gossip also waits for room on the links.
 
 ## The problem
 

@@ -8,7 +8,7 @@ is not in the log and the log may be trimmed.
 
 ## Votes: catch up, let the chain pass, and only then start the engine
 
-(A server [now notices](2027-01-05-bug-K3-restored-servers-voted-twice.md) every restore but that of a whole disk, and then waits longer. These rules remain for the rest.)
+(A server [now notices](bugs/2027-01-05-bug-K3-restored-servers-voted-twice.md) every restore but that of a whole disk, and then waits longer. These rules remain for the rest.)
 
 A server cannot know that its disk is old, so every start is the same. With no engine running, and so unable to sign, it asks
 its peers ten times a second for their highest certificates and the newest thing that they saw it sign. It hands their newest
@@ -59,7 +59,7 @@ Some details, mostly for reasons that [the simulation](simulation.md) found:
   like a sound server that the chain needs, and silencing those stops the chain for good.
 - Two copies of one server running at once. That is a faulty server.
 - A waiting or silent server counts as down. With 3 dead, a fourth that loses its disk stops the chain until one of the 3 returns.
-  (It [now helps](2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md) to end the rounds that it sits out.)
+  (It [now helps](bugs/2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md) to end the rounds that it sits out.)
 - "Caught up" is as far as the peers that answer can show. And it is a rule for starts: a running server that falls behind may
   cast the first of a round's two votes, which claims nothing about the state, or give the round up. It casts the final vote only
   for a block that it has executed.

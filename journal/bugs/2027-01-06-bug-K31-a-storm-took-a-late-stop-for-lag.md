@@ -9,7 +9,7 @@
 3. The storm ended and freed the disk. Server 0 voted and confirmed a write, so the storm took it for recovered, and from then on it restarts no server that has stopped.
 4. At its next save, about 3 s after the first, server 0 stopped.
 
-[The guarantees](../docs/guarantees.md) say that a server whose disk is full stops with an error, and must be started again. A real server would do just that, and lose nothing.
+[The guarantees](../../docs/guarantees.md) say that a server whose disk is full stops with an error, and must be started again. A real server would do just that, and lose nothing.
 
 **The fix.** If a server's disk has been full since its last start, the storm now waits until it has saved a newer state, or has stopped and been started again. Only a vote and a write after that count as its recovery.
 This is a further demand within the same time limit, and no check was removed. The server is unchanged.

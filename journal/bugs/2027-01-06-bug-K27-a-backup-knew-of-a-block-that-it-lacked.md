@@ -5,7 +5,7 @@
 **The cause.** The server was stopped when its journal had a round's finalization, and the block had not yet come. All servers learn of that finalization, and wait for a block that none has.
 The log reports no height for a block that it lacks, so the line that sends the operator to `troth disk rebuild` never came.
 
-**The fix.** A server that has heard enough peers, and has executed nothing for 30 s although a later block is final, logs `no peer has supplied the block`. [The cure](../docs/restoring.md#if-no-backup-is-sound) is then the same as for any other gap in a backup.
+**The fix.** A server that has heard enough peers, and has executed nothing for 30 s although a later block is final, logs `no peer has supplied the block`. [The cure](../../docs/restoring.md#if-no-backup-is-sound) is then the same as for any other gap in a backup.
 
 **The test.** `backups::a_backup_that_knows_of_a_final_block_which_it_lacks_will_do` waits for that line, and then runs the commands.
 

@@ -1,6 +1,6 @@
 # Y9: a peer on the first history could vouch for a snapshot of the second
 
-**How it showed.** [An independent review](2027-01-06-a-fresh-review-of-the-fixes.md) read it in the code, and a test has since shown it. A server that had lost its log held the last state of a first history.
+**How it showed.** [An independent review](../2027-01-06-a-fresh-review-of-the-fixes.md) read it in the code, and a test has since shown it. A server that had lost its log held the last state of a first history.
 The second history stood still. One peer offered a state of the second, another proved the server's own header under a certificate of the first, and the server replaced its state.
 
 **Cause.** While the chain stands still, the client that plans a state sync takes headers of any age and remembers none. So nothing tied the answer about the old header to the state that was offered.

@@ -8,7 +8,7 @@ The figures for the worst case are computed.
 **What that sum had missed.** An independent review found four more things. The nodes that two uncertified blocks have replaced stay in memory. So do each validator's last two proposals, and the old block that is being read for a peer.
 And a server that replays was handed 64 blocks at once, of up to 4 MiB each. It now keeps 8 MiB of those, and reads the others from the block log again in their turn.
 
-**The fix.** A server [reserves](../docs/storage.md#the-reserve) all of this first, and divides only the rest. It refuses to start unless 512 MB are left to divide.
+**The fix.** A server [reserves](../../docs/storage.md#the-reserve) all of this first, and divides only the rest. It refuses to start unless 512 MB are left to divide.
 So it needs 992 MB among four validators, and 1,232 MB among twelve.
 
 **What we tried for a smaller figure.** If the tries kept their third of the whole memory, the least would be about 2,300 MB. Taking the reserve off first halves that.
@@ -38,7 +38,7 @@ None of these runs comes near the computed worst case. They had no storage quota
 
 **The cost.** The least memory is more than twice what it was, which rules out the benchmark's 65 bytes a row below 19M rows. Every share of a server of 2,925 MB is smaller:
 the tries have 735 MB where they had 975, the cache 191 where it had 283, and it holds 13,800 idle connections where it held 20,000. It parks tails sooner, and the next write to each costs a read. We did not measure what that does to the reference run.
-A smaller queue drops a burst of large blocks sooner, and the peer then asks again. Giving memory back at once costs CPU time; [an earlier run](2027-01-05-memory-is-divided-in-one-place.md) fell behind with it.
+A smaller queue drops a burst of large blocks sooner, and the peer then asks again. Giving memory back at once costs CPU time; [an earlier run](../2027-01-05-memory-is-divided-in-one-place.md) fell behind with it.
 
 **Review.** An independent review read the executor and the library's log. A block is durable before it is delivered, trimming stays below the saved state, and the log never waits for the executor. So a block that is read again
 cannot be missing, or cause a deadlock, and the executor checks each block's height and parent. The reserve does miss a term: the library keeps up to 128 blocks that it has yet to deliver.

@@ -12,7 +12,7 @@
    - A final block is over 2 s ahead of the time without the jump, which was therefore slow, and the jump leaves the clock at most 60 s further from the chain's time than it was.
    - The jump has lasted a tenth of its size, or the server restarts.
 2. **A network can stay ahead.** Servers that *start* with fast clocks see just what a long outage looks like, so that date does enter the chain. The operators then set `timing.clock_ahead_s`, as
-   [halts.md](../docs/halts.md) says. Clients take the time from servers, and need no change. It is not automatic, since every later date is then wrong for good, and since slow clocks look the same from inside.
+   [halts.md](../../docs/halts.md) says. Clients take the time from servers, and need no change. It is not automatic, since every later date is then wrong for good, and since slow clocks look the same from inside.
 3. **`troth verify --max-age` asks the servers for the time.** By its own clock it would take an answer from such a network for new, for as long as the offset.
 
 **Why it is safe.** The time for blocks can only be earlier than it was, which makes a server wait and never changes a verdict on a block. Stamps are only withheld.

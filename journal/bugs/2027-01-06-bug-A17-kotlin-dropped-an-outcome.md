@@ -9,7 +9,7 @@
 **The test.** `Calls.kt` cancels the caller just after the call has returned. In the tester's case the race then came twice among 658 timeouts, and both writes were outstanding.
 
 **The cost.** A write can be outstanding although the app was told, which settling it cannot harm. The bindings have one more method, `keepOutstanding`, and need kotlinx.coroutines 1.7.
-No library can know what an app does with a value later on. One that must be sure signs first and stores the id, as [docs/bindings.md](../docs/bindings.md) says.
+No library can know what an app does with a value later on. One that must be sure signs first and stores the id, as [docs/sdks.md](../../docs/sdks.md) says.
 
 **Wrong guesses.** Checking for a cancellation once more before the return only narrows the window. Listing every recent write as outstanding would let an app take another write's outcome for that of the one that timed out.
 

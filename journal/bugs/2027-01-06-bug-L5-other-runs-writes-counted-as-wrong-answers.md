@@ -5,7 +5,7 @@
 **The cause.** The plain database knows only this run's writes, and the benchmark looked for others only before its load began. A network that starts again from the same genesis and keys is the same network, so it takes the earlier load's transactions.
 
 **The fix.** After a run against a remote network, each load machine counts `troth_receipts` with a strict read. Receipts beyond those of the run's own included and unknown writes are reported as `foreign_writes`.
-Answers that differ are then undecided, the report says that others have written, and the exit code is still 1. [The documents](../docs/restoring.md#a-copy-of-a-network-is-the-same-network) warn against copying a network.
+Answers that differ are then undecided, the report says that others have written, and the exit code is still 1. [The documents](../../docs/restoring.md#a-copy-of-a-network-is-the-same-network) warn against copying a network.
 
 **A wrong guess.** Counting rows, as the review suggested, would miss corrections, and would excuse a database that applied a write twice.
 

@@ -54,7 +54,7 @@ One query had stopped working, because `timezone` was missing from the list, so 
 - A column outside `GROUP BY` needs its catalogue's key there, and a recursive query must read itself as PostgreSQL demands. Neither had been checked.
 
 `a_catalogue_query_that_misuses_a_foreign_type` now passes, and `proxy::interpreter` has 15 more fixed queries. `a_regclass_can_be_joined` tests that `regclass || int[]` is no longer refused.
-By hand, random expressions on the catalogues were described by both. Of those that PostgreSQL rejects, the proxy had accepted 44%. In the last run, after more fixes, it accepted about one in a thousand. Each of those had a constant that is no value of its type, which [the documents](../docs/proxy.md#answers) allow if the answer does not need it.
+By hand, random expressions on the catalogues were described by both. Of those that PostgreSQL rejects, the proxy had accepted 44%. In the last run, after more fixes, it accepted about one in a thousand. Each of those had a constant that is no value of its type, which [the documents](../../docs/proxy.md#answers) allow if the answer does not need it.
 About 700 statements that psql, JDBC, SQLAlchemy, Django, peewee, asyncpg, psycopg and pgcli send gave the same rows before and after.
 
 **Cost.** A tool that we have not run may now be refused for a part of its query that no row reaches, such as `DISTINCT ON`, `EXTRACT` or a comparison of decimals. Columns of the types `name` and `"char"` are reported as those, as in PostgreSQL, and no longer as text.

@@ -16,7 +16,7 @@ got `verified` with no row from the second. The guarantees say that such a clien
 states (`tests/history.rs`), so that they can prove a lineage.
 
 **Cost.** No format changed. A reply under the client's newest header, or under its child, is as before. Any other has one more lookup, which the server proves for that client alone.
-*Measured* on 2,000 headers, it adds 682, 785 and 982 bytes after 2, 8 and 40 blocks. [On 600,000 headers](current.md) a lineage took 1.1 to 1.5 KB. The reply to a lookup of one row took 966 bytes, so that about doubles.
+*Measured* on 2,000 headers, it adds 682, 785 and 982 bytes after 2, 8 and 40 blocks. [On 600,000 headers](../current.md) a lineage took 1.1 to 1.5 KB. The reply to a lookup of one row took 966 bytes, so that about doubles.
 A request that overlaps another may take a second round trip, in which a write is sent again. A cache now shares a reply only among clients with the same floor.
 
 **Wrong guess.** Asking now and then, or checking later, cannot be complete. A lineage proves one header, and the fork may come after it.

@@ -100,4 +100,4 @@ to take unbounded memory, or to get an honest peer or member blamed.
 An independent tester of the fourth fix read it for memory without a bound, for unchecked signatures that get proposed, and for a lane that is never gossiped again, and found none.
 Without the kept gossip, its two tests fail with 37 and 46 blocks of 80. All 13 simulations of limited uplinks end alike under the old model and the new one.
 Under the new model, seven of them fail if the pacing and the fourth fix are taken out, six of those with no block at all. By reading, it is kinder in one way: a message to a dead server takes none of the uplink.
-Faulty peers that flooded real servers with gossip did not raise their memory much: see [the runs under a memory cap](2027-01-06-the-runs-under-a-memory-cap.md).
+Faulty peers that flooded real servers with gossip did not raise their memory much: see [the runs under a memory cap](../2027-01-06-the-runs-under-a-memory-cap.md).

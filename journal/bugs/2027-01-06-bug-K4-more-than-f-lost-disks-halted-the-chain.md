@@ -9,7 +9,7 @@
 - While the chain stands still, a server that sits a round out adds its vote to *give that round up*, once the engines of 2f + 1 others have (`consensus/seconding.rs`). That vote is called a second.
 - Seconds travel on the channel of inquiries. Whoever has a quorum of votes and seconds sends the engines the finished certificate.
 - Such a server also repeats its highest certificate, as an engine that votes does.
-- `troth disk recover --liars K` lowers 2f + 1 to f + 1 + K, both here and for the peers that a server in doubt must hear. [docs/halts.md](../docs/halts.md) says when.
+- `troth disk recover --liars K` lowers 2f + 1 to f + 1 + K, both here and for the peers that a server in doubt must hear. [docs/halts.md](../../docs/halts.md) says when.
 
 An empty disk gets its state from the [saved certificates](2027-01-05-bug-S5-restarted-peers-served-no-repair.md) of its peers, even [while the chain stands still](2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md).
 

@@ -5,7 +5,7 @@
 **The cause.** A leader estimates a transaction's work by its member's last ones. Cheap ones make it underrate costly ones, which then use up the member's share of the block.
 Large transactions behind them were logged but not run, and went back to wait for another block. Nobody paid for those bytes. The same held for all that a revoked key had left in the mempools.
 
-**The fix.** Every logged byte is now either paid from [a member's quota](../docs/quotas.md#how-far-a-member-can-exceed-its-quota) or is the leader's junk.
+**The fix.** Every logged byte is now either paid from [a member's quota](../../docs/quotas.md#how-far-a-member-can-exceed-its-quota) or is the leader's junk.
 
 - If a member at its share has more bytes left out than half of those that were included, leaders give it a window of 32 KiB, which grows by the bytes that are included, and by 8 KiB with each block.
 - A server drops from its mempool what a revoked key or a member without quota has signed.

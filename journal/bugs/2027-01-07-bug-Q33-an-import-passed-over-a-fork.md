@@ -6,7 +6,7 @@ It printed `500 rows imported` and exited with 0, although the table had none of
 **The cause.** An import keeps a record of its progress in the home. If the record left nothing to send, the import asked no server, and so never reached the client's check for a fork.
 
 **The fix.** An import that finds a record first fetches a current header, which must extend the history that the home has seen. Otherwise it stops with exit code 1, and counts no rows.
-The record lies in the home, so the new home that [a second history](../docs/restoring.md) calls for also imports the file afresh.
+The record lies in the home, so the new home that [a second history](../../docs/restoring.md) calls for also imports the file afresh.
 
 **The test.** `forks::an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork`.
 

@@ -5,7 +5,7 @@ All servers stopped, and stopped again at a restart, until they had larger machi
 
 **The cause.** Storage was priced only as work, which is given anew in every block.
 
-**The fix.** Each member has [a quota](../docs/quotas.md): a token bucket in the system table `troth_quotas`, whose size and daily renewal the founders set. It pays for rows by their weight in each index, for receipts and for the block log.
+**The fix.** Each member has [a quota](../../docs/quotas.md): a token bucket in the system table `troth_quotas`, whose size and daily renewal the founders set. It pays for rows by their weight in each index, for receipts and for the block log.
 A write over it is rejected with proof, and with the time at which there will be room. Two small accounts pay for those rejections and for revocations. A server warns at its start if one member could fill it.
 
 **Wrong guesses.**

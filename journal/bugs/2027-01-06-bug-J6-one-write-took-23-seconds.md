@@ -1,6 +1,6 @@
 # J6: one write through Node took 23 s (not traced)
 
-**How it showed.** In [one run](chaos.md) at `6b87b21`, one of 25,281 commits took 23 s while at most three of twelve servers were faulty. That run's harness and record were not kept.
+**How it showed.** In [one run](../chaos.md) at `6b87b21`, one of 25,281 commits took 23 s while at most three of twelve servers were faulty. That run's harness and record were not kept.
 
 **What was tried.** Six writers used the TypeScript package in Node against 12 real servers, with a timeout of 60 s, and opened a new client for every third write.
 Three servers at a time were paused, killed or emptied for 3, 8 or 25 s, and every second time they were consecutive leaders. The next fault began once all twelve were ready.

@@ -1,6 +1,6 @@
 # K23: a liar held the check of the history for ever
 
-**How it showed.** [An independent review](2027-01-06-a-fresh-review-of-the-fixes.md) had one of five servers stop voting, and replay an old reply to a server that had lost its log. The chain stayed halted in four runs of four.
+**How it showed.** [An independent review](../2027-01-06-a-fresh-review-of-the-fixes.md) had one of five servers stop voting, and replay an old reply to a server that had lost its log. The chain stayed halted in four runs of four.
 
 **The cause.** The fix of K17 asks peers for the header at the height of the state that is to be replaced. While the chain stands still, a reply of any age is taken, and an old one truly says that there is no such block yet.
 The server asked again every second, but its client stayed with the peer that had answered.

@@ -36,7 +36,7 @@ A validator opens its old state once more before a state sync, to read its heigh
 
 ## What is left
 
-- A server whose log is lost or damaged waits if its own state is newer than all that are on offer. Its log says which height it needs, and [docs/halts.md](../docs/halts.md) how to go on.
+- A server whose log is lost or damaged waits if its own state is newer than all that are on offer. Its log says which height it needs, and [docs/halts.md](../../docs/halts.md) how to go on.
 
 **Review.** An independent review found no fork and no lost write, but two ways for one liar to keep a state sync from ending. A liar can add its own signature to the last ones of the honest servers,
 and so hold a certificate that they will not get while the chain stands still.

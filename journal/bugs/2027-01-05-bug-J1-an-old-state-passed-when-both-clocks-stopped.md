@@ -14,7 +14,7 @@ An old header that came with a reading excuses equally old ones for 20 s. That n
 **Test.** `current/clocks: a_phone_whose_clocks_both_stopped_and_that_does_not_know_it`.
 
 **Cost.** It is large. No format changed, but each such query now pays what only a phone's first did: about 440 bytes, the check of f + 1 signatures, and a round trip between servers.
-[That trip](current.md#whom-to-ask) takes 21 ms where a server has f near peers, and 95 ms where it has none. Such a query also fails while fewer than f + 1 servers are up. The peak load was not measured again.
+[That trip](../current.md#whom-to-ask) takes 21 ms where a server has f near peers, and 95 ms where it has none. Such a query also fails while fewer than f + 1 servers are up. The peak load was not measured again.
 In the client's models, where a reading takes 90 ms:
 
 | A phone's later queries | Limit before | Now |

@@ -36,7 +36,7 @@ It now waits a second longer than the longest round trip of its clock probes, bu
 The wait cannot make an answer wrong. A client adds all the time since it sent its nonce to the age, and the bound of a strict read holds for stamps that were made at any time after the nonce.
 The tests are `there_are_strict_readings_at_round_trips_of_two_seconds` and `slow_peers_cannot_make_a_server_wait_long_for_a_reading`, in `simulation/slowness`.
 
-**The second cause, fixed up to 1.8 s.** A stamp [covers new headers](../docs/protocol.md) only if its signer asked 2f + 1 servers for their counts of time within the last 2 s.
+**The second cause, fixed up to 1.8 s.** A stamp [covers new headers](../../docs/protocol.md) only if its signer asked 2f + 1 servers for their counts of time within the last 2 s.
 Otherwise a client takes even a new header to be as old as that question, and so adds the read's whole wait. Servers asked once a second, which is too seldom at round trips of over a second.
 They now ask five times a second while any peer is over 0.8 s away. That costs four more small messages a second to each peer, and their replies. The test is `strict_answers_are_recent_at_round_trips_of_under_two_seconds`, in which an answer counts as 12.6 s old without this.
 

@@ -22,7 +22,7 @@ Unit tests in `host/memory.rs` and `host/sockets.rs` check the shares.
 **Still open.** The table of headers gains a row with each block, and its crown grows like any table's.
 
 **Measured.** One server made empty blocks as quickly as it could, with the code before this fix and `blocks_kept` set by hand. With 50,282 kept, it held 82 to 91 MB and about 20 files of the log from block 80,000 to block 805,000.
-With 350,000 kept, it grew until the log was first trimmed, and then held 141 to 150 MB and 92 to 96 files up to block 745,000. [Two later runs](2027-01-06-the-runs-under-a-memory-cap.md) went to a million blocks.
+With 350,000 kept, it grew until the log was first trimmed, and then held 141 to 150 MB and 92 to 96 files up to block 745,000. [Two later runs](../2027-01-06-the-runs-under-a-memory-cap.md) went to a million blocks.
 The difference is about 240 bytes for each kept block, where the index explains 96. We did not find what holds the rest.
 Without huge pages, and with freed memory given back at once, two later runs to 305,000 blocks differed by about 160 bytes. So a part is the allocator's. The library's write buffers are not the cause, since it frees them after each write.
 The division of memory now counts 240 bytes, and lets the log take a 32nd, which keeps as many blocks as before. That added 12 MB to the least memory.

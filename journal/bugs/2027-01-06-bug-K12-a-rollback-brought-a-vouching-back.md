@@ -35,7 +35,7 @@ With the setting, the command must run after the last reboot, and share `/dev/sh
 ## What is left
 
 A machine that is restored together with its memory gets its tokens back, as it does a running server. A token also stays on one machine while a copy is vouched for and runs on another.
-[docs/restoring.md](../docs/restoring.md#what-is-not-noticed) lists both.
+[docs/restoring.md](../../docs/restoring.md#what-is-not-noticed) lists both.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 
 **The cause.** Members' keys were fixed at the founding. Only staff keys could be granted and revoked.
 
-**The fix.** [`REPLACE KEY`](../docs/sql.md#replacing-a-members-own-key) carries the signatures of over two thirds of the members, which `troth key consent` makes offline.
+**The fix.** [`REPLACE KEY`](../../docs/sql.md#replacing-a-members-own-key) carries the signatures of over two thirds of the members, which `troth key consent` makes offline.
 It revokes the old key and all of the member's staff keys, and the mempool drops what they have signed. The members themselves stay fixed, and no table was added.
 
 **The tests.** `hostile_members: the_other_members_together_can_revoke_a_stolen_key` was an expected failure, and now uses the new statement. The other tests there try consents that must not count, and a thief that resists.

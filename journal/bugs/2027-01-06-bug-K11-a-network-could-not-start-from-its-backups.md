@@ -14,7 +14,7 @@ The command now leaves a word in `voted` that a second history may begin. While 
 - It waits 30 s for peers that do not answer, since one of them may have the newest backup.
 - If it needs a state and the chain stands still, one offer will do. It still takes the highest, checks its certificate, and takes none below its own.
 
-[docs/restoring.md](../docs/restoring.md) now says how to take a backup, and how to start from backups.
+[docs/restoring.md](../../docs/restoring.md) now says how to take a backup, and how to start from backups.
 
 ## Why it is safe
 

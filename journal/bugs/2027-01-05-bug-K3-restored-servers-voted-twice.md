@@ -9,7 +9,7 @@ power loss on all servers looks.
 ## The fix
 
 Each vote is journalled, then recorded outside `data`, and only then sent (`consensus/vote_record.rs`). The record is the name of a folder, which also holds
-that folder's birth time and an inode number (`host/voted.rs`). [docs/restoring.md](../docs/restoring.md) has the commands and the setting.
+that folder's birth time and an inode number (`host/voted.rs`). [docs/restoring.md](../../docs/restoring.md) has the commands and the setting.
 
 | At a start | The server is silent through |
 |---|---|
@@ -18,7 +18,7 @@ that folder's birth time and an inode number (`host/voted.rs`). [docs/restoring.
 | The record is a copy, was moved, or is declared restored | M + 2, where M is the highest view shown once 2f + 1 peers that vote have answered |
 | There is no record | the same, unless every peer answers and no round has ended anywhere |
 
-The [older rules](rejoining.md) still apply besides, as a last defence against a rollback that leaves no trace.
+The [older rules](../rejoining.md) still apply besides, as a last defence against a rollback that leaves no trace.
 
 ## Why it is safe
 

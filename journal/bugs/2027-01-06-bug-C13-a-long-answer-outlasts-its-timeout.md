@@ -1,6 +1,6 @@
 # C13: a long answer outlasts its timeout (cannot be fixed)
 
-**How it showed.** An independent tester ran [the check of the promises](2027-01-06-the-fourth-check-of-the-promises.md) as `crashes --load 5`. Of 226,871 calls, 7 outlasted their timeout of 30 s by over 5 s, which breaks the check of promise 11.
+**How it showed.** An independent tester ran [the check of the promises](../2027-01-06-the-fourth-check-of-the-promises.md) as `crashes --load 5`. Of 226,871 calls, 7 outlasted their timeout of 30 s by over 5 s, which breaks the check of promise 11.
 
 **The cause.** We read all seven in that run's record. Each was `SELECT count(*) FROM entries` as of a past height, through one server or mirror. Each ended in a verified answer, after 36 to 58 s and 24 to 44 MB.
 So none hung: they came at 0.6 to 0.9 MB a second on crowded cores, and their pages earned time back. The checker allows that only for the queries that it expects to be long.
