@@ -38,7 +38,7 @@ Only the last was built. The figures of the others are *computed*.
 | Stay with the server that made a cursor, and nothing more | The liar then sends the 256 MiB itself. |
 | One attempt for each server, with equal or doubling budgets | Every honest answer of several pages costs up to 12 times as much. |
 | The leader may have 8 times the depth of the shallowest server | Honest answers cost up to 2.4 times as much. |
-| **The same, but the server ranked j + 1 needs only a j-th of that depth** | Chosen. It needs no change to the protocol. [docs/guarantees.md](../docs/guarantees.md#what-one-liar-can-cost-a-client) has the argument. |
+| **The same, but the server ranked j + 1 needs only a j-th of that depth** | Chosen. It needs no change to the protocol. [docs/guarantees.md](../docs/threat-model.md#what-a-byzantine-server-can-cost-a-client) has the argument. |
 
 ## Second opinions run alongside the leading server
 

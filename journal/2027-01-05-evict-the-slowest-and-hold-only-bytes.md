@@ -100,4 +100,4 @@ What it still finds, and why that stays:
 
 The search does not reach the consensus engine's own messages, the questions of a restarted server, time readings, busy notes or
 clock probes. Each of those is at most a few kilobytes. It did not find the trickle of one byte at a time, which needs timing; we
-closed that by reading the code. [docs/guarantees.md](../docs/guarantees.md#what-one-party-can-still-cost-the-others) lists what remains open.
+closed that by reading the code. [docs/guarantees.md](../docs/threat-model.md#what-one-party-can-cost-the-others) lists what remains open.

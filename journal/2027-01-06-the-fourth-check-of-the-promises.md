@@ -59,6 +59,6 @@ All 936,955 answers were right, and all 194,572 confirmed writes were kept. **Ev
 
 - A timeout, a refusal or an `unknown` breaks no promise if it overlaps a fault of more than f servers, or one of the only server that its client can reach.
 - One more run, `crashes --load 5` with seed 823124 on 21a762c, was judged afterwards, and is not counted above. **It broke promise 11** and no other: 7 of 226,871 calls outlasted their timeout by over 5 s.
-  The two that we looked at were queries of the past that ended in a verified answer, after 40 and 49 s of a timeout of 30. [Pages earn time back](../docs/guarantees.md#what-one-liar-can-cost-a-client) by design, which the checker does not allow for.
+  The two that we looked at were queries of the past that ended in a verified answer, after 40 and 49 s of a timeout of 30. [Pages earn time back](../docs/threat-model.md#what-a-byzantine-server-can-cost-a-client) by design, which the checker does not allow for.
 - Eight scenarios ran only on earlier builds. 21a762c differs from 9e423ab by one fix, which discards a stored snapshot that was planned without the state.
 - `near-capacity`, `capped-memory`, `quick` and `selftest` were not run. Nor were the first tester's scenarios with narrow or delayed links, so these runs do not test the fixes of K16, Y7 and K22.

@@ -54,7 +54,7 @@ All 1,063,475 answers were right, and all 220,180 confirmed writes were kept. **
 
 In `crashes --load 5`, 5 of 114,358 calls outlasted their timeout by over 5 s. That is [C13](bugs/2027-01-06-bug-C13-a-long-answer-outlasts-its-timeout.md), as in [the fourth check](2027-01-06-the-fourth-check-of-the-promises.md).
 All five were `SELECT count(*) FROM entries` as of a past height, from a client that reached only one server. Each took 6 to 20 MB of proofs, and ended in a right answer after 39 to 50 s of a timeout of 30.
-[Pages earn time back](../docs/guarantees.md#what-one-liar-can-cost-a-client), which the checker does not allow for.
+[Pages earn time back](../docs/threat-model.md#what-a-byzantine-server-can-cost-a-client), which the checker does not allow for.
 
 Two results held with little to spare. In that same run, all machines were current again 84 s after a server and a mirror had been killed, where 90 s are allowed.
 In `slow-disks`, syncs of 300 ms on four servers left 10 blocks in 40 s, and one request took 20 s of its 30 ([P15](bugs/2027-01-06-bug-P15-requests-time-out-when-four-disks-turn-slow.md)).

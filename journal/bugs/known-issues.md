@@ -51,7 +51,7 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
 - **The fix of K9 makes a client with `--cached` ask a server for the time once in every `--max-age`,** where it asked once in 5 minutes. Test: `a_reading_lasts_five_minutes`.
 - **K8: among four servers, a liar and one restarted server get a wrong jump of all clocks believed.** The chain then [needs its operators](../../docs/halts.md#the-newest-block-is-dated-in-the-future).
   Twelve servers bear two restarts beside three liars. Test: `a_liar_of_4_and_a_restarted_server`.
-- **C13: a long answer can outlast its timeout,** since [its pages earn time back](../../docs/guarantees.md#what-one-liar-can-cost-a-client), as `--timeout` says. The check of promise 11 does not allow that, and found 7 such calls of 226,871 at five times its load.
+- **C13: a long answer can outlast its timeout,** since [its pages earn time back](../../docs/threat-model.md#what-a-byzantine-server-can-cost-a-client), as `--timeout` says. The check of promise 11 does not allow that, and found 7 such calls of 226,871 at five times its load.
   A fixed deadline would fail honest answers that need longer to arrive, and so break promise 10. Once no page comes, the answer ends within one timeout. Test: `a_long_answer_both_finishes_and_ends_by_its_timeout`.
 
 ## Limits, missed targets and missing features
@@ -59,7 +59,7 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
 - **Speed.** With all 12 servers up at the peak no request failed, but the slowest 1% waited 100 to 400 ms, where we aim at 150. If the virtual network shares a server's 4 cores, they answer only two thirds of the peak.
   After an hour of peak writes a server's memory reaches its budget, and blocks take about twice as long. [docs/performance.md](../2027-01-08-measurements-up-to-the-first-release.md) has the figures, and what the fixes cost.
 - **Overload.** Where the network is the bottleneck, a flood slows the chain. In a model, three times the capacity leaves 43% of it, where we aim at 80%. Many phones behind one address get only that address's share.
-  See [docs/overload.md](../../docs/overload.md), and [what one party can cost the others](../../docs/guarantees.md#what-one-party-can-still-cost-the-others).
+  See [docs/overload.md](../../docs/overload.md), and [what one party can cost the others](../../docs/threat-model.md#what-one-party-can-cost-the-others).
 - **Faulty servers cost time.** Three faulty leaders in a row stop writes for 2.4 s in each of their turns.
   If faults move from server to server, a write with a timeout of 60 s can take over 25 s. That breaks no promise, and may explain one write of 23 s that [was never traced](2027-01-06-bug-J6-one-write-took-23-seconds.md) (J6).
   A server counts as faulty until it has [caught up](../replay.md), and stops while it fetches a damaged segment again.
@@ -68,7 +68,7 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
 - **Members, servers, tables and [storage quotas](../../docs/quotas.md) are fixed at the founding.** A thief with a staff key can use up its member's quota, which returns only at the daily rate.
   Without [safeguards.sql](../../examples/openhand/safeguards.sql), one member can take the ids of another's inserts, or swell others' answers. The default schema lacks them, and a founding warns of that.
 - **Costly queries.** One on a column that no index serves reads every row that might match: a country's total takes 76 MB at 8M rows, unless the network has [countries.sql](../../examples/openhand/countries.sql).
-  A million rows in an order that no index serves took 1.5 GiB of proof. A total that is too costly is [refused only after 1.2 GiB](../../docs/guarantees.md#what-one-liar-can-cost-a-client).
+  A million rows in an order that no index serves took 1.5 GiB of proof. A total that is too costly is [refused only after 1.2 GiB](../../docs/threat-model.md#what-a-byzantine-server-can-cost-a-client).
   Evidence of over 32 MiB before the first row can be saved only by `troth sql --save`.
 - **Large transactions.** One can update only about 1,000 scattered rows of a large table. The limit on work does not count waits for the disk, so one can take over the 500 ms that we aim at.
 - **SQL.** No column can be a `NUMERIC` or a `DATE`. There is no `INTERVAL`, no floating point, and no fraction of a second. Troth accepts [a few things that PostgreSQL refuses](../../docs/sql.md#what-troth-accepts-and-postgresql-refuses).
