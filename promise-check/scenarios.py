@@ -390,7 +390,7 @@ def lost_folders(run):
     shuffled(run, (restore, 3, 0), (restore, 0, 3), (restore, 1, 2, (), True), (restore_among_laggards,), (cut_power, 12, 1, 0, 3), (rage,), (rage,))
 
 
-# The bugs of docs/bugs.md. Each of these failed at 663fb55.
+# The bugs of journal/bugs/. Each of these failed at 663fb55.
 
 
 def lose_too_many(run, are_old):

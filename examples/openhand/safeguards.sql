@@ -1,7 +1,7 @@
 -- Keeps one charity from spoiling the others' writes and answers. A real network needs it. Give this after schema.sql:
 --     troth cluster up DIR --schema schema.sql --schema solvency.sql --schema safeguards.sql
 -- It is not in schema.sql, because the benchmark's schema is fixed, and writers must choose their ids by the rule below.
--- No figure was measured for it. See journal/2027-01-05-bug-H3-a-validator-took-the-ids-of-anothers-inserts.md.
+-- No figure was measured for it. See journal/bugs/2027-01-05-bug-H3-a-validator-took-the-ids-of-anothers-inserts.md.
 
 -- An id ends in the two digits of its charity's number, so charity 7 has 7, 107, 207 and so on. Otherwise any validator
 -- that hears of an INSERT could write a row with the same id first. This allows 100 charities.

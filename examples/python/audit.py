@@ -1,4 +1,4 @@
-"""Every payment over 1,000 from fund 7 last March. See docs/bindings.md."""
+"""Every payment over 1,000 from fund 7 last March. See docs/sdks.md."""
 
 import asyncio
 import sys

@@ -1,4 +1,4 @@
-// Every payment over 1,000 from fund 7 last March. This has never been compiled: see docs/bindings.md.
+// Every payment over 1,000 from fund 7 last March. This has never been compiled: see docs/sdks.md.
 // It is built in one module with the generated Troth.swift, so it imports nothing of Troth.
 
 import Foundation

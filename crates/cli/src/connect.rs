@@ -27,14 +27,14 @@ pub struct Args {
     max_age: Option<Duration>,
     // With this, liars that alone are in reach cannot draw an answer out and hand it over old. That gain was not
     // measured. It is off because any bound also refuses an honest long answer on a slow link. Set it when an error is
-    // better than old rows. See journal/2027-01-05-bug-C4-a-liar-held-a-small-answer.md.
+    // better than old rows. See journal/bugs/2027-01-05-bug-C4-a-liar-held-a-small-answer.md.
     /// Fail a query whose rows are older than this when the last has come. A long answer is otherwise as old as it took
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     max_answer_age: Option<Duration>,
     // This spares the servers: nginx answered 98 of 100 like queries by itself. It is off because a reply that is too
     // old costs a second round trip, and because a phone whose clocks have both stopped can then be shown an old state.
     // Turn it on behind a cache, where many clients ask the same and their clocks keep running. See journal/mirrors.md
-    // and journal/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
+    // and journal/bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
     /// Ask first in a way that an HTTP cache in front of a server can answer. An answer's age, and so --max-age,
     /// then rests on this device's clock, and the answer says so
     #[arg(long)]

@@ -29,8 +29,8 @@ enum Command {
         dirs: Vec<PathBuf>,
         // This lets a network go on whose newest data is gone from every disk. No figure was measured. It is off
         // because it starts a second history, which can lack confirmed writes. Give it only as that last resort, as
-        // docs/restoring.md says. See journal/2027-01-05-bug-K3-restored-servers-voted-twice.md and
-        // journal/2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md.
+        // docs/restoring.md says. See journal/bugs/2027-01-05-bug-K3-restored-servers-voted-twice.md and
+        // journal/bugs/2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md.
         /// Let it vote again even in rounds whose votes it knows to be lost. Confirmed writes can then be undone
         #[arg(long)]
         despite_lost_votes: bool,

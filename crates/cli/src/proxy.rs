@@ -25,7 +25,7 @@ pub struct Args {
     // With this, a query sees others' newest writes, where it could otherwise miss those of the last 10 s. It is off
     // because each query then waits over a second, and a reply grows by 228 bytes among 12 servers. Turn it on when a
     // read must reflect a write that another client has just confirmed. See
-    // journal/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
+    // journal/bugs/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
     /// See every write that was confirmed, to anyone, before the query began. It adds over a second to each
     #[arg(long)]
     strict: bool,

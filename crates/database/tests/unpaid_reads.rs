@@ -73,7 +73,7 @@ fn nothing_is_read_ahead_for_transactions_that_plainly_will_not_run() {
     assert!(of_a_stranger < 100 && without_allowance < 100, "{of_a_stranger} and {without_allowance}");
 }
 
-/// J4 in `docs/bugs.md`. Each transaction fails at its first statement, and then names rows that lie up to 2,000 levels deep.
+/// J4 in `journal/bugs/`. Each transaction fails at its first statement, and then names rows that lie up to 2,000 levels deep.
 #[test]
 fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
     const DEPTH: usize = 2000;

@@ -1,4 +1,4 @@
-//! The client for Kotlin, Swift and Python, through UniFFI. `docs/bindings.md` says how to use it.
+//! The client for Kotlin, Swift and Python, through UniFFI. `docs/sdks.md` says how to use it.
 //!
 //! It decides nothing: it checks what the other language hands in, calls [`troth_client::LightClient`], and turns the result
 //! into plain values. The comments on what it exports are copied into each language.

@@ -2,7 +2,7 @@
 //!
 //! One rule keeps ordering from outrunning execution: at most two blocks with transactions are uncertified. A block
 //! with transactions waits for that *window* to open. An empty block never waits, so whatever has been ordered can
-//! always become final, and then be executed. See `journal/2027-01-05-order-first.md`.
+//! always become final, and then be executed. See `docs/consensus.md`.
 
 mod back_pressure;
 mod block_shares;

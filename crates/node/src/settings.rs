@@ -42,7 +42,7 @@ pub struct Timing {
     pub shortcut_gain_ms: u32,
     // This ends a halt that would otherwise last as long as the clocks were fast. It is 0 because every later date is
     // wrong by as much, for good. Set it only for such a halt, when waiting for the date would take too long. See
-    // journal/2027-01-05-bug-K8-fast-clocks-stop-the-chain-until-their-date.md.
+    // journal/bugs/2027-01-05-bug-K8-fast-clocks-stop-the-chain-until-their-date.md.
     /// Added to the wall clock, and the same on all servers. Dates never go back, so this is how a chain goes on whose newest
     /// block is dated far in the future. It can never be lowered again without a halt. See `docs/halts.md`.
     pub clock_ahead_s: u32,

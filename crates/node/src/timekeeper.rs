@@ -1,7 +1,7 @@
 //! Time readings: gathers clients' nonces under one root, has voters stamp it, and stamps their roots in return.
 //!
 //! The work is for each batch and not for each nonce, so a flood of nonces costs the peers no more than a trickle.
-//! Nothing happens while no client asks. See `journal/current.md`.
+//! Nothing happens while no client asks. `docs/consensus.md` says what a reading proves.
 
 mod peers;
 mod readings;

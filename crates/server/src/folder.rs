@@ -63,7 +63,7 @@ pub struct Settings {
     // With this, a rollback that leaves no trace cannot make the server vote twice. Without it, twelve servers bear two
     // such rollbacks beside three liars. It is off because such a server votes only after 2f + 1 voting peers have
     // answered it, so a network of them needs its operators after a power loss on all. Turn it on if the machine can be
-    // restored from a snapshot of its whole disk. See journal/2027-01-05-bug-K3-restored-servers-voted-twice.md.
+    // restored from a snapshot of its whole disk. See journal/bugs/2027-01-05-bug-K3-restored-servers-voted-twice.md.
     /// For a machine whose whole disk may be rolled back unannounced. The server then takes every start for a restore,
     /// unless an operator has just vouched for it.
     #[serde(default)]

@@ -12,7 +12,7 @@
 //! While that leaves room for a reply it goes on with the deepest attempt, so that honest servers do no work twice.
 //! Before the room runs out, it asks the server ranked j + 1 for a *second opinion*, alongside that attempt. So the
 //! attempt waits only if a second opinion is late. A second opinion always adds to its server's depth, because it goes on
-//! from that server's last page even if the shared state has moved on. `docs/guarantees.md` has the bound that follows.
+//! from that server's last page even if the shared state has moved on. `docs/threat-model.md` has the bound that follows.
 //!
 //! Bytes say nothing of time, and a liar could spin out a small answer in small pages. So for each turn that an answer has
 //! waited, one further server is asked for a page. If the answer is small, an honest one then completes it. If it is long, a

@@ -1,4 +1,4 @@
-//! L1 in `docs/bugs.md`: clients must not turn a delay into more load, which would prolong the delay. Each call to a
+//! L1 in `journal/bugs/`: clients must not turn a delay into more load, which would prolong the delay. Each call to a
 //! further server is a handshake.
 
 use super::stage::*;

@@ -1,4 +1,4 @@
-//! How long servers that take a write and drop it can keep it from an honest one. See J6 in `docs/bugs.md`.
+//! How long servers that take a write and drop it can keep it from an honest one. See J6 in `journal/bugs/`.
 
 use super::stage::*;
 use crate::{Client, Limits};

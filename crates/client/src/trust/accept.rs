@@ -1,5 +1,5 @@
 //! Which replies are acceptable: those that are certified, proven, recent, no older than any accepted before, and in
-//! the same history. `journal/current.md` has the reasons.
+//! the same history. Section 8 of `docs/protocol.md` has the rules, and `docs/consensus.md` says why they suffice.
 
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};

@@ -27,13 +27,13 @@ pub struct Limits {
     pub max_age: Duration,
     // With this, liars that alone are in reach cannot draw an answer out and hand it over old. That gain was not
     // measured. It is off because any bound also refuses an honest long answer on a slow link. Set it when an error is
-    // better than old rows. See journal/2027-01-05-bug-C4-a-liar-held-a-small-answer.md.
+    // better than old rows. See journal/bugs/2027-01-05-bug-C4-a-liar-held-a-small-answer.md.
     /// An answer about the present fails if the state that it shows is older than this when its last page comes. Without
     /// it, only each page's header must be within `max_age`, so an answer of many pages is as old as it took.
     pub max_answer_age: Option<Duration>,
     // With this, a state sync or a repair finishes while the chain stands still. No figure was measured. It is off
     // because a liar could then pass off a state of any age. Turn it on only in a caller that decides by itself which
-    // heights it takes. See journal/2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md.
+    // heights it takes. See journal/bugs/2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md.
     /// Whether a header of any date will do, so that servers are not asked for the time. An answer's age is then unbounded.
     /// It is for a validator's state sync, whose peers may be unable to tell the time. No header then sets a floor, since a
     /// liar may hold a certificate that honest peers will not reach while the chain stands still.
@@ -41,13 +41,13 @@ pub struct Limits {
     // With this, a query sees others' newest writes, where it could otherwise miss those of the last 10 s. It is off
     // because each query then waits over a second, and a reply grows by 228 bytes among 12 servers. Turn it on when a
     // read must reflect a write that another client has just confirmed. See
-    // journal/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
+    // journal/bugs/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,
     // This spares the servers: nginx answered 98 of 100 like queries by itself. It is off because a reply that is too
     // old costs a second round trip, and because a phone whose clocks have both stopped can then be shown an old state.
     // Turn it on behind a cache, where many clients ask the same and their clocks keep running. See journal/mirrors.md
-    // and journal/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
+    // and journal/bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
     /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply, but
     /// it has no nonce, so its age is right only if one of the phone's clocks has kept going since the last time reading.
     pub cached: bool,

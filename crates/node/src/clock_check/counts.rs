@@ -4,7 +4,7 @@
 //! later header have lost time since: their clocks were set back, perhaps while they were down. So each server counts the
 //! time since its blocks by its monotonic clock, and tells its peers from which date that count is unbroken. Any 2f + 1
 //! servers include an honest signer of every header, so their counts together cover them all.
-//! `journal/2027-01-06-bug-K9-clocks-that-were-set-back-made-old-headers-look-new.md` has the argument.
+//! `docs/consensus.md` has the argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, time::Duration};

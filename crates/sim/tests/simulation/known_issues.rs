@@ -1,4 +1,4 @@
-//! Open bugs, by their ids in `docs/bugs.md`. Each test asserts what should hold, and is expected to fail until that is so.
+//! Open bugs, by their ids in `journal/bugs/`. Each test asserts what should hold, and is expected to fail until that is so.
 
 use crate::commit;
 use std::time::Duration;

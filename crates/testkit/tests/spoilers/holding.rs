@@ -305,7 +305,7 @@ fn long_count(servers: usize, silent_from: Duration) -> (Result<(), Error>, Dura
     (ending.map(drop), stage.elapsed())
 }
 
-/// C13 in `docs/bugs.md`. No server is faulty, so promise 10 wants an answer, and the check of promise 11 wants an end within
+/// C13 in `journal/bugs/`. No server is faulty, so promise 10 wants an answer, and the check of promise 11 wants an end within
 /// 5 s of the timeout. The link cannot carry the proof by then, so every client fails one of the two assertions.
 #[test]
 #[should_panic(expected = "it outlasted its timeout")]
@@ -428,7 +428,7 @@ fn nor_can_they_by_making_the_honest_servers_page_too_large() {
     export_among_liars_with_tiny_pages(12, |_| SECOND);
 }
 
-/// C9 in `docs/bugs.md`. Until a page has been cut off, nothing tells the client that its link is slow. So it asks for
+/// C9 in `journal/bugs/`. Until a page has been cut off, nothing tells the client that its link is slow. So it asks for
 /// full pages, and the time that it spends on silent servers counts.
 #[test]
 #[should_panic(expected = "no acceptable reply came in time")]

@@ -10,7 +10,7 @@
 //!   message that came before the question. A peer answers however far behind it is, and whether or not it votes.
 //!
 //! Either way the original cannot vote after M + 2, which is as far as its copy [stays silent](super::rejoin_check).
-//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument.
+//! `docs/consensus.md` has the argument.
 
 use commonware_codec::{Decode, DecodeExt, RangeCfg};
 use commonware_consensus::Viewable;

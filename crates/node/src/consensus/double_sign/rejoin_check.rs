@@ -21,7 +21,7 @@
 //! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
 //!
 //! In every case it first executes all that its peers showed to be final.
-//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument, and says what is not covered.
+//! `docs/consensus.md` has the argument, and says what is not covered.
 
 use commonware_consensus::Viewable;
 use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};

@@ -6,7 +6,7 @@
 //!
 //! No engine is sent a second, since one that holds a forgotten vote to finalise would ban its signer. The servers that
 //! sit out exchange their seconds, and send the engines a whole certificate.
-//! `journal/2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md` has the argument.
+//! `docs/consensus.md` has the argument.
 
 use commonware_codec::Encode;
 use commonware_consensus::{

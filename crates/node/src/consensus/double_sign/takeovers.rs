@@ -7,7 +7,7 @@
 //! The number's high bits name a history. A second history raises those, since no backup knows how far the first one got.
 //!
 //! Peers show it in their answers at a start, and in reminders for as long as they run.
-//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument.
+//! `docs/consensus.md` has the argument.
 
 use commonware_cryptography::{Blake3, Hasher, blake3::Digest};
 use commonware_storage::metadata::{self, Metadata};
