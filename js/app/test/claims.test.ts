@@ -71,6 +71,17 @@ test("the time of a write is shown to the second, as its receipt has it", async 
   await expect(page.locator(".timeline")).toContainText(`, ${new Date(written).toISOString().slice(11, 19)} UTC`);
 });
 
+test("a query as of a time that the app shows for a write holds that write", async ({ page }) => {
+  await sql(`${INSERT} (5401, 39, 54, 'donation', 500, 0, 0, '')`, 39);
+  await page.goto(`${site}/app/#/entry/5401`);
+  await expectChecked(page);
+  for (const place of [page.locator(".timeline"), stamp(page)]) {
+    const [shown = ""] = /\d+ \w+ \d{4}, [\d:]+ UTC/.exec((await place.textContent()) ?? "") ?? [];
+    const time = new Date(shown).toISOString().replace(".000", "");
+    expect(await sql(`SELECT id FROM entries FOR SYSTEM_TIME AS OF '${time}' WHERE id = 5401`)).toEqual(["5401"]);
+  }
+});
+
 test("an age that this phone's clock has counted is not called proven", async ({ page, context }) => {
   await page.goto(`${site}/app/#/charities`);
   await expect(stamp(page)).toContainText("The time since then is by this phone's own clock, and is not proven.");
