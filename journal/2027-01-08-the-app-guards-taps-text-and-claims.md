@@ -45,3 +45,10 @@ and the staff's script is 4.8 KB. The outbox stays in the first script, because 
 ## Stored data
 Nothing that a phone stores changed its form. In one run the build of ca92e14 left a key and a saved, a refused, a signed and a draft entry, and the new build
 then showed all four and sent the last two once.
+
+## What an independent review found
+It tried 18 odd links and searches, repeated Enter, and a chosen fund and date across a loss of signal and a reload. Those held. Three cases did not, and each now has a test.
+
+- Undo put an entry at the end of the outbox, so a payment could be sent before the donation that it needed. Undo now restores the stored slip itself, with its turn.
+- Dismiss could not be undone, although a refused entry's text exists nowhere else. The same Undo now covers it.
+- An entry's sheet stayed open after another tab had recorded that entry, and would have recorded it again under a new id. A sheet now closes when another tab changes its draft.

@@ -3,6 +3,7 @@
 import { Cell } from "./cell";
 
 export type Fields = Record<string, string>;
+/** It fires `taken` when another tab has changed or used it. */
 export type Draft = Cell<Fields | undefined>;
 
 const drafts = new Map<string, Draft>();
@@ -31,6 +32,7 @@ export function draftOf(name: string, storage = sessionStorage): Draft {
     draft.removeEventListener("change", store);
     draft.set(stored());
     draft.addEventListener("change", store);
+    draft.dispatchEvent(new Event("taken"));
   });
   drafts.set(key, draft);
   return draft;

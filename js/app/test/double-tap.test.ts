@@ -1,7 +1,7 @@
 // The second tap of a double tap must do nothing, whatever has moved under the finger.
 
 import { expect, type Locator } from "@playwright/test";
-import { enrol, record, recorded, review, slip } from "./desk";
+import { enrol, receipts, record, recorded, review, slip } from "./desk";
 import { installed, look, press, site, sql, test } from "./phone";
 
 /** Taps twice on one spot, just right of the control's centre. */
@@ -79,4 +79,24 @@ test("a double tap chooses a month, but turns two pages of the chart", async ({ 
   await page.goto(`${site}/app/#/fund/50`);
   await doubleTap(page.getByRole("button", { name: "Earlier months" }));
   await expect(page.getByText("February 2020 to January 2021")).toBeVisible();
+});
+
+test("Undo puts an entry back in its turn, ahead of a payment that needs it", async ({ page, context }) => {
+  await enrol(page, 37);
+  await installed(page);
+  await context.setOffline(true);
+  await record(page, "donation", "900000", "Legacy");
+  await record(page, "payment", "900000", "Boats");
+  await slip(page, "Legacy").getByRole("button", { name: "Discard" }).press("Enter");
+  await page.getByRole("button", { name: "Undo" }).press("Enter");
+  await expect(page.locator(".slips .line .memo")).toHaveText(["Boats", "Legacy"]);
+});
+
+test("a refused entry that was dismissed can be brought back, and stays refused", async ({ page }) => {
+  const key = await enrol(page, 37);
+  await record(page, "payment", "900000", "Boats");
+  await page.getByRole("button", { name: "Dismiss" }).press("Enter");
+  await page.getByRole("button", { name: "Undo" }).press("Enter");
+  await expect(slip(page, "Boats").locator(".tag")).toHaveText("Refused");
+  expect(await receipts(key)).toHaveLength(1);
 });

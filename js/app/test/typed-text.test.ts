@@ -137,3 +137,13 @@ test("every other form keeps its text through Back and a reload", async ({ page 
     await expect(page.getByLabel(label)).toHaveValue("123");
   }
 });
+
+test("an entry that another tab has recorded does not stay open to be recorded again", async ({ page, context }) => {
+  await enrol(page, 37);
+  await review(page, "payment", "900000", "Boats");
+  const other = await context.newPage();
+  await other.goto(`${site}/app/#/staff`);
+  for (const button of ["Continue", "Review", "Record it"]) await press(other, button);
+  await expect(slip(page, "Boats")).toBeVisible();
+  await expect(page.getByRole("dialog")).toHaveCount(0);
+});

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { Cell, useCell } from "../cell";
 import { type Draft, draftOf } from "../draft";
 import { parseDay } from "../filter";
@@ -24,6 +24,14 @@ export function Recorder({ staff }: { staff: Staff }) {
   const { busy, error } = useCell(recording);
   const isAuthorised = staff.grant?.revoked === false;
   const canRecord = isAuthorised && staff.funds.length > 0;
+
+  // A sheet that stayed open after another tab had taken its entry over would record that entry a second time.
+  useLayoutEffect(() => {
+    const draft = kind && entryDraft(kind);
+    const close = () => setKind(undefined);
+    draft?.addEventListener("taken", close);
+    return () => draft?.removeEventListener("taken", close);
+  }, [kind]);
 
   async function record(entry: Entry) {
     if (recording.value.busy) return;

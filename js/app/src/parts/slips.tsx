@@ -3,7 +3,7 @@ import { useCell } from "../cell";
 import type { Entry, Fund } from "../ledger";
 import { grouped, money } from "../money";
 import { hindrance, isPending, isSaved, send } from "../staff/outbox";
-import { addSlip, discardSlip, kept, type Slip } from "../staff/store";
+import { discardSlip, kept, restoreSlip, type Slip } from "../staff/store";
 import { day, trouble } from "../words";
 import { useAction } from "./form";
 import { FundLabel } from "./fund-label";
@@ -27,7 +27,7 @@ export function Slips(props: { shown: Slip[]; showMore?(): void; funds: Fund[]; 
   const { shown, showMore, funds, present } = props;
   const [discarded, setDiscarded] = useState<Slip>();
   const fundOf = ({ fund, charity }: Entry) => funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
-  const canUndo = discarded?.progress.status === "draft" && !shown.some(({ row }) => row === discarded.row);
+  const canUndo = discarded && !shown.some(({ row }) => row === discarded.row);
   return (
     <>
       <section hidden={!shown.length}>
@@ -43,7 +43,7 @@ export function Slips(props: { shown: Slip[]; showMore?(): void; funds: Fund[]; 
                 </div>
                 <p class="quiet small">{day(entry.at)}</p>
                 <FundLabel fund={fundOf(entry)} />
-                <Status slip={slip} now={now} onDiscarded={() => setDiscarded(slip)} />
+                <Status slip={slip} now={now} onDiscarded={setDiscarded} />
               </li>
             );
           })}
@@ -59,17 +59,17 @@ export function Slips(props: { shown: Slip[]; showMore?(): void; funds: Fund[]; 
   );
 }
 
-function Undo({ slip: { key, entry }, onUndone }: { slip: Slip; onUndone(): void }) {
+function Undo({ slip, onUndone }: { slip: Slip; onUndone(): void }) {
   const { run, problem } = useAction();
   async function undo() {
-    await addSlip(key, entry);
+    await restoreSlip(slip);
     onUndone();
     send();
   }
   return (
     <div class="card undo small" role="status">
       <div>
-        The {entry.kind} of {money(entry.amount)} was discarded. {problem}
+        The {slip.entry.kind} of {money(slip.entry.amount)} was discarded. {problem}
       </div>
       <button type="button" class="pill" onClick={() => run(undo)}>
         Undo
@@ -78,7 +78,7 @@ function Undo({ slip: { key, entry }, onUndone }: { slip: Slip; onUndone(): void
   );
 }
 
-function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; onDiscarded(): void }) {
+function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; onDiscarded(slip?: Slip): void }) {
   const { progress } = slip;
   const stuck = useCell(hindrance);
   const { run, problem } = useAction();

@@ -122,19 +122,30 @@ export function moveSlip({ number, step }: Slip, progress: Progress) {
 /**
  * Forgets a slip, or marks it as unwanted if it has been signed meanwhile. The wish is noted before anything is
  * awaited: a page that closes takes its IndexedDB transaction with it, and the payment would then be sent after all.
+ * It returns the slip as it was stored, for `restoreSlip`.
  */
-export async function discardSlip(slip: Slip) {
+export async function discardSlip(slip: Slip): Promise<Slip | undefined> {
   try {
     localStorage.setItem(discardNote(slip), "yes");
   } catch {
     setCookie(slip, COOKIE_LIFE_S);
   }
+  let stored: Slip | undefined;
   await write("slips", async (store) => {
-    const stored = await store.get(slip.number);
+    stored = await store.get(slip.number);
     if (stored) await (mayBePaid(stored) ? store.put({ ...stored, isUnwanted: true }) : store.delete(slip.number));
   });
   localStorage.removeItem(discardNote(slip));
   setCookie(slip, 0);
+  return stored;
+}
+
+/** Undoes `discardSlip`. The slip keeps its turn, since a later payment may need it. */
+export function restoreSlip(discarded: Slip) {
+  return write("slips", async (store) => {
+    const slip = (await store.get(discarded.number)) ?? discarded;
+    await store.put({ ...slip, isUnwanted: false });
+  });
 }
 
 /** If localStorage is full, a cookie is the only other thing that is written at once and is seen by every tab. */
