@@ -26,3 +26,8 @@ A program whose helper task is cancelled on *every* run still commits the rest, 
   body returns, yields one turn of the event loop, and looks for late statements, of this try or an earlier one, just before it stores the transaction.
   A statement that comes later is refused, but cannot stop the rest. Refusing statements that overlap would break the safe `Promise.all`, and would not catch that one either.
 - **Swift** has never been compiled here, so it has no guard.
+
+## What remains
+
+An independent review noted from the code that an owner can still skip a statement itself. If it swallows a timeout that came before the block had called `run`,
+as with `except TimeoutError` or an unchecked `withTimeoutOrNull`, the library sees the same as after an `if` that was not taken, and the rest can commit.

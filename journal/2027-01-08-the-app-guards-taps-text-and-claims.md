@@ -52,3 +52,6 @@ It tried 18 odd links and searches, repeated Enter, and a chosen fund and date a
 - Undo put an entry at the end of the outbox, so a payment could be sent before the donation that it needed. Undo now restores the stored slip itself, with its turn.
 - Dismiss could not be undone, although a refused entry's text exists nowhere else. The same Undo now covers it.
 - An entry's sheet stayed open after another tab had recorded that entry, and would have recorded it again under a new id. A sheet now closes when another tab changes its draft.
+
+The test of a double tap on Dismiss failed once, with nothing dismissed. *Measured* in three runs, Dismiss stood where "Record it" had been tapped 360 to 510 ms before,
+so the test was making a triple tap. Its helper now pauses before the first tap, and its gaps and assertions are unchanged.

@@ -6,6 +6,8 @@ import { installed, look, press, site, sql, test } from "./phone";
 
 /** Taps twice on one spot, just right of the control's centre. */
 async function doubleTap(control: Locator, gapMs = 200) {
+  // The step before may have tapped the same spot just now, and the app would then rightly drop both of these taps.
+  await control.page().waitForTimeout(700);
   await control.tap({ trial: true });
   const { x = 0, y = 0, width = 0, height = 0 } = (await control.boundingBox()) ?? {};
   const page = control.page();
