@@ -29,5 +29,6 @@ A program whose helper task is cancelled on *every* run still commits the rest, 
 
 ## What remains
 
-An independent review noted from the code that an owner can still skip a statement itself. If it swallows a timeout that came before the block had called `run`,
+An independent review tried 13 ways of running a transfer's credit in Python and 8 in Kotlin, on real servers. Of those, 19 stored all or nothing.
+One of the other two is the task that is cancelled before it starts, described above. In the other, the owner skips a statement itself. If it swallows a timeout that came before the block had called `run`,
 as with `except TimeoutError` or an unchecked `withTimeoutOrNull`, the library sees the same as after an `if` that was not taken, and the rest can commit.
