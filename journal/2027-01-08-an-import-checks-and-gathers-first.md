@@ -49,3 +49,17 @@ Both sides are optimised development builds, run alternately against one local s
 
 Checking and gathering alone took 2.9 s for 1M scattered legs and 23 s for 5M, in 45 MB each. That is worse than linear, and the cause was not looked for.
 Of 76 variants of a sound file, `import` and `--load` misread none and refuse 41. Nine of those are ordinary forms, such as semicolons.
+
+## An independent review
+
+**The migration held.** The released binary began 18 imports, into tables with no rule, an equation and an inequality, and was killed after 0.15 to 6 s, by when some had ended.
+The new binary was killed once more in each, and then finished it with exactly the expected number of rows. Of 78 ways to write a time, none was read against the documented rule.
+
+**A group could pass the limits on size and still take too much work,** so it was rejected after other groups had been stored.
+A formula in the client would have repeated the servers' prices. The import instead rehearses each group of an equation in empty tables in memory, with the servers' own code.
+In an empty table with a unique constraint and four further indexes, the rehearsal and a real server both put the limit between 2,800 and 3,000 lines.
+Checking, gathering and rehearsing 205,000 lines for that table took 3.4 s of CPU and 50 MB.
+The rehearsal cannot see stored rows, so the servers may still reject a group that is close to the limit.
+
+**Gathering is linear in CPU time.** One run each took 4.9 s for 1M scattered legs and 22.1 s for 5M, on a busy machine, while the wall times were 5.6 and 33 s.
+So the excess is time spent waiting. A third of the CPU time is in the kernel, probably for the union-find's reads of 8 bytes. It was left as it is, since sending takes over ten times as long.

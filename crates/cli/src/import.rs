@@ -29,6 +29,7 @@ use std::{
     process::ExitCode,
 };
 use troth_client::Limits;
+use troth_database::Rehearsal;
 use troth_model::{Height, Table};
 use window::Window;
 
@@ -164,7 +165,12 @@ impl Import<'_> {
         self.progress.keeps_order = !matches!(binding, Binding::None);
         self.progress.keeps_groups_whole = matches!(binding, Binding::Equations(_));
         let refusal = if self.progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
-        Ok(Groups::new(binding.gather(&self.source, self.home).context(refusal)?)?)
+        let gathered = binding.gather(&self.source, self.home).context(refusal)?;
+        if self.progress.keeps_groups_whole {
+            let rehearsal = Rehearsal::new((*self.sender.light_client.catalogue()).clone(), self.sender.table)?;
+            gather::limit_work(Groups::new(gathered.items())?, &rehearsal).context(refusal)?;
+        }
+        Ok(Groups::new(gathered.items())?)
     }
 
     /// Lists the lines that cannot be read, and fails unless they may be skipped.

@@ -9,6 +9,7 @@ mod junk;
 mod keys;
 pub(crate) mod price;
 mod quota;
+mod rehearsal;
 pub(crate) mod rules;
 mod search;
 mod statement;
@@ -17,6 +18,7 @@ pub mod work;
 
 pub use admit::{Inadmissible, Signer};
 pub use quota::{GRACE_BLOCKS, Quota};
+pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 
 use crate::State;

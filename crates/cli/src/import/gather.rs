@@ -5,14 +5,17 @@
 //! which also links the groups of different rules. A last sort moves every line up to the first line of its group.
 
 use super::{
-    groups::{GROUP_MAX, Size},
-    scratch::{DisjointSets, Items, Sorted, Sorter, Spool},
+    groups::{GROUP_MAX, Groups, Size},
+    scratch::{DisjointSets, Items, Run, Sorted, Sorter, Spool},
     source::{Line, Source},
 };
 use crate::show;
 use anyhow::{Context, Result, bail, ensure};
 use std::path::Path;
+use troth_database::Rehearsal;
 use troth_model::{Balance, Cell, ColumnId, Comparison, RuleKind, Scalar, Table, Value};
+
+const HOW_TO_SPLIT: &str = "split them into parts that each satisfy the rule, and import each from a file of its own";
 
 /// How a table's `FOR EACH` rules bind its lines.
 pub enum Binding<'a> {
@@ -40,10 +43,10 @@ impl<'a> Binding<'a> {
     }
 
     /// Returns the lines group by group. It fails if a group that must be stored whole cannot be.
-    pub fn gather(&self, source: &Source, dir: &Path) -> Result<Items<Line>> {
+    pub fn gather(&self, source: &Source, dir: &Path) -> Result<Run<Line>> {
         let lines = &source.lines;
         let mut sets = match self {
-            Self::None => return Ok(lines.items()),
+            Self::None => return Ok(lines.clone()),
             Self::Equations(rules) => {
                 if let Some(error) = &source.unreadable_rest {
                     bail!("any group may have more lines, so this cannot be skipped: {error:#}");
@@ -70,7 +73,7 @@ impl<'a> Binding<'a> {
 
     /// Refuses a group of an equation that is too large for a transaction. In any other group, the lines that do not fit
     /// go back to their own places in the file.
-    fn limit_sizes(&self, mut sorted: Sorted<Line>, dir: &Path) -> Result<Items<Line>> {
+    fn limit_sizes(&self, mut sorted: Sorted<Line>, dir: &Path) -> Result<Run<Line>> {
         let mut spool = Spool::new(dir)?;
         let mut size = Size::default();
         let mut is_sorted = true;
@@ -83,7 +86,7 @@ impl<'a> Binding<'a> {
                 ensure!(
                     matches!(self, Self::Limits(_)),
                     "a FOR EACH rule binds line {} to more lines than fit in one transaction, which holds {} and {} \
-                     KiB; split them into parts that each satisfy the rule, and import each from a file of its own",
+                     KiB; {HOW_TO_SPLIT}",
                     line.group,
                     show::count(GROUP_MAX.rows as u64, "line"),
                     GROUP_MAX.bytes >> 10
@@ -93,16 +96,31 @@ impl<'a> Binding<'a> {
             }
             spool.push(&line)?;
         }
-        let mut lines = spool.end_run()?.items();
+        let lines = spool.end_run()?;
         if is_sorted {
             return Ok(lines);
         }
+        let mut lines = lines.items();
         let mut sorter = Sorter::new(dir)?;
         while let Some(line) = lines.read()? {
             sorter.push(line)?;
         }
         self.limit_sizes(sorter.finish()?, dir)
     }
+}
+
+/// Refuses a group that the servers would reject for its work, as a table with many indexes or columns can have.
+pub fn limit_work(mut groups: Groups, rehearsal: &Rehearsal) -> Result<()> {
+    while let Some(group) = groups.read()? {
+        ensure!(
+            !rehearsal.is_too_much_work(&group.readable.rows)?,
+            "a FOR EACH rule binds line {} into a group of {}, which take more work than one transaction may do; \
+             {HOW_TO_SPLIT}",
+            group.first_line,
+            show::count(group.readable.rows.len() as u64, "line")
+        );
+    }
+    Ok(())
 }
 
 fn join_whole_groups(rule: &Balance, mut lines: Items<Line>, sets: &mut DisjointSets, dir: &Path) -> Result<()> {

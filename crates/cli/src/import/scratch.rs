@@ -49,6 +49,12 @@ impl<T: BorshSerialize> Spool<T> {
     }
 }
 
+impl<T> Clone for Run<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), PhantomData)
+    }
+}
+
 impl<T> Run<T> {
     pub fn items(&self) -> Items<T> {
         Items(BufReader::with_capacity(16 << 10, self.0.clone()), PhantomData)

@@ -2,7 +2,7 @@
 
 use super::{Failure, tables::Tables};
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Reason, RuleKind, Table, TableId, Type, Undefined, Value,
+    Cell, Column, ColumnId, Condition, Reason, Rule, RuleKind, Table, TableId, Type, Undefined, Value,
     reason::{Columns, Constraint, Name},
     row,
 };
@@ -109,22 +109,25 @@ pub fn repeated_primary_key(table: &Table, row: &[Cell]) -> Reason {
 
 /// UNIQUE and REFERENCES, for a row that is now in its table.
 pub fn fits_among_others(tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
+    tables.table(id)?.rules.iter().try_for_each(|rule| fits_under(rule, tables, id, row))
+}
+
+/// The same for one of the table's rules.
+pub fn fits_under(rule: &Rule, tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
+    let (RuleKind::Unique(columns) | RuleKind::References { columns, .. }) = &rule.kind else { return Ok(()) };
+    if columns.iter().any(|&column| row::cell(row, column) == Cell::Null) {
+        return Ok(());
+    }
     let table = tables.table(id)?;
-    for rule in &table.rules {
-        let (RuleKind::Unique(columns) | RuleKind::References { columns, .. }) = &rule.kind else { continue };
-        if columns.iter().any(|&column| row::cell(row, column) == Cell::Null) {
-            continue;
+    let broken = || Constraint::new(table, &rule.name);
+    let key = || Columns::new(table, columns, row);
+    if let RuleKind::References { parent, parent_columns, .. } = &rule.kind {
+        if tables.select(*parent, &holding(parent_columns, columns, row), 1)?.is_empty() {
+            let parent = Name::new(&tables.table(*parent)?.name);
+            return Err(Failure::Rejected(Reason::MissingParent { rule: broken(), parent, key: key() }));
         }
-        let broken = || Constraint::new(table, &rule.name);
-        let key = || Columns::new(table, columns, row);
-        if let RuleKind::References { parent, parent_columns, .. } = &rule.kind {
-            if tables.select(*parent, &holding(parent_columns, columns, row), 1)?.is_empty() {
-                let parent = Name::new(&tables.table(*parent)?.name);
-                return Err(Failure::Rejected(Reason::MissingParent { rule: broken(), parent, key: key() }));
-            }
-        } else if tables.select(id, &holding(columns, columns, row), 2)?.len() > 1 {
-            return Err(Failure::Rejected(Reason::UniqueViolation { rule: broken(), key: key() }));
-        }
+    } else if tables.select(id, &holding(columns, columns, row), 2)?.len() > 1 {
+        return Err(Failure::Rejected(Reason::UniqueViolation { rule: broken(), key: key() }));
     }
     Ok(())
 }

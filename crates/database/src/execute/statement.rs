@@ -87,17 +87,21 @@ impl<'a> Run<'_, 'a> {
             rules::is_sound(table, row)
                 .and_then(|()| rules::is_owned_by(member, table, row))
                 .map_err(Failure::Rejected)?;
-            if tables.get(id, row)?.is_some() {
-                return Err(Failure::Rejected(rules::repeated_primary_key(table, row)));
-            }
-            tables.add(id, row)?;
+            add_if_key_is_free(tables, id, row)?;
         }
         new.iter().try_for_each(|row| rules::fits_among_others(tables, id, row))?;
         old_rows.iter().try_for_each(|row| rules::leaves_no_orphan(tables, id, row))
     }
 }
 
-fn inserted<'a>(table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<Cells<'a>, Reason> {
+pub fn add_if_key_is_free(tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
+    if tables.get(id, row)?.is_some() {
+        return Err(Failure::Rejected(rules::repeated_primary_key(tables.table(id)?, row)));
+    }
+    tables.add(id, row)
+}
+
+pub fn inserted<'a>(table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<Cells<'a>, Reason> {
     rules::has_every_column(table, values)?;
     Ok([since, Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect())
 }

@@ -127,6 +127,27 @@ fn a_group_too_large_for_a_transaction_is_refused_before_anything_is_sent() {
     assert_eq!(count(&site), 5510);
 }
 
+/// Both groups are well within the limits on lines and bytes. The rows that they refer to are only on the servers.
+#[test]
+fn a_group_that_takes_too_much_work_is_refused_before_anything_is_sent() {
+    let mut site = Site::new();
+    let indexes = ["amount", "tag", "tag, amount", "amount, tag", "tag, entry", "amount, entry"];
+    let indexes = indexes.map(|columns| format!("CREATE INDEX ON entries ({columns});")).concat();
+    let columns = "id BIGINT PRIMARY KEY, entry BIGINT REFERENCES heads (id), amount BIGINT NOT NULL, tag TEXT";
+    let entries = format!("CREATE TABLE entries ({columns}, UNIQUE (entry, tag) {BALANCED}); {indexes}");
+    site.write("schema.sql", format!("CREATE TABLE heads (id BIGINT PRIMARY KEY); {entries}"));
+    site.write("heads.csv", "id\n1\n2\n");
+    site.up(&["--servers", "4", "--schema", "schema.sql", "--load", "heads=heads.csv"]);
+    let file = |lines| csv(["1,0,".into()].into_iter().chain((0..lines).map(|n: u32| format!("2,0,t{n}"))));
+
+    site.write("a.csv", file(4000));
+    site.run(&args("a.csv")).expect_complaint(&["line 3", "more work", "nothing was imported"]);
+    assert_eq!(site.rows("SELECT count(*) FROM troth_receipts"), json!([[0]]));
+    site.write("a.csv", file(1500));
+    assert_eq!(bad_lines(&site.run(&args("a.csv"))), [0; 0]);
+    assert_eq!(count(&site), 1501);
+}
+
 /// Entry 1 is made up for at the end, entry 2 never, and entry 3 has more lines than a transaction holds.
 #[test]
 fn under_an_inequality_a_line_waits_for_those_that_make_up_for_it() {

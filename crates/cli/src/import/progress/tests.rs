@@ -64,7 +64,7 @@ fn import_double_entries(lines: &[String], more_rules: &str, window_bytes: usize
     let file = Source::open(&path).unwrap();
     let bar = indicatif::ProgressBar::hidden();
     let source = Source::read(file, table, Default::default(), Default::default(), dir.path(), &bar).unwrap();
-    let mut groups = Groups::new(Binding::of(table).gather(&source, dir.path()).unwrap()).unwrap();
+    let mut groups = Groups::new(Binding::of(table).gather(&source, dir.path()).unwrap().items()).unwrap();
 
     let mut progress = Progress { keeps_order: true, keeps_groups_whole: true, ..Progress::default() };
     let mut stored = Vec::new();
