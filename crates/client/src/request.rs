@@ -1,7 +1,7 @@
 //! One question, taken from server to server until a reply is accepted or time runs out.
 //!
 //! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
-//! well. The first acceptable reply wins. [`CallSchedule`] says when to call, and [`selector`] whom.
+//! well. The first acceptable reply wins. [`CallSchedule`] says when to call, and [`crate::selector`] whom.
 //!
 //! A long reply is not late while it keeps arriving, since a second one would only halve a slow link. But a liar could
 //! hold a small answer that way. So another server is *probed* in each turn: it is asked too, and cut off after that turn,
