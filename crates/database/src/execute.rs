@@ -7,7 +7,6 @@ mod conflict;
 mod effort;
 mod junk;
 mod keys;
-pub(crate) mod price;
 mod quota;
 mod rehearsal;
 pub(crate) mod rules;

@@ -1,6 +1,6 @@
 //! The catalogue as a server needs it: with every index's key understood.
 
-use crate::execute::price::Price;
+use crate::price::Price;
 use troth_model::{Catalogue, Era, RuleKind, Table, TableId, TrieId, system::quotas};
 use troth_trie::{Shape, StoreError};
 

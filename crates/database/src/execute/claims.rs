@@ -1,12 +1,12 @@
 //! Guards, and rules over sums.
 
 use super::{
-    Failure, ahead, price,
+    Failure, ahead,
     search::{self, Search},
     tables::{Tables, pinned_primary_key},
     work::{self, Work},
 };
-use crate::{State, choose::Sought};
+use crate::{State, choose::Sought, price};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{

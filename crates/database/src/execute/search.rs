@@ -1,9 +1,10 @@
 //! The scans that execution makes. Summaries prune them just as they prune a proof.
 
-use super::{Failure, effort, price::Price, rules, work::Work};
+use super::{Failure, effort, rules, work::Work};
 use crate::{
     State,
     choose::{self, Sought, Step},
+    price::Price,
 };
 use std::sync::Arc;
 use troth_model::{

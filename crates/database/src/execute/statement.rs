@@ -1,6 +1,7 @@
 //! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
-use super::{Failure, Signer, claims, conflict, keys, price::Price, rules, tables::Tables, work::Work};
+use super::{Failure, Signer, claims, conflict, keys, rules, tables::Tables, work::Work};
+use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
     Cell, ColumnId, Condition, Expression, Height, Reason, Scalar, Statement, Table, TableId, Transaction, Value,

@@ -4,7 +4,8 @@
 //! is charged, before or as it is done. `examples/costliest` searches for whatever is charged too little, and
 //! `journal/2027-01-05-work-units-bound-time.md` has what it found.
 
-use super::{Failure, Inadmissible, Signer, price::Price};
+use super::{Failure, Inadmissible, Signer};
+use crate::price::Price;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use troth_model::{Reason, Rules, SignedTransaction};
@@ -87,9 +88,6 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    /// What is much smaller than a unit is added up in steps, each of about a nanosecond.
-    pub const STEPS_PER_UNIT: u64 = 256;
-
     /// Changing one row in one trie. Its neighbours' summaries are redone too, so a wide table costs more.
     pub fn of_change(shape: &Shape, row_bytes: usize) -> u64 {
         let width = (shape.table.columns.len() + shape.layout().slots.len()) as u64;

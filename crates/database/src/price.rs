@@ -1,11 +1,13 @@
 //! What it costs to test a condition, or a table's rules, against one summary or one row.
 
-use super::work::Work;
 use borsh::BorshSerialize;
 use std::{iter::Sum, ops::Add};
 use troth_model::{Condition, Expression, Figure, Range, RuleKind, Table};
 
-/// In steps, of which [`Work::STEPS_PER_UNIT`] make a unit.
+/// What is much smaller than a unit of work is added up in steps, each of about a nanosecond.
+const STEPS_PER_UNIT: u64 = 256;
+
+/// In steps, of which [`STEPS_PER_UNIT`] make a unit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Price {
     fixed: u64,
@@ -81,12 +83,12 @@ impl Price {
 
     /// The units for one summary. Rounding down is safe, because a visit or a look-up costs at least a unit besides.
     pub fn per_summary(self) -> u64 {
-        self.fixed / Work::STEPS_PER_UNIT
+        self.fixed / STEPS_PER_UNIT
     }
 
     /// The units for one row. It is rounded only once: a price under a unit still counts on a long row.
     pub fn per_row(self, row_bytes: usize) -> u64 {
-        (self.fixed + self.per_32_bytes * row_bytes as u64 / 32) / Work::STEPS_PER_UNIT
+        (self.fixed + self.per_32_bytes * row_bytes as u64 / 32) / STEPS_PER_UNIT
     }
 
     /// So many comparisons, of constants that take `bytes` in all.
