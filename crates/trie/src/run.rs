@@ -13,7 +13,11 @@ mod edit;
 
 pub use edit::{Edit, Selection, apply, insert};
 
-use crate::{Shape, bits, rule, shape::Children, with_stack};
+use crate::{
+    Shape, bits, rule,
+    seals::{SealBatch, SealId},
+    with_stack,
+};
 use troth_model::{
     Malformed,
     wire::{self, Reader},
@@ -69,11 +73,18 @@ pub struct Written {
 
 /// Appends a run to `out`.
 pub fn write(shape: &Shape, items: &[Item], page_rows: usize, out: &mut Vec<u8>) -> Result<Written, Malformed> {
-    let mut writer = Writer { shape, page_rows, out, seals: Vec::with_capacity(512), pages: 0 };
-    if !items.is_empty() {
-        writer.write_pages(items)?;
+    if items.is_empty() {
+        return Ok(Written { seal: Vec::new(), pages: 0 });
     }
-    Ok(Written { seal: writer.seals, pages: writer.pages })
+    let mut writer = Writer { batch: SealBatch::new(shape, 2 * items.len()), page_rows, out, pages: Vec::new() };
+    let root = writer.write_pages(items)?;
+    let Writer { mut batch, pages, .. } = writer;
+    batch.hash();
+    for &(end, page) in &pages {
+        let seal = batch.seal(page);
+        out[end - seal.len()..end].copy_from_slice(seal);
+    }
+    Ok(Written { seal: batch.seal(root).to_vec(), pages: pages.len() as u16 })
 }
 
 pub fn weight(items: &[Item]) -> u32 {
@@ -112,56 +123,48 @@ pub fn descend(forks: impl Iterator<Item = u16>, key: &[u8]) -> usize {
     position
 }
 
-struct Writer<'w> {
-    shape: &'w Shape,
+struct Writer<'w, 's> {
+    batch: SealBatch<'s>,
     page_rows: usize,
     out: &'w mut Vec<u8>,
-    /// A stack with the seals of the subtrees that still lack a parent.
-    seals: Vec<u8>,
-    pages: u16,
+    /// Where each page's seal ends in `out`. It is written again once it has its hash.
+    pages: Vec<(usize, SealId)>,
 }
 
-impl Writer<'_> {
-    /// Writes the pages of a subtree, and pushes its seal.
-    fn write_pages(&mut self, items: &[Item]) -> Result<(), Malformed> {
+impl Writer<'_, '_> {
+    fn write_pages(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
         if items.len() > self.page_rows {
-            return with_stack(|| self.push_branch(items, Self::write_pages));
+            return with_stack(|| self.add_branch(items, Self::write_pages));
         }
-        let start = self.seals.len();
-        self.push_seal(items)?;
-        self.pages += 1;
+        let seal = self.add_subtree(items)?;
         wire::put_varint(self.out, items.len() as u64);
-        wire::put_bytes(self.out, &self.seals[start..]);
+        wire::put_bytes(self.out, self.batch.seal(seal));
+        self.pages.push((self.out.len(), seal));
         for (n, item) in items.iter().enumerate() {
             // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
-            let is_first = self.pages == 1 && n == 0;
+            let is_first = self.pages.len() == 1 && n == 0;
             wire::put_varint(self.out, if is_first { 0 } else { item.fork.into() });
             wire::put_bytes(self.out, item.row);
         }
-        Ok(())
+        Ok(seal)
     }
 
-    fn push_seal(&mut self, items: &[Item]) -> Result<(), Malformed> {
+    fn add_subtree(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
         match (stored_seal(items), items) {
-            (Some(seal), _) => self.seals.extend_from_slice(seal),
-            (None, [only]) => self.shape.seal_row(only.row, &mut self.seals)?,
-            (None, _) => self.push_branch(items, Self::push_seal)?,
+            (Some(seal), _) => Ok(self.batch.known(seal)),
+            (None, [only]) => self.batch.leaf(only.row),
+            (None, _) => self.add_branch(items, Self::add_subtree),
         }
-        Ok(())
     }
 
-    fn push_branch(
+    fn add_branch(
         &mut self,
         items: &[Item],
-        push_child: impl Fn(&mut Self, &[Item]) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
+        add_child: impl Fn(&mut Self, &[Item]) -> Result<SealId, Malformed>,
+    ) -> Result<SealId, Malformed> {
         let (left, right) = split(items);
-        let start = self.seals.len();
-        push_child(self, left)?;
-        let middle = self.seals.len();
-        push_child(self, right)?;
-        let children = Children::new(&self.seals[start..middle], &self.seals[middle..]);
-        self.seals.truncate(start);
-        self.shape.seal_branch(&children, &mut self.seals)
+        let left = add_child(self, left)?;
+        let right = add_child(self, right)?;
+        self.batch.branch(left, right)
     }
 }

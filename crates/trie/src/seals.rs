@@ -1,0 +1,171 @@
+//! Working out the seals of many nodes together.
+//!
+//! Sixteen hashes side by side take little longer than two in turn. So a [`SealBatch`] works out each node's summary as
+//! the node is added, but puts its hash off. It then hashes all the rows, then all the branches just above them, and so on.
+
+mod lanes;
+
+use crate::Shape;
+use lanes::{INPUT_BYTES_MAX, LANES, Lanes};
+use std::{cell::RefCell, ops::Range};
+use troth_model::{
+    Domain, Malformed, digest,
+    row::{self, Cells},
+    seal::{self, HASH_BYTES},
+    wire::Reader,
+};
+
+const USUAL_NODE_BYTES: usize = 96;
+
+thread_local! {
+    /// The lanes take 17 KB, which would take longer to clear than a small batch takes to hash.
+    static SHARED_LANES: RefCell<Box<Lanes>> = RefCell::new(Box::new(Lanes::new()));
+}
+
+/// The nodes of any number of subtrees of one trie. The more it is given before [`Self::hash`], the less each costs.
+pub struct SealBatch<'a> {
+    shape: &'a Shape,
+    /// The seals, and the rows of the leaves.
+    bytes: Vec<u8>,
+    /// The nodes that have no hash yet. Each branch comes after its children.
+    leaves: Vec<Unhashed>,
+    branches: Vec<Unhashed>,
+    /// A summary on its way to `bytes`.
+    summary: Vec<u8>,
+}
+
+/// Names a seal in the batch that made it.
+#[derive(Clone, Copy)]
+pub struct SealId {
+    span: Span,
+    /// The most branches on a path down from the node, counting only those of the batch.
+    height: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Span {
+    start: u32,
+    end: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Unhashed {
+    input: [Span; 2],
+    hash_at: u32,
+    height: u32,
+}
+
+impl<'a> SealBatch<'a> {
+    pub fn new(shape: &'a Shape, expected_nodes: usize) -> Self {
+        Self {
+            shape,
+            bytes: Vec::with_capacity(expected_nodes * USUAL_NODE_BYTES),
+            leaves: Vec::with_capacity(expected_nodes.div_ceil(2)),
+            branches: Vec::with_capacity(expected_nodes / 2),
+            summary: Vec::with_capacity(USUAL_NODE_BYTES),
+        }
+    }
+
+    /// Adds a node whose seal is known already.
+    #[inline]
+    pub fn known(&mut self, seal: &[u8]) -> SealId {
+        SealId { span: self.push(seal), height: 0 }
+    }
+
+    pub fn leaf(&mut self, row: &[u8]) -> Result<SealId, Malformed> {
+        let mut cells = Cells::new();
+        row::read(&self.shape.table, &mut Reader(row), &mut cells)?;
+        let input = [self.push(row), Span::default()];
+        let start = self.push(&[0; HASH_BYTES]).start;
+        self.shape.layout().summarise(&cells, &mut self.bytes);
+        self.leaves.push(Unhashed { input, hash_at: start, height: 0 });
+        Ok(SealId { span: Span { start, end: self.end() }, height: 0 })
+    }
+
+    pub fn branch(&mut self, left: SealId, right: SealId) -> Result<SealId, Malformed> {
+        let summary_of = |child: SealId| seal::summary(&self.bytes[child.span.range()]);
+        self.summary.clear();
+        self.shape.layout().merge(summary_of(left), summary_of(right), &mut self.summary)?;
+        let start = self.push(&[0; HASH_BYTES]).start;
+        self.bytes.extend_from_slice(&self.summary);
+        let height = left.height.max(right.height) + 1;
+        self.branches.push(Unhashed { input: [left.span, right.span], hash_at: start, height });
+        Ok(SealId { span: Span { start, end: self.end() }, height })
+    }
+
+    /// The seal's summary and its length are right at once, but its hash is zero until [`Self::hash`] is called.
+    #[inline]
+    pub fn seal(&self, id: SealId) -> &[u8] {
+        &self.bytes[id.span.range()]
+    }
+
+    /// Fills in the hash of every node so far. More nodes may be added afterwards.
+    pub fn hash(&mut self) {
+        SHARED_LANES.with_borrow_mut(|lanes| {
+            hash_level(lanes, Domain::Leaf, &self.leaves, &mut self.bytes);
+            for level in by_height(&self.branches).chunk_by(|one, other| one.height == other.height) {
+                hash_level(lanes, Domain::Branch, level, &mut self.bytes);
+            }
+        });
+        self.leaves.clear();
+        self.branches.clear();
+    }
+
+    #[inline]
+    fn push(&mut self, bytes: &[u8]) -> Span {
+        let start = self.end();
+        self.bytes.extend_from_slice(bytes);
+        Span { start, end: self.end() }
+    }
+
+    #[inline]
+    fn end(&self) -> u32 {
+        u32::try_from(self.bytes.len()).expect("a batch takes a few megabytes at most")
+    }
+}
+
+impl Span {
+    #[inline]
+    fn range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+/// A counting sort.
+fn by_height(nodes: &[Unhashed]) -> Vec<Unhashed> {
+    let highest = nodes.iter().map(|node| node.height).max().unwrap_or(0);
+    let mut next_place = vec![0; highest as usize + 2];
+    for node in nodes {
+        next_place[node.height as usize + 1] += 1;
+    }
+    for height in 1..next_place.len() {
+        next_place[height] += next_place[height - 1];
+    }
+    let mut sorted = vec![Unhashed::default(); nodes.len()];
+    for node in nodes {
+        let place = &mut next_place[node.height as usize];
+        sorted[*place] = *node;
+        *place += 1;
+    }
+    sorted
+}
+
+/// Hashes nodes of which none is above another.
+fn hash_level(lanes: &mut Lanes, domain: Domain, nodes: &[Unhashed], bytes: &mut [u8]) {
+    let fits = |node: &Unhashed| node.input.iter().map(|span| span.range().len()).sum::<usize>() <= INPUT_BYTES_MAX;
+    for group in nodes.chunks(LANES) {
+        for Unhashed { input: [first, second], .. } in group.iter().filter(|node| fits(node)) {
+            lanes.push(&bytes[first.range()], &bytes[second.range()]);
+        }
+        let hashes = lanes.finish(domain);
+        let mut hashes = hashes.iter();
+        for node in group {
+            let hash = if fits(node) {
+                *hashes.next().expect("each lane has a hash")
+            } else {
+                digest(domain, &node.input.map(|span| &bytes[span.range()]).concat())
+            };
+            bytes[node.hash_at as usize..][..HASH_BYTES].copy_from_slice(&hash.0);
+        }
+    }
+}
