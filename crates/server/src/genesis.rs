@@ -1,5 +1,6 @@
 //! Founding a network: its keys, its first state, and a folder for each server.
 
+mod mirrors;
 mod parties;
 
 pub use parties::{Agreement, Parties, Validator};
@@ -20,8 +21,8 @@ use troth_trie::DiskStore;
 use super::{
     address::Address,
     folder,
-    folder::{Folder, Settings, cannot},
-    mirror::add_mirrors,
+    folder::cannot,
+    settings::{Folder, Settings},
     tls::enable_tls,
 };
 use crate::{Error, vote_record};
@@ -103,7 +104,7 @@ pub fn found_with<E: From<Error>>(
     let copied = (1..peers.len()).into_par_iter().try_for_each(copy);
     copied.map_err(cannot("copy the first state within", dir))?;
     folder::write_network(&draft.network(), &network)?;
-    let network = add_mirrors(&draft.network(), &extras.mirrors)?;
+    let network = mirrors::add_mirrors(&draft.network(), &extras.mirrors)?;
     let network = if extras.tls { enable_tls(&draft.network())? } else { network };
     draft.publish()?;
     // A record from before the rename would be void. A server does without one if all its peers are up at its first start.

@@ -18,8 +18,6 @@ mod spool;
 mod upstreams;
 mod writes;
 
-pub(super) use folder::add_mirrors;
-
 use std::{
     net::SocketAddr,
     path::Path,
@@ -35,10 +33,12 @@ use troth_trie::DiskStore;
 use super::{
     address::Address,
     folder::{DATA, STATE, cannot},
-    http, memory, ownership, run, tls,
+    http, memory, run,
+    state_sync::{self, ownership},
+    tls,
     usage::Meter,
 };
-use crate::{Error, state_sync};
+use crate::Error;
 use folder::Settings;
 use follower::Follower;
 use puller::Puller;

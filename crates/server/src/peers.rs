@@ -15,7 +15,7 @@ use commonware_utils::{NZU32, NZUsize};
 use std::{collections::BTreeSet, time::Duration};
 use troth_model::PEER_VERSION;
 
-use super::{address::Address, folder::Folder, machine::RealContext, sockets};
+use super::{address::Address, machine::RealContext, settings::Folder, sockets};
 use crate::Error;
 use troth_node::{Links, PeerKey, PerChannel, consensus, message_bytes_max, peer_keys};
 

@@ -14,6 +14,7 @@ mod frames;
 mod genesis_state;
 mod history;
 mod kept;
+pub mod ownership;
 mod part;
 mod peer_selector;
 mod plan;
@@ -91,7 +92,7 @@ pub fn lacks_state(dir: &Path) -> Result<bool, Error> {
 }
 
 /// The network whose state is being fetched into `dir`, if any is.
-pub fn planned_network(dir: &Path) -> Option<Hash> {
+fn planned_network(dir: &Path) -> Option<Hash> {
     Some(Plan::load(&dir.join(SNAPSHOT))?.header.network)
 }
 

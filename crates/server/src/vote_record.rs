@@ -36,7 +36,10 @@ use std::{
 };
 use troth_model::{Network, SecretKey};
 
-use super::folder::{Claim, Folder, KEY, NETWORK, VOTED, cannot, parse};
+use super::{
+    folder::{Claim, KEY, NETWORK, VOTED, cannot, parse},
+    settings::Folder,
+};
 use crate::Error;
 use note::Note;
 use token::{SHARED_MEMORY, Token};

@@ -13,13 +13,7 @@ use troth_database::StateBuilder;
 use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
 
 use super::{Addresses, Draft, build_state, parse_addresses, settings};
-use crate::{
-    Error,
-    address::Address,
-    folder,
-    folder::{Folder, cannot},
-    tls,
-};
+use crate::{Error, address::Address, folder, folder::cannot, settings::Folder, tls};
 use troth_node::{Error as NodeError, peer_keys};
 
 /// No block is dated before the founding, so a founding in the future would hold the chain up until then.

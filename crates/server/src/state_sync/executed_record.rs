@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Error,
     folder::{DATA, EXECUTED, LOG, cannot},
-    ownership::LABEL,
+    state_sync::ownership::LABEL,
 };
 use troth_node::history::FinalBlock;
 

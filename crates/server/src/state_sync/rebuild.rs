@@ -17,9 +17,10 @@ use troth_verify::Validators;
 use super::{exists, genesis_state, remove, sync, volumes};
 use crate::{
     Error, diagnosis, fit_to_memory,
-    folder::{Claim, DATA, EXECUTED, Folder, LOG, REBUILDING, STATE, cannot},
+    folder::{Claim, DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
     genesis::{copy_tree, sync_tree},
-    ownership,
+    settings::Folder,
+    state_sync::ownership,
 };
 use troth_node::{
     Anchor, Error as NodeError, Limits, block::Block, consensus::ConsensusContext, execution::Replica,

@@ -15,7 +15,7 @@ use crate::{
     Error,
     folder::{DAMAGED_LOG, LOG, SNAPSHOT, STATE, cannot},
     genesis::{copy_tree, sync_tree},
-    ownership::LABEL,
+    state_sync::ownership::LABEL,
 };
 
 /// Inside a log that cannot be renamed. For as long as this exists, the rest of the log counts as missing.

@@ -12,8 +12,10 @@ use troth_database::Database;
 use troth_model::Founding;
 use troth_trie::DiskStore;
 
-use super::folder::{DATA, LOG, STATE, cannot};
-use crate::{Error, state_sync};
+use crate::{
+    Error,
+    folder::{DATA, LOG, STATE, cannot},
+};
 use troth_node::{Error as NodeError, Limits, server::check_network};
 
 pub const LABEL: &str = "network-";
@@ -26,7 +28,7 @@ pub fn check(dir: &Path, founding: &Founding, limits: &Limits, is_fetching: bool
     let entries = [DATA, LOG].into_iter().flat_map(|folder| fs::read_dir(dir.join(folder))).flatten().flatten();
     let mut names = entries.filter_map(|entry| entry.file_name().into_string().ok());
     if names.any(|name| name.starts_with(LABEL) && name != own)
-        || state_sync::planned_network(dir).is_some_and(|network| network != founding.id())
+        || super::planned_network(dir).is_some_and(|network| network != founding.id())
     {
         return Err(Error::Node(NodeError::OtherNetwork));
     }

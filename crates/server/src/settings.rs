@@ -1,0 +1,75 @@
+//! A validator's settings, key and network, as its folder holds them.
+
+use serde::{Deserialize, Serialize};
+use std::{fs, net::SocketAddr, path::Path};
+use troth_model::{Catalogue, Network, SecretKey};
+use troth_node::{Limits, Timing};
+
+use crate::{
+    Error,
+    address::Address,
+    folder::{KEY, LOG, NETWORK, SETTINGS, bad_file, cannot, create, parse, write_key, write_network},
+    tls,
+};
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub http_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
+    /// Where each server of the committee is reached, in order, this one included.
+    pub peers: Vec<Address>,
+    // With this, a rollback that leaves no trace cannot make the server vote twice. Without it, twelve servers bear two
+    // such rollbacks beside three liars. It is off because such a server votes only after 2f + 1 voting peers have
+    // answered it, so a network of them needs its operators after a power loss on all. Turn it on if the machine can be
+    // restored from a snapshot of its whole disk. See journal/bugs/2027-01-05-bug-K3-restored-servers-voted-twice.md.
+    /// For a machine whose whole disk may be rolled back unannounced. The server then takes every start for a restore,
+    /// unless an operator has just vouched for it.
+    #[serde(default)]
+    pub every_start_is_a_restore: bool,
+    // TLS hides clients' queries from the path, and lets a page that came over HTTPS reach the server. Answers are
+    // verified either way. It is off because it needs a certificate, and adds 440 to 510 µs of CPU to a visit. Turn it
+    // on wherever clients come over a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
+    /// With this, `http_listen` speaks only TLS.
+    pub tls: Option<tls::Files>,
+    #[serde(default)]
+    pub timing: Timing,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// All that a folder holds but its data.
+pub struct Folder {
+    pub settings: Settings,
+    pub key: SecretKey,
+    pub network: Network,
+}
+
+impl Folder {
+    pub fn read(dir: &Path) -> Result<Self, Error> {
+        let settings: Settings = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
+        let key = parse(&dir.join(KEY), SecretKey::from_hex)?;
+        let network: Network = parse(&dir.join(NETWORK), |text| serde_json::from_str(text))?;
+
+        settings.timing.check().and(settings.limits.check()).map_err(bad_file(&dir.join(SETTINGS)))?;
+        if network.id != network.founding.id() {
+            return Err(bad_file(&dir.join(NETWORK))("its id is not that of its founding; copy the file afresh"));
+        }
+        Catalogue::rules_of(&network.catalogue).map_err(bad_file(&dir.join(NETWORK)))?;
+        let (peers, servers) = (settings.peers.len(), network.founding.committee.0.len());
+        if peers != servers {
+            let problem = format!("`peers` has {peers} addresses; give one for each of the {servers} servers");
+            return Err(bad_file(&dir.join(SETTINGS))(problem));
+        }
+        Ok(Self { settings, key, network })
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        let log = dir.join(LOG);
+        fs::create_dir_all(&log).map_err(cannot("create", &log))?;
+        let settings = toml::to_string_pretty(&self.settings).expect("settings are plain data");
+        create(&dir.join(SETTINGS), &settings, 0o644)?;
+        write_key(&dir.join(KEY), &self.key)?;
+        write_network(dir, &self.network)
+    }
+}
