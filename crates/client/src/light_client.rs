@@ -196,7 +196,7 @@ impl<D: Platform> LightClientOn<D> {
 
     /// One reply's worth of `query`.
     pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<ScanResults>>, Error> {
-        self.run(self.task(query.clone())).await
+        self.request(query.clone()).await
     }
 
     /// The same, but the reply is to be smaller than usual. See [`troth_model::Request::page_halvings`].
@@ -204,6 +204,11 @@ impl<D: Platform> LightClientOn<D> {
         let mut task = self.task(query.clone());
         task.page_halvings = page_halvings;
         self.run(task).await
+    }
+
+    /// Takes any question from server to server, until a reply is accepted or the time is up.
+    pub async fn request<Q: Question>(&self, question: Q) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        self.run(self.task(question)).await
     }
 
     pub(crate) fn task<Q: Question>(&self, question: Q) -> RequestTask<Q> {

@@ -2,7 +2,7 @@
 //!
 //! `schedule` says what is due, `pacer` and `load` send it, `record` notes how each request ended, and `watch` what it
 //! cost. That makes a [`Run`], which may be merged with other machines'. `plain` checks a sample of its answers, and
-//! `report` sums up. `visitors` come and go within the budget of `sockets`.
+//! `report` sums up. `visitors` come and go within the budget of `sockets`. `lean` makes the load cheaper to offer.
 //! `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
 //! [`Alone`] measures one database with no cluster.
 
@@ -12,6 +12,7 @@ mod figures;
 mod flood;
 mod histogram;
 mod hot;
+mod lean;
 mod load;
 mod machine;
 mod pacer;
@@ -96,6 +97,8 @@ pub struct Setting {
     pub visits: Option<Visits>,
     /// Whether the load's clients send no hedged requests. Throttled phones always may.
     pub without_hedging: bool,
+    /// If this is set, the load is lean: only so many in a hundred of its queries have their proofs checked.
+    pub checked_percent: Option<u64>,
     /// Which of several load machines this is, and how many others there are. They take turns at queries and writes.
     pub machine: u64,
     pub other_machines: u64,
@@ -141,6 +144,10 @@ impl Load {
 impl Setting {
     fn machines(&self) -> u64 {
         self.other_machines + 1
+    }
+
+    fn is_lean(&self) -> bool {
+        self.checked_percent.is_some()
     }
 
     fn limits(&self) -> Limits {
@@ -224,7 +231,9 @@ fn run(
     progress: impl Fn(Progress),
 ) -> Result<Run, BenchError> {
     troth_server::make_room_for_sockets()?;
-    let (runtime, ledger, length) = (Runtime::new()?, Arc::new(ledger), load.schedule.window().end);
+    let runtime = if load.setting.is_lean() { lean::runtime(load) } else { Runtime::new() }?;
+    let ledger = Arc::new(ledger);
+    let length = load.schedule.window().end;
     let Setting { liars, dead, bad_after_seconds, phones, binary, machine, .. } = &load.setting;
     let pid =
         |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));

@@ -110,8 +110,12 @@ pub(crate) fn fill(
 }
 
 pub async fn ask(phone: &LightClient, sql: &str) -> Result<Selected, OpenhandError> {
+    Ok(phone.select(plan(phone, sql)?).await?)
+}
+
+pub(crate) fn plan(phone: &LightClient, sql: &str) -> Result<troth_sql::Plan, OpenhandError> {
     match troth_sql::parse(sql, &[], &phone.catalogue())? {
-        Command::Select(plan) => Ok(phone.select(plan).await?),
+        Command::Select(plan) => Ok(plan),
         _ => Err(OpenhandError::NotA("query")),
     }
 }

@@ -17,8 +17,10 @@ const BUSY_SHARE_MAX: f64 = 0.9;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
-    /// Answers verified.
+    /// Answers accepted.
     pub queries_per_s: f64,
+    /// How many answers a lean load accepted without checking their proofs. All others were verified in full.
+    pub unchecked_proofs: u64,
     /// Writes whose receipts were verified.
     pub rows_per_s: f64,
     pub query_p99_ms: f64,
@@ -149,6 +151,7 @@ impl Figures {
             write_p99_ms: writes.wait_ms.p99,
             failed: queries.all.failed + writes.failed,
             failed_after_ms: tally.failing.percentiles(),
+            unchecked_proofs: tally.unchecked_proofs,
             rerouted: tally.rerouted,
             server_costs: run.watch.server_costs(&seconds),
             // One machine's share holds only some of the rows that the servers wrote.

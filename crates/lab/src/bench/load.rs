@@ -3,9 +3,10 @@
 use super::{
     Load, Progress, Stress,
     flood::FLOODER,
+    lean::Skimmer,
     pacer::{Pacer, Turn},
     plain::Sample,
-    record::{Asker, Failure, Record, Timing},
+    record::{Answered, Asker, Failure, Record, Timing},
     schedule::Rates,
     sockets::Sockets,
     tally::Work,
@@ -51,6 +52,7 @@ pub struct Crowd {
     timekeeper: LightClient,
     /// Held by the first of the visitors' queries that wait for a socket, and how many those are.
     socket_queue: (tokio::sync::Mutex<()>, AtomicUsize),
+    skimmer: Skimmer,
     log: Arc<Log>,
 }
 
@@ -72,7 +74,13 @@ struct Log {
     sockets: Sockets,
 }
 
-type Answer = Result<Selected, Failure>;
+type Answer = Result<Answered, Failure>;
+
+/// A query that is due.
+struct Asking<'a> {
+    question: &'a Question,
+    checks_proofs: bool,
+}
 
 impl Crowd {
     pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> Arc<Self> {
@@ -92,12 +100,13 @@ impl Crowd {
         };
         Arc::new(Self {
             donors: match load.setting.visits {
-                Some(visits) => Donors::Visitors(Visitors::new(visits)),
+                Some(visits) => Donors::Visitors(Visitors::new(visits, load.setting.is_lean())),
                 None => Donors::Residents(sharing_a_pool(DONORS, Work::Queries)),
             },
             staff: sharing_a_pool(STAFF, Work::Writes),
             timekeeper: LightClient::new(servers, Limits::default()),
             socket_queue: Default::default(),
+            skimmer: Skimmer::default(),
             questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
             writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
             servers: servers.clone(),
@@ -146,20 +155,22 @@ impl Crowd {
         let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, turn.n);
         let wakes = dice.percent(WAKING_PERCENT);
         let is_sampled = dice.fraction() * self.questions.total() < SAMPLES;
+        let checks_proofs = is_sampled || self.load.setting.checked_percent.is_none_or(|percent| dice.percent(percent));
+        let asking = Asking { question: &question, checks_proofs };
         let (asker, answer) = match &self.donors {
             _ if !turn.has_room => (Asker { woke: wakes, ..Asker::default() }, Err(Failure::overflow())),
-            Donors::Residents(phones) => self.ask_as_resident(self.whose_turn(phones, turn.n), wakes, &question).await,
-            Donors::Visitors(visitors) => self.ask_as_visitor(visitors, wakes, has_socket, &mut dice, &question).await,
+            Donors::Residents(phones) => self.ask_as_resident(self.whose_turn(phones, turn.n), wakes, asking).await,
+            Donors::Visitors(visitors) => self.ask_as_visitor(visitors, wakes, has_socket, &mut dice, asking).await,
         };
         let timing = Timing { due: turn.due, sent, finished: self.log.now() };
         self.log.record.lock().question(timing, question.class(), self.ledger.scale().ids, asker, &answer);
-        if let (true, Ok(answer)) = (is_sampled, answer) {
-            let sample = Sample::new(question, answer.warrant.as_of, answer.rows);
+        if let (true, Ok(Answered { warrant, rows: Some(rows) })) = (is_sampled, answer) {
+            let sample = Sample::new(question, warrant.as_of, rows);
             self.log.record.lock().samples.push(sample);
         }
     }
 
-    async fn ask_as_resident(&self, phone: &LightClient, wakes: bool, question: &Question) -> (Asker, Answer) {
+    async fn ask_as_resident(&self, phone: &LightClient, wakes: bool, asking: Asking<'_>) -> (Asker, Answer) {
         let asker = Asker { woke: wakes, ..Asker::default() };
         if !self.sockets().have_room() {
             return (asker, Err(Failure::no_socket()));
@@ -168,7 +179,7 @@ impl Crowd {
             true => phone.resume(),
             false => phone.share_time(&self.timekeeper),
         }
-        (asker, self.answer(phone, question).await)
+        (asker, self.answer(phone, asking).await)
     }
 
     async fn ask_as_visitor(
@@ -177,7 +188,7 @@ impl Crowd {
         is_new: bool,
         has_socket: bool,
         dice: &mut Dice,
-        question: &Question,
+        asking: Asking<'_>,
     ) -> (Asker, Answer) {
         let now = self.log.now();
         visitors.let_leave(now);
@@ -191,8 +202,8 @@ impl Crowd {
             return (asker, Err(Failure::no_socket()));
         }
         let visitor = returning.unwrap_or_else(|| visitors.arrive(self.own_client(), now, dice));
-        let answer = self.answer(&visitor.client.phone, question).await;
-        visitors.put_back(visitor, now, self.log.now());
+        let answer = self.answer(&visitor.client.phone, asking).await;
+        visitors.put_back(visitor, now, self.log.now(), dice);
         (asker, answer)
     }
 
@@ -245,8 +256,15 @@ impl Crowd {
         self.sockets().have_room()
     }
 
-    async fn answer(&self, phone: &LightClient, question: &Question) -> Answer {
-        let answer = openhand::ask(phone, &question.sql()).await?;
+    async fn answer(&self, phone: &LightClient, asking: Asking<'_>) -> Answer {
+        let sql = asking.question.sql();
+        // Boxing keeps each task small, whichever of these it runs.
+        let answer = if asking.checks_proofs {
+            let Selected { warrant, rows, .. } = Box::pin(openhand::ask(phone, &sql)).await?;
+            Answered { warrant, rows: Some(rows) }
+        } else {
+            Answered { warrant: Box::pin(self.skimmer.ask(phone, &sql)).await?, rows: None }
+        };
         if answer.warrant.with_reading {
             self.timekeeper.share_time(phone);
         }

@@ -10,8 +10,8 @@ use super::{
 use crate::openhand::OpenhandError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use troth_client::{Error, Outcome, Selected, Sighting, Unsent, Warrant};
-use troth_model::Ending;
+use troth_client::{Error, Outcome, Sighting, Unsent, Warrant};
+use troth_model::{Datum, Ending};
 use troth_testkit::workload::{Class, Ids};
 
 /// When a request was due, sent and finished, as times since the run began.
@@ -31,6 +31,13 @@ pub struct Asker {
     pub must_connect: bool,
     /// How long ago this visitor's last query ended.
     pub thought_for: Option<Duration>,
+}
+
+/// A query's accepted reply or replies.
+pub struct Answered {
+    pub warrant: Warrant,
+    /// A lean load reads no rows from the proofs that it does not check.
+    pub rows: Option<Vec<Vec<Datum>>>,
 }
 
 /// Why a request got no answer or no receipt.
@@ -141,7 +148,7 @@ impl Record {
         class: Class,
         ids: Ids,
         asker: Asker,
-        answer: &Result<Selected, Failure>,
+        answer: &Result<Answered, Failure>,
     ) {
         let wait = self.note(timing, Work::Queries, answer.as_ref().map(|answer| &answer.warrant));
         self.at(timing.finished).into_iter().for_each(|(second, _)| second.answered += u64::from(answer.is_ok()));
@@ -154,7 +161,8 @@ impl Record {
         if class != Class::Whole {
             if asker.must_connect { &mut second.connecting } else { &mut second.open }.add_wait(wait);
         }
-        if let Ok(Selected { warrant, .. }) = answer {
+        if let Ok(Answered { warrant, rows }) = answer {
+            tally.unchecked_proofs += u64::from(rows.is_none());
             tally.rerouted += u64::from(!warrant.failures.is_empty());
             tally.header_age.entry(warrant.server).or_default().add_wait(Some(warrant.age));
             second.add_answers(warrant.server, 1, warrant.age.as_millis() as u64);

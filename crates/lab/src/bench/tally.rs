@@ -1,9 +1,13 @@
 //! What the phones saw in one part of a run. The tallies of several machines, or of several stages, add up.
 
-use super::{histogram::Distribution, record::Asker, reply_sizes::ReplySizes};
+use super::{
+    histogram::Distribution,
+    record::{Answered, Asker},
+    reply_sizes::ReplySizes,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
-use troth_client::{Fault, Selected, Sighting};
+use troth_client::{Fault, Sighting};
 use troth_model::{Height, Timestamp};
 use troth_testkit::workload::{Class, Ids, READING_BYTES_ALLOWED, result_bytes};
 
@@ -27,6 +31,9 @@ pub struct Tally {
     pub header_age: BTreeMap<usize, Distribution>,
     pub lateness: Distribution,
     pub rerouted: u64,
+    /// The answers whose proofs a lean load did not check.
+    #[serde(default)]
+    pub unchecked_proofs: u64,
     pub visits: u64,
     pub thinking: Distribution,
     /// Visitors that had to leave early, because this machine was short of sockets.
@@ -71,14 +78,16 @@ impl Tally {
 }
 
 impl ClassTally {
-    pub fn add(&mut self, class: Class, ids: Ids, asker: Asker, answer: Option<(&Selected, Duration)>) {
+    pub fn add(&mut self, class: Class, ids: Ids, asker: Asker, answer: Option<(&Answered, Duration)>) {
         let wait = answer.map(|(_, wait)| wait);
         let with_reading = answer.map_or(asker.woke, |(answer, _)| answer.warrant.with_reading);
         if with_reading { &mut self.waking } else { &mut self.awake }.add_wait(wait);
         if asker.must_connect { &mut self.connecting } else { &mut self.open }.add_wait(wait);
-        let Some((Selected { rows, warrant, .. }, wait)) = answer else {
+        let Some((Answered { rows, warrant }, wait)) = answer else {
             return self.share_of_wait_limit.add(f64::INFINITY);
         };
+        // Both limits depend on the size of the result, so only the answers that were read count towards them.
+        let Some(rows) = rows else { return };
         let result = result_bytes(rows);
         let more = if with_reading { READING_BYTES_ALLOWED } else { 0 };
         let allowed = match asker.must_connect {
@@ -140,6 +149,7 @@ impl AddAssign<&Self> for Tally {
         other.header_age.iter().for_each(|(&server, ages)| *self.header_age.entry(server).or_default() += ages);
         self.lateness += &other.lateness;
         self.rerouted += other.rerouted;
+        self.unchecked_proofs += other.unchecked_proofs;
         self.visits += other.visits;
         self.thinking += &other.thinking;
         self.visits_cut_short += other.visits_cut_short;

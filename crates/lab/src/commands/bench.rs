@@ -83,6 +83,13 @@ pub struct Args {
     /// One fund takes 80% of the rows, and is asked for more than it holds. This says how its payments are made
     #[arg(long, value_enum, value_name = "WAY", conflicts_with_all = ["flood", "work", "machines"])]
     hot_fund: Option<Payments>,
+    // This lets one machine offer several times the load. It is off so that runs compare with the earlier ones, and
+    // because it would miss most false proofs. Turn it on to overload honest servers. See
+    // journal/2027-01-08-a-lean-load.md.
+    /// Spend less CPU on the load: check the proofs of only so many in a hundred queries, and vary think times.
+    /// Every certificate, lineage, time reading and receipt is still checked, and clients retry and hedge as usual
+    #[arg(long, value_name = "PERCENT", num_args = 0..=1, default_missing_value = "10", conflicts_with = "liars", value_parser = value_parser!(u64).range(1..=100))]
+    lean: Option<u64>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     /// Also write plots (SVG) and the figures of each second (CSV) here. Wait against load needs --stages
@@ -290,6 +297,7 @@ impl Args {
             distance_ms: distance,
             visits: visits.then_some(Visits { think_ms: think, linger_ms: linger }),
             without_hedging: no_hedging,
+            checked_percent: self.lean,
             machine,
             other_machines: machines - 1,
             start_at,

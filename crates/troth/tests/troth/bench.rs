@@ -94,6 +94,17 @@ fn answers_about_random_ids_are_right_and_each_row_has_its_cost() {
     );
 }
 
+/// Of 2,000 queries, about half are verified because they are to be compared with the plain database.
+#[test]
+fn a_lean_load_says_how_many_proofs_it_left_unread_and_gets_past_a_dead_server() {
+    let lean = report_at(500, "--rows-per-s 20 --lean --visits --tls --dead 1 --bad-after 2");
+    let figure = |value: &Value| value.as_u64().unwrap_or_else(|| panic!("{lean}"));
+    let not_compared = figure(&lean["queries"]["count"]) - figure(&lean["compared"]);
+    assert!(figure(&lean["compared"]) > 900 && figure(&lean["rerouted"]) > 0, "{lean}");
+    assert!((85..95).contains(&(100 * figure(&lean["unchecked_proofs"]) / not_compared)), "{lean}");
+    assert_eq!(report_at(500, "--rows-per-s 0")["unchecked_proofs"], 0);
+}
+
 /// Only the load is short of files, so the servers must not get the blame.
 #[test]
 fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_limit() {

@@ -133,8 +133,14 @@ fn figures(figures: &Figures) -> Vec<Line> {
     let [queries, rows] = [figures.queries_per_s, figures.rows_per_s].map(|per_s| show::number(per_s.round() as u64));
     let after = if *failed > 0 { format!(", after {}", waits(&figures.failed_after_ms)) } else { String::new() };
     let (busiest, late) = (figures.load_cpu_share * 100.0, waits(&figures.lateness_ms));
+    let rates = format!("{queries} queries and {rows} rows a second");
     let mut lines = vec![
-        ("verified", format!("{queries} queries and {rows} rows a second")),
+        match figures.unchecked_proofs {
+            0 => ("verified", rates),
+            unchecked => {
+                ("accepted", format!("{rates}; the proofs of {} went unread", show::count(unchecked, "answer")))
+            }
+        },
         ("failed", format!("{failed}{after}; {rerouted} answers needed a second server")),
         ("query calls", calls(&figures.query_calls)),
         ("write calls", calls(&figures.write_calls)),
