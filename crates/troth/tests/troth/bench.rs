@@ -75,12 +75,16 @@ fn report(options: &str) -> Value {
 }
 
 fn report_at(queries_per_s: u64, options: &str) -> Value {
+    report_losing(0, queries_per_s, options)
+}
+
+fn report_losing(servers: u64, queries_per_s: u64, options: &str) -> Value {
     let usual = "--rows 20000 --servers 4 --warm-up 0 --seconds 4 --seed 1 --format json";
     let mut run = Run::start(&format!("bench {usual} --queries-per-s {queries_per_s} {options}"));
     let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
     assert!(run.wait().success(), "{line}");
     let report: Value = serde_json::from_str(&line).unwrap();
-    assert_eq!([&report["failed"], &report["wrong"], &report["servers_lost"]], [0; 3], "{line}");
+    assert_eq!([&report["failed"], &report["wrong"], &report["servers_lost"]], [0, 0, servers], "{line}");
     report
 }
 
@@ -97,7 +101,7 @@ fn answers_about_random_ids_are_right_and_each_row_has_its_cost() {
 /// Of 2,000 queries, about half are verified because they are to be compared with the plain database.
 #[test]
 fn a_lean_load_says_how_many_proofs_it_left_unread_and_gets_past_a_dead_server() {
-    let lean = report_at(500, "--rows-per-s 20 --lean --visits --tls --dead 1 --bad-after 2");
+    let lean = report_losing(1, 500, "--rows-per-s 20 --lean --visits --tls --dead 1 --bad-after 2");
     let figure = |value: &Value| value.as_u64().unwrap_or_else(|| panic!("{lean}"));
     let not_compared = figure(&lean["queries"]["count"]) - figure(&lean["compared"]);
     assert!(figure(&lean["compared"]) > 900 && figure(&lean["rerouted"]) > 0, "{lean}");
