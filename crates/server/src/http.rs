@@ -8,18 +8,22 @@ pub mod cors;
 mod encoded;
 mod followers;
 mod forwarding;
-mod idle;
+mod head;
 mod openapi;
 mod problem;
+mod routing;
+mod stream;
 mod threads;
 mod validators;
 mod worker_pools;
 
 use axum::{
-    Extension, Json,
+    Extension, Json, Router,
     body::{Body, Bytes},
     extract::{RawQuery, State},
+    http::Method,
 };
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -35,21 +39,25 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
+    sockets,
     tls::Acceptor,
     usage::{Meter, Usage},
 };
 use admission::{
+    connection_table::{ConnectionCounts, ConnectionTable},
     fair_queue::{Class, Source},
-    syn_throttle::SynThrottle,
+    link_throttle::LinkThrottle,
 };
-use connections::Admission;
 use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
 use problem::Refused;
+use routing::{Admission, Handler, Response};
 use threads::Handles;
 use troth_node::{Limits, Refusal, Service, States, Timing, settings::millis, states::LAG_MAX};
 use worker_pools::{WorkerPool, WorkerPools};
 
+#[cfg(test)]
+pub use admission::policy::{IDLE_BYTES, REQUEST_BYTES};
 pub use admission::{listener::Listener, policy::CHEAP_PAGES};
 pub use forwarding::Forwarder;
 pub use threads::{COLD_THREADS, Threads};
@@ -108,6 +116,9 @@ pub struct Status {
     pub header: Option<Hash>,
     /// How many transactions wait for a block.
     pub pending: usize,
+    #[serde(default)]
+    #[schema(required)]
+    pub connections: ConnectionCounts,
     #[serde(flatten)]
     pub usage: Usage,
 }
@@ -116,6 +127,7 @@ struct Api {
     service: Service,
     meter: Meter,
     acceptor: Acceptor,
+    table: Arc<ConnectionTable>,
     worker_pools: Arc<WorkerPools>,
     /// Validators have it to themselves, and share it as addresses share the others.
     state_sync: Arc<WorkerPool>,
@@ -128,7 +140,8 @@ struct Api {
     receipt_wait: Duration,
 }
 
-pub async fn serve(
+/// Starts to serve clients, and goes on for as long as the `threads` run.
+pub fn serve(
     listener: Listener,
     threads: Handles,
     service: Service,
@@ -144,11 +157,15 @@ pub async fn serve(
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
     let watched = service.status.clone();
-    let listener = listener.with_throttle(SynThrottle::new(move || watched.take_full_link()));
+    let listener = listener.with_throttle(LinkThrottle::new(move || watched.take_full_link()));
+    let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
+    let table =
+        ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));
     let api = Api {
         service,
         meter,
         acceptor,
+        table: table.clone(),
         worker_pools,
         state_sync,
         log_turn: Arc::default(),
@@ -157,11 +174,31 @@ pub async fn serve(
         floor_wait,
         receipt_wait,
     };
-    let routes = axum::Router::from(routes())
+    connections::serve(listener, threads.desks, &table, &handler(Arc::new(api)), validators.as_ref());
+}
+
+/// Queries and writes are nearly all of the requests, so they go straight to their endpoints. The router takes the rest.
+fn handler(api: Arc<Api>) -> Handler {
+    let router = Router::from(routes())
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
-        .with_state(Arc::new(api));
-    connections::serve(listener, threads.desks, routes, validators, limits).await;
+        .with_state(api.clone());
+    Arc::new(move |request| {
+        let flags = || RawQuery(request.target.query().map(String::from));
+        match (&request.method, request.target.path()) {
+            (&Method::POST, "/v1/query") => {
+                query(State(api.clone()), Extension(request.admission), flags(), request.body.into())
+                    .then(Response::binary)
+                    .boxed()
+            }
+            (&Method::POST, "/v1/submit") => {
+                submit(State(api.clone()), Extension(request.admission), flags(), request.body.into())
+                    .then(Response::binary)
+                    .boxed()
+            }
+            _ => request.route(router.clone()).boxed(),
+        }
+    })
 }
 
 fn routes() -> OpenApiRouter<Arc<Api>> {
@@ -319,6 +356,7 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
         time_ms: header.map(|header| header.time),
         header: header.map(|header| header.hash()),
         pending: api.service.intake.pending(),
+        connections: api.table.counts(),
         usage: api.meter.read(),
     })
 }
@@ -404,7 +442,7 @@ impl Api {
             }
             answer = self.prove(request.clone(), admission).await;
         }
-        answer
+        answer.inspect(|reply| admission.slot.note_proven(reply.capacity()))
     }
 
     async fn prove(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {

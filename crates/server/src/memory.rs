@@ -30,7 +30,7 @@ const FIXED_BYTES: u64 = 64_000_000;
 const BLOCK_UNSAVED_BYTES: u64 = 37_000_000;
 /// A server with less memory than this for each core uses fewer cores.
 const MEMORY_BYTES_PER_CORE_MIN: u64 = 200_000_000;
-const MEMORY_BYTES_PER_COLD_THREAD: u64 = 64_000_000;
+const MEMORY_BYTES_PER_COLD_THREAD: u64 = 128_000_000;
 const WRITE_SOCKET_BYTES: u64 = 40_000;
 /// The queues of all faulty validators together may take one part in so many, if each still has room for a block.
 const FAULTY_PEERS_PARTS: u64 = 16;
@@ -50,7 +50,7 @@ const SLACK_PARTS: u64 = 6;
 /// A server that really has less than this left beside its reserve, or less than its slack, moves tails to the disk.
 const HEADROOM_BYTES_MIN: u64 = 160_000_000;
 /// With less, a server gives up some speed to stay small.
-const AMPLE_BYTES: u64 = 2 << 30;
+const AMPLE_BYTES: u64 = 2_000_000_000;
 /// With less, its slack cannot hold the memory that the allocator keeps for reuse.
 const SCARCE_BYTES: u64 = 1_200_000_000;
 
@@ -154,18 +154,21 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) ->
         CacheBytes::Auto => u64::MAX,
         CacheBytes::Exactly(bytes) => bytes,
     };
+    let connection_bytes = limits.connection_bytes.min(percent(50));
+    // A large server's connections do not need their whole share, and the cache gets a little of what they leave.
+    let cache_share = percent(28) + percent(4).min(percent(50) - connection_bytes);
     Limits {
         memory_bytes,
         peer_queue_bytes,
-        cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(32) as u64)),
+        cache_bytes: CacheBytes::Exactly(cache_bytes.min(cache_share as u64)),
         // Execution waits for the disk only at twice this limit.
         unsaved_bytes: limits.unsaved_bytes.min((budget.unsaved_bytes() - BLOCK_UNSAVED_BYTES) as usize / 2),
-        connection_bytes: limits.connection_bytes.min(percent(38)),
-        large_message_bytes: limits.large_message_bytes.min(percent(15)),
+        connection_bytes,
+        large_message_bytes: limits.large_message_bytes.min(percent(10)),
         // The mempool counts a transaction's own bytes, and its indexes take about as much again.
-        pending_bytes: limits.pending_bytes.min(percent(10) / 2),
+        pending_bytes: limits.pending_bytes.min(percent(8) / 2),
         blocks_kept: Some(blocks_kept),
-        feed_bytes: limits.feed_bytes.min(percent(4)),
+        feed_bytes: limits.feed_bytes.min(percent(3)),
         shared_proof_bytes: limits.shared_proof_bytes.min(percent(1)),
         ..limits
     }
@@ -342,6 +345,18 @@ mod tests {
             let sync_s = budget(memory).index_bytes() / 6 * 9 / 1_000_000;
             assert!(log_share(&Limits::default(), memory).0 / 4 > 25 * sync_s, "{memory}");
         }
+    }
+
+    /// Nine servers share 100,000 queries a second. A visitor asks five, waits 100 ms for each reply of 10 KB, thinks for
+    /// 2 s between them, and lingers for 3 s.
+    #[test]
+    fn a_server_of_2925_mb_holds_its_visitors_at_twice_the_peak_with_three_servers_dead() {
+        use crate::http::{IDLE_BYTES, REQUEST_BYTES};
+        let queries_per_s = 100_000 / 9;
+        let connections = queries_per_s / 5 * 11_500 / 1000;
+        let needed = connections * IDLE_BYTES + queries_per_s / 10 * (REQUEST_BYTES + 10_000);
+        let limits = divide(Limits::default(), 2_925_000_000 - reserve_bytes(12), 4, 12);
+        assert!(needed < limits.connection_bytes, "{needed} of {}", limits.connection_bytes);
     }
 
     #[test]

@@ -104,7 +104,7 @@ impl Mirror {
         );
         let Inbox { news, wishes, mut failures } = inbox;
         let meter = Meter::start(phones.handle(), dir);
-        phones.spawn(http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits));
+        http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits);
 
         let upstreams = Upstreams::new(&self.network)?;
         let is_fetching = trouble.is_some() || state_sync::lacks_state(dir)?;

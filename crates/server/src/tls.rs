@@ -3,41 +3,27 @@
 mod authority;
 mod files;
 mod reload;
-mod undecrypted;
+mod session;
 
 pub(super) use authority::enable_tls;
 pub use files::Files;
+pub(crate) use session::Session;
 
 use rustls::{ServerConfig, server::NoServerSessionStorage};
-use std::{io, path::Path, sync::Arc, time::Duration};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    runtime::Handle,
-    time::timeout,
-};
-use tokio_rustls::TlsAcceptor;
+use std::{path::Path, sync::Arc};
+use tokio::runtime::Handle;
 use troth_client::tls_provider;
 
 use reload::CurrentCertificate;
-use undecrypted::Undecrypted;
 
 use crate::Error;
 
-/// A client that starts a handshake and never finishes it holds its connection no longer than this.
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
-/// How much of a reply is encrypted ahead of a client that does not read. The limit on large messages does not count it.
-const UNSENT_BYTES_MAX: usize = 16 << 10;
-
-/// Turns an accepted socket into the stream that carries HTTP.
+/// Says whether clients must use TLS, and with which certificate.
 #[derive(Clone)]
 pub enum Acceptor {
     Plain,
-    Tls(TlsAcceptor, Arc<CurrentCertificate>),
+    Tls(Arc<ServerConfig>, Arc<CurrentCertificate>),
 }
-
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 impl Acceptor {
     /// Loads the certificate, if `files` names one, and reloads it whenever it changes for as long as `runtime` runs.
@@ -55,7 +41,7 @@ impl Acceptor {
         // Resumption saves little CPU and no round trip, and most clients never come back to the same server.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Self::Tls(Arc::new(config).into(), certificate))
+        Ok(Self::Tls(Arc::new(config), certificate))
     }
 
     /// The same for a server that starts over to mend itself. It keeps the certificate that it had in `earlier`, since
@@ -80,15 +66,10 @@ impl Acceptor {
         }
     }
 
-    /// Runs the whole handshake, if there is one.
-    pub async fn accept(&self, socket: impl Stream + 'static) -> io::Result<Box<dyn Stream>> {
-        let Self::Tls(tls, _) = self else {
-            return Ok(Box::new(socket));
-        };
-        let undecrypted = Undecrypted::default();
-        let socket = undecrypted.socket(socket);
-        // The handshake is boxed so that its state does not stay part of the connection's task.
-        let handshake = Box::pin(tls.accept_with(socket, |session| session.set_buffer_limit(Some(UNSENT_BYTES_MAX))));
-        Ok(Box::new(undecrypted.session(timeout(HANDSHAKE_TIME_MAX, handshake).await??)))
+    pub fn config(&self) -> Option<Arc<ServerConfig>> {
+        match self {
+            Self::Plain => None,
+            Self::Tls(config, _) => Some(config.clone()),
+        }
     }
 }

@@ -1,8 +1,20 @@
 //! A liar's listening socket, with TLS if its server has that.
 
-use std::{io, net::SocketAddr};
-use tokio::{net::TcpListener, task::JoinSet};
-use troth_server::tls::{Acceptor, Stream};
+use std::{io, net::SocketAddr, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpListener,
+    task::JoinSet,
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+use troth_server::tls::Acceptor;
+
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 type Accepted = (Box<dyn Stream>, SocketAddr);
 
@@ -36,19 +48,23 @@ impl axum::serve::Listener for Listener {
     async fn accept(&mut self) -> Accepted {
         loop {
             tokio::select! {
-                (socket, peer) = axum::serve::Listener::accept(&mut self.tcp) => {
-                    let acceptor = self.acceptor.clone();
-                    self.handshakes.spawn(async move {
-                        socket.set_nodelay(true)?;
-                        Ok((acceptor.accept(socket).await?, peer))
-                    });
-                }
-                Some(handshake) = self.handshakes.join_next() => {
-                    if let Ok(Ok(accepted)) = handshake {
-                        return accepted;
-                    }
-                }
-            }
+                            (socket, peer) = axum::serve::Listener::accept(&mut self.tcp) => {
+                                let tls = self.acceptor.config().map(TlsAcceptor::from);
+                                self.handshakes.spawn(async move {
+                                    socket.set_nodelay(true)?;
+                                    let stream: Box<dyn Stream> = match tls {
+            Some(tls) => Box::new(timeout(HANDSHAKE_TIME_MAX, tls.accept(socket)).await??),
+            None => Box::new(socket),
+            };
+            Ok((stream, peer))
+                                });
+                            }
+                            Some(handshake) = self.handshakes.join_next() => {
+                                if let Ok(Ok(accepted)) = handshake {
+                                    return accepted;
+                                }
+                            }
+                        }
         }
     }
 

@@ -48,7 +48,7 @@ pub struct Victim {
     inbox: Inbox,
     address: SocketAddr,
     threads: http::Threads,
-    _acceptor: Runtime,
+    _runtime: Runtime,
     _folder: tempfile::TempDir,
 }
 
@@ -88,23 +88,15 @@ impl Victim {
         let mempool = Mempool::new(Limits::default().pending_bytes, usize::MAX);
         let (service, inbox) = Service::new(founding.id(), mempool.clone(), Feed::new(0), ProofCache::new(0));
         service.publish(founding.header(), &[], state.clone());
-        let acceptor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let listener = acceptor.block_on(async { http::Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(async { http::Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
         let address = listener.address();
         let threads = http::Threads::start(1, usize::MAX).unwrap();
-        let meter = Meter::start(acceptor.handle(), folder.path());
+        let meter = Meter::start(runtime.handle(), folder.path());
         let timing = Timing { floor_wait_ms: 0, ..Timing::default() };
-        acceptor.spawn(http::serve(
-            listener,
-            threads.handles(),
-            service.clone(),
-            meter,
-            None,
-            timing,
-            Limits::default(),
-        ));
+        http::serve(listener, threads.handles(), service.clone(), meter, None, timing, Limits::default());
         let chain = Chain::new(&founding).unwrap();
-        Self { state, chain, mempool, service, inbox, address, threads, _acceptor: acceptor, _folder: folder }
+        Self { state, chain, mempool, service, inbox, address, threads, _runtime: runtime, _folder: folder }
     }
 
     pub fn measure(&mut self, input: &Input) -> Cost {

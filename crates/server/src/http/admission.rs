@@ -3,10 +3,10 @@
 pub mod address_prefix;
 pub mod connection_table;
 pub mod fair_queue;
+pub mod link_throttle;
 pub mod listener;
 pub mod newcomers;
 pub mod policy;
 pub mod pool;
 pub mod scheduler;
 pub mod syn_filter;
-pub mod syn_throttle;

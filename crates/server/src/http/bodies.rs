@@ -2,102 +2,188 @@
 //!
 //! A lease is renewed for each whole step that moves, so a body that only trickles counts as stalled.
 
-use axum::body::{Body, Bytes, HttpBody};
-use futures::StreamExt;
-use hyper::body::{Frame, SizeHint};
-use std::{
-    convert::Infallible,
-    pin::Pin,
-    task::{Context, Poll},
-};
+use axum::body::Bytes;
+use futures::poll;
+use std::{io, pin::pin, task::Poll};
+use tokio::task::yield_now;
 use troth_model::Submission;
 
-use super::admission::{
-    pool::{Lease, WaitingFor},
-    scheduler::Caller,
+use super::{
+    admission::{
+        connection_table::Slot,
+        pool::{Lease, WaitingFor},
+        scheduler::Caller,
+    },
+    head::{self, Framing, Persistence},
+    routing::Response,
+    stream::Stream,
 };
 
 /// A body no longer than this is not charged, so a flood of large messages never evicts the usual ones. It also limits a
 /// request's head. A stranger can hold this much several times over on every connection, so it must stay small.
 pub const UNCHARGED_BYTES_MAX: usize = 8 << 10;
 const STEP_BYTES: usize = 32 << 10;
+/// A long reply lets the thread's other connections run after so many steps.
+const STEPS_AT_ONCE: usize = 8;
+const TRAILERS_MAX: usize = 16;
 
-/// Reads a request's body, whatever it says of its length. It stops once the body is too long for any endpoint, and
-/// leaves the refusal to the endpoint. The result keeps its lease until it is dropped.
-pub async fn receive(body: Body, mut lease: Lease, caller: &Caller) -> Result<Bytes, axum::Error> {
-    let mut pieces = body.into_data_stream();
-    let mut bytes = Vec::new();
-    let mut charged = UNCHARGED_BYTES_MAX;
-    while bytes.len() <= Submission::BYTES_MAX
-        && let Some(piece) = pieces.next().await.transpose()?
-    {
-        // Reading a long body, or one that comes a byte at a time, costs more than a query.
-        if !bytes.is_empty() {
-            caller.turn().await;
-        }
-        if bytes.len() + piece.len() > charged {
-            charged = (bytes.len() + piece.len()).next_multiple_of(STEP_BYTES);
-            lease.renew(charged, WaitingFor::Client);
-            bytes.reserve_exact(charged - bytes.len());
-        }
-        // Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
-        bytes.extend_from_slice(&piece);
-    }
-    if charged == UNCHARGED_BYTES_MAX {
-        return Ok(bytes.into());
-    }
-    lease.renew(charged, WaitingFor::Server);
-    Ok(Bytes::from_owner(Received { bytes, _lease: lease }))
+/// A request's body as it arrives.
+struct Receiver<'a> {
+    stream: &'a mut Stream,
+    slot: &'a Slot,
+    caller: &'a Caller,
+    body: Received,
 }
 
-/// Charges a reply, which is in memory already, until its last step is taken. `on_progress` is called at each step.
-pub async fn send(body: Body, mut lease: Lease, on_progress: impl Fn() + Send + Unpin + 'static) -> Body {
-    if body.size_hint().lower() <= UNCHARGED_BYTES_MAX as u64 {
-        return body;
-    }
-    let bytes = axum::body::to_bytes(body, usize::MAX).await.expect("a reply is in memory already");
-    lease.renew(bytes.len(), WaitingFor::Client);
-    Body::new(Sending { bytes, sent: 0, lease, on_progress })
-}
-
+#[derive(Default)]
 struct Received {
     bytes: Vec<u8>,
-    _lease: Lease,
+    lease: Option<Lease>,
+}
+
+/// Reads a request's body, whatever it says of its length. It stops once the body [is too long](is_cut_short) for any
+/// endpoint, and leaves the refusal to the endpoint. The result keeps its lease until it is dropped.
+pub async fn receive(stream: &mut Stream, framing: Framing, slot: &Slot, caller: &Caller) -> io::Result<Bytes> {
+    let mut receiver = Receiver { stream, slot, caller, body: Received::default() };
+    match framing {
+        Framing::Length(bytes) => receiver.take(bytes).await?,
+        Framing::Chunked => receiver.take_chunks().await?,
+    }
+    let mut body = receiver.body;
+    let Some(lease) = &mut body.lease else { return Ok(body.bytes.into()) };
+    lease.renew(body.bytes.capacity(), WaitingFor::Server);
+    Ok(Bytes::from_owner(body))
+}
+
+/// Whether [`receive`] may have left a part of this body unread.
+pub fn is_cut_short(body: &[u8]) -> bool {
+    body.len() > Submission::BYTES_MAX
+}
+
+/// Sends a response. A usual one takes a single write, and is charged to nobody unless the socket is full.
+pub async fn send(stream: &mut Stream, response: Response, persistence: Persistence, slot: &Slot) -> io::Result<()> {
+    let mut lease = None;
+    let buffer_bytes = stream.buffer_bytes();
+    let mut note_progress = || {
+        slot.note_sending(buffer_bytes);
+        if response.body.len() > UNCHARGED_BYTES_MAX {
+            lease.get_or_insert_with(|| slot.message_lease()).renew(response.body.len(), WaitingFor::Client);
+        }
+    };
+    let mut steps = response.body.chunks(STEP_BYTES);
+    {
+        let mut first = pin!(stream.send(head::encode(&response, persistence, steps.next().unwrap_or_default())));
+        match poll!(&mut first) {
+            Poll::Ready(sent) => sent?,
+            Poll::Pending => {
+                note_progress();
+                first.await?;
+            }
+        }
+    }
+    for (number, step) in (1..).zip(steps) {
+        note_progress();
+        stream.send(step.into()).await?;
+        if number % STEPS_AT_ONCE == 0 {
+            yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+impl Receiver<'_> {
+    /// Adds the next `length` bytes of the stream to the body.
+    async fn take(&mut self, length: u64) -> io::Result<()> {
+        let mut left = usize::try_from(length).unwrap_or(usize::MAX);
+        while left > 0 && !is_cut_short(&self.body.bytes) {
+            match self.stream.received().len().min(left) {
+                0 => self.receive_more().await?,
+                arrived => {
+                    self.body.append(&self.stream.received()[..arrived], self.slot);
+                    self.stream.consume(arrived);
+                    left -= arrived;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_chunks(&mut self) -> io::Result<()> {
+        while let length @ 1.. = self.parse(chunk_size).await? {
+            self.take(length).await?;
+            if is_cut_short(&self.body.bytes) {
+                return Ok(());
+            }
+            self.parse(chunk_end).await?;
+        }
+        self.parse(trailers).await
+    }
+
+    /// Consumes a piece of the chunked coding that is not data.
+    async fn parse<T>(&mut self, parser: fn(&[u8]) -> Parsed<T>) -> io::Result<T> {
+        loop {
+            match parser(self.stream.received()) {
+                Some(httparse::Status::Complete((bytes, value))) => {
+                    self.stream.consume(bytes);
+                    return Ok(value);
+                }
+                Some(httparse::Status::Partial) if self.stream.received().len() < UNCHARGED_BYTES_MAX => {}
+                _ => return Err(io::Error::new(io::ErrorKind::InvalidInput, "a chunk is malformed")),
+            }
+            self.receive_more().await?;
+        }
+    }
+
+    async fn receive_more(&mut self) -> io::Result<()> {
+        // Reading a long body, or one that comes a byte at a time, costs more than a query.
+        if !self.body.bytes.is_empty() {
+            self.stream.readable().await?;
+            self.caller.turn().await;
+        }
+        self.stream.receive().await
+    }
+}
+
+/// It is `None` for malformed input. A complete piece comes with its length.
+type Parsed<T> = Option<httparse::Status<(usize, T)>>;
+
+fn chunk_size(received: &[u8]) -> Parsed<u64> {
+    // The library would read a size without digits as zero.
+    httparse::parse_chunk_size(received).ok().filter(|_| received.first().is_none_or(u8::is_ascii_hexdigit))
+}
+
+fn chunk_end(received: &[u8]) -> Parsed<()> {
+    match received {
+        [b'\r', b'\n', ..] => Some(httparse::Status::Complete((2, ()))),
+        [] | [b'\r'] => Some(httparse::Status::Partial),
+        _ => None,
+    }
+}
+
+fn trailers(received: &[u8]) -> Parsed<()> {
+    Some(match httparse::parse_headers(received, &mut [httparse::EMPTY_HEADER; TRAILERS_MAX]).ok()? {
+        httparse::Status::Complete((bytes, _)) => httparse::Status::Complete((bytes, ())),
+        httparse::Status::Partial => httparse::Status::Partial,
+    })
+}
+
+impl Received {
+    fn append(&mut self, piece: &[u8], slot: &Slot) {
+        let length = self.bytes.len() + piece.len();
+        if length > self.bytes.capacity() {
+            let is_large = length > UNCHARGED_BYTES_MAX;
+            let capacity = if is_large { length.next_multiple_of(STEP_BYTES) } else { length.next_power_of_two() };
+            if is_large {
+                self.lease.get_or_insert_with(|| slot.message_lease()).renew(capacity, WaitingFor::Client);
+            }
+            self.bytes.reserve_exact(capacity - self.bytes.len());
+        }
+        self.bytes.extend_from_slice(piece);
+    }
 }
 
 impl AsRef<[u8]> for Received {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
-    }
-}
-
-struct Sending<F> {
-    bytes: Bytes,
-    sent: usize,
-    lease: Lease,
-    on_progress: F,
-}
-
-/// The HTTP library asks for the next step only once the socket has taken the last.
-impl<F: Fn() + Unpin> HttpBody for Sending<F> {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(self: Pin<&mut Self>, _: &mut Context) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let Self { bytes, sent, lease, on_progress } = self.get_mut();
-        let Some(step) = bytes[*sent..].chunks(STEP_BYTES).next() else { return Poll::Ready(None) };
-        *sent += step.len();
-        lease.renew(bytes.len(), WaitingFor::Client);
-        on_progress();
-        // A slice would keep the whole reply alive after its lease has ended.
-        Poll::Ready(Some(Ok(Frame::data(Bytes::copy_from_slice(step)))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.sent == self.bytes.len()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact((self.bytes.len() - self.sent) as u64)
     }
 }

@@ -1,155 +1,237 @@
-//! The life of a client's connection: its place in the [`ConnectionTable`], its [`Scheduler`] at a thread, and its requests.
+//! The life of a client's connection. One serving thread accepts it, reads its requests, proves them and sends the replies.
 
-use axum::{Router, body::Body, extract::Request, http::Method, response::Response};
-use hyper::{body::Incoming, service::Service};
-use hyper_util::service::TowerToHyperService;
-use std::{io, net::TcpStream, pin::pin, sync::Arc};
-use tokio::{io::Interest, runtime::Handle, sync::Semaphore, time::timeout};
+use axum::{
+    body::Bytes,
+    http::{Method, StatusCode},
+    response::IntoResponse,
+};
+use std::{io, pin::pin, sync::Arc};
+use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
 
 use super::{
     admission::{
         address_prefix::AddressPrefix,
         connection_table::{ConnectionTable, Slot},
         fair_queue::{Class, Source},
-        listener::Listener,
-        policy::{IDLE_TIME_MAX, NEWCOMER_WAIT_MAX, STALL_TIME_MAX},
-        pool::WaitingFor,
+        listener::{self, Listener},
         scheduler::{Caller, Scheduler},
     },
-    bodies, cors, idle,
-    idle::{Activity, Change, Unfinished},
+    bodies::{self, UNCHARGED_BYTES_MAX},
+    cors, has_flag,
+    head::{Framing, Head, Persistence},
+    problem::Refused,
+    routing::{Admission, Handler, Request, Response},
+    stream::Stream,
+    threads::Hosted,
     validators::Validators,
 };
-use crate::{
-    sockets,
-    tls::{Acceptor, Stream},
-};
-use troth_node::Limits;
+use crate::tls::Acceptor;
 
-/// What an endpoint is told about its request.
-#[derive(Clone)]
-pub struct Admission {
-    /// The validator that sent it, if one did.
-    pub validator: Option<usize>,
-    pub caller: Arc<Caller>,
-}
+/// Passing the listener on wakes another thread, so a thread first accepts one connection for every so many that are
+/// open. A few connections, which may each be busy, are thus still spread evenly.
+const OPEN_PER_ACCEPTED: usize = 128;
+/// More handshakes in a row would delay the thread's other clients.
+const ACCEPTED_IN_A_ROW_MAX: usize = 32;
 
 /// What all the connections of one thread share.
-struct Door {
+struct ServingThread {
+    runtime: Handle,
+    scheduler: Arc<Scheduler>,
+    table: Arc<ConnectionTable>,
     acceptor: Acceptor,
-    routes: TowerToHyperService<Router>,
+    handler: Handler,
     validators: Option<Validators>,
 }
 
 struct Connection {
-    door: Arc<Door>,
+    thread: Arc<ServingThread>,
     address_prefix: AddressPrefix,
     caller: Arc<Caller>,
-    slot: Slot,
+    slot: Arc<Slot>,
 }
 
-/// Deals connections to the `desks` in turn. A mirror has no `validators`.
-pub async fn serve(
-    mut listener: Listener,
-    desks: Vec<Handle>,
-    routes: Router,
-    validators: Option<Validators>,
-    limits: Limits,
+/// Serves clients for as long as the `threads` run. A mirror has no `validators`.
+pub fn serve(
+    listener: Listener,
+    threads: Vec<Handle>,
+    table: &Arc<ConnectionTable>,
+    handler: &Handler,
+    validators: Option<&Validators>,
 ) {
-    let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
-    let table = ConnectionTable::new(&limits, sockets, desks.len(), validators.as_ref().map_or(0, Validators::count));
-    let sockets = Arc::new(Semaphore::new(sockets));
-    let door = || Door {
-        acceptor: listener.acceptor(),
-        routes: TowerToHyperService::new(routes.clone()),
-        validators: validators.clone(),
+    let start = |runtime| {
+        Arc::new(ServingThread {
+            scheduler: Scheduler::start(&runtime),
+            runtime,
+            table: table.clone(),
+            acceptor: listener.acceptor(),
+            handler: handler.clone(),
+            validators: validators.cloned(),
+        })
     };
-    let desks =
-        Vec::from_iter(desks.iter().map(|io_thread| (io_thread, Arc::new(door()), Scheduler::start(io_thread))));
-    for (io_thread, door, turns) in desks.iter().cycle() {
-        let permit = sockets.clone().acquire_owned().await;
-        let (socket, address_prefix) = listener.accept(&table.newcomers).await;
-        let caller = Caller::new(turns, Source::of(address_prefix));
-        let connection = Arc::new(Connection { door: door.clone(), address_prefix, caller, slot: table.admit() });
-        io_thread.spawn(async move {
-            let serving = pin!(connection.serve(socket));
-            tokio::select! {
-                biased;
-                () = connection.slot.evicted() => {}
-                _ = connection.caller.meter(serving) => {}
-            }
-            drop(permit);
-        });
-    }
+    let threads = threads.into_iter().map(start).collect();
+    pass_listener(Box::new(listener), threads, 0);
+}
+
+/// Has the thread of that `number` accept a few connections for itself, and then pass the listener to the next.
+fn pass_listener(mut listener: Box<Listener>, threads: Vec<Arc<ServingThread>>, number: usize) {
+    threads[number].runtime.clone().spawn(async move {
+        let thread = &threads[number];
+        let ServingThread { table, scheduler, .. } = &**thread;
+        listener.move_to_this_runtime();
+        for _ in 0..(table.open() / OPEN_PER_ACCEPTED).clamp(1, ACCEPTED_IN_A_ROW_MAX) {
+            let permit = table.socket_permit().await;
+            let (socket, address_prefix) = listener.accept(&table.newcomers, || scheduler.is_saturated()).await;
+            let caller = Caller::new(scheduler, Source::of(address_prefix));
+            Connection { thread: thread.clone(), address_prefix, caller, slot: table.admit() }
+                .spawn(Stream::new(socket), permit);
+        }
+        let next = (number + 1) % threads.len();
+        pass_listener(listener, threads, next);
+    });
 }
 
 impl Connection {
-    /// An error closes the connection.
-    async fn serve(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        let activity = Arc::default();
-        let stream = self.open(socket, &activity).await?;
-        let answer = |request, unfinished| async { timeout(STALL_TIME_MAX, self.answer(request, unfinished)).await? };
-        let on_change = |change| match change {
-            Change::Idle => self.slot.note_idle(),
-            Change::Active => self.slot.note_progress(WaitingFor::Client),
-        };
-        idle::serve(stream, &activity, answer, on_change).await
+    fn spawn(self, stream: Stream, permit: OwnedSemaphorePermit) {
+        tokio::spawn(async move {
+            let _until_the_socket_is_closed = permit;
+            let _hosted = Hosted::on_this_thread();
+            let serving = pin!(self.serve(stream));
+            tokio::select! {
+                biased;
+                () = self.slot.ended() => {}
+                _ = self.caller.meter(serving) => {}
+            }
+        });
+    }
+
+    /// An error closes the connection. Each step is boxed, so that its state takes no memory while the connection is idle.
+    async fn serve(&self, mut stream: Stream) -> io::Result<()> {
+        // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
+        stream.readable().await?;
+        Box::pin(self.open(&mut stream)).await?;
+        let mut is_first = true;
+        while Box::pin(self.exchange(&mut stream, is_first)).await? != Persistence::Close {
+            is_first = false;
+            if stream.buffer_bytes() == 0 {
+                self.slot.note_idle();
+                stream.readable().await?;
+            }
+        }
+        Ok(())
     }
 
     /// Waits for the connection's first turn, and spends it on the handshake.
-    async fn open(&self, socket: TcpStream, activity: &Arc<Activity>) -> io::Result<Box<dyn Stream>> {
-        let socket = tokio::net::TcpStream::from_std(socket)?;
-        // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
-        timeout(IDLE_TIME_MAX, socket.readable()).await??;
+    async fn open(&self, stream: &mut Stream) -> io::Result<()> {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
-        timeout(NEWCOMER_WAIT_MAX, self.caller.turn()).await?;
+        let turn = unless_hung_up(stream, self.caller.turn_or_refusal()).await?;
         drop(counted);
-        if socket.ready(Interest::READABLE).await?.is_read_closed() {
-            return Err(io::ErrorKind::ConnectionAborted.into());
+        if turn.is_err() {
+            listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
+            return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        self.slot.note_progress(WaitingFor::Client);
-        self.door.acceptor.accept(activity.watch(socket)).await
+        self.slot.note_handshake();
+        stream.handshake(&self.thread.acceptor).await
     }
 
-    async fn answer(self: &Arc<Self>, request: Request<Incoming>, unfinished: Unfinished) -> io::Result<Response> {
-        let Self { door, caller, slot, .. } = &**self;
-        let (mut head, body) = request.into_parts();
-        let validator = door.validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));
+    /// Reads one request and sends its response.
+    async fn exchange(&self, stream: &mut Stream, is_first: bool) -> io::Result<Persistence> {
+        let (response, persistence) = match self.receive_head(stream).await? {
+            Ok(head) => self.respond(stream, head, is_first).await?,
+            Err(status) => (Response::empty(status), Persistence::Close),
+        };
+        if !response.status.is_success() {
+            self.caller.set_exempt(false);
+        }
+        if response.status == StatusCode::TOO_MANY_REQUESTS {
+            self.thread.table.count_busy_reply();
+        }
+        bodies::send(stream, response, persistence, &self.slot).await?;
+        Ok(persistence)
+    }
+
+    async fn receive_head(&self, stream: &mut Stream) -> io::Result<Result<Head, StatusCode>> {
+        // A usual request has arrived whole, and the table need not hear of a wait for its client.
+        if stream.received().is_empty() {
+            stream.receive_now()?;
+        }
+        let mut is_charged = false;
+        loop {
+            if let Some(parsed) = Head::parse(stream.received()).transpose() {
+                return Ok(parsed.inspect(|head| stream.consume(head.bytes)));
+            }
+            if !std::mem::replace(&mut is_charged, true) {
+                self.slot.note_receiving_head();
+            }
+            stream.receive().await?;
+        }
+    }
+
+    async fn respond(&self, stream: &mut Stream, head: Head, is_first: bool) -> io::Result<(Response, Persistence)> {
+        let admission = self.admit(&head, is_first);
+        let body = match self.receive_body(stream, &head).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                return Ok((Response::empty(StatusCode::BAD_REQUEST), Persistence::Close));
+            }
+            body => body?,
+        };
+        let persistence = if bodies::is_cut_short(&body) { Persistence::Close } else { head.persistence };
+        let body_bytes = body.len().next_power_of_two().min(UNCHARGED_BYTES_MAX);
+        self.slot.note_waiting(head.bytes + body_bytes + stream.buffer_bytes());
+        let request = Request { method: head.method, target: head.target, body, admission };
+        Ok((unless_hung_up(stream, pin!(self.answer(request))).await?, persistence))
+    }
+
+    fn admit(&self, head: &Head, is_first: bool) -> Admission {
+        let Self { thread, caller, slot, .. } = self;
+        let credential = thread.validators.as_ref().zip(head.authorization.as_ref());
+        let validator = credential.and_then(|(validators, credential)| validators.authenticate(credential));
         slot.note_request(validator);
-        caller.begin(class(head.uri.path()));
+        caller.begin(class(head, is_first));
         // A connection stays exempt from one write to the next, for as long as each is new.
-        if validator.is_some() || head.uri.path() != "/v1/submit" {
+        if validator.is_some() || head.target.path() != "/v1/submit" {
             caller.set_exempt(validator.is_some());
         }
-        head.extensions.insert(Admission { validator, caller: caller.clone() });
+        Admission { validator, caller: caller.clone(), slot: slot.clone() }
+    }
 
-        let body = bodies::receive(Body::new(body), slot.message_lease(), caller).await.map_err(io::Error::other)?;
-        slot.note_progress(WaitingFor::Server);
-        caller.turn().await;
-        let response = if head.method == Method::OPTIONS {
-            cors::preflight()
-        } else {
-            let Ok(response) = door.routes.call(Request::from_parts(head, Body::from(body))).await;
-            response
-        };
-        if !response.status().is_success() {
-            caller.set_exempt(false);
+    async fn receive_body(&self, stream: &mut Stream, head: &Head) -> io::Result<Bytes> {
+        let has_arrived = matches!(head.framing, Framing::Length(bytes) if bytes <= stream.received().len() as u64);
+        if !has_arrived {
+            self.slot.note_receiving_body();
+            if head.expects_continue {
+                stream.send(b"HTTP/1.1 100 Continue\r\n\r\n".into()).await?;
+            }
         }
+        bodies::receive(stream, head.framing, &self.slot, &self.caller).await
+    }
 
-        slot.note_progress(WaitingFor::Client);
-        let (head, body) = cors::readable_by_any_page(response).into_parts();
-        let reader = self.clone();
-        let on_progress = move || {
-            let _until_the_last_step = &unfinished;
-            reader.slot.note_progress(WaitingFor::Client);
-        };
-        Ok(Response::from_parts(head, bodies::send(body, slot.message_lease(), on_progress).await))
+    async fn answer(&self, request: Request) -> Response {
+        match self.caller.turn_or_refusal().await {
+            Err(_) if request.method == Method::HEAD => Response::empty(StatusCode::TOO_MANY_REQUESTS),
+            Err(refusal) => Response::collect(Refused(refusal).into_response()).await,
+            Ok(()) if request.method == Method::OPTIONS => Response::collect(cors::preflight()).await,
+            Ok(()) => (self.thread.handler)(request).await,
+        }
     }
 }
 
-fn class(path: &str) -> Class {
-    match path {
-        "/v1/query" | "/v1/blocks" => Class::Query,
+/// Drops `work`, and with it any place in a queue, as soon as the client has gone.
+async fn unless_hung_up<T>(stream: &mut Stream, work: impl Future<Output = T>) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        error = stream.hung_up() => Err(error),
+        done = work => Ok(done),
+    }
+}
+
+fn class(head: &Head, is_first: bool) -> Class {
+    let flags = head.target.query();
+    match head.target.path() {
+        "/v1/query" if has_flag(flags, "hedge") => Class::Hedge,
+        "/v1/query" | "/v1/blocks" if is_first => Class::FirstQuery,
+        "/v1/query" if has_flag(flags, "again") => Class::UrgentQuery,
+        "/v1/query" => Class::Query,
+        "/v1/blocks" => Class::UrgentQuery,
         _ => Class::Write,
     }
 }

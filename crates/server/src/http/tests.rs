@@ -28,6 +28,7 @@ fn api(threads: &Threads) -> Arc<Api> {
     service.publish(header, &[], Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().1);
     Arc::new(Api {
         acceptor: Acceptor::Plain,
+        table: table(),
         service,
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
         worker_pools: WorkerPools::new(&threads.handles()),
@@ -40,6 +41,10 @@ fn api(threads: &Threads) -> Arc<Api> {
     })
 }
 
+fn table() -> Arc<ConnectionTable> {
+    ConnectionTable::new(&Limits::default(), 1000, 1, 0)
+}
+
 fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
     let threads = Threads::start(1, usize::MAX).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -48,7 +53,7 @@ fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
 
 fn admission() -> Extension<Admission> {
     let turns = Scheduler::start(&tokio::runtime::Handle::current());
-    Extension(Admission { validator: None, caller: Caller::new(&turns, Source::numbered(0)) })
+    Extension(Admission { validator: None, caller: Caller::new(&turns, Source::numbered(0)), slot: table().admit() })
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! The threads that serve clients. However many queries come, they take no more than these threads' share of the cores.
 
-use std::{io, thread, time::Duration};
+use std::{
+    cell::Cell,
+    io, thread,
+    time::{Duration, Instant},
+};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::oneshot,
@@ -11,6 +15,21 @@ use troth_node::scheduling;
 
 /// They mostly sleep, and a disk serves many reads at once about as fast as one.
 pub const COLD_THREADS: usize = 32;
+
+/// A serving thread wakes at most once in this time for each of its connections. That is far less than any request takes,
+/// so it cannot limit the rate of requests, and a few clients never wait for it.
+const WAKE_INTERVAL_PER_CONNECTION: Duration = Duration::from_micros(8);
+const WAKE_INTERVAL_MAX: Duration = Duration::from_millis(2);
+/// A shorter pause would cost more than it saves.
+const PAUSE_MIN: Duration = Duration::from_micros(200);
+
+thread_local! {
+    static CONNECTIONS: Cell<u32> = const { Cell::new(0) };
+    static POLLED_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Counts a connection among those of its serving thread, on which it must be dropped.
+pub struct Hosted(());
 
 pub struct Threads {
     desks: Vec<IoThread>,
@@ -23,9 +42,7 @@ pub struct Threads {
 /// A connection stays with one thread. Threads that share work wake each other for every request.
 struct IoThread {
     handle: Handle,
-    /// Dropping it ends the thread.
-    stop: oneshot::Sender<()>,
-    thread: thread::JoinHandle<()>,
+    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
 }
 
 /// Where to send work. Once the [`Threads`] are gone, it is dropped.
@@ -65,22 +82,57 @@ impl Threads {
         }
     }
 
-    /// Like dropping them, but it waits for the desks, and only so long for the lanes.
+    /// Like dropping them, but it waits only so long for the lanes.
     pub fn stop(self, wait: Duration) {
-        for IoThread { stop, thread, .. } in self.desks {
-            drop(stop);
-            let _ = thread.join(); // It cannot have panicked: the runtime catches what its tasks do.
-        }
+        drop(self.desks);
         [self.cold, self.costly, self.state_sync].into_iter().for_each(|runtime| runtime.shutdown_timeout(wait));
     }
+}
+
+impl Hosted {
+    pub fn on_this_thread() -> Self {
+        CONNECTIONS.set(CONNECTIONS.get() + 1);
+        Self(())
+    }
+}
+
+impl Drop for Hosted {
+    fn drop(&mut self) {
+        CONNECTIONS.set(CONNECTIONS.get() - 1);
+    }
+}
+
+/// Pauses a serving thread that has run out of work soon after it last looked for any, as a network card moderates its
+/// interrupts. Waking for every packet costs a tenth of a query, in context switches and cold caches.
+fn let_events_gather() {
+    let interval = WAKE_INTERVAL_MAX.min(WAKE_INTERVAL_PER_CONNECTION * CONNECTIONS.get());
+    let pause = interval.saturating_sub(POLLED_AT.get().elapsed());
+    if pause >= PAUSE_MIN {
+        thread::sleep(pause);
+    }
+    POLLED_AT.set(Instant::now());
 }
 
 impl IoThread {
     fn start() -> io::Result<Self> {
         // Work that another thread has woken would otherwise get one turn in 31.
-        let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let runtime = Builder::new_current_thread()
+            .global_queue_interval(2)
+            .on_thread_park(let_events_gather)
+            .enable_all()
+            .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
-        Ok(Self { handle, stop, thread })
+        Ok(Self { handle, running: Some((stop, thread)) })
+    }
+}
+
+/// It waits for the thread to end, because that may hold the listening socket, whose port must be free afterwards.
+impl Drop for IoThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join(); // It cannot have panicked: the runtime catches what its tasks do.
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! resources, never trust. A faulty recipient cannot use it elsewhere. It counts only once, or an eavesdropper could
 //! replay it on many connections, and so evict the validator from its own share.
 
-use axum::http::{HeaderMap, header::AUTHORIZATION};
+use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -58,9 +58,9 @@ impl Validators {
         self.credential_at(recipient, now())
     }
 
-    /// The number of the validator that made a request. `None` if it has no credential, or a bad or used one.
-    pub fn authenticate(&self, headers: &HeaderMap) -> Option<usize> {
-        let credential = hex::decode(headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix(SCHEME)?).ok()?;
+    /// The number of the validator that made a request. `None` if its credential is bad or used.
+    pub fn authenticate(&self, authorization: &HeaderValue) -> Option<usize> {
+        let credential = hex::decode(authorization.to_str().ok()?.strip_prefix(SCHEME)?).ok()?;
         let (sender, serial, signature): (u16, Serial, Signature) =
             wire::decode(&credential, 128, "credential").ok()?;
         let is_recent = serial.0.0.abs_diff(now().0) <= AGE_MAX.as_millis() as u64;
@@ -110,7 +110,7 @@ pub mod tests {
     }
 
     fn check(recipient: &Validators, credential: Option<String>) -> Option<usize> {
-        recipient.authenticate(&HeaderMap::from_iter([(AUTHORIZATION, credential?.parse().unwrap())]))
+        recipient.authenticate(&credential?.parse().unwrap())
     }
 
     #[test]

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, sync::oneshot};
 use troth_model::{Query, Scan};
@@ -17,7 +17,7 @@ use troth_trie::{ReadBudget, Shortage};
 use super::{
     admission::{
         fair_queue::{Class, FairQueue, Source},
-        policy::{CHEAP_PAGES, FEW_ROWS, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
+        policy::{CHEAP_PAGES, COLD_WAIT_MAX, FEW_ROWS, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
         scheduler::Caller,
     },
     threads::Handles,
@@ -32,9 +32,12 @@ pub struct WorkerPools {
 /// Threads that take their work from one queue.
 pub struct WorkerPool {
     threads: Handle,
-    queue: FairQueue<Box<dyn FnOnce() + Send>>,
+    queue: FairQueue<Job>,
     idle_threads: Mutex<usize>,
 }
+
+/// It is told whether to do its work or to refuse it.
+type Job = Box<dyn FnOnce(Result<(), Refusal>) + Send>;
 
 type Outcome<T> = Result<Result<T, Refusal>, Shortage>;
 
@@ -65,7 +68,8 @@ impl WorkerPools {
         let (outcome, work) = match attempt(ReadBudget { pages, may_wait: false }, &work) {
             Err(Shortage::Disk) => {
                 let again = move || (attempt(ReadBudget { pages, may_wait: true }, &work), work);
-                self.cold.run(caller.source, caller.class(), again).await?
+                let wait_max = caller.is_query().then_some(COLD_WAIT_MAX);
+                self.cold.run_within(caller.source, caller.class(), wait_max, again).await?
             }
             outcome => (outcome, work),
         };
@@ -102,19 +106,31 @@ impl WorkerPool {
         class: Class,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.run_within(source, class, None, work).await
+    }
+
+    /// The same, but a saturated lane refuses the work once it has waited for `wait_max`.
+    async fn run_within<T: Send + 'static>(
+        self: &Arc<Self>,
+        source: Source,
+        class: Class,
+        wait_max: Option<Duration>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.queue.shed(Instant::now()).into_iter().for_each(|job| job(Err(Refusal::Busy)));
         let (finish, finished) = oneshot::channel();
         let lane = self.clone();
-        let job = move || {
+        let job = move |admitted: Result<(), Refusal>| {
             let began = Instant::now();
-            let done = work();
+            let done = admitted.map(|()| work());
             if lane.queue.is_overloaded(Instant::now()) {
                 lane.queue.charge(source, began.elapsed());
             }
             drop(finish.send(done));
         };
-        let _place = self.queue.push(source, class, Box::new(job), Instant::now());
+        let _place = self.queue.push(source, class, wait_max, Box::new(job), Instant::now());
         self.start_an_idle_thread();
-        finished.await.map_err(|_| Refusal::Stopping)
+        finished.await.map_err(|_| Refusal::Stopping)?
     }
 
     fn start_an_idle_thread(self: &Arc<Self>) {
@@ -126,14 +142,14 @@ impl WorkerPool {
             self.threads.spawn_blocking(move || {
                 while let Some(job) = lane.next_job() {
                     // A job that panics fails its own request, and must not take a thread from the lane.
-                    drop(catch_unwind(AssertUnwindSafe(job)));
+                    drop(catch_unwind(AssertUnwindSafe(|| job(Ok(())))));
                 }
             });
         }
     }
 
     /// The thread counts as idle again if there is none. The lock keeps a job from arriving in between.
-    fn next_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
+    fn next_job(&self) -> Option<Job> {
         let mut idle_threads = self.idle_threads.lock();
         let job = self.queue.pop(Instant::now());
         *idle_threads += usize::from(job.is_none());

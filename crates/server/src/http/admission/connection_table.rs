@@ -1,16 +1,30 @@
-//! Keeps what clients can make a server hold within bounds: connections, and the bytes of large messages.
+//! Keeps what clients can make a server hold within bounds: connections, the bytes of large messages, and time.
 //!
 //! All strangers share one [`Allocation`], and each validator has its own for state sync. See [`super::pool`] for who is
 //! evicted when one is full.
 
 use parking_lot::Mutex;
-use std::sync::Arc;
-use tokio::sync::Notify;
+use serde::{Deserialize, Serialize};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
+};
+use utoipa::ToSchema;
 
 use super::{
     address_prefix::AddressPrefix,
     newcomers::{Counted, Newcomers},
-    policy::{ACTIVE_BYTES, IDLE_BYTES, NEWCOMERS_PER_THREAD},
+    policy::{
+        ACTIVE_BYTES, HANDSHAKE_TIME_MAX, IDLE_BYTES, IDLE_TIME_MAX, NEWCOMERS_PER_THREAD, REQUEST_BYTES,
+        STALL_TIME_MAX,
+    },
     pool::{Lease, Pool, WaitingFor},
 };
 use troth_node::Limits;
@@ -25,13 +39,32 @@ pub struct ConnectionTable {
     /// New connections that wait for their first turn. They are kept apart, so that they evict only each other.
     waiting: Arc<Pool>,
     pub newcomers: Newcomers,
+    sockets: Arc<Semaphore>,
+    open: AtomicUsize,
+    accepted: AtomicU64,
+    evicted: AtomicU64,
+    busy_replies: AtomicU64,
+}
+
+/// What has become of clients' connections. All but `open` count from when the server last began to listen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConnectionCounts {
+    pub open: usize,
+    /// Those that were given a place in the table.
+    pub accepted: u64,
+    /// Those that were closed to make room for others. If this grows, the server needs more memory or more open files.
+    pub evicted: u64,
+    /// Those that were reset before their handshake, because the processor or the link had no room for them.
+    pub refused: u64,
+    /// Requests that were refused with the status 429.
+    pub busy_replies: u64,
 }
 
 struct Allocation {
     /// It counts their memory.
     connections: Arc<Pool>,
-    /// Where sockets run out before memory does, an idle connection counts for more than it takes.
-    idle_bytes: usize,
+    /// Where sockets run out before memory does, a connection counts for at least this much, whatever it takes.
+    least_bytes: usize,
     messages: Arc<Pool>,
 }
 
@@ -44,7 +77,12 @@ pub struct Slot {
 
 struct State {
     lease: Lease,
+    /// What the current request holds while it waits for the server, apart from its reply.
+    waiting_bytes: usize,
+    /// For a large reply that waits for its time reading.
+    reply_lease: Option<Lease>,
     validator: Option<usize>,
+    deadline: Instant,
 }
 
 impl ConnectionTable {
@@ -61,16 +99,47 @@ impl ConnectionTable {
             // Connections that were accepted while they were silent may all speak at once.
             waiting: Pool::new(2 * newcomers),
             newcomers: Newcomers::new(newcomers),
+            sockets: Arc::new(Semaphore::new(sockets)),
+            open: AtomicUsize::new(0),
+            accepted: AtomicU64::new(0),
+            evicted: AtomicU64::new(0),
+            busy_replies: AtomicU64::new(0),
         })
     }
 
+    /// Waits until one more socket may be opened.
+    pub async fn socket_permit(&self) -> OwnedSemaphorePermit {
+        self.sockets.clone().acquire_owned().await.expect("it is never closed")
+    }
+
     /// Makes room for a connection that has sent nothing yet.
-    pub fn admit(self: &Arc<Self>) -> Slot {
+    pub fn admit(self: &Arc<Self>) -> Arc<Slot> {
+        self.open.fetch_add(1, Relaxed);
+        self.accepted.fetch_add(1, Relaxed);
         let evicted = Arc::new(Notify::new());
-        let state = State { lease: self.strangers.connections.lease(&evicted), validator: None };
-        let slot = Slot { table: self.clone(), evicted, state: state.into() };
-        slot.note_idle();
-        slot
+        let mut lease = self.strangers.connections.lease(&evicted);
+        lease.renew(self.strangers.least_bytes, WaitingFor::Client);
+        let deadline = Instant::now() + IDLE_TIME_MAX;
+        let state = State { lease, waiting_bytes: 0, reply_lease: None, validator: None, deadline };
+        Arc::new(Slot { table: self.clone(), evicted, state: state.into() })
+    }
+
+    pub fn open(&self) -> usize {
+        self.open.load(Relaxed)
+    }
+
+    pub fn count_busy_reply(&self) {
+        self.busy_replies.fetch_add(1, Relaxed);
+    }
+
+    pub fn counts(&self) -> ConnectionCounts {
+        ConnectionCounts {
+            open: self.open(),
+            accepted: self.accepted.load(Relaxed),
+            evicted: self.evicted.load(Relaxed),
+            refused: self.newcomers.refused.load(Relaxed),
+            busy_replies: self.busy_replies.load(Relaxed),
+        }
     }
 
     fn allocation(&self, validator: Option<usize>) -> &Allocation {
@@ -80,51 +149,108 @@ impl ConnectionTable {
 
 impl Allocation {
     fn new(connections: usize, connection_bytes: usize, message_bytes: usize) -> Self {
-        let idle_bytes = (connection_bytes / connections.max(1)).clamp(IDLE_BYTES, ACTIVE_BYTES);
-        let capacity = connection_bytes.min(connections * idle_bytes);
-        Self { connections: Pool::new(capacity), idle_bytes, messages: Pool::new(message_bytes) }
+        let least_bytes = (connection_bytes / connections.max(1)).clamp(IDLE_BYTES, ACTIVE_BYTES);
+        let capacity = connection_bytes.min(connections * least_bytes);
+        Self { connections: Pool::new(capacity), least_bytes, messages: Pool::new(message_bytes) }
     }
 }
 
 impl Slot {
-    /// The connection must close once this is ready.
-    pub async fn evicted(&self) {
-        self.evicted.notified().await;
+    /// Waits until the connection must close, because it has been evicted or its time is up.
+    pub async fn ended(&self) {
+        // A timer for each step of each request would be costly. No step has less time than a handshake, so looking that
+        // often misses no deadline.
+        loop {
+            let now = Instant::now();
+            let deadline = self.state.lock().deadline;
+            if deadline <= now {
+                return;
+            }
+            if timeout_at(deadline.min(now + HANDSHAKE_TIME_MAX), self.evicted.notified()).await.is_ok() {
+                self.table.evicted.fetch_add(1, Relaxed);
+                return;
+            }
+        }
+    }
+
+    pub fn note_waiting_for_first_turn(&self, address_prefix: AddressPrefix) -> Counted<'_> {
+        let mut state = self.state.lock();
+        state.lease = self.table.waiting.lease(&self.evicted);
+        state.lease.renew(1, WaitingFor::Server);
+        self.table.newcomers.count(address_prefix)
+    }
+
+    pub fn note_handshake(&self) {
+        self.wait_for_client(ACTIVE_BYTES, WaitingFor::Client, HANDSHAKE_TIME_MAX);
+    }
+
+    pub fn note_receiving_head(&self) {
+        self.wait_for_client(ACTIVE_BYTES, WaitingFor::Client, IDLE_TIME_MAX);
     }
 
     /// It goes by each request, because a reverse proxy sends many clients' requests over one connection.
     pub fn note_request(&self, validator: Option<usize>) {
-        self.state.lock().validator = validator;
-        self.note_progress(WaitingFor::Client);
+        let mut state = self.state.lock();
+        state.validator = validator;
+        state.deadline = Instant::now() + STALL_TIME_MAX;
     }
 
-    pub fn note_progress(&self, waiting_for: WaitingFor) {
-        self.hold(&self.allocation().connections, ACTIVE_BYTES, waiting_for);
+    pub fn note_receiving_body(&self) {
+        self.hold(&mut self.state.lock(), ACTIVE_BYTES, WaitingFor::Client);
+    }
+
+    /// The request is whole, and waits for the server. With whatever arrived after it, it takes `received_bytes`.
+    pub fn note_waiting(&self, received_bytes: usize) {
+        let bytes = IDLE_BYTES + REQUEST_BYTES + received_bytes;
+        let mut state = self.state.lock();
+        state.waiting_bytes = bytes;
+        self.hold(&mut state, bytes, WaitingFor::Server);
+    }
+
+    /// The request now holds its reply too, and may still have to wait for a time reading.
+    pub fn note_proven(&self, reply_bytes: usize) {
+        let mut state = self.state.lock();
+        let bytes = state.waiting_bytes + reply_bytes;
+        if bytes <= ACTIVE_BYTES {
+            self.hold(&mut state, bytes, WaitingFor::Server);
+        } else {
+            let lease = self.table.allocation(state.validator).messages.lease(&self.evicted);
+            state.reply_lease.insert(lease).renew(reply_bytes, WaitingFor::Server);
+        }
+    }
+
+    /// The socket has taken a step of the reply, and there is more to send. The sender answers for the reply from now on.
+    /// Further requests that came early take `received_bytes`.
+    pub fn note_sending(&self, received_bytes: usize) {
+        self.wait_for_client(ACTIVE_BYTES + received_bytes, WaitingFor::Client, IDLE_TIME_MAX);
     }
 
     pub fn note_idle(&self) {
-        let allocation = self.allocation();
-        self.hold(&allocation.connections, allocation.idle_bytes, WaitingFor::Client);
-    }
-
-    pub fn note_waiting_for_first_turn(&self, address_prefix: AddressPrefix) -> Counted<'_> {
-        self.hold(&self.table.waiting, 1, WaitingFor::Server);
-        self.table.newcomers.count(address_prefix)
+        self.wait_for_client(IDLE_BYTES, WaitingFor::NextRequest, IDLE_TIME_MAX);
     }
 
     pub fn message_lease(&self) -> Lease {
-        self.allocation().messages.lease(&self.evicted)
+        self.table.allocation(self.state.lock().validator).messages.lease(&self.evicted)
     }
 
-    fn allocation(&self) -> &Allocation {
-        self.table.allocation(self.state.lock().validator)
+    fn wait_for_client(&self, bytes: usize, waiting_for: WaitingFor, time_max: Duration) {
+        let mut state = self.state.lock();
+        state.deadline = Instant::now() + time_max;
+        state.reply_lease = None;
+        self.hold(&mut state, bytes, waiting_for);
     }
 
-    fn hold(&self, pool: &Arc<Pool>, amount: usize, waiting_for: WaitingFor) {
-        let lease = &mut self.state.lock().lease;
-        if !lease.is_from(pool) {
-            *lease = pool.lease(&self.evicted);
+    fn hold(&self, state: &mut State, bytes: usize, waiting_for: WaitingFor) {
+        let Allocation { connections, least_bytes, .. } = self.table.allocation(state.validator);
+        if !state.lease.is_from(connections) {
+            state.lease = connections.lease(&self.evicted);
         }
-        lease.renew(amount, waiting_for);
+        state.lease.renew(bytes.max(*least_bytes), waiting_for);
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.table.open.fetch_sub(1, Relaxed);
     }
 }

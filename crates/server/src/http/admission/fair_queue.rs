@@ -1,4 +1,4 @@
-//! The order in which waiting work gets a thread. Nothing is refused: work leaves the queue when its client hangs up.
+//! The order in which waiting work gets a thread. Work leaves the queue when its client hangs up.
 //!
 //! 1. Addresses within their share of the thread come first, and the others by how little they have used.
 //! 2. Then the [`Class`] decides.
@@ -7,6 +7,8 @@
 //!
 //! The shares are start-time fair queueing. Each address has a count of the time that it has used in overloads, and the
 //! queue has a *level*, which is what every address may have used by now. Below capacity nothing is counted.
+//!
+//! Once an overload has lasted, the queue is *saturated*, and [sheds](FairQueue::shed) work that is past its deadline.
 
 use parking_lot::Mutex;
 use std::{
@@ -18,7 +20,7 @@ use std::{
 
 use super::{
     address_prefix::AddressPrefix,
-    policy::{ADDRESSES, ALLOWANCE, BURST},
+    policy::{ADDRESSES, ALLOWANCE, BURST, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION, WAIT_MAX},
 };
 
 /// Addresses share this many counts by chance, so that no number of addresses takes more memory.
@@ -29,9 +31,15 @@ const SOURCES: usize = 1 << 14;
 pub enum Class {
     /// Writes, and the few other requests that are not queries.
     Write,
+    /// The first on its connection. Refusing it would waste the handshake.
+    FirstQuery,
+    /// One that its client has made here before, or a mirror's request for blocks.
+    UrgentQuery,
     Query,
     /// A handshake costs as much as three queries, and brings more of them.
     NewConnection,
+    /// A query that another server is working on too.
+    Hedge,
     /// Any request on a connection that has used more than its allowance. Otherwise a flood would shut out everyone
     /// who shares its address.
     BusyConnection,
@@ -60,6 +68,9 @@ struct State<T> {
     arrivals: u64,
     /// When the queue was last empty.
     busy_since: Instant,
+    /// The work that has been charged since then.
+    charged: Duration,
+    shed_at: Instant,
 }
 
 type Ticket = (Class, u64);
@@ -68,7 +79,19 @@ type Line<T> = BTreeMap<Ticket, Waiting<T>>;
 struct Waiting<T> {
     source: Source,
     since: Instant,
+    wait_max: Option<Duration>,
     work: T,
+}
+
+impl Class {
+    /// How long such work may wait in a saturated queue. It is `None` for work that is never refused.
+    pub fn wait_max(self) -> Option<Duration> {
+        match self {
+            Self::Write | Self::FirstQuery => None,
+            Self::UrgentQuery | Self::Query | Self::NewConnection | Self::BusyConnection => Some(WAIT_MAX),
+            Self::Hedge => Some(BURST),
+        }
+    }
 }
 
 impl Source {
@@ -96,13 +119,24 @@ impl<T> FairQueue<T> {
             level: ALLOWANCE,
             arrivals: 0,
             busy_since: Instant::now(),
+            charged: Duration::ZERO,
+            shed_at: Instant::now(),
         }))
     }
 
-    pub fn push(&self, source: Source, class: Class, work: T, now: Instant) -> Place<'_, T> {
+    /// Work without a `wait_max` is never shed.
+    pub fn push(
+        &self,
+        source: Source,
+        class: Class,
+        wait_max: Option<Duration>,
+        work: T,
+        now: Instant,
+    ) -> Place<'_, T> {
         let mut state = self.0.lock();
         if state.is_empty() {
             state.busy_since = now;
+            state.charged = Duration::ZERO;
         }
         state.arrivals += 1;
         let ticket = (class, state.arrivals);
@@ -110,7 +144,7 @@ impl<T> FairQueue<T> {
         // A busy connection yields only to its own address. In the shared line, a crowd would starve a mirror.
         let is_separate = class == Class::BusyConnection || state.is_over(source) || state.separate.contains_key(&key);
         let line = if is_separate { state.separate.entry(key).or_default() } else { &mut state.shared };
-        line.insert(ticket, Waiting { source, since: now, work });
+        line.insert(ticket, Waiting { source, since: now, wait_max, work });
         Place { queue: self, source, ticket }
     }
 
@@ -127,9 +161,26 @@ impl<T> FairQueue<T> {
         self.0.lock().pop_within_share(now)
     }
 
+    /// Takes out the work that has waited for too long, if the queue is saturated. The caller must refuse it.
+    pub fn shed(&self, now: Instant) -> Vec<T> {
+        let state = &mut *self.0.lock();
+        if !state.is_saturated(now) || now.duration_since(state.shed_at) < SHEDDING_INTERVAL {
+            return Vec::new();
+        }
+        state.shed_at = now;
+        let is_late = |_: &Ticket, waiting: &mut Waiting<T>| {
+            waiting.wait_max.is_some_and(|wait_max| now.duration_since(waiting.since) > wait_max)
+        };
+        let lines = state.separate.values_mut().chain([&mut state.shared]);
+        let late = lines.flat_map(|line| line.extract_if(.., is_late)).map(|(_, waiting)| waiting.work).collect();
+        state.separate.retain(|_, line| !line.is_empty());
+        late
+    }
+
     /// Counts `time` against `source`. However long an address has rested, it has saved up only the allowance.
     pub fn charge(&self, source: Source, time: Duration) {
         let state = &mut *self.0.lock();
+        state.charged += time;
         let line = state.separate.remove(&state.key(source));
         state.used[source.0] = state.used[source.0].max(state.level - ALLOWANCE) + time;
         state.separate.extend(line.map(|line| ((state.used[source.0], source), line)));
@@ -146,9 +197,18 @@ impl<T> FairQueue<T> {
         let state = self.0.lock();
         !state.is_empty() && now.duration_since(state.busy_since) > BURST
     }
+
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        self.0.lock().is_saturated(now)
+    }
 }
 
 impl<T> State<T> {
+    fn is_saturated(&self, now: Instant) -> bool {
+        let is_slow = now.duration_since(self.busy_since) > SLOW_SATURATION;
+        !self.is_empty() && self.charged > if is_slow { SATURATION / 5 } else { SATURATION }
+    }
+
     fn is_empty(&self) -> bool {
         self.shared.is_empty() && self.separate.is_empty()
     }

@@ -1,22 +1,26 @@
-//! Takes clients' connections, at about the pace that the server can serve them.
+//! Takes clients' connections, and resets those that the server has no room for.
 
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
     collections::BTreeMap,
     io,
-    net::{SocketAddr, TcpStream},
+    net::{IpAddr, SocketAddr},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
-use tokio::{net::TcpListener, time::sleep};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
 
 #[cfg(target_os = "linux")]
 use super::policy::STALL_TIME_MAX;
 use super::{
     address_prefix::AddressPrefix,
+    link_throttle::LinkThrottle,
     newcomers::Newcomers,
-    policy::{BACKLOG, FLOODER_MEMORY, NEWCOMER_WAIT_MAX, SHORT_BACKLOG, THROTTLE_STEP},
+    policy::{BACKLOG, BYSTANDER_MEMORY, FLOODER_MEMORY, THROTTLE_STEP},
     syn_filter,
-    syn_throttle::SynThrottle,
 };
 use crate::tls::Acceptor;
 
@@ -30,8 +34,6 @@ const UNSENT_BYTES_MAX: u32 = 64 << 10;
 pub struct Listener {
     socket: TcpListener,
     acceptor: Acceptor,
-    /// When it last stopped accepting, if its backlog is still short from that.
-    held_back_at: Option<Instant>,
     /// Whose connection attempts the kernel drops.
     ignored: Vec<AddressPrefix>,
     filtered_at: Instant,
@@ -41,11 +43,11 @@ pub struct Listener {
     bystander_seen_at: Option<Instant>,
     /// Who that was. Every burst from one address begins as a bystander, and is no reason to turn itself away.
     bystander: Option<AddressPrefix>,
-    throttle: SynThrottle,
+    throttle: LinkThrottle,
 }
 
 impl Listener {
-    /// The runtime in which this is called does the accepting, and should do little else.
+    /// It must be called in a runtime.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
@@ -65,13 +67,12 @@ impl Listener {
         Ok(Self {
             socket: TcpListener::from_std(socket.into())?,
             acceptor: Acceptor::Plain,
-            held_back_at: None,
             ignored: Vec::new(),
             filtered_at: Instant::now(),
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
             bystander: None,
-            throttle: SynThrottle::new(|| false),
+            throttle: LinkThrottle::new(|| false),
         })
     }
 
@@ -79,11 +80,10 @@ impl Listener {
         Self { acceptor, ..self }
     }
 
-    pub fn with_throttle(self, throttle: SynThrottle) -> Self {
+    pub fn with_throttle(self, throttle: LinkThrottle) -> Self {
         Self { throttle, ..self }
     }
 
-    /// Returns what turns each accepted socket into a stream of HTTP.
     pub fn acceptor(&self) -> Acceptor {
         self.acceptor.clone()
     }
@@ -93,13 +93,31 @@ impl Listener {
         self.socket.local_addr().unwrap()
     }
 
-    /// Returns a connection that belongs to no runtime yet, once the server wants another.
-    pub async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, AddressPrefix) {
+    /// Has the current runtime watch the socket, so that a new connection wakes no other thread. If that fails, the
+    /// runtime that watched it so far goes on doing so.
+    pub fn move_to_this_runtime(&mut self) {
+        if let Ok(socket) = SockRef::from(&self.socket).try_clone().and_then(|copy| TcpListener::from_std(copy.into()))
+        {
+            self.socket = socket;
+        }
+    }
+
+    /// Returns the next connection that the server has room for.
+    ///
+    /// While enough newcomers wait for a turn, a mere burst stays in the kernel's queue. Once the thread `is_saturated`,
+    /// further connections are reset, so that their clients turn elsewhere at once and the kernel's queue never overflows.
+    pub async fn accept(
+        &mut self,
+        newcomers: &Newcomers,
+        is_saturated: impl Fn() -> bool,
+    ) -> (TcpStream, AddressPrefix) {
         let mut due = Instant::now();
+        let mut has_room = true;
         loop {
             // Turning a connection away changes nothing that the verdict depends on, and must stay cheap.
             if Instant::now() >= due {
-                if !self.regulate(newcomers) {
+                has_room = self.regulate(newcomers);
+                if !has_room && !is_saturated() {
                     sleep(RECHECK).await;
                     continue;
                 }
@@ -108,53 +126,45 @@ impl Listener {
             let accepted = tokio::select! {
                 biased;
                 accepted = self.socket.accept() => accepted,
-                () = sleep(RECHECK), if !self.ignored.is_empty() || self.held_back_at.is_some() => continue,
+                () = sleep(RECHECK), if !self.ignored.is_empty() || !has_room => continue,
                 () = sleep(THROTTLE_STEP), if self.throttle.is_active() => continue,
             };
-            match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
-                Ok((stream, address_prefix)) => {
-                    self.throttle.note_accepted();
-                    if self.has_bystanders()
-                        && self.bystander != Some(address_prefix)
-                        && newcomers.turns_away(address_prefix)
-                    {
-                        // A reset leaves the kernel nothing to remember.
-                        let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
-                        continue;
-                    }
-                    let is_flooder =
-                        self.flooders.get(&address_prefix).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
-                    if !is_flooder && !newcomers.is_frequent(address_prefix) {
-                        (self.bystander_seen_at, self.bystander) = (Some(Instant::now()), Some(address_prefix));
-                    }
-                    return (stream, address_prefix);
-                }
-                // Most likely out of files, until some connection closes.
-                Err(_) => sleep(RECHECK).await,
+            let Ok((socket, from)) = accepted else {
+                // Most likely it is out of files, until some connection closes.
+                sleep(RECHECK).await;
+                continue;
+            };
+            if has_room && self.admits(from.ip(), newcomers) {
+                return (socket, from.ip().into());
             }
+            reset_on_close(&socket, newcomers);
         }
     }
 
-    /// Has the kernel drop the connection attempts that the server has no time for, and returns whether it wants any.
-    /// That is the only refusal that costs next to nothing. A client that gets no answer connects to every server in
-    /// turn, and accepting all those connections would take the whole machine.
+    fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
+        let address_prefix = AddressPrefix::from(address);
+        if self.has_bystanders() && self.bystander != Some(address_prefix) && newcomers.turns_away(address_prefix) {
+            return false;
+        }
+        // A connection from this machine does not cross the link.
+        if !address.to_canonical().is_loopback() && !self.throttle.admits() {
+            return false;
+        }
+        let is_flooder = self.flooders.get(&address_prefix).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
+        if !is_flooder && !newcomers.is_frequent(address_prefix) {
+            self.bystander_seen_at = Some(Instant::now());
+            self.bystander = Some(address_prefix);
+        }
+        true
+    }
+
+    /// Updates whom the kernel ignores, and returns whether there is room for a visitor's connection to wait.
     fn regulate(&mut self, newcomers: &Newcomers) -> bool {
         if let Some(flooders) = newcomers.flooders() {
             self.ignore(flooders);
         }
-        let socket = || SockRef::from(&self.socket);
-        if self.throttle.step(Instant::now()) {
-            let _ = syn_filter::ignore(socket(), &self.ignored, self.throttle.admitted());
-        }
-        // Where the backlog cannot be changed, it stays as it is.
-        let has_enough =
-            if self.has_bystanders() { newcomers.are_enough_visitors(&self.ignored) } else { newcomers.are_enough() };
-        if has_enough && self.held_back_at.replace(Instant::now()).is_none() {
-            let _ = socket().listen(SHORT_BACKLOG);
-        } else if self.held_back_at.take_if(|at| at.elapsed() > NEWCOMER_WAIT_MAX).is_some() {
-            let _ = socket().listen(BACKLOG);
-        }
-        !has_enough
+        self.throttle.step(Instant::now());
+        if self.has_bystanders() { !newcomers.are_enough_visitors(&self.ignored) } else { !newcomers.are_enough() }
     }
 
     /// Whenever a flooder is heard again, a round trip's worth of its attempts comes in at once. That is wasteful, so
@@ -169,15 +179,21 @@ impl Listener {
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();
         if flooders != self.ignored
             && !is_too_soon
-            && syn_filter::ignore(SockRef::from(&self.socket), &flooders, self.throttle.admitted()).is_ok()
+            && syn_filter::ignore(SockRef::from(&self.socket), &flooders).is_ok()
         {
             (self.ignored, self.filtered_at) = (flooders, now);
         }
     }
 
     fn has_bystanders(&self) -> bool {
-        self.bystander_seen_at.is_some_and(|seen_at| seen_at.elapsed() <= NEWCOMER_WAIT_MAX)
+        self.bystander_seen_at.is_some_and(|seen_at| seen_at.elapsed() <= BYSTANDER_MEMORY)
     }
+}
+
+/// Refuses a new connection, once it is dropped. A reset is one packet, and leaves the kernel nothing to remember.
+pub fn reset_on_close(socket: &TcpStream, newcomers: &Newcomers) {
+    newcomers.refused.fetch_add(1, Relaxed);
+    let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
 }
 
 #[cfg(all(test, target_os = "linux"))]

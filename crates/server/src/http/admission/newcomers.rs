@@ -2,7 +2,7 @@
 //! accepted enough, and from whom.
 
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, mem, time::Instant};
+use std::{collections::BTreeMap, mem, sync::atomic::AtomicU64, time::Instant};
 
 use super::{
     address_prefix::AddressPrefix,
@@ -12,6 +12,8 @@ use super::{
 pub struct Newcomers {
     enough: usize,
     counts: Mutex<Counts>,
+    /// How many have been reset for want of room.
+    pub refused: AtomicU64,
 }
 
 #[derive(Default)]
@@ -39,7 +41,7 @@ pub struct Counted<'a> {
 
 impl Newcomers {
     pub fn new(enough: usize) -> Self {
-        Self { enough, counts: Mutex::default() }
+        Self { enough, counts: Mutex::default(), refused: AtomicU64::new(0) }
     }
 
     pub fn count(&self, address_prefix: AddressPrefix) -> Counted<'_> {

@@ -1,9 +1,26 @@
-//! Every constant that decides who waits when a server has more work than time. `docs/overload.md` explains them.
+//! Every constant that decides who waits and who is refused when a server has more work than time. `docs/overload.md` explains them.
 
 use std::time::Duration;
 
 /// A queue that drains within this time held only a burst. One that does not is overloaded.
 pub const BURST: Duration = Duration::from_millis(30);
+
+/// An overloaded queue that has not drained after this much work is saturated, and refuses what has waited too long.
+/// It counts work and not time, so that neither a large burst nor a pause of the whole machine causes refusals.
+pub const SATURATION: Duration = Duration::from_millis(250);
+
+/// A thread that gets only a part of a core would take seconds to do that much. So once a queue has not drained for this
+/// long, a fifth of that work saturates it.
+pub const SLOW_SATURATION: Duration = Duration::from_millis(500);
+
+/// How long a query or a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
+pub const WAIT_MAX: Duration = Duration::from_millis(80);
+
+/// The same for a query that waits for a thread to read the disk.
+pub const COLD_WAIT_MAX: Duration = Duration::from_millis(500);
+
+/// How often a saturated queue looks for what has waited too long.
+pub const SHEDDING_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What an address, or one connection, may use of an overloaded thread at once: a whole visit, even on a slow machine.
 pub const ALLOWANCE: Duration = Duration::from_millis(4);
@@ -49,8 +66,8 @@ pub const VISITOR_INTERVAL: Duration = Duration::from_secs(10);
 /// So many addresses are remembered for each connection that may wait: twice [`ADDRESSES`] for each serving thread.
 pub const REMEMBERED_PER_NEWCOMER: usize = 8;
 
-/// A new connection that has had no turn by then is closed unread. Its client has asked other servers meanwhile.
-pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
+/// Others count as wanting to connect for this long after one of them did.
+pub const BYSTANDER_MEMORY: Duration = Duration::from_secs(2);
 
 /// While its link is full, a server admits an ever smaller share of the attempts to connect, and revises it this often.
 pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
@@ -62,14 +79,17 @@ pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 /// that overflows this waits for a second.
 pub const BACKLOG: i32 = 4096;
 
-/// The same while the server holds back. A long queue there would be served oldest first, after its clients had left.
-pub const SHORT_BACKLOG: i32 = 64;
+/// What a connection takes between requests, as measured: 5.5 KiB with its TLS session, and 3.8 KiB in the kernel.
+pub const IDLE_BYTES: usize = 9_600;
 
-/// What a connection takes between requests, with its TLS session and the kernel's socket.
-pub const IDLE_BYTES: usize = 16 << 10;
+/// What the state of a waiting request takes, apart from its own bytes and those of its reply.
+pub const REQUEST_BYTES: usize = 8 << 10;
 
-/// What a connection can take during a handshake or a request, apart from a large message.
+/// What a connection can take during a handshake, or while a message is on its way, apart from a large message itself.
 pub const ACTIVE_BYTES: usize = 64 << 10;
+
+/// A client that starts a handshake and never finishes it holds its connection no longer than this.
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// From a request's head to the start of its reply; and for a reply that the client has stopped reading.
 pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);

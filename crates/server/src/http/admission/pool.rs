@@ -2,17 +2,22 @@
 //!
 //! A holder renews its lease whenever it makes progress. Once the pool is over its capacity, it closes the connection
 //! whose lease was renewed longest ago. To hold the pool, an attacker must therefore be quicker than its victims.
+//!
+//! Idle connections are the exception. Visitors think for similar times, so the longest idle is the one about to ask again,
+//! and evicting it would make every query need a handshake. One of a random age is evicted instead.
 
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::Notify;
 
-/// Whom a holder is waiting for. Evictions come from the kind that holds more. So a flood of silent connections does not
-/// cut off a write that waits for its receipt, and a flood of long polls does not cut off a newcomer.
+/// What a holder is waiting for. Idle connections are evicted first, unless another kind holds half of the pool. So a
+/// flood of silent connections does not cut off a write that waits for its receipt, a flood of long polls does not cut off
+/// a newcomer, and neither takes all the room from visitors who are reading.
 #[derive(Clone, Copy)]
 pub enum WaitingFor {
     Client,
     Server,
+    NextRequest,
 }
 
 pub struct Pool {
@@ -23,7 +28,7 @@ pub struct Pool {
 #[derive(Default)]
 struct Ledger {
     /// One for each kind of [`WaitingFor`].
-    kinds: [Holders; 2],
+    kinds: [Holders; 3],
     renewals: u64,
 }
 
@@ -62,9 +67,9 @@ impl Lease {
         let mut ledger = self.pool.ledger.lock();
         self.entry.inspect(|&entry| ledger.remove(entry));
         while ledger.total() + amount > self.pool.capacity
-            && let Some(slowest) = ledger.take_slowest()
+            && let Some(victim) = ledger.take_victim()
         {
-            slowest.evicted.notify_one();
+            victim.evicted.notify_one();
         }
         self.entry = Some(ledger.add(waiting_for, Holder { amount, evicted: self.evicted.clone() }));
     }
@@ -99,12 +104,24 @@ impl Ledger {
         holders.total -= holders.by_renewal.remove(&renewal).map_or(0, |holder| holder.amount);
     }
 
-    fn take_slowest(&mut self) -> Option<Holder> {
-        let [for_client, for_server] = &mut self.kinds;
-        let holders = if for_client.total >= for_server.total { for_client } else { for_server };
-        let (_, slowest) = holders.by_renewal.pop_first()?;
-        holders.total -= slowest.amount;
-        Some(slowest)
+    fn take_victim(&mut self) -> Option<Holder> {
+        let half = self.total().div_ceil(2);
+        let [for_client, for_server, idle] = &mut self.kinds;
+        let active = if for_client.total >= for_server.total { for_client } else { for_server };
+        if active.total >= half {
+            return active.take_from(0);
+        }
+        // Few connections stay idle for long, so this also falls most often on those whose visitors have left.
+        let renewals = *idle.by_renewal.first_key_value()?.0..=*idle.by_renewal.last_key_value()?.0;
+        idle.take_from(rand::random_range(renewals))
+    }
+}
+
+impl Holders {
+    /// Removes the first holder whose lease was renewed no earlier than `renewal`.
+    fn take_from(&mut self, renewal: u64) -> Option<Holder> {
+        let (&renewal, _) = self.by_renewal.range(renewal..).next()?;
+        self.by_renewal.remove(&renewal).inspect(|holder| self.total -= holder.amount)
     }
 }
 
@@ -136,9 +153,23 @@ mod tests {
         assert_eq!([&moving, &newcomer, &huge].map(is_evicted), [true, true, false]);
     }
 
+    /// Each visitor asks again just when it has become the longest idle.
+    #[test]
+    fn a_tenth_more_visitors_than_fit_mostly_keep_their_connections() {
+        let pool = Pool::new(1000);
+        let mut visitors = Vec::from_iter((0..1100).map(|_| holding(&pool, 1, NextRequest)));
+        let mut handshakes = 0;
+        for query in 0..11_000 {
+            let visitor = &mut visitors[query % 1100];
+            handshakes += usize::from(is_evicted(visitor));
+            visitor.renew(1, NextRequest);
+        }
+        assert!((1000..2500).contains(&handshakes), "{handshakes}");
+    }
+
     #[test]
     fn a_flood_of_one_kind_evicts_only_its_own_kind() {
-        for (victim, flood) in [(Client, Server), (Server, Client)] {
+        for (victim, flood) in [(Client, Server), (Server, Client), (Client, NextRequest), (NextRequest, Client)] {
             let pool = Pool::new(10);
             let victim = holding(&pool, 1, victim);
             let flood = Vec::from_iter((0..1000).map(|_| holding(&pool, 1, flood)));

@@ -22,6 +22,7 @@ use super::{
     fair_queue::{Class, FairQueue, Source},
     policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX},
 };
+use troth_node::Refusal;
 
 pub struct Scheduler {
     queue: FairQueue<oneshot::Sender<()>>,
@@ -59,10 +60,12 @@ impl Scheduler {
 
     async fn give(self: Arc<Self>) {
         loop {
-            if self.queue.is_empty() {
+            while self.queue.is_empty() {
                 self.arrived.notified().await;
             }
             let now = Instant::now();
+            // A caller whose turn is dropped takes that as a refusal.
+            drop(self.queue.shed(now));
             // A flood of bytes that never become requests makes each round of reading long. With one turn for each round,
             // it would starve everyone. The further turns go only to addresses that are within their share.
             let owed = mem::take(&mut *self.reading.lock()).div_duration_f32(READING_PER_TURN_MAX) as usize;
@@ -72,8 +75,14 @@ impl Scheduler {
             }
             turns.into_iter().for_each(|turn| _ = turn.send(()));
             // The runtime first runs the turns that were given, and then reads whatever has arrived.
-            yield_now().await;
+            if !self.queue.is_empty() {
+                yield_now().await;
+            }
         }
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.queue.is_saturated(Instant::now())
     }
 }
 
@@ -134,16 +143,33 @@ impl Caller {
 
     /// Waits until this connection may use its thread.
     pub async fn turn(&self) {
+        self.wait_for_turn(None).await;
+    }
+
+    /// The same for a request or a handshake on which nothing has been spent yet. A saturated thread may refuse that.
+    pub async fn turn_or_refusal(&self) -> Result<(), Refusal> {
+        let wait_max = self.state.lock().class.wait_max();
+        if self.wait_for_turn(wait_max).await { Ok(()) } else { Err(Refusal::Busy) }
+    }
+
+    /// Returns whether it got the turn.
+    async fn wait_for_turn(&self, wait_max: Option<Duration>) -> bool {
         if matches!(*self.state.lock(), State { has_turn: true, .. } | State { is_exempt: true, .. }) {
-            return;
+            return true;
         }
         let (give, given) = oneshot::channel();
-        let _place = self.turns.queue.push(self.source, self.class(), give, Instant::now());
+        let _place = self.turns.queue.push(self.source, self.class(), wait_max, give, Instant::now());
         self.turns.arrived.notify_one();
-        let _ = given.await;
+        let is_given = given.await.is_ok();
         let mut state = self.state.lock();
-        state.has_turn = true;
-        state.had_turn = true;
+        state.has_turn = is_given;
+        state.had_turn = is_given;
+        is_given
+    }
+
+    /// Whether the current request is a query, as opposed to a write.
+    pub fn is_query(&self) -> bool {
+        self.state.lock().class != Class::Write
     }
 
     #[cfg(test)]

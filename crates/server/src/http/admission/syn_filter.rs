@@ -1,5 +1,5 @@
-//! Has the kernel drop the connection attempts of a few addresses, or a random share of everyone's, before they cost
-//! anything or take a place in its queue.
+//! Has the kernel drop the connection attempts of a few flooding addresses, before they cost anything or take a
+//! place in its queue. Nobody else's attempt is dropped, since a browser repeats one at a cost of 20 packets.
 //!
 //! The filter is a classic BPF program on the listening socket, which needs no privileges. Accepted sockets inherit it,
 //! so it lets every packet pass but the first of a connection.
@@ -11,17 +11,14 @@ use super::address_prefix::AddressPrefix;
 
 /// Replaces the filter on `socket`. It fails on systems other than Linux.
 #[cfg(not(target_os = "linux"))]
-pub fn ignore(_: SockRef, _: &[AddressPrefix], _: f64) -> io::Result<()> {
+pub fn ignore(_: SockRef, _: &[AddressPrefix]) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// Replaces the filter on `socket`. Of the other addresses' attempts, it lets the share `admitted` pass.
+/// Replaces the filter on `socket`.
 #[cfg(target_os = "linux")]
-pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> io::Result<()> {
-    use nix::libc::{
-        BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W, SKF_AD_OFF, SKF_AD_RANDOM,
-        SKF_NET_OFF,
-    };
+pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix]) -> io::Result<()> {
+    use nix::libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, SKF_NET_OFF};
     use socket2::SockFilter;
 
     const TCP_FLAGS: u32 = 13;
@@ -30,9 +27,8 @@ pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> 
     const IP_VERSION: u32 = SKF_NET_OFF as u32;
     const IPV4_SOURCE: u32 = IP_VERSION + 12;
     const IPV6_SOURCE: u32 = IP_VERSION + 8;
-    const RANDOM: u32 = (SKF_AD_OFF + SKF_AD_RANDOM) as u32;
 
-    if subscribers.is_empty() && admitted >= 1.0 {
+    if subscribers.is_empty() {
         return socket.detach_filter();
     }
     let step = |code: u32, operand| SockFilter::new(code as u16, 0, 0, operand);
@@ -57,7 +53,6 @@ pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> 
             }
         }
     }
-    let skip_above = SockFilter::new((BPF_JMP | BPF_JGT) as u16, 1, 0, (admitted * f64::from(u32::MAX)) as u32);
-    program.extend([load_word(RANDOM), skip_above, pass(), discard()]);
+    program.push(pass());
     socket.attach_filter(&program)
 }

@@ -6,23 +6,26 @@ use super::{
     *,
 };
 use crate::http::admission::{policy::*, scheduler::thread_time};
-use axum::{body::Bytes, http::Uri};
+use axum::{Router, http::Uri};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 use std::{
     io::{BufRead, BufReader, Read, Write},
-    net::{Shutdown, SocketAddr},
+    net::{Shutdown, SocketAddr, TcpStream},
     sync::mpsc,
     thread,
     time::Duration,
 };
 use tokio::runtime::{Builder, Runtime};
+use troth_node::Limits;
 
 const LARGE_REPLY: usize = 8 << 20;
 
 struct Server {
     address: SocketAddr,
     io_thread: Handle,
+    table: Arc<ConnectionTable>,
     /// The query string of each request that had one, in the order in which they were served.
     served: Arc<Mutex<Vec<String>>>,
     _threads: (Runtime, Threads),
@@ -30,7 +33,7 @@ struct Server {
 
 impl Server {
     /// A request whose query string starts with `slow` takes more than an allowance, and than a burst. One for `/large`
-    /// gets a large reply, and one for `/N` a reply of N bytes.
+    /// gets a large reply, and one for `/N` a reply of N bytes. `/echo` returns the request's body.
     fn start(limits: Limits) -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
@@ -39,7 +42,10 @@ impl Server {
         let io_thread = threads.handles().desks.remove(0);
         let served = Arc::new(Mutex::new(Vec::new()));
         let log = served.clone();
-        let routes = Router::new().fallback(async move |uri: Uri, _: Bytes| {
+        let routes = Router::new().fallback(async move |uri: Uri, body: Bytes| {
+            if uri.path() == "/echo" {
+                return body.into();
+            }
             log.lock().extend(uri.query().map(String::from));
             if uri.query().is_some_and(|name| name.starts_with("slow")) {
                 let began = thread_time();
@@ -47,8 +53,10 @@ impl Server {
             }
             vec![0; if uri.path() == "/large" { LARGE_REPLY } else { uri.path()[1..].parse().unwrap_or(2) }]
         });
-        runtime.spawn(serve(listener, vec![io_thread.clone()], routes, Some(seen_by(0)), limits));
-        Self { address, io_thread, served, _threads: (runtime, threads) }
+        let handler: Handler = Arc::new(move |request| request.route(routes.clone()).boxed());
+        let table = ConnectionTable::new(&limits, crate::sockets::available(), 1, seen_by(0).count());
+        serve(listener, vec![io_thread.clone()], &table, &handler, Some(&seen_by(0)));
+        Self { address, io_thread, table, served, _threads: (runtime, threads) }
     }
 
     /// Only Linux has more than one address on its loopback.
@@ -101,12 +109,18 @@ fn send(mut client: &TcpStream, target: &str) {
     let _ = client.write_all(&request(target)); // A closed connection shows when its reply is read.
 }
 
-/// Reads one whole reply and nothing more.
 fn gets_reply(client: &TcpStream) -> bool {
+    reply(client).is_some()
+}
+
+/// Reads one whole reply and nothing more. Returns the lines of its head, and its body.
+fn reply(client: &TcpStream) -> Option<(Vec<String>, Vec<u8>)> {
     let mut reply = BufReader::with_capacity(1, client);
     let head = Vec::from_iter(reply.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    length.is_some_and(|length| reply.read_exact(&mut vec![0; length]).is_ok())
+    let mut body = vec![0; length?];
+    reply.read_exact(&mut body).ok()?;
+    Some((head, body))
 }
 
 #[test]
@@ -121,6 +135,14 @@ fn validators_and_writes_come_before_queries_and_new_connections_last() {
         (&validator, "/v1/query?validator#validator"),
     ]);
     assert_eq!(order, ["validator", "write", "query", "new"]);
+}
+
+#[test]
+fn a_repeated_query_comes_before_a_plain_one_and_a_hedge_after_it() {
+    let server = Server::start(Limits::default());
+    let [hedge, plain, again] = [1; 3].map(|address| server.open_from(address));
+    let requests = [(&hedge, "/v1/query?hedge"), (&plain, "/v1/query?plain"), (&again, "/v1/query?again")];
+    assert_eq!(server.order_of(&requests), ["again", "plain", "hedge"]);
 }
 
 #[test]
@@ -163,14 +185,82 @@ fn a_connection_that_has_used_much_in_an_overload_waits_behind_a_new_one_from_it
 }
 
 #[test]
-fn idle_connections_take_a_quarter_of_the_room() {
+fn idle_connections_take_little_room_and_their_evictions_are_counted() {
     let server = Server::start(Limits { connection_bytes: 40 * IDLE_BYTES + ACTIVE_BYTES, ..Limits::default() });
     let clients = [1; 50].map(|address| server.open_from(address));
     let is_open = |client: &TcpStream| {
         send(client, "/");
         gets_reply(client)
     };
-    assert_eq!(clients.each_ref().map(is_open), [[false; 9].as_slice(), &[true; 41]].concat()[..]);
+    let are_open = clients.each_ref().map(is_open);
+    assert_eq!((are_open.iter().filter(|&&is_open| is_open).count(), are_open[49]), (41, true));
+    let counts = server.table.counts();
+    assert_eq!((counts.accepted, counts.evicted, counts.open), (50, 9, 41));
+}
+
+#[test]
+fn a_saturated_thread_resets_newcomers_and_refuses_queries_but_keeps_their_connections_and_serves_writes() {
+    let server = Server::start(Limits::default());
+    let mut new = server.connect_from(1);
+    let [query, hedge] = [1; 2].map(|address| server.open_from(address));
+    let writers = [1; 12].map(|address| server.open_from(address));
+    server.hold(|| {
+        send(&new, "/v1/query?new");
+        send(&query, "/v1/query?query");
+        send(&hedge, "/v1/query?hedge");
+        writers.iter().for_each(|writer| send(writer, "/v1/submit?slow"));
+    });
+    assert!(writers.iter().all(|writer| reply(writer).unwrap().0[0] == "HTTP/1.1 200 OK"));
+    assert_eq!(new.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    for client in [&query, &hedge] {
+        let (head, _) = reply(client).unwrap();
+        assert_eq!(head[..2], ["HTTP/1.1 429 Too Many Requests", "access-control-allow-origin: *"]);
+        send(client, "/v1/query");
+        assert_eq!(reply(client).unwrap().0[0], "HTTP/1.1 200 OK");
+    }
+    assert_eq!(*server.served.lock(), ["slow"; 12]);
+    assert_eq!((server.table.counts().refused, server.table.counts().busy_replies), (1, 2));
+}
+
+const CHUNKED: &str = "POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n";
+
+#[test]
+fn a_chunked_body_and_the_request_after_it_are_read_however_they_are_cut() {
+    let server = Server::start(Limits::default());
+    let bytes =
+        [CHUNKED.as_bytes(), b"3;a=b\r\nabc\r\nA\r\n0123456789\r\n0\r\nc: d\r\n\r\n", &request("/echo")].concat();
+    for piece_bytes in [1, 2, 7, bytes.len()] {
+        let mut client = server.connect_from(1);
+        client.set_nodelay(true).unwrap();
+        for piece in bytes.chunks(piece_bytes) {
+            client.write_all(piece).unwrap();
+            thread::sleep(Duration::from_millis(1));
+        }
+        assert_eq!(reply(&client).unwrap().1, b"abc0123456789");
+        assert_eq!(reply(&client).unwrap().1, b"hi");
+    }
+}
+
+#[test]
+fn nothing_after_a_malformed_chunk_is_served() {
+    let server = Server::start(Limits::default());
+    for chunks in ["x\r\n", "\r\n\r\n", "1\r\nab\r\n0\r\n\r\n", "1\na\r\n0\r\n\r\n", "11111111111111111\r\n", "0\r\n"] {
+        let mut client = server.connect_from(1);
+        client.write_all(&[CHUNKED.as_bytes(), chunks.as_bytes(), &request("/?smuggled")].concat()).unwrap();
+        assert_eq!(reply(&client).unwrap().0[0], "HTTP/1.1 400 Bad Request", "{chunks:?}");
+        assert!(!gets_reply(&client));
+    }
+    assert!(server.served.lock().is_empty());
+}
+
+#[test]
+fn the_response_to_head_has_a_length_and_no_body() {
+    let server = Server::start(Limits::default());
+    let mut client = server.connect_from(1);
+    client.write_all(b"HEAD /500 HTTP/1.0\r\n\r\n").unwrap();
+    let response = io::read_to_string(client).unwrap();
+    assert_eq!(response.matches("content-length").count(), 1, "{response}");
+    assert!(response.contains("content-length: 500\r\n") && response.ends_with("\r\n\r\n"), "{response}");
 }
 
 #[test]

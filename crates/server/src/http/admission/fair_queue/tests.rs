@@ -8,7 +8,7 @@ const ONE: Source = Source(0);
 
 /// Leaves the work in the queue until it is served.
 fn add<T>(queue: &FairQueue<T>, source: Source, class: Class, work: T, now: Instant) {
-    mem::forget(queue.push(source, class, work, now));
+    mem::forget(queue.push(source, class, None, work, now));
 }
 
 fn drain<T>(queue: &FairQueue<T>, now: Instant) -> Vec<T> {
@@ -90,13 +90,30 @@ fn a_new_addresss_handshake_passes_a_flood_that_was_queued_before_it_was_noticed
 fn work_whose_client_hangs_up_leaves_nothing_behind() {
     let queue = FairQueue::new();
     let now = Instant::now();
-    let places = [0, 1, 2].map(|n| queue.push(Source(n / 2), Query, n, now));
+    let places = [0, 1, 2].map(|n| queue.push(Source(n / 2), Query, None, n, now));
     queue.charge(ONE, 2 * ALLOWANCE);
     // This moves the first address's work to a line of its own, and the charge then moves that line.
     assert_eq!(queue.pop(now), Some(2));
     queue.charge(ONE, ALLOWANCE);
     drop(places);
     assert!(queue.is_empty());
+}
+
+#[test]
+fn only_a_saturated_queue_sheds_and_never_a_write_or_the_query_that_follows_a_handshake() {
+    let queue = FairQueue::new();
+    let start = Instant::now();
+    let classes = [Write, FirstQuery, UrgentQuery, Query, NewConnection, Hedge];
+    let _places = classes.map(|class| queue.push(ONE, class, class.wait_max(), class, start));
+    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [], "a pause of the machine is no overload");
+    queue.charge(ONE, 2 * SATURATION);
+    assert_eq!(queue.shed(start + WAIT_MAX), [Hedge]);
+    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [UrgentQuery, Query, NewConnection]);
+    assert_eq!(drain(&queue, start), [Write, FirstQuery]);
+    add(&queue, ONE, Query, Query, start);
+    assert!(!queue.is_saturated(start), "the overload ended when the queue drained");
+    queue.charge(ONE, SATURATION / 2);
+    assert_eq!([SATURATION, 2 * SLOW_SATURATION].map(|stood| queue.is_saturated(start + stood)), [false, true]);
 }
 
 #[test]

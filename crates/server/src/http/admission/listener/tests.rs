@@ -7,8 +7,9 @@ use super::{
 use std::{
     collections::VecDeque,
     io::{Read, Write},
-    net::{IpAddr, Ipv6Addr},
+    net::{IpAddr, Ipv6Addr, TcpStream},
 };
+use tokio::time::timeout;
 
 const ENOUGH: usize = 4 * FLOODERS_MAX;
 
@@ -27,40 +28,44 @@ fn local(last_byte: u8) -> IpAddr {
 async fn a_connection_inherits_its_options_from_the_listener() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let _client = connect(local(1), &listener);
-    let stream = Socket::from(listener.accept(&Newcomers::new(ENOUGH)).await.0);
+    let stream = Socket::from(listener.accept(&Newcomers::new(ENOUGH), || false).await.0.into_std().unwrap());
     assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
     assert_eq!(stream.tcp_notsent_lowat().unwrap(), UNSENT_BYTES_MAX);
     assert!(!stream.tcp_quickack().unwrap());
 }
 
 #[tokio::test]
-async fn while_the_link_is_full_most_attempts_are_dropped_and_open_connections_still_work() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(SynThrottle::new(|| true));
+async fn while_the_link_is_full_most_connections_are_refused_unless_they_are_local() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(LinkThrottle::new(|| true));
     let newcomers = Newcomers::new(ENOUGH);
-    let mut earlier = connect(local(1), &listener).unwrap();
-    let (mut accepted, _) = listener.accept(&newcomers).await;
-    while listener.throttle.admitted() > 0.005 {
-        sleep(THROTTLE_STEP).await;
-        (0..1000).for_each(|_| listener.throttle.note_accepted());
-        listener.regulate(&newcomers);
-    }
-    assert!((0..6).filter(|_| connect(local(2), &listener).is_some()).count() < 4);
-    accepted.set_nonblocking(false).unwrap();
-    earlier.write_all(b"still open").unwrap();
-    accepted.read_exact(&mut [0; 10]).unwrap();
+    let start = Instant::now();
+    let admitted = Vec::from_iter((1..=50).map(|step| {
+        listener.throttle.step(start + step * THROTTLE_STEP);
+        (0..1000).filter(|_| listener.admits([192, 0, 2, 1].into(), &newcomers)).count()
+    }));
+    assert!(admitted[0] == 1000 && admitted[49] < 20, "{admitted:?}");
+    assert!((0..1000).all(|_| listener.admits(local(2), &newcomers)));
 }
 
 #[tokio::test]
-async fn few_connections_may_wait_while_a_crowd_does_and_many_afterwards() {
+async fn a_burst_waits_in_the_kernel_and_a_saturated_server_resets_it_and_no_attempt_is_dropped() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
     let crowd = Vec::from_iter((0..ENOUGH as u32).map(|address| newcomers.count(AddressPrefix::V4(address))));
-    assert!(!listener.regulate(&newcomers));
-    assert_eq!((0..120).map_while(|_| connect(local(1), &listener)).count(), SHORT_BACKLOG as usize + 1);
+    let burst = Vec::from_iter((1..=120).map(|from| connect(local(from), &listener).unwrap()));
+    assert!(timeout(10 * RECHECK, listener.accept(&newcomers, || false)).await.is_err());
+    assert_eq!(newcomers.refused.load(Relaxed), 0);
+
+    while newcomers.refused.load(Relaxed) < 120 {
+        assert!(timeout(10 * RECHECK, listener.accept(&newcomers, || true)).await.is_err());
+    }
+    for mut client in burst {
+        assert_eq!(client.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+
     drop(crowd);
-    sleep(NEWCOMER_WAIT_MAX).await;
-    assert!(listener.regulate(&newcomers));
-    assert_eq!((0..50).map_while(|_| connect(local(1), &listener)).count(), 50);
+    let _visitor = connect(local(200), &listener).unwrap();
+    assert_eq!(listener.accept(&newcomers, || true).await.1, local(200).into());
 }
 
 #[tokio::test]
@@ -69,14 +74,14 @@ async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of
     let newcomers = Newcomers::new(ENOUGH);
     let flooder = local(1);
     let mut earlier = connect(flooder, &listener).unwrap();
-    let (mut accepted, _) = listener.accept(&newcomers).await;
+    let mut accepted = listener.accept(&newcomers, || false).await.0.into_std().unwrap();
     let mut flood = Vec::from_iter((1..ENOUGH).map(|_| newcomers.count(flooder.into())));
     assert!(listener.regulate(&newcomers) && listener.ignored.is_empty(), "there is still room");
 
     flood.push(newcomers.count(flooder.into()));
     let _bystander = connect(local(2), &listener);
     listener.bystander_seen_at = Some(Instant::now());
-    assert_eq!(listener.accept(&newcomers).await.1, local(2).into());
+    assert_eq!(listener.accept(&newcomers, || false).await.1, local(2).into());
     assert!(connect(flooder, &listener).is_none());
     assert!((2..=250).all(|other| connect(local(other), &listener).is_some()));
     accepted.set_nonblocking(false).unwrap();
@@ -98,7 +103,7 @@ async fn a_flooder_is_held_back_as_a_crowd_is_until_somebody_else_connects() {
         assert!(!listener.regulate(&newcomers));
         drop(flood);
         let _client = connect(local(from), &listener);
-        listener.accept(&newcomers).await;
+        listener.accept(&newcomers, || false).await;
         let _flood = fill();
         assert_eq!((listener.regulate(&newcomers), !listener.ignored.is_empty()), (is_ignored, is_ignored));
     }
@@ -112,7 +117,7 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     }
     let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
     let can_connect = |ignored: &[AddressPrefix]| {
-        syn_filter::ignore(SockRef::from(&listener.socket), ignored, 1.0).unwrap();
+        syn_filter::ignore(SockRef::from(&listener.socket), ignored).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
     let others = [AddressPrefix::V4(0), AddressPrefix::V6(1), AddressPrefix::V6(1 << 32)];
@@ -154,12 +159,12 @@ async fn a_thousand_frequent_addresses_are_turned_away_from_a_full_queue_and_a_v
 
     let [mut flooder, _visitor] = [address(7), local(2)].map(|from| connect(from, &listener).unwrap());
     listener.bystander_seen_at = Some(Instant::now() + Duration::from_secs(3600));
-    assert_eq!(listener.accept(&newcomers).await.1, local(2).into());
+    assert_eq!(listener.accept(&newcomers, || false).await.1, local(2).into());
     assert_eq!(flooder.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
 
     waiting.pop_front();
     let _flooder = connect(address(7), &listener);
-    assert_eq!(listener.accept(&newcomers).await.1, address(7).into(), "it gets what the others leave");
+    assert_eq!(listener.accept(&newcomers, || false).await.1, address(7).into(), "it gets what the others leave");
 }
 
 /// Such as a mirror's, or that of many clients, when another server has just died.
@@ -168,12 +173,12 @@ async fn a_burst_from_the_only_address_that_connects_is_not_reset() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
     let _burst = [(); 2].map(|()| connect(local(1), &listener).unwrap());
-    let (_, only) = listener.accept(&newcomers).await;
+    let (_, only) = listener.accept(&newcomers, || false).await;
     // Its first connection made it a bystander. That lasts here however slow the machine is.
     listener.bystander_seen_at = listener.bystander_seen_at.map(|at| at + Duration::from_secs(3600));
     let _waiting = Vec::from_iter((0..ENOUGH).map(|_| newcomers.count(only)));
     let _visitor = connect(local(2), &listener);
-    assert_eq!(listener.accept(&newcomers).await.1, only);
+    assert_eq!(listener.accept(&newcomers, || false).await.1, only);
 }
 
 /// Each counts as somebody else to the other, but only while it is not frequent itself. So neither can prolong the resets.
@@ -184,7 +189,7 @@ async fn two_bursts_do_not_keep_each_other_out() {
     let bursts = [1, 2].map(local);
     for from in bursts {
         let _first = connect(from, &listener).unwrap();
-        listener.accept(&newcomers).await;
+        listener.accept(&newcomers, || false).await;
     }
     let seen_at = listener.bystander_seen_at;
     let mut waiting = Vec::from_iter(bursts.iter().cycle().take(ENOUGH).map(|&from| newcomers.count(from.into())));
@@ -192,10 +197,10 @@ async fn two_bursts_do_not_keep_each_other_out() {
         assert!(newcomers.turns_away(from.into()));
         waiting.pop();
         let _next = connect(from, &listener).unwrap();
-        assert_eq!(listener.accept(&newcomers).await.1, from.into(), "each gets any place that is free");
+        assert_eq!(listener.accept(&newcomers, || false).await.1, from.into(), "each gets any place that is free");
         waiting.push(newcomers.count(from.into()));
     }
     assert_eq!(listener.bystander_seen_at, seen_at);
-    sleep(NEWCOMER_WAIT_MAX).await;
+    sleep(BYSTANDER_MEMORY).await;
     assert!(!listener.has_bystanders() && !listener.regulate(&newcomers), "they are held back as a crowd is");
 }

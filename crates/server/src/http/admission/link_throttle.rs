@@ -1,8 +1,7 @@
-//! Decides what share of the attempts to connect the kernel drops while this server's link is full.
+//! Decides what share of new connections is reset while this server's link is full.
 //!
-//! A full link leaves the server's threads idle, and shows only in the round trips to its peers. Handshakes are most of its
-//! clients' packets, and an attempt that is dropped costs only one. So this keeps the link's queue short, and with it the
-//! validators' own messages on time.
+//! A full link leaves the server's threads idle, and shows only in the round trips to its peers. A visit takes about 60
+//! packets, and a reset connection four. So this keeps the link's queue short, and the validators' own messages on time.
 
 use std::time::Instant;
 
@@ -14,7 +13,7 @@ const INCREASE: f64 = 1.075;
 /// It must be able to grow back within seconds.
 const ADMITTED_MIN: f64 = 0.001;
 
-pub struct SynThrottle {
+pub struct LinkThrottle {
     was_link_full: Box<dyn Fn() -> bool + Send + Sync>,
     admitted: f64,
     /// Connections that it has accepted. Each counts for about a second.
@@ -22,37 +21,33 @@ pub struct SynThrottle {
     stepped_at: Instant,
 }
 
-impl SynThrottle {
+impl LinkThrottle {
     /// `was_link_full` is about the time since it was last called.
     pub fn new(was_link_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self { was_link_full: Box::new(was_link_full), admitted: 1.0, recent: 0.0, stepped_at: Instant::now() }
     }
 
-    pub fn note_accepted(&mut self) {
-        self.recent += 1.0;
+    /// Whether the link has room for a connection that has just arrived.
+    pub fn admits(&mut self) -> bool {
+        let admits = !self.is_active() || rand::random_bool(self.admitted);
+        self.recent += f64::from(admits);
+        admits
     }
 
     pub fn is_active(&self) -> bool {
         self.admitted < 1.0
     }
 
-    /// The share of attempts to let through.
-    pub fn admitted(&self) -> f64 {
-        self.admitted
-    }
-
-    /// Returns whether that share has changed.
-    pub fn step(&mut self, now: Instant) -> bool {
+    /// Revises the share that is admitted, if that is due.
+    pub fn step(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(self.stepped_at);
         if elapsed < THROTTLE_STEP {
-            return false;
+            return;
         }
         self.stepped_at = now;
         self.recent *= (-elapsed.as_secs_f64()).exp();
         let is_too_many = (self.was_link_full)() && self.recent > THROTTLE_CONNECTIONS_MIN;
-        let before = self.admitted;
-        self.admitted = (before * if is_too_many { DECREASE } else { INCREASE }).clamp(ADMITTED_MIN, 1.0);
-        self.admitted != before
+        self.admitted = (self.admitted * if is_too_many { DECREASE } else { INCREASE }).clamp(ADMITTED_MIN, 1.0);
     }
 }
 
@@ -61,7 +56,7 @@ mod tests {
     use super::*;
 
     /// Runs for that many steps, in each of which `attempts` are made. Returns how many the last one accepts.
-    fn run(throttle: &mut SynThrottle, steps: u32, attempts: f64) -> f64 {
+    fn run(throttle: &mut LinkThrottle, steps: u32, attempts: f64) -> f64 {
         for _ in 0..steps {
             throttle.recent += attempts * throttle.admitted;
             throttle.step(throttle.stepped_at + THROTTLE_STEP);
@@ -71,7 +66,7 @@ mod tests {
 
     #[test]
     fn a_full_link_holds_back_a_crowd_but_never_everyone_and_not_for_long() {
-        let mut throttle = SynThrottle::new(|| true);
+        let mut throttle = LinkThrottle::new(|| true);
         assert_eq!(run(&mut throttle, 100, 0.5), 0.5, "a few clients are not held back");
         assert!(run(&mut throttle, 20, 100.0) < 5.0);
         assert!((0.3..3.0).contains(&run(&mut throttle, 300, 100.0)));

@@ -1,0 +1,149 @@
+//! A client's socket with its TLS session, if it has one. It holds no buffer between requests, and makes one system call
+//! to read a usual request and one to send its reply.
+
+use socket2::SockRef;
+use std::io::{self, ErrorKind, Read, Write};
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::TcpStream,
+    task::coop::consume_budget,
+};
+
+use crate::tls::{Acceptor, Session};
+
+const READ_BYTES: usize = 8 << 10;
+
+pub struct Stream {
+    socket: TcpStream,
+    session: Option<Box<Session>>,
+    /// Plaintext, of which the first `consumed` bytes have been used.
+    received: Vec<u8>,
+    consumed: usize,
+    /// Whether the socket may hold bytes that the runtime will not announce again.
+    is_readable: bool,
+}
+
+impl Stream {
+    /// `socket` must have just been accepted on this thread, so that the runtime has not yet looked at it.
+    pub fn new(socket: TcpStream) -> Self {
+        // The runtime guesses that a new socket is readable.
+        forget_readiness(&socket);
+        Self { socket, session: None, received: Vec::new(), consumed: 0, is_readable: false }
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Runs the whole TLS handshake, if `acceptor` has one.
+    pub async fn handshake(&mut self, acceptor: &Acceptor) -> io::Result<()> {
+        self.session = acceptor.config().map(Session::new).transpose()?.map(Box::new);
+        while self.session.as_ref().is_some_and(|session| session.is_handshaking()) {
+            self.receive().await?;
+            let outgoing = self.session.as_mut().map(|session| session.take_outgoing());
+            self.socket.write_all(&outgoing.unwrap_or_default()).await?;
+        }
+        Ok(())
+    }
+
+    /// The plaintext that has arrived and has not been consumed.
+    pub fn received(&self) -> &[u8] {
+        &self.received[self.consumed..]
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        self.consumed += bytes;
+        if self.consumed == self.received.len() {
+            self.received = Vec::new();
+            self.consumed = 0;
+        }
+    }
+
+    /// The memory that its buffers take now.
+    pub fn buffer_bytes(&self) -> usize {
+        self.received.capacity() + self.session.as_ref().map_or(0, |session| session.buffer_bytes())
+    }
+
+    /// Waits until the client has sent something, but does not read it. It fails if the client has hung up.
+    pub async fn readable(&mut self) -> io::Result<()> {
+        self.received.drain(..self.consumed);
+        self.received.shrink_to_fit();
+        self.consumed = 0;
+        if self.is_readable { Ok(()) } else { self.next_event().await }
+    }
+
+    /// Waits until the client has closed either half of the connection. It makes no system call.
+    pub async fn hung_up(&mut self) -> io::Error {
+        loop {
+            if let Err(error) = self.next_event().await {
+                return error;
+            }
+        }
+    }
+
+    /// Reads what is known to have arrived, and never waits.
+    pub fn receive_now(&mut self) -> io::Result<()> {
+        if self.is_readable { self.read().map(drop) } else { Ok(()) }
+    }
+
+    /// Waits for bytes and reads them. That adds nothing to [`Self::received`] if it brings only a part of a TLS record.
+    pub async fn receive(&mut self) -> io::Result<()> {
+        // A client that never stops sending must not keep the thread.
+        consume_budget().await;
+        loop {
+            self.readable().await?;
+            if self.read()? {
+                return Ok(());
+            }
+        }
+    }
+
+    pub async fn send(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
+        if let Some(session) = &mut self.session {
+            bytes = session.encrypt(&bytes)?;
+        }
+        self.socket.write_all(&bytes).await
+    }
+
+    /// Reads from the socket once, and returns whether it had anything.
+    fn read(&mut self) -> io::Result<bool> {
+        let mut socket = &*SockRef::from(&self.socket);
+        let mut buffer = [0; READ_BYTES];
+        let read = socket.read(&mut buffer);
+        // A read that does not fill the buffer has emptied the socket, so no further call need find that out.
+        self.is_readable = matches!(read, Ok(READ_BYTES));
+        let incoming = match read {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            read => &buffer[..read?],
+        };
+        let Some(session) = &mut self.session else {
+            self.received.extend_from_slice(incoming);
+            return Ok(true);
+        };
+        let decrypted = session.decrypt(incoming, &mut self.received);
+        if decrypted.is_err() {
+            // The alert only tells the client why its connection closes, so it is not worth a wait.
+            let _ = socket.write(&session.take_outgoing());
+        }
+        decrypted.map(|()| true)
+    }
+
+    /// Takes the runtime's next announcement that bytes have arrived, or that the client has hung up.
+    async fn next_event(&mut self) -> io::Result<()> {
+        if self.socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
+        forget_readiness(&self.socket);
+        self.is_readable = true;
+        Ok(())
+    }
+}
+
+/// Lets us wait for the runtime's next announcement without reading.
+fn forget_readiness(socket: &TcpStream) {
+    let _ = socket.try_io(Interest::READABLE, || Err::<(), _>(ErrorKind::WouldBlock.into()));
+}
+
+#[cfg(test)]
+mod tests;
