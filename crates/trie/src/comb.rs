@@ -91,7 +91,7 @@ impl Comb {
         let label = self.label();
         let mut body = SegmentBody::new(self.stored.weight, self.stored.base, self.stored.contents());
         body.spine.clone_from(&self.stored.spine);
-        let stored = Segment::new(body, label.seal.to_vec(), label.prefix, label.prefix_bits);
+        let stored = Segment::new(body, label.seal, label.prefix, label.prefix_bits);
         Tree::Comb(Arc::new(Self { stored, hole }))
     }
 }

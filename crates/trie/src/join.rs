@@ -50,7 +50,7 @@ pub fn join(access: Access, left: Subtree, right: Subtree) -> Result<Subtree, St
 }
 
 fn branch(access: Access, left: Tree, right: Tree) -> Result<Subtree, StoreError> {
-    Ok(Subtree::Tree(Tree::branch(access.shape, left, right)?))
+    Ok(Subtree::Tree(Tree::unhashed_branch(access.shape, left, right)?))
 }
 
 impl Subtree {

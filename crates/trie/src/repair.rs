@@ -71,7 +71,9 @@ fn rebuild(access: Access, tree: &Tree, damaged: &Tree, inserts: &[NetChange]) -
             let mut children = (**branch).clone();
             children[side] = below(&branch[side])?;
             let [left, right] = children;
-            Tree::branch(access.shape, left, right).ok()
+            let mut branch = Tree::unhashed_branch(access.shape, left, right).ok()?;
+            branch.hash_branches(access.shape);
+            Some(branch)
         }
         Tree::Comb(comb) => Some(comb.with_hole(below(&comb.hole)?)),
         Tree::Segment(_) => None,

@@ -14,12 +14,14 @@ mod edit;
 pub use edit::{Edit, Selection, apply, insert};
 
 use crate::{
-    Shape, bits, rule,
+    bits, rule,
     seals::{SealBatch, SealId},
     with_stack,
 };
+use smallvec::SmallVec;
 use troth_model::{
     Malformed,
+    seal::{self, HASH_BYTES},
     wire::{self, Reader},
 };
 
@@ -65,26 +67,39 @@ pub fn read(run: &[u8]) -> Result<Vec<Item<'_>>, Malformed> {
     Ok(items)
 }
 
-pub struct Written {
-    /// The seal of the run's root, which is empty if the run is.
-    pub seal: Vec<u8>,
-    pub pages: u16,
+/// A run that has been written with zeros in place of the hashes that its batch has yet to work out.
+pub struct Unhashed {
+    /// `None` if the run is empty.
+    pub root: Option<SealId>,
+    /// Where each page's seal starts in the buffer.
+    pages: Pages,
 }
 
-/// Appends a run to `out`.
-pub fn write(shape: &Shape, items: &[Item], page_rows: usize, out: &mut Vec<u8>) -> Result<Written, Malformed> {
-    if items.is_empty() {
-        return Ok(Written { seal: Vec::new(), pages: 0 });
+type Pages = SmallVec<[(u32, SealId); 12]>;
+
+impl Unhashed {
+    pub fn pages(&self) -> u16 {
+        self.pages.len() as u16
     }
-    let mut writer = Writer { batch: SealBatch::new(shape, 2 * items.len()), page_rows, out, pages: Vec::new() };
-    let root = writer.write_pages(items)?;
-    let Writer { mut batch, pages, .. } = writer;
-    batch.hash();
-    for &(end, page) in &pages {
-        let seal = batch.seal(page);
-        out[end - seal.len()..end].copy_from_slice(seal);
+
+    /// Completes the run in `buffer`, after [`SealBatch::hash`].
+    pub fn fill_in(&self, batch: &SealBatch, buffer: &mut [u8]) {
+        for &(start, page) in &self.pages {
+            buffer[start as usize..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page)).0);
+        }
     }
-    Ok(Written { seal: batch.seal(root).to_vec(), pages: pages.len() as u16 })
+}
+
+/// Appends a run to `out`, and adds its nodes to `batch`.
+pub fn write(
+    batch: &mut SealBatch,
+    items: &[Item],
+    page_rows: usize,
+    out: &mut Vec<u8>,
+) -> Result<Unhashed, Malformed> {
+    let mut writer = Writer { batch, page_rows, out, pages: Pages::new() };
+    let root = (!items.is_empty()).then(|| writer.write_pages(items)).transpose()?;
+    Ok(Unhashed { root, pages: writer.pages })
 }
 
 pub fn weight(items: &[Item]) -> u32 {
@@ -124,11 +139,10 @@ pub fn descend(forks: impl Iterator<Item = u16>, key: &[u8]) -> usize {
 }
 
 struct Writer<'w, 's> {
-    batch: SealBatch<'s>,
+    batch: &'w mut SealBatch<'s>,
     page_rows: usize,
     out: &'w mut Vec<u8>,
-    /// Where each page's seal ends in `out`. It is written again once it has its hash.
-    pages: Vec<(usize, SealId)>,
+    pages: Pages,
 }
 
 impl Writer<'_, '_> {
@@ -139,7 +153,7 @@ impl Writer<'_, '_> {
         let seal = self.add_subtree(items)?;
         wire::put_varint(self.out, items.len() as u64);
         wire::put_bytes(self.out, self.batch.seal(seal));
-        self.pages.push((self.out.len(), seal));
+        self.pages.push(((self.out.len() - self.batch.seal(seal).len()) as u32, seal));
         for (n, item) in items.iter().enumerate() {
             // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
             let is_first = self.pages.len() == 1 && n == 0;

@@ -7,7 +7,7 @@ mod lanes;
 
 use crate::Shape;
 use lanes::{INPUT_BYTES_MAX, LANES, Lanes};
-use std::{cell::RefCell, ops::Range};
+use std::{cell::RefCell, mem, ops::Range};
 use troth_model::{
     Domain, Malformed, digest,
     row::{self, Cells},
@@ -84,13 +84,22 @@ impl<'a> SealBatch<'a> {
 
     pub fn branch(&mut self, left: SealId, right: SealId) -> Result<SealId, Malformed> {
         let summary_of = |child: SealId| seal::summary(&self.bytes[child.span.range()]);
-        self.summary.clear();
-        self.shape.layout().merge(summary_of(left), summary_of(right), &mut self.summary)?;
+        let mut summary = mem::take(&mut self.summary);
+        summary.clear();
+        self.shape.layout().merge(summary_of(left), summary_of(right), &mut summary)?;
+        let id = self.summarised_branch(left, right, &summary);
+        self.summary = summary;
+        Ok(id)
+    }
+
+    /// Adds a branch whose summary is known already.
+    #[inline]
+    pub fn summarised_branch(&mut self, left: SealId, right: SealId, summary: &[u8]) -> SealId {
         let start = self.push(&[0; HASH_BYTES]).start;
-        self.bytes.extend_from_slice(&self.summary);
+        self.bytes.extend_from_slice(summary);
         let height = left.height.max(right.height) + 1;
         self.branches.push(Unhashed { input: [left.span, right.span], hash_at: start, height });
-        Ok(SealId { span: Span { start, end: self.end() }, height })
+        SealId { span: Span { start, end: self.end() }, height }
     }
 
     /// The seal's summary and its length are right at once, but its hash is zero until [`Self::hash`] is called.

@@ -171,7 +171,7 @@ impl OpenComb {
         let image = Some(Image::in_bundle(self.rows.clone(), link, filter));
         let tail = if fields.has_tail { Tail::Parked } else { Tail::Empty };
         let body = SegmentBody::new(fields.weight, fields.base, Contents { image, patch: None, tail });
-        Ok(Segment::new(body, seal.to_vec(), prefix, fields.prefix_bits.into()))
+        Ok(Segment::new(body, seal, prefix, fields.prefix_bits.into()))
     }
 
     /// The memory of the rows, once they have been read.

@@ -68,7 +68,8 @@ impl Unpacked {
         }
     }
 
-    pub fn pack(self, access: Access) -> Result<Tree, StoreError> {
+    pub fn pack(mut self, access: Access) -> Result<Tree, StoreError> {
+        self.hole.hash_branches(access.shape);
         let (spine, spine_image, contents) = match &self.same_sides {
             Some((old, spine)) => (spine.clone(), old.spine.as_ref().map(|spine| spine.image.clone()), old.contents()),
             None => {
@@ -97,7 +98,7 @@ impl Unpacked {
         let mut body = SegmentBody::new(self.weight, base, contents);
         body.spine = Some(Arc::new(Spine { image, facts }));
         let top = links.top();
-        let stored = Segment::new(body, links.seal(top).to_vec(), self.hole.label().prefix, links.bit(top));
+        let stored = Segment::new(body, links.seal(top), self.hole.label().prefix, links.bit(top));
         access.admit(&stored)?;
         access.cache_links(links);
         Ok(Tree::Comb(Arc::new(Comb { stored, hole: self.hole })))

@@ -10,8 +10,8 @@ use super::{
     superblock::{Recovered, Superblock},
 };
 use crate::{
-    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, comb::Comb, crown::Tree, lock, segment::Segment,
-    storage::Access, waiting::NetChange, with_stack,
+    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, comb::Comb, crown::Tree, lock, rule::FOLD_WEIGHT,
+    seals::SealBatch, segment::Segment, storage::Access, waiting::NetChange, with_stack,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -129,8 +129,10 @@ fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -
         let insert = |row: Arc<[u8]>| Ok(NetChange::first((shape.key_of(&row)?, Some(row))));
         let mut changes = appended.into_iter().map(insert).collect::<Result<Vec<_>, Malformed>>()?;
         changes.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-        let changed = segment.change_tail(Access { shape, storage }, &changes)?;
-        segment = changed.ok_or(Malformed("journal: rows do not fit in their tail"))?;
+        let mut batch = SealBatch::new(shape, 2 * FOLD_WEIGHT as usize);
+        let change = segment.change_tail(Access { shape, storage }, &mut batch, &changes, &mut None)?;
+        batch.hash();
+        segment = change.ok_or(Malformed("journal: rows do not fit in their tail"))?.finish(&batch);
     }
     segment.record.store(number, Relaxed);
     Ok((trie, segment))
@@ -138,12 +140,23 @@ fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -
 
 /// The segments are in pre-order, so a comb comes just before those of its hole.
 fn build_crown(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
-    let build = |segments| with_stack(|| build_crown(shape, segments));
+    let mut tree = build_subtree(shape, segments)?;
+    tree.hash_branches(shape);
+    Ok(tree)
+}
+
+/// The branches of a small subtree are left unhashed, to be hashed with those of its neighbours.
+fn build_subtree(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
+    const BRANCHES_HASHED_TOGETHER_MIN: usize = 256;
+    let build = |segments| with_stack(|| build_subtree(shape, segments));
     let tree = match segments {
         [only] if only.spine.is_none() => Tree::Segment(only.clone()),
         // The comb's seal is checked against its hole when it is opened.
         [first, .., last] if first.spine.is_some() && first.label().covers(last.label().prefix) => {
-            Tree::Comb(Arc::new(Comb { stored: first.clone(), hole: build(&segments[1..])? }))
+            Tree::Comb(Arc::new(Comb {
+                stored: first.clone(),
+                hole: with_stack(|| build_crown(shape, &segments[1..]))?,
+            }))
         }
         [first, .., last] => {
             let bit = bits::fork(first.label().prefix, last.label().prefix);
@@ -152,7 +165,11 @@ fn build_crown(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
             }
             let middle = segments.partition_point(|segment| !bits::is_set(segment.label().prefix, bit));
             let (left, right) = rayon::join(|| build(&segments[..middle]), || build(&segments[middle..]));
-            Tree::branch(shape, left?, right?)?
+            let mut branch = Tree::unhashed_branch(shape, left?, right?)?;
+            if segments.len() >= BRANCHES_HASHED_TOGETHER_MIN {
+                branch.hash_branches(shape);
+            }
+            branch
         }
         _ => return Err(Malformed("journal: a comb has no hole")),
     };
