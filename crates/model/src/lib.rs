@@ -43,7 +43,10 @@ pub use message::{MessageError, Reply, Request, Submission};
 pub use proof::{
     requirement::{Need, Place, Requirement},
     seal, state,
-    summary::{Bounds, Layout, Slot, Summary},
+    summary::{
+        Bounds, Layout, Slot, Summary,
+        integers::{IntegerBounds, IntegerSummary},
+    },
     tree::Tree,
     truth_set::Match,
 };

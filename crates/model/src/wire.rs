@@ -39,10 +39,20 @@ pub fn put_wide(out: &mut Vec<u8>, mut n: u128) {
     put_varint(out, n as u64);
 }
 
-/// Zigzag coding keeps small negative numbers short.
 #[inline(always)]
 pub fn put_signed(out: &mut Vec<u8>, n: i64) {
-    put_varint(out, ((n << 1) ^ (n >> 63)) as u64);
+    put_varint(out, to_zigzag(n));
+}
+
+/// Zigzag coding keeps small negative numbers short.
+#[inline(always)]
+pub(crate) fn to_zigzag(n: i64) -> u64 {
+    ((n << 1) ^ (n >> 63)) as u64
+}
+
+#[inline(always)]
+pub(crate) fn from_zigzag(n: u64) -> i64 {
+    (n >> 1) as i64 ^ -((n & 1) as i64)
 }
 
 #[inline(always)]
@@ -100,8 +110,7 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn signed(&mut self) -> Result<i64, Malformed> {
-        let n = self.varint()?;
-        Ok((n >> 1) as i64 ^ -((n & 1) as i64))
+        Ok(from_zigzag(self.varint()?))
     }
 
     #[inline(always)]

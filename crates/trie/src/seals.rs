@@ -4,10 +4,12 @@
 //! the node is added, but puts its hash off. It then hashes all the rows, then all the branches just above them, and so on.
 
 mod lanes;
+mod summaries;
 
 use crate::Shape;
 use lanes::{INPUT_BYTES_MAX, LANES, Lanes};
-use std::{cell::RefCell, mem, ops::Range};
+use std::{cell::RefCell, ops::Range};
+use summaries::Summariser;
 use troth_model::{
     Domain, Malformed, digest,
     row::{self, Cells},
@@ -30,8 +32,7 @@ pub struct SealBatch<'a> {
     /// The nodes that have no hash yet. Each branch comes after its children.
     leaves: Vec<Unhashed>,
     branches: Vec<Unhashed>,
-    /// A summary on its way to `bytes`.
-    summary: Vec<u8>,
+    summariser: Summariser<'a>,
 }
 
 /// Names a seal in the batch that made it.
@@ -62,7 +63,7 @@ impl<'a> SealBatch<'a> {
             bytes: Vec::with_capacity(expected_nodes * USUAL_NODE_BYTES),
             leaves: Vec::with_capacity(expected_nodes.div_ceil(2)),
             branches: Vec::with_capacity(expected_nodes / 2),
-            summary: Vec::with_capacity(USUAL_NODE_BYTES),
+            summariser: Summariser::new(shape.layout()),
         }
     }
 
@@ -76,30 +77,24 @@ impl<'a> SealBatch<'a> {
         let mut cells = Cells::new();
         row::read(&self.shape.table, &mut Reader(row), &mut cells)?;
         let input = [self.push(row), Span::default()];
-        let start = self.push(&[0; HASH_BYTES]).start;
-        self.shape.layout().summarise(&cells, &mut self.bytes);
-        self.leaves.push(Unhashed { input, hash_at: start, height: 0 });
-        Ok(SealId { span: Span { start, end: self.end() }, height: 0 })
+        let summary = self.summariser.leaf(self.bytes.len(), &cells);
+        let span = push_unhashed(&mut self.bytes, summary);
+        self.leaves.push(Unhashed { input, hash_at: span.start, height: 0 });
+        Ok(SealId { span, height: 0 })
     }
 
     pub fn branch(&mut self, left: SealId, right: SealId) -> Result<SealId, Malformed> {
-        let summary_of = |child: SealId| seal::summary(&self.bytes[child.span.range()]);
-        let mut summary = mem::take(&mut self.summary);
-        summary.clear();
-        self.shape.layout().merge(summary_of(left), summary_of(right), &mut summary)?;
-        let id = self.summarised_branch(left, right, &summary);
-        self.summary = summary;
-        Ok(id)
+        let child = |id: SealId| (id.span.range().start, seal::summary(&self.bytes[id.span.range()]));
+        let summary = self.summariser.branch(self.bytes.len(), child(left), child(right))?;
+        let span = push_unhashed(&mut self.bytes, summary);
+        Ok(self.note_branch(span, left, right))
     }
 
     /// Adds a branch whose summary is known already.
     #[inline]
     pub fn summarised_branch(&mut self, left: SealId, right: SealId, summary: &[u8]) -> SealId {
-        let start = self.push(&[0; HASH_BYTES]).start;
-        self.bytes.extend_from_slice(summary);
-        let height = left.height.max(right.height) + 1;
-        self.branches.push(Unhashed { input: [left.span, right.span], hash_at: start, height });
-        SealId { span: Span { start, end: self.end() }, height }
+        let span = push_unhashed(&mut self.bytes, summary);
+        self.note_branch(span, left, right)
     }
 
     /// The seal's summary and its length are right at once, but its hash is zero until [`Self::hash`] is called.
@@ -122,18 +117,34 @@ impl<'a> SealBatch<'a> {
 
     #[inline]
     fn push(&mut self, bytes: &[u8]) -> Span {
-        let start = self.end();
+        let start = self.bytes.len();
         self.bytes.extend_from_slice(bytes);
-        Span { start, end: self.end() }
+        Span::to_end(start, &self.bytes)
     }
 
     #[inline]
-    fn end(&self) -> u32 {
-        u32::try_from(self.bytes.len()).expect("a batch takes a few megabytes at most")
+    fn note_branch(&mut self, span: Span, left: SealId, right: SealId) -> SealId {
+        let height = left.height.max(right.height) + 1;
+        self.branches.push(Unhashed { input: [left.span, right.span], hash_at: span.start, height });
+        SealId { span, height }
     }
 }
 
+/// Appends a seal that has zeros for its hash.
+#[inline]
+fn push_unhashed(bytes: &mut Vec<u8>, summary: &[u8]) -> Span {
+    let start = bytes.len();
+    bytes.extend_from_slice(&[0; HASH_BYTES]);
+    bytes.extend_from_slice(summary);
+    Span::to_end(start, bytes)
+}
+
 impl Span {
+    #[inline]
+    fn to_end(start: usize, bytes: &[u8]) -> Self {
+        Self { start: start as u32, end: u32::try_from(bytes.len()).expect("a batch takes far less than 4 GB") }
+    }
+
     #[inline]
     fn range(self) -> Range<usize> {
         self.start as usize..self.end as usize

@@ -12,6 +12,8 @@
 //!
 //! A greatest value of [`TOP`] is written as its length alone.
 
+pub mod integers;
+
 use crate::{
     Cell, ColumnId, KEY_BYTES_MAX, Malformed, row,
     wire::{self, Reader},
