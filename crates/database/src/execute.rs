@@ -21,6 +21,7 @@ pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 
 use crate::State;
+use admit::CANDIDATES_PER_THREAD_MIN;
 use claims::Balances;
 use junk::InVain;
 use quota::Ledger;
@@ -82,9 +83,9 @@ pub fn block(
         bytes <= DECODED_AHEAD_BYTES_MAX
     };
     let first = &candidates[..candidates.iter().take_while(fits).count()];
-    let decoded: Vec<_> = first.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
-    let admit = |candidate| parent.admits(candidate, time);
-    let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
+    let decoded: Vec<_> =
+        first.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN).map(SignedTransaction::transaction).collect();
+    let signers = parent.admits_each(candidates, time)?;
     let may_start = work::may_start(parent.rules(), allowance, candidates, &signers);
     // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
     let likely = (0..decoded.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));

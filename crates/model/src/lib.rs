@@ -45,7 +45,7 @@ pub use proof::{
     seal, state,
     summary::{
         Bounds, Layout, Slot, Summary,
-        integers::{IntegerBounds, IntegerSummary},
+        integers::{IntegerBounds, IntegerSummary, RowColumn},
     },
     tree::Tree,
     truth_set::Match,

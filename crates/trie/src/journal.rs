@@ -142,10 +142,17 @@ impl Journal {
         }
 
         let file = &self.storage.file;
-        for segment in added {
+        let mut next_removed = 0;
+        for (position, &segment) in added.iter().enumerate() {
+            // Both lists are in key order, so the next segment most likely replaces the next of the old ones.
+            let next = [added.get(position + 1), removed.get(next_removed + 1).and_then(Option::as_ref)];
+            next.into_iter().flatten().for_each(|next| next.prefetch_contents());
+            let replaced = image_of(segment).and_then(|image| by_image.remove(&image));
+            next_removed = replaced.unwrap_or(next_removed) + 1;
+
             self.usage.add(segment);
             segment.set_charge(None);
-            if let Some(n) = image_of(segment).and_then(|image| by_image.remove(&image))
+            if let Some(n) = replaced
                 && let Some(before) = removed[n]
                 && self.log.append_gained_rows(file, before, segment)?
             {

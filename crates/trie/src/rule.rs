@@ -14,6 +14,7 @@
 //! [`FOLD_WEIGHT`] and the tail is *folded* into the base. The shape depends only on the rows and not on how they
 //! arrived, so a state sync arrives at the same root as the blocks did.
 
+use std::{cmp::Reverse, collections::BinaryHeap};
 use troth_model::{Era, Malformed, wire::Reader};
 
 pub const SEGMENT_WEIGHT: u32 = 512;
@@ -30,6 +31,7 @@ pub fn weight(row: &[u8]) -> u32 {
 }
 
 /// The version at which a row entered its trie: its `_since` among live rows, and its `_until` in a history.
+#[inline]
 pub(crate) fn version(era: Era, row: &[u8]) -> Result<i64, Malformed> {
     let mut reader = Reader(row);
     let _present_columns = reader.wide()?;
@@ -40,16 +42,17 @@ pub(crate) fn version(era: Era, row: &[u8]) -> Result<i64, Malformed> {
 /// A row's place in the order of arrival: its version, and its position in the segment.
 pub(crate) type Arrival = (i64, usize);
 
-/// The last arrival in the base of a segment, given the arrival and the weight of each of its rows.
-pub(crate) fn last_in_base(mut rows: Vec<(Arrival, u32)>) -> Arrival {
-    let mut room_in_tail = rows.iter().map(|(_, weight)| weight).sum::<u32>() % FOLD_WEIGHT;
+/// The last arrival in the base of a segment of this `weight`, given the arrival and the weight of each of its rows.
+pub(crate) fn last_in_base(weight: u32, mut rows: impl Iterator<Item = (Arrival, u32)>) -> Arrival {
+    let mut room_in_tail = weight % FOLD_WEIGHT;
     // Only the newest few rows matter, so the others need not be sorted.
-    let older = rows.len().saturating_sub(room_in_tail as usize + 1);
-    if older > 0 {
-        rows.select_nth_unstable(older);
+    let mut newest = BinaryHeap::from_iter(rows.by_ref().take(room_in_tail as usize + 1).map(Reverse));
+    for row in rows {
+        if let Some(mut oldest) = newest.peek_mut().filter(|oldest| oldest.0 < row) {
+            *oldest = Reverse(row);
+        }
     }
-    rows[older..].sort_unstable();
-    for &(arrival, weight) in rows[older..].iter().rev() {
+    for Reverse((arrival, weight)) in newest.into_sorted_vec() {
         match room_in_tail.checked_sub(weight) {
             Some(room) => room_in_tail = room,
             None => return arrival.max((GENESIS_VERSION, usize::MAX)),

@@ -30,6 +30,11 @@ pub const BASE_PAGE_ROWS: usize = 24;
 /// The same for a tail, where every insert hashes one page again.
 pub const TAIL_PAGE_ROWS: usize = 4;
 
+/// A subtree with no more rows than this is too shallow to need a check of the stack. No page is larger.
+const SHALLOW_ROWS_MAX: usize = 64;
+/// With its fork and its share of a seal. Shorter rows only make a vector grow.
+const USUAL_ROW_BYTES_MIN: usize = 40;
+
 /// One row of a run that is being read or changed.
 #[derive(Clone, Copy)]
 pub struct Item<'a> {
@@ -53,18 +58,44 @@ impl<'a> Item<'a> {
 
 pub fn read(run: &[u8]) -> Result<Vec<Item<'_>>, Malformed> {
     let mut reader = Reader(run);
-    let mut items = Vec::with_capacity(run.len() / 64);
+    let mut items = Vec::with_capacity(run.len() / USUAL_ROW_BYTES_MIN + 1);
     while !reader.0.is_empty() {
-        let page_rows = reader.varint()? as u16;
-        let page_seal = reader.bytes()?;
-        for n in 0..page_rows {
+        let rows = reader.varint()? as u16;
+        let mut page = (rows, reader.bytes()?);
+        for _ in 0..rows {
+            let (page_rows, page_seal) = std::mem::take(&mut page);
             let fork = reader.varint()? as u16;
             let origin = Some(items.len() as u16);
-            let item = Item { origin, stored_at: origin, ..Item::new(reader.bytes()?, fork) };
-            items.push(if n == 0 { Item { page_rows, page_seal, ..item } } else { item });
+            items.push(Item { row: reader.bytes()?, fork, origin, stored_at: origin, page_rows, page_seal });
         }
     }
     Ok(items)
+}
+
+/// Reads only the rows of a run.
+pub struct Rows<'a> {
+    reader: Reader<'a>,
+    left_in_page: u64,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(run: &'a [u8]) -> Self {
+        Self { reader: Reader(run), left_in_page: 0 }
+    }
+
+    #[inline(always)]
+    pub fn next_row(&mut self) -> Result<Option<&'a [u8]>, Malformed> {
+        while self.left_in_page == 0 {
+            if self.reader.0.is_empty() {
+                return Ok(None);
+            }
+            self.left_in_page = self.reader.varint()?;
+            let _seal = self.reader.bytes()?;
+        }
+        self.left_in_page -= 1;
+        let _fork = self.reader.varint()?;
+        self.reader.bytes().map(Some)
+    }
 }
 
 /// A run that has been written with zeros in place of the hashes that its batch has yet to work out.
@@ -108,8 +139,9 @@ pub fn weight(items: &[Item]) -> u32 {
 
 /// Splits a subtree of two or more rows into its children.
 pub fn split<'s, 'a>(items: &'s [Item<'a>]) -> (&'s [Item<'a>], &'s [Item<'a>]) {
-    let right = (1..items.len()).min_by_key(|&n| items[n].fork);
-    items.split_at(right.expect("a branch has two or more rows"))
+    // With the position in the same number as the fork, finding the least takes no branch.
+    let least = items.iter().enumerate().skip(1).map(|(n, item)| u64::from(item.fork) << 48 | n as u64).min();
+    items.split_at((least.expect("a branch has two or more rows") << 16 >> 16) as usize)
 }
 
 /// The stored seal of a subtree, if the subtree is exactly one unchanged page of the run that it was read from.
@@ -147,8 +179,11 @@ struct Writer<'w, 's> {
 
 impl Writer<'_, '_> {
     fn write_pages(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
-        if items.len() > self.page_rows {
+        if items.len() > SHALLOW_ROWS_MAX {
             return with_stack(|| self.add_branch(items, Self::write_pages));
+        }
+        if items.len() > self.page_rows {
+            return self.add_branch(items, Self::write_pages);
         }
         let seal = self.add_subtree(items)?;
         wire::put_varint(self.out, items.len() as u64);
@@ -156,7 +191,7 @@ impl Writer<'_, '_> {
         self.pages.push(((self.out.len() - self.batch.seal(seal).len()) as u32, seal));
         for (n, item) in items.iter().enumerate() {
             // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
-            let is_first = self.pages.len() == 1 && n == 0;
+            let is_first = n == 0 && self.pages.len() == 1;
             wire::put_varint(self.out, if is_first { 0 } else { item.fork.into() });
             wire::put_bytes(self.out, item.row);
         }

@@ -12,9 +12,7 @@ use std::{cell::RefCell, ops::Range};
 use summaries::Summariser;
 use troth_model::{
     Domain, Malformed, digest,
-    row::{self, Cells},
     seal::{self, HASH_BYTES},
-    wire::Reader,
 };
 
 const USUAL_NODE_BYTES: usize = 96;
@@ -26,7 +24,6 @@ thread_local! {
 
 /// The nodes of any number of subtrees of one trie. The more it is given before [`Self::hash`], the less each costs.
 pub struct SealBatch<'a> {
-    shape: &'a Shape,
     /// The seals, and the rows of the leaves.
     bytes: Vec<u8>,
     /// The nodes that have no hash yet. Each branch comes after its children.
@@ -59,11 +56,10 @@ struct Unhashed {
 impl<'a> SealBatch<'a> {
     pub fn new(shape: &'a Shape, expected_nodes: usize) -> Self {
         Self {
-            shape,
             bytes: Vec::with_capacity(expected_nodes * USUAL_NODE_BYTES),
             leaves: Vec::with_capacity(expected_nodes.div_ceil(2)),
             branches: Vec::with_capacity(expected_nodes / 2),
-            summariser: Summariser::new(shape.layout()),
+            summariser: Summariser::new(shape),
         }
     }
 
@@ -74,10 +70,8 @@ impl<'a> SealBatch<'a> {
     }
 
     pub fn leaf(&mut self, row: &[u8]) -> Result<SealId, Malformed> {
-        let mut cells = Cells::new();
-        row::read(&self.shape.table, &mut Reader(row), &mut cells)?;
         let input = [self.push(row), Span::default()];
-        let summary = self.summariser.leaf(self.bytes.len(), &cells);
+        let summary = self.summariser.leaf(self.bytes.len(), row)?;
         let span = push_unhashed(&mut self.bytes, summary);
         self.leaves.push(Unhashed { input, hash_at: span.start, height: 0 });
         Ok(SealId { span, height: 0 })

@@ -1,6 +1,9 @@
 //! Which transactions a block may include. One that may not leaves no receipt, so strangers cannot fill the state.
 
+use super::quota::Accounts;
 use crate::State;
+use rayon::prelude::*;
+use std::collections::{BTreeMap, btree_map::Entry};
 use troth_model::{
     Cell, PublicKey, Reason, SignedTransaction, Timestamp, Transaction, TransactionId, row,
     system::{keys, receipts},
@@ -8,6 +11,12 @@ use troth_model::{
 use troth_trie::StoreError;
 
 pub use troth_model::Signer;
+
+/// Waking another thread costs about as much as admitting or decoding a few dozen candidates.
+pub(super) const CANDIDATES_PER_THREAD_MIN: usize = 256;
+
+/// For each key that has been looked up, the member for which it speaks and that member's accounts.
+type Standings = BTreeMap<PublicKey, Option<(Signer, Option<Accounts>)>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Inadmissible {
@@ -33,18 +42,46 @@ impl State {
         transaction: &SignedTransaction,
         time: Timestamp,
     ) -> Result<Result<Signer, Inadmissible>, StoreError> {
+        self.admits_knowing(&mut Standings::new(), transaction, time)
+    }
+
+    /// The same for each of a block's candidates. Few keys sign most of them, and each is looked up only now and then.
+    pub(super) fn admits_each(
+        &self,
+        candidates: &[SignedTransaction],
+        time: Timestamp,
+    ) -> Result<Vec<Result<Signer, Inadmissible>>, StoreError> {
+        let admit = |known: &mut Standings, candidate| self.admits_knowing(known, candidate, time);
+        candidates.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN).map_init(Standings::new, admit).collect()
+    }
+
+    fn admits_knowing(
+        &self,
+        known: &mut Standings,
+        transaction: &SignedTransaction,
+        time: Timestamp,
+    ) -> Result<Result<Signer, Inadmissible>, StoreError> {
         let id = transaction.id();
-        Ok(if id.expiry < time {
-            Err(Inadmissible::Expired)
-        } else if id.expiry > time.after(Transaction::LIFE_MAX) {
-            Err(Inadmissible::ExpiresTooLate)
-        } else if self.has_receipt(id)? {
-            Err(Inadmissible::AlreadyIncluded)
-        } else if let Some(signer) = self.signer(&transaction.signer())? {
-            let accounts = self.accounts(signer.member, time)?;
-            accounts.map_or(Ok(signer), |accounts| accounts.payer(signer, transaction).map(|_| signer))
-        } else {
-            Err(Inadmissible::UnknownKey)
+        if id.expiry < time {
+            return Ok(Err(Inadmissible::Expired));
+        }
+        if id.expiry > time.after(Transaction::LIFE_MAX) {
+            return Ok(Err(Inadmissible::ExpiresTooLate));
+        }
+        if self.has_receipt(id)? {
+            return Ok(Err(Inadmissible::AlreadyIncluded));
+        }
+        let standing = match known.entry(transaction.signer()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(match self.signer(&transaction.signer())? {
+                Some(signer) => Some((signer, self.accounts(signer.member, time)?)),
+                None => None,
+            }),
+        };
+        Ok(match standing {
+            Some((signer, Some(accounts))) => accounts.payer(*signer, transaction).map(|_| *signer),
+            Some((signer, None)) => Ok(*signer),
+            None => Err(Inadmissible::UnknownKey),
         })
     }
 

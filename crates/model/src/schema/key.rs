@@ -31,6 +31,7 @@ pub enum Term {
 pub struct Key {
     parts: Vec<KeyPart>,
     primary_key: Vec<ColumnId>,
+    width: usize,
 }
 
 impl KeyPart {
@@ -61,7 +62,15 @@ impl Term {
 
 impl Key {
     pub fn new(table: &Table, parts: Vec<KeyPart>) -> Self {
-        Self { parts, primary_key: table.primary_key.clone() }
+        let mut key = Self { parts, primary_key: table.primary_key.clone(), width: 0 };
+        key.width = key.columns().map(ColumnId::index).fold(ColumnId::SINCE.index(), usize::max) + 1;
+        key
+    }
+
+    /// A row's key depends only on this many of its first columns.
+    #[inline]
+    pub fn width(&self) -> usize {
+        self.width
     }
 
     /// The declared parts, then the primary key.
@@ -76,12 +85,18 @@ impl Key {
 
     pub fn of(&self, row: &[Cell], era: Era) -> Vec<u8> {
         let mut key = Vec::with_capacity(64);
+        self.write(row, era, &mut key);
+        key
+    }
+
+    /// Appends the row's key.
+    pub fn write(&self, row: &[Cell], era: Era, key: &mut Vec<u8>) {
         for (n, part) in self.parts.iter().enumerate() {
             match *part {
                 KeyPart::One(term) => {
                     let cell = term.of(row);
                     key.push((cell == Cell::Null).into());
-                    put(&mut key, cell, TEXT_BYTES_KEPT);
+                    put(key, cell, TEXT_BYTES_KEPT);
                 }
                 KeyPart::Interleave(first, second) => {
                     let [first, second] = [first, second].map(|term| spread(axis(term, &self.parts[..n], row)));
@@ -91,20 +106,20 @@ impl Key {
         }
         let version = (era == Era::History).then_some(&ColumnId::SINCE);
         for &column in self.primary_key.iter().chain(version) {
-            put(&mut key, row::cell(row, column), usize::MAX);
+            put(key, row::cell(row, column), usize::MAX);
         }
-        key
     }
 }
 
+#[inline]
 fn put(key: &mut Vec<u8>, cell: Cell, bytes_kept: usize) {
     match cell {
         Cell::Null => {}
         Cell::Int(n) => key.extend(unsigned(n).to_be_bytes()),
         Cell::Bytes(bytes) => {
-            for &byte in bytes.iter().take(bytes_kept) {
-                key.push(byte);
-                key.extend((byte == 0).then_some(0xff));
+            for piece in bytes[..bytes.len().min(bytes_kept)].split_inclusive(|&byte| byte == 0) {
+                key.extend_from_slice(piece);
+                key.extend(piece.ends_with(&[0]).then_some(0xff));
             }
             key.extend([0, 0]);
         }

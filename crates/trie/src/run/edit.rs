@@ -7,6 +7,9 @@ use troth_model::Malformed;
 /// A key, with its new row or `None` to delete it.
 pub type Edit<'k, 'a> = (&'k [u8], Option<&'a [u8]>);
 
+/// A descent without [`Branches`] passes over all the forks, and making them takes about this many such passes.
+const EDITS_WORTH_A_TRIE_MIN: usize = 5;
+
 /// Returns `old` with `edits` applied. The keys of the edits are sorted and distinct.
 pub fn apply<'k, 'a>(
     shape: &Shape,
@@ -17,9 +20,21 @@ pub fn apply<'k, 'a>(
     let mut next_old = 0;
     // If an edit was the last thing to be placed: its key, and its fork with the next old row.
     let mut last_edit: Option<(&[u8], u16)> = None;
+    let branches = (edits.len() >= EDITS_WORTH_A_TRIE_MIN).then(|| Branches::of(old));
+    let mut nearest_key = Vec::with_capacity(64);
     for (key, row) in edits {
         let is_past_the_end = next_old == old.len() && (last_edit.is_some() || old.is_empty());
-        let place = if is_past_the_end { Place::end_of(old) } else { Place::of(shape, old, key)? };
+        let place = if is_past_the_end {
+            Place::end_of(old)
+        } else {
+            let nearest = match &branches {
+                Some(branches) => branches.descend(old, key),
+                None => descend(old.iter().map(|item| item.fork), key),
+            };
+            nearest_key.clear();
+            shape.write_key(old[nearest].row, &mut nearest_key)?;
+            Place::of(old, key, nearest, &nearest_key)
+        };
         copy(&old[next_old..place.position], &mut last_edit, &mut out);
         let fork = last_edit.map_or(place.fork_before, |(before, _)| bits::fork(before, key) as u16);
         // A deleted key is placed too, and then left out, which carries its fork over to the next row.
@@ -37,8 +52,13 @@ pub fn insert<'a>(
     old: &[Item<'a>],
     rows: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<Vec<Item<'a>>, Malformed> {
-    let keyed = rows.into_iter().map(|row| Ok((shape.key_of(row)?, row))).collect::<Result<Vec<_>, _>>()?;
-    apply(shape, old, keyed.iter().map(|(key, row)| (key.as_slice(), Some(*row))))
+    let mut keys = Vec::with_capacity(2048);
+    let with_key = |row| {
+        let start = keys.len();
+        shape.write_key(row, &mut keys).map(|()| (start..keys.len(), row))
+    };
+    let keyed = rows.into_iter().map(with_key).collect::<Result<Vec<_>, _>>()?;
+    apply(shape, old, keyed.into_iter().map(|(key, row)| (&keys[key], Some(row))))
 }
 
 fn copy<'a>(old: &[Item<'a>], last_edit: &mut Option<(&[u8], u16)>, out: &mut Selection<'a>) {
@@ -46,6 +66,42 @@ fn copy<'a>(old: &[Item<'a>], last_edit: &mut Option<(&[u8], u16)>, out: &mut Se
         let fork = last_edit.take().map_or(first.fork, |(_, fork_after)| fork_after);
         out.offer(Item { fork, ..*first }, true);
         out.items.extend_from_slice(rest);
+    }
+}
+
+/// The trie that the forks of a run describe. The branch between rows `n - 1` and `n` has the number `n`.
+struct Branches {
+    root: usize,
+    /// The children of each branch that are branches too. A row is shown as 0.
+    children: Vec<[u32; 2]>,
+}
+
+impl Branches {
+    fn of(items: &[Item]) -> Self {
+        let mut children = vec![[0; 2]; items.len()];
+        let mut right_edge: Vec<(u16, u32)> = Vec::with_capacity(32);
+        for (n, item) in (0..).zip(items).skip(1) {
+            while let Some((_, below)) = right_edge.pop_if(|(fork, _)| *fork > item.fork) {
+                children[n as usize][0] = below;
+            }
+            if let Some(&(_, above)) = right_edge.last() {
+                children[above as usize][1] = n;
+            }
+            right_edge.push((item.fork, n));
+        }
+        Self { root: right_edge.first().map_or(0, |&(_, root)| root as usize), children }
+    }
+
+    /// The same as [`descend`].
+    fn descend(&self, items: &[Item], key: &[u8]) -> usize {
+        let mut branch = self.root;
+        let mut position = 0;
+        while branch != 0 {
+            let side = usize::from(bits::is_set(key, items[branch].fork.into()));
+            position = branch - 1 + side;
+            branch = self.children[branch][side] as usize;
+        }
+        position
     }
 }
 
@@ -64,26 +120,26 @@ impl Place {
         Self { position: old.len(), replaces: false, fork_before: 0, fork_after: 0 }
     }
 
-    fn of(shape: &Shape, old: &[Item], key: &[u8]) -> Result<Self, Malformed> {
+    /// `nearest` is the row at which a descent by the bits of `key` ends.
+    fn of(old: &[Item], key: &[u8], nearest: usize, nearest_key: &[u8]) -> Self {
         let fork_at = |position: usize| old.get(position).map_or(0, |item| item.fork);
-        let nearest = descend(old.iter().map(|item| item.fork), key);
-        let Ok(bit) = u16::try_from(bits::fork(key, &shape.key_of(old[nearest].row)?)) else {
+        let Ok(bit) = u16::try_from(bits::fork(key, nearest_key)) else {
             let position = nearest;
-            return Ok(Self {
+            return Self {
                 position,
                 replaces: true,
                 fork_before: fork_at(position),
                 fork_after: fork_at(position + 1),
-            });
+            };
         };
         // The key becomes the sibling of the subtree whose rows agree with the nearest one up to and including `bit`.
-        Ok(if bits::is_set(key, bit.into()) {
+        if bits::is_set(key, bit.into()) {
             let position = (nearest + 1..old.len()).find(|&n| old[n].fork < bit).unwrap_or(old.len());
             Self { position, replaces: false, fork_before: bit, fork_after: fork_at(position) }
         } else {
             let position = (1..=nearest).rfind(|&n| old[n].fork < bit).unwrap_or(0);
             Self { position, replaces: false, fork_before: fork_at(position), fork_after: bit }
-        })
+        }
     }
 }
 

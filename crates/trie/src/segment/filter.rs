@@ -22,8 +22,11 @@ impl Filter {
         }
         let seed: Seed = rand::random();
         let mut bits = vec![0; (items.len() * BITS_PER_KEY).div_ceil(8)];
+        let mut key = Vec::new();
         for item in items {
-            for (byte, mask) in probes(seed, bits.len(), &shape.key_of(item.row)?) {
+            key.clear();
+            shape.write_key(item.row, &mut key)?;
+            for (byte, mask) in probes(seed, bits.len(), &key) {
                 bits[byte] |= mask;
             }
         }

@@ -5,7 +5,7 @@
 
 use super::{IMPOSSIBLE, Layout};
 use crate::{
-    Cell, Malformed, row,
+    Malformed,
     wire::{self, Reader},
 };
 
@@ -38,21 +38,59 @@ impl IntegerBounds {
     }
 }
 
+/// What a summary needs to know of one of its table's columns.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RowColumn {
+    Bytes,
+    Integer,
+    Summarised { slot: u8 },
+}
+
 impl Layout {
     pub fn has_only_integers(&self) -> bool {
         self.slots.iter().all(|slot| slot.bytes_kept.is_none())
     }
+
+    /// The table's columns up to the last that is summarised, or `None` unless each slot has an integer column of its own.
+    pub fn integer_columns(&self, holds_bytes: impl Iterator<Item = bool>) -> Option<Vec<RowColumn>> {
+        let width = self.slots.iter().map(|slot| slot.column.index() + 1).max().unwrap_or(0);
+        let kind = |holds_bytes| if holds_bytes { RowColumn::Bytes } else { RowColumn::Integer };
+        let mut columns = Vec::from_iter(holds_bytes.take(width).map(kind));
+        for (number, slot) in self.slots.iter().enumerate() {
+            let column = columns.get_mut(slot.column.index()).filter(|column| **column == RowColumn::Integer)?;
+            *column = RowColumn::Summarised { slot: number.try_into().ok()? };
+        }
+        self.has_only_integers().then_some(columns)
+    }
+
+    /// The room that [`IntegerSummary::encode`] needs, since it writes eight bytes at a time.
+    #[inline]
+    pub fn integer_summary_room(&self) -> usize {
+        10 + self.slots.len() * (3 * 10 + 19) + 8
+    }
 }
 
 impl IntegerSummary<'_> {
+    /// Adds an encoded row. It reads only `columns`, which must go at least as far as the layout's last.
     #[inline]
-    pub fn add_row(&mut self, row: &[Cell]) {
+    pub fn add_row(&mut self, columns: &[RowColumn], row: &[u8]) -> Result<(), Malformed> {
         self.count += 1;
-        for (slot, column) in self.layout.slots.iter().zip(&mut *self.columns) {
-            if let Cell::Int(value) = row::cell(row, slot.column) {
-                column.add(&IntegerBounds { values: 1, least: value, greatest: value, sum: value.into() });
+        let mut reader = Reader(row);
+        let mut present = reader.wide()?;
+        for column in columns {
+            match column {
+                _ if present & 1 == 0 => {}
+                RowColumn::Bytes => _ = reader.bytes()?,
+                RowColumn::Integer => _ = read_varint(&mut reader)?,
+                RowColumn::Summarised { slot } => {
+                    let value = wire::from_zigzag(read_varint(&mut reader)?);
+                    let one = IntegerBounds { values: 1, least: value, greatest: value, sum: value.into() };
+                    self.columns[usize::from(*slot)].add(&one);
+                }
             }
+            present >>= 1;
         }
+        Ok(())
     }
 
     /// Adds the rows of another decoded summary.
@@ -85,27 +123,32 @@ impl IntegerSummary<'_> {
         Ok(())
     }
 
-    /// Appends the summary, which has at least one row.
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        // A local vector can keep its length in a register.
-        let mut bytes = std::mem::take(out);
-        put_varint(&mut bytes, self.count);
-        for (slot, &IntegerBounds { values, least, greatest, sum }) in self.layout.slots.iter().zip(&*self.columns) {
+    /// Writes the summary, which has at least one row, at the start of `buffer`. See [`Layout::integer_summary_room`].
+    pub fn encode<'b>(&self, buffer: &'b mut [u8]) -> &'b [u8] {
+        let mut end = put_varint(buffer, 0, self.count);
+        for (slot, column) in self.layout.slots.iter().zip(&*self.columns) {
+            let IntegerBounds { values, least, greatest, .. } = *column;
             if slot.nullable {
-                wire::put_varint(&mut bytes, self.count - values);
+                end = put_varint(buffer, end, self.count - values);
             }
             if values == 0 {
                 continue;
             }
-            put_varint(&mut bytes, wire::to_zigzag(least));
+            end = put_varint(buffer, end, wire::to_zigzag(least));
             if values > 1 {
-                put_varint(&mut bytes, greatest.wrapping_sub(least) as u64);
+                end = put_varint(buffer, end, greatest.wrapping_sub(least) as u64);
             }
             if slot.summed && greatest != least {
-                wire::put_wide(&mut bytes, sum.wrapping_sub(i128::from(least) * i128::from(values)) as u128);
+                let mut excess = column.sum.wrapping_sub(i128::from(least) * i128::from(values)) as u128;
+                while excess > u64::MAX.into() {
+                    buffer[end] = excess as u8 | 0x80;
+                    end += 1;
+                    excess >>= 7;
+                }
+                end = put_varint(buffer, end, excess as u64);
             }
         }
-        *out = bytes;
+        &buffer[..end]
     }
 }
 
@@ -113,21 +156,27 @@ impl IntegerSummary<'_> {
 const CONTINUES: u64 = 0x8080_8080_8080_8080;
 
 /// [`wire::put_varint`], eight bytes at a time. It is several times as much code, which a browser should not download.
+///
+/// It writes at `start`, and returns where the number ends.
 #[inline(always)]
-fn put_varint(out: &mut Vec<u8>, n: u64) {
+fn put_varint(buffer: &mut [u8], start: usize, n: u64) -> usize {
+    let out: &mut [u8; 10] = buffer[start..].first_chunk_mut().expect("the buffer has room for any summary");
     if n < 0x80 {
-        return out.push(n as u8);
+        out[0] = n as u8;
+        return start + 1;
     }
     let spread = (n & 0x0fff_ffff) | (n & 0x00ff_ffff_f000_0000) << 4;
     let spread = (spread & 0x0000_3fff_0000_3fff) | (spread & 0x0fff_c000_0fff_c000) << 2;
     let spread = (spread & 0x007f_007f_007f_007f) | (spread & 0x3f80_3f80_3f80_3f80) << 1;
     if n >> 56 != 0 {
-        out.extend_from_slice(&(spread | CONTINUES).to_le_bytes());
-        return wire::put_varint(out, n >> 56);
+        out[..8].copy_from_slice(&(spread | CONTINUES).to_le_bytes());
+        // The number's top bit also says that a tenth byte follows.
+        out[8..].copy_from_slice(&[(n >> 56) as u8, 1]);
+        return start + 9 + (n >> 63) as usize;
     }
     let unused_bits = spread.leading_zeros() & !7;
-    out.extend_from_slice(&(spread | CONTINUES >> 8 >> unused_bits).to_le_bytes());
-    out.truncate(out.len() - unused_bits as usize / 8);
+    out[..8].copy_from_slice(&(spread | CONTINUES >> 8 >> unused_bits).to_le_bytes());
+    start + 8 - unused_bits as usize / 8
 }
 
 /// [`Reader::varint`], in the same way.
@@ -148,7 +197,7 @@ fn read_varint(reader: &mut Reader) -> Result<u64, Malformed> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ColumnId, Slot};
+    use crate::{Cell, ColumnId, Slot, row};
     use proptest::{collection::vec, prelude::*};
 
     fn numbers() -> impl Strategy<Value = i64> {
@@ -166,11 +215,8 @@ mod tests {
         ) {
             let slot = |n: u8| Slot { column: ColumnId(n.into()), nullable: n >= 2, bytes_kept: None, summed: n % 2 == 1 };
             let layout = &Layout { slots: Vec::from_iter((0..4).map(slot)) };
-            let encoded = |summary: &IntegerSummary| {
-                let mut bytes = Vec::new();
-                summary.encode(&mut bytes);
-                bytes
-            };
+            let columns = layout.integer_columns([false; 4].into_iter()).unwrap();
+            let encoded = |summary: &IntegerSummary| summary.encode(&mut vec![0; layout.integer_summary_room()]).to_vec();
             let mut all = IntegerSummary { layout, count: 0, columns: &mut [IntegerBounds::NO_VALUES; 4] };
             let mut expected = Vec::new();
             for (a, b, is_null) in rows {
@@ -179,7 +225,7 @@ mod tests {
                 let mut of_row = Vec::new();
                 layout.summarise(&row, &mut of_row);
                 let mut one = IntegerSummary { layout, count: 0, columns: &mut [IntegerBounds::NO_VALUES; 4] };
-                one.add_row(&row);
+                one.add_row(&columns, &row::encode(&row)).unwrap();
                 assert_eq!(encoded(&one), of_row);
 
                 all.add(one.count, one.columns).unwrap();
@@ -199,10 +245,11 @@ mod tests {
     #[test]
     fn varints_of_every_length_are_those_of_the_wire() {
         for n in (0..64).flat_map(|bit| [(1 << bit) - 1, 1 << bit, u64::MAX >> bit, 0x9e37_79b9_7f4a_7c15 >> bit]) {
-            let [mut quick, mut plain] = [Vec::new(), Vec::new()];
-            put_varint(&mut quick, n);
+            let mut plain = Vec::new();
             wire::put_varint(&mut plain, n);
-            assert_eq!(quick, plain);
+            let mut quick = [0; 10];
+            let end = put_varint(&mut quick, 0, n);
+            assert_eq!(quick[..end], plain);
             for rest in [&[][..], &[0; 9], &[0xff; 9]] {
                 let bytes = [&plain, rest].concat();
                 let mut reader = Reader(&bytes);

@@ -1,0 +1,37 @@
+//! Asking the processor for memory before it is needed.
+//!
+//! A block touches thousands of nodes and tails that are in no cache. Asked for early, they arrive side by side.
+
+const CACHE_LINE_BYTES: usize = 64;
+
+#[inline]
+pub fn bytes(bytes: &[u8]) {
+    range(bytes.as_ptr(), bytes.len());
+}
+
+/// A prefetch reads nothing and cannot fault, so the range need not be valid.
+#[inline]
+pub fn range(start: *const u8, length: usize) {
+    for line in 0..=length / CACHE_LINE_BYTES {
+        cache_line(start.wrapping_add(line * CACHE_LINE_BYTES));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn cache_line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    fearless_simd::kernel!(
+        #[inline(always)]
+        fn prefetch(_token: Sse2, address: *const u8) {
+            _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        }
+    );
+    if let Some(token) = fearless_simd::Level::baseline().as_sse2() {
+        prefetch(token, address);
+    }
+}
+
+/// Stable Rust has no safe prefetch for other processors.
+#[cfg(not(target_arch = "x86_64"))]
+fn cache_line(_: *const u8) {}
