@@ -11,7 +11,7 @@
 
 mod edit;
 
-pub use edit::{Edit, Selection, apply, insert};
+pub use edit::{Edit, Selection, apply, apply_into, insert};
 
 use crate::{
     bits, rule,
@@ -57,8 +57,14 @@ impl<'a> Item<'a> {
 }
 
 pub fn read(run: &[u8]) -> Result<Vec<Item<'_>>, Malformed> {
+    let mut items = Vec::new();
+    read_into(run, &mut items).map(|()| items)
+}
+
+/// The same, into an empty vector.
+pub fn read_into<'a>(run: &'a [u8], items: &mut Vec<Item<'a>>) -> Result<(), Malformed> {
     let mut reader = Reader(run);
-    let mut items = Vec::with_capacity(run.len() / USUAL_ROW_BYTES_MIN + 1);
+    items.reserve(run.len() / USUAL_ROW_BYTES_MIN + 1);
     while !reader.0.is_empty() {
         let rows = reader.varint()? as u16;
         let mut page = (rows, reader.bytes()?);
@@ -69,7 +75,7 @@ pub fn read(run: &[u8]) -> Result<Vec<Item<'_>>, Malformed> {
             items.push(Item { row: reader.bytes()?, fork, origin, stored_at: origin, page_rows, page_seal });
         }
     }
-    Ok(items)
+    Ok(())
 }
 
 /// Reads only the rows of a run.
@@ -106,7 +112,7 @@ pub struct Unhashed {
     pages: Pages,
 }
 
-type Pages = SmallVec<[(u32, SealId); 12]>;
+type Pages = SmallVec<[(usize, SealId); 12]>;
 
 impl Unhashed {
     pub fn pages(&self) -> u16 {
@@ -116,7 +122,7 @@ impl Unhashed {
     /// Completes the run in `buffer`, after [`SealBatch::hash`].
     pub fn fill_in(&self, batch: &SealBatch, buffer: &mut [u8]) {
         for &(start, page) in &self.pages {
-            buffer[start as usize..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page)).0);
+            buffer[start..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page)).0);
         }
     }
 }
@@ -188,7 +194,7 @@ impl Writer<'_, '_> {
         let seal = self.add_subtree(items)?;
         wire::put_varint(self.out, items.len() as u64);
         wire::put_bytes(self.out, self.batch.seal(seal));
-        self.pages.push(((self.out.len() - self.batch.seal(seal).len()) as u32, seal));
+        self.pages.push((self.out.len() - self.batch.seal(seal).len(), seal));
         for (n, item) in items.iter().enumerate() {
             // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
             let is_first = n == 0 && self.pages.len() == 1;

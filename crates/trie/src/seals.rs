@@ -8,7 +8,7 @@ mod summaries;
 
 use crate::Shape;
 use lanes::{INPUT_BYTES_MAX, LANES, Lanes};
-use std::{cell::RefCell, ops::Range};
+use std::{cell::RefCell, mem, ops::Range};
 use summaries::Summariser;
 use troth_model::{
     Domain, Malformed, digest,
@@ -26,19 +26,26 @@ thread_local! {
 pub struct SealBatch<'a> {
     /// The seals, and the rows of the leaves.
     bytes: Vec<u8>,
-    /// The nodes that have no hash yet. Each branch comes after its children.
-    leaves: Vec<Unhashed>,
-    branches: Vec<Unhashed>,
+    nodes: Vec<Node>,
+    /// The nodes before this one have their hashes.
+    first_unhashed: usize,
     summariser: Summariser<'a>,
 }
 
 /// Names a seal in the batch that made it.
 #[derive(Clone, Copy)]
-pub struct SealId {
-    span: Span,
-    /// The most branches on a path down from the node, counting only those of the batch.
-    height: u32,
+pub struct SealId(usize);
+
+struct Node {
+    seal: Span,
+    /// What is hashed: a row and nothing, or the seals of two children.
+    input: [Span; 2],
+    /// The round of hashing that it belongs to, which is later than its children's.
+    level: u32,
 }
+
+const KNOWN_LEVEL: u32 = 0;
+const LEAF_LEVEL: u32 = 1;
 
 #[derive(Clone, Copy, Default)]
 struct Span {
@@ -46,140 +53,127 @@ struct Span {
     end: u32,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Unhashed {
-    input: [Span; 2],
-    hash_at: u32,
-    height: u32,
-}
-
 impl<'a> SealBatch<'a> {
     pub fn new(shape: &'a Shape, expected_nodes: usize) -> Self {
         Self {
             bytes: Vec::with_capacity(expected_nodes * USUAL_NODE_BYTES),
-            leaves: Vec::with_capacity(expected_nodes.div_ceil(2)),
-            branches: Vec::with_capacity(expected_nodes / 2),
+            nodes: Vec::with_capacity(expected_nodes),
+            first_unhashed: 0,
             summariser: Summariser::new(shape),
         }
     }
 
     /// Adds a node whose seal is known already.
-    #[inline]
+    #[inline(always)]
     pub fn known(&mut self, seal: &[u8]) -> SealId {
-        SealId { span: self.push(seal), height: 0 }
+        let seal = append(&mut self.bytes, &[], seal);
+        self.add(Node { seal, input: Default::default(), level: KNOWN_LEVEL })
     }
 
     pub fn leaf(&mut self, row: &[u8]) -> Result<SealId, Malformed> {
-        let input = [self.push(row), Span::default()];
-        let summary = self.summariser.leaf(self.bytes.len(), row)?;
-        let span = push_unhashed(&mut self.bytes, summary);
-        self.leaves.push(Unhashed { input, hash_at: span.start, height: 0 });
-        Ok(SealId { span, height: 0 })
+        let input = [append(&mut self.bytes, &[], row), Span::default()];
+        let seal = append(&mut self.bytes, &[0; HASH_BYTES], self.summariser.leaf(self.nodes.len(), row)?);
+        Ok(self.add(Node { seal, input, level: LEAF_LEVEL }))
     }
 
     pub fn branch(&mut self, left: SealId, right: SealId) -> Result<SealId, Malformed> {
-        let child = |id: SealId| (id.span.range().start, seal::summary(&self.bytes[id.span.range()]));
-        let summary = self.summariser.branch(self.bytes.len(), child(left), child(right))?;
-        let span = push_unhashed(&mut self.bytes, summary);
-        Ok(self.note_branch(span, left, right))
+        let child = |SealId(id)| (id, seal::summary(&self.bytes[self.nodes[id].seal.range()]));
+        let summary = self.summariser.branch(self.nodes.len(), child(left), child(right))?;
+        let seal = append(&mut self.bytes, &[0; HASH_BYTES], summary);
+        Ok(self.add_branch(seal, left, right))
     }
 
     /// Adds a branch whose summary is known already.
     #[inline]
     pub fn summarised_branch(&mut self, left: SealId, right: SealId, summary: &[u8]) -> SealId {
-        let span = push_unhashed(&mut self.bytes, summary);
-        self.note_branch(span, left, right)
+        let seal = append(&mut self.bytes, &[0; HASH_BYTES], summary);
+        self.add_branch(seal, left, right)
     }
 
     /// The seal's summary and its length are right at once, but its hash is zero until [`Self::hash`] is called.
     #[inline]
-    pub fn seal(&self, id: SealId) -> &[u8] {
-        &self.bytes[id.span.range()]
+    pub fn seal(&self, SealId(id): SealId) -> &[u8] {
+        &self.bytes[self.nodes[id].seal.range()]
     }
 
     /// Fills in the hash of every node so far. More nodes may be added afterwards.
     pub fn hash(&mut self) {
+        let (sorted, level_ends) = by_level(&self.nodes[self.first_unhashed..]);
         SHARED_LANES.with_borrow_mut(|lanes| {
-            hash_level(lanes, Domain::Leaf, &self.leaves, &mut self.bytes);
-            for level in by_height(&self.branches).chunk_by(|one, other| one.height == other.height) {
-                hash_level(lanes, Domain::Branch, level, &mut self.bytes);
+            for (level, ends) in (LEAF_LEVEL..).zip(level_ends.windows(2)) {
+                let domain = if level == LEAF_LEVEL { Domain::Leaf } else { Domain::Branch };
+                sorted[ends[0]..ends[1]]
+                    .chunks(LANES)
+                    .for_each(|group| hash_group(lanes, domain, group, &mut self.bytes));
             }
         });
-        self.leaves.clear();
-        self.branches.clear();
+        self.first_unhashed = self.nodes.len();
     }
 
-    #[inline]
-    fn push(&mut self, bytes: &[u8]) -> Span {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(bytes);
-        Span::to_end(start, &self.bytes)
+    #[inline(always)]
+    fn add_branch(&mut self, seal: Span, SealId(left): SealId, SealId(right): SealId) -> SealId {
+        let [left, right] = [&self.nodes[left], &self.nodes[right]];
+        self.add(Node { seal, input: [left.seal, right.seal], level: left.level.max(right.level).max(LEAF_LEVEL) + 1 })
     }
 
-    #[inline]
-    fn note_branch(&mut self, span: Span, left: SealId, right: SealId) -> SealId {
-        let height = left.height.max(right.height) + 1;
-        self.branches.push(Unhashed { input: [left.span, right.span], hash_at: span.start, height });
-        SealId { span, height }
+    #[inline(always)]
+    fn add(&mut self, node: Node) -> SealId {
+        self.nodes.push(node);
+        SealId(self.nodes.len() - 1)
     }
-}
-
-/// Appends a seal that has zeros for its hash.
-#[inline]
-fn push_unhashed(bytes: &mut Vec<u8>, summary: &[u8]) -> Span {
-    let start = bytes.len();
-    bytes.extend_from_slice(&[0; HASH_BYTES]);
-    bytes.extend_from_slice(summary);
-    Span::to_end(start, bytes)
 }
 
 impl Span {
-    #[inline]
-    fn to_end(start: usize, bytes: &[u8]) -> Self {
-        Self { start: start as u32, end: u32::try_from(bytes.len()).expect("a batch takes far less than 4 GB") }
-    }
-
     #[inline]
     fn range(self) -> Range<usize> {
         self.start as usize..self.end as usize
     }
 }
 
-/// A counting sort.
-fn by_height(nodes: &[Unhashed]) -> Vec<Unhashed> {
-    let highest = nodes.iter().map(|node| node.height).max().unwrap_or(0);
-    let mut next_place = vec![0; highest as usize + 2];
-    for node in nodes {
-        next_place[node.height as usize + 1] += 1;
-    }
-    for height in 1..next_place.len() {
-        next_place[height] += next_place[height - 1];
-    }
-    let mut sorted = vec![Unhashed::default(); nodes.len()];
-    for node in nodes {
-        let place = &mut next_place[node.height as usize];
-        sorted[*place] = *node;
-        *place += 1;
-    }
-    sorted
+#[inline(always)]
+fn append(bytes: &mut Vec<u8>, first: &[u8], second: &[u8]) -> Span {
+    let start = bytes.len() as u32;
+    bytes.extend_from_slice(first);
+    bytes.extend_from_slice(second);
+    Span { start, end: u32::try_from(bytes.len()).expect("a batch takes far less than 4 GB") }
 }
 
-/// Hashes nodes of which none is above another.
-fn hash_level(lanes: &mut Lanes, domain: Domain, nodes: &[Unhashed], bytes: &mut [u8]) {
-    let fits = |node: &Unhashed| node.input.iter().map(|span| span.range().len()).sum::<usize>() <= INPUT_BYTES_MAX;
-    for group in nodes.chunks(LANES) {
-        for Unhashed { input: [first, second], .. } in group.iter().filter(|node| fits(node)) {
-            lanes.push(&bytes[first.range()], &bytes[second.range()]);
+/// A counting sort. It also returns where each level ends.
+fn by_level(nodes: &[Node]) -> (Vec<&Node>, Vec<usize>) {
+    let highest = nodes.iter().map(|node| node.level).max().unwrap_or(KNOWN_LEVEL);
+    let mut next_place = vec![0; highest as usize + 1];
+    for node in nodes {
+        next_place[node.level as usize] += 1;
+    }
+    let mut start = 0;
+    for place in &mut next_place {
+        start += mem::replace(place, start);
+    }
+    let mut sorted = Vec::from_iter(nodes);
+    for node in nodes {
+        let place = &mut next_place[node.level as usize];
+        sorted[*place] = node;
+        *place += 1;
+    }
+    (sorted, next_place)
+}
+
+/// Hashes up to [`LANES`] nodes of which none is above another.
+fn hash_group(lanes: &mut Lanes, domain: Domain, group: &[&Node], bytes: &mut [u8]) {
+    let mut places = [0; LANES];
+    let mut count = 0;
+    for Node { seal, input: [first, second], .. } in group {
+        let input @ [first, second] = [&bytes[first.range()], &bytes[second.range()]];
+        if first.len() + second.len() <= INPUT_BYTES_MAX {
+            lanes.push(first, second);
+            places[count] = seal.range().start;
+            count += 1;
+        } else {
+            let hash = if second.is_empty() { digest(domain, first) } else { digest(domain, &input.concat()) };
+            bytes[seal.range()][..HASH_BYTES].copy_from_slice(&hash.0);
         }
-        let hashes = lanes.finish(domain);
-        let mut hashes = hashes.iter();
-        for node in group {
-            let hash = if fits(node) {
-                *hashes.next().expect("each lane has a hash")
-            } else {
-                digest(domain, &node.input.map(|span| &bytes[span.range()]).concat())
-            };
-            bytes[node.hash_at as usize..][..HASH_BYTES].copy_from_slice(&hash.0);
-        }
+    }
+    for (&place, hash) in places[..count].iter().zip(lanes.finish(domain)) {
+        bytes[place..][..HASH_BYTES].copy_from_slice(hash);
     }
 }

@@ -12,8 +12,8 @@ use troth_trie::StoreError;
 
 pub use troth_model::Signer;
 
-/// Waking another thread costs about as much as admitting or decoding a few dozen candidates.
-pub(super) const CANDIDATES_PER_THREAD_MIN: usize = 256;
+/// This many are decoded or admitted in about a millisecond, so sharing fewer would cost CPU and save hardly any time.
+pub(super) const CANDIDATES_PER_THREAD_MIN: usize = 1024;
 
 /// For each key that has been looked up, the member for which it speaks and that member's accounts.
 type Standings = BTreeMap<PublicKey, Option<(Signer, Option<Accounts>)>>;

@@ -38,9 +38,10 @@ impl Spill {
         let run = match to.folder {
             _ if rows.is_empty() => return Ok(()),
             None => blocks.map(Block::Memory).collect(),
-            Some(folder) => {
-                self.write(blocks.map(|block| lz4_flex::compress_prepend_size(&block)).collect(), folder)?
-            }
+            Some(folder) => self.write(
+                blocks.map(|block| lz4::block::compress(&block, None, true)).collect::<io::Result<_>>()?,
+                folder,
+            )?,
         };
         self.runs.push(run);
         Ok(())
@@ -129,7 +130,7 @@ impl Run<'_> {
             hints::release(file, start, end - start);
             self.kept = None;
         }
-        lz4_flex::decompress_size_prepended(&bytes).map_err(io::Error::other)
+        lz4::block::decompress(&bytes, None)
     }
 }
 

@@ -53,7 +53,7 @@ impl FrameFile {
         if xxh3_64_with_seed(&body, self.checksum) != checksum {
             return Ok(None);
         }
-        let value = borsh::from_slice(&lz4_flex::decompress_size_prepended(&body).map_err(io::Error::other)?)?;
+        let value = borsh::from_slice(&lz4::block::decompress(&body, None)?)?;
         self.advance(checksum, body.len());
         self.synced_offset = self.offset;
         Ok(Some(value))
@@ -61,7 +61,7 @@ impl FrameFile {
 
     /// Writes over whatever follows the last frame that was read or written.
     pub fn append(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
-        let body = lz4_flex::compress_prepend_size(&wire::encode(value));
+        let body = lz4::block::compress(&wire::encode(value), None, true)?;
         let checksum = xxh3_64_with_seed(&body, self.checksum);
         self.file.write_all_at(&[&wire::encode(&(checksum, body.len() as u32))[..], &body].concat(), self.offset)?;
         self.advance(checksum, body.len());

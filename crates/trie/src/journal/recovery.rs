@@ -10,8 +10,14 @@ use super::{
     superblock::{Recovered, Superblock},
 };
 use crate::{
-    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, comb::Comb, crown::Tree, lock, rule::FOLD_WEIGHT,
-    seals::SealBatch, segment::Segment, storage::Access, waiting::NetChange, with_stack,
+    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits,
+    comb::Comb,
+    crown::Tree,
+    lock,
+    segment::{Segment, TailBatch, TailChange},
+    storage::Access,
+    waiting::NetChange,
+    with_stack,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -129,10 +135,12 @@ fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -
         let insert = |row: Arc<[u8]>| Ok(NetChange::first((shape.key_of(&row)?, Some(row))));
         let mut changes = appended.into_iter().map(insert).collect::<Result<Vec<_>, Malformed>>()?;
         changes.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-        let mut batch = SealBatch::new(shape, 2 * FOLD_WEIGHT as usize);
-        let change = segment.change_tail(Access { shape, storage }, &mut batch, &changes, &mut None)?;
-        batch.hash();
-        segment = change.ok_or(Malformed("journal: rows do not fit in their tail"))?.finish(&batch);
+        let mut batch = TailBatch::new(Access { shape, storage }, 1);
+        let TailChange::Added = batch.try_add(&segment, &changes)? else {
+            return Err(Malformed("journal: rows do not fit in their tail").into());
+        };
+        let changed = batch.finish().next().expect("the segment was added");
+        segment = changed;
     }
     segment.record.store(number, Relaxed);
     Ok((trie, segment))

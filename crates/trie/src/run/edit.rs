@@ -1,7 +1,7 @@
 //! Inserting and deleting rows in a run. Working out a row's key is slow, so it is done for only one old row per edit.
 
 use super::{Item, descend};
-use crate::{Shape, bits};
+use crate::{Shape, bits, shape::Keys};
 use troth_model::Malformed;
 
 /// A key, with its new row or `None` to delete it.
@@ -16,12 +16,24 @@ pub fn apply<'k, 'a>(
     old: &[Item<'a>],
     edits: impl ExactSizeIterator<Item = Edit<'k, 'a>>,
 ) -> Result<Vec<Item<'a>>, Malformed> {
-    let mut out = Selection::with_capacity(old.len() + edits.len());
+    let mut new = Vec::new();
+    apply_into(shape, old, edits, &mut new).map(|()| new)
+}
+
+/// The same, into an empty vector.
+pub fn apply_into<'k, 'a>(
+    shape: &Shape,
+    old: &[Item<'a>],
+    edits: impl ExactSizeIterator<Item = Edit<'k, 'a>>,
+    new: &mut Vec<Item<'a>>,
+) -> Result<(), Malformed> {
+    new.reserve(old.len() + edits.len());
+    let mut out = Selection { items: std::mem::take(new), least_fork: u16::MAX };
     let mut next_old = 0;
     // If an edit was the last thing to be placed: its key, and its fork with the next old row.
     let mut last_edit: Option<(&[u8], u16)> = None;
     let branches = (edits.len() >= EDITS_WORTH_A_TRIE_MIN).then(|| Branches::of(old));
-    let mut nearest_key = Vec::with_capacity(64);
+    let mut keys = Keys::new(shape);
     for (key, row) in edits {
         let is_past_the_end = next_old == old.len() && (last_edit.is_some() || old.is_empty());
         let place = if is_past_the_end {
@@ -31,9 +43,7 @@ pub fn apply<'k, 'a>(
                 Some(branches) => branches.descend(old, key),
                 None => descend(old.iter().map(|item| item.fork), key),
             };
-            nearest_key.clear();
-            shape.write_key(old[nearest].row, &mut nearest_key)?;
-            Place::of(old, key, nearest, &nearest_key)
+            Place::of(old, key, nearest, keys.of(old[nearest].row)?)
         };
         copy(&old[next_old..place.position], &mut last_edit, &mut out);
         let fork = last_edit.map_or(place.fork_before, |(before, _)| bits::fork(before, key) as u16);
@@ -43,7 +53,8 @@ pub fn apply<'k, 'a>(
         last_edit = Some((key, place.fork_after));
     }
     copy(&old[next_old..], &mut last_edit, &mut out);
-    Ok(out.items)
+    *new = out.items;
+    Ok(())
 }
 
 /// Returns `old` with more rows, which are in key order.
@@ -52,13 +63,15 @@ pub fn insert<'a>(
     old: &[Item<'a>],
     rows: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<Vec<Item<'a>>, Malformed> {
-    let mut keys = Vec::with_capacity(2048);
+    let mut keys = Keys::new(shape);
+    let mut all = Vec::with_capacity(2048);
     let with_key = |row| {
-        let start = keys.len();
-        shape.write_key(row, &mut keys).map(|()| (start..keys.len(), row))
+        let start = all.len();
+        all.extend_from_slice(keys.of(row)?);
+        Ok((start..all.len(), row))
     };
     let keyed = rows.into_iter().map(with_key).collect::<Result<Vec<_>, _>>()?;
-    apply(shape, old, keyed.into_iter().map(|(key, row)| (&keys[key], Some(row))))
+    apply(shape, old, keyed.into_iter().map(|(key, row)| (&all[key], Some(row))))
 }
 
 fn copy<'a>(old: &[Item<'a>], last_edit: &mut Option<(&[u8], u16)>, out: &mut Selection<'a>) {

@@ -5,7 +5,7 @@
 //! specification (section 2.2), for keyed inputs of one chunk. The tests compare it with the crate at every length.
 
 use fearless_simd::{Level, dispatch, prelude::*};
-use troth_model::{Domain, Hash, digest};
+use troth_model::{Domain, digest};
 
 /// The most inputs that are hashed together. A processor with narrower vectors takes them in several turns.
 pub const LANES: usize = 16;
@@ -29,7 +29,10 @@ pub struct Lanes {
     inputs: [Input; LANES],
     lengths: [u32; LANES],
     count: usize,
+    hashes: [HashBytes; LANES],
 }
+
+type HashBytes = [u8; 32];
 
 /// The further block has room for the zeros that pad an input.
 #[derive(Clone, Copy)]
@@ -38,7 +41,13 @@ struct Input([u8; INPUT_BYTES_MAX + BLOCK_BYTES]);
 
 impl Lanes {
     pub fn new() -> Self {
-        Self { level: Level::new(), inputs: [Input([0; _]); LANES], lengths: [0; LANES], count: 0 }
+        Self {
+            level: Level::new(),
+            inputs: [Input([0; _]); LANES],
+            lengths: [0; LANES],
+            count: 0,
+            hashes: [[0; _]; LANES],
+        }
     }
 
     /// Adds the input that is `first` followed by `second`. There must be a free lane, and the input must fit in it.
@@ -54,28 +63,26 @@ impl Lanes {
     }
 
     /// Empties the lanes, and returns what [`digest`] would for each input, in the order in which they were added.
-    pub fn finish(&mut self, domain: Domain) -> [Hash; LANES] {
-        let mut hashes = [Hash::default(); LANES];
+    pub fn finish(&mut self, domain: Domain) -> &[HashBytes] {
         if self.count < INPUTS_MIN || cfg!(target_endian = "big") {
-            for (lane, hash) in hashes[..self.count].iter_mut().enumerate() {
-                *hash = digest(domain, &self.inputs[lane].0[..self.lengths[lane] as usize]);
+            for lane in 0..self.count {
+                self.hashes[lane] = digest(domain, &self.inputs[lane].0[..self.lengths[lane] as usize]).0;
             }
         } else {
-            dispatch!(self.level, simd => self.hash_with(simd, domain, &mut hashes));
+            dispatch!(self.level, simd => self.hash_with(simd, domain));
         }
         self.lengths = [0; LANES];
-        self.count = 0;
-        hashes
+        &self.hashes[..std::mem::take(&mut self.count)]
     }
 
     // Everything from here on must be inlined, or it is compiled without the instructions that `dispatch` has found.
     #[inline(always)]
-    fn hash_with<S: Simd>(&self, simd: S, domain: Domain, hashes: &mut [Hash; LANES]) {
+    fn hash_with<S: Simd>(&mut self, simd: S, domain: Domain) {
         let width = S::u32s::LEN;
         for first in (0..self.count).step_by(width) {
             let lanes = first..first + width;
             let words = hash_chunks(simd, domain, &self.inputs[lanes.clone()], &self.lengths[lanes.clone()]);
-            store_hashes::<S>(words, &mut hashes[lanes]);
+            store_hashes::<S>(words, &mut self.hashes[lanes]);
         }
     }
 }
@@ -134,19 +141,15 @@ fn load_blocks<S: Simd>(simd: S, inputs: &[Input], offset: usize) -> [S::u32s; 1
 
 /// The reverse of [`load_blocks`], for eight words.
 #[inline(always)]
-fn store_hashes<S: Simd>(mut vectors: [S::u32s; 8], hashes: &mut [Hash]) {
+fn store_hashes<S: Simd>(mut vectors: [S::u32s; 8], hashes: &mut [HashBytes]) {
     for _ in 0..3 {
         let before = vectors;
         for n in 0..4 {
             (vectors[2 * n], vectors[2 * n + 1]) = before[n].interleave(before[n + 4]);
         }
     }
-    let mut bytes = [[0; 32]; LANES];
-    for (vector, place) in vectors.iter().zip(bytes.as_flattened_mut().chunks_exact_mut(S::u8s::LEN)) {
+    for (vector, place) in vectors.iter().zip(hashes.as_flattened_mut().chunks_exact_mut(S::u8s::LEN)) {
         vector.to_bytes().store_slice(place);
-    }
-    for (hash, bytes) in hashes.iter_mut().zip(bytes) {
-        *hash = Hash(bytes);
     }
 }
 
@@ -228,8 +231,8 @@ mod tests {
                         let (first, second) = input.split_at(random.random_range(0..=input.len()));
                         lanes.push(first, second);
                     }
-                    let expected = Vec::from_iter(inputs.iter().map(|input| digest(domain, input)));
-                    assert_eq!(lanes.finish(domain)[..count], expected, "{level:?}, {length} bytes");
+                    let expected = Vec::from_iter(inputs.iter().map(|input| digest(domain, input).0));
+                    assert_eq!(lanes.finish(domain), expected, "{level:?}, {length} bytes");
                 }
             }
         }

@@ -4,7 +4,7 @@
 //! A filter starts with the secret seed of its hash. Otherwise a writer could choose keys that pass it, and have a read
 //! made for each look-up that is charged as if it found nothing.
 
-use crate::{Shape, run::Item};
+use crate::{Shape, run::Item, shape::Keys};
 use troth_model::{Era, Malformed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,11 +22,9 @@ impl Filter {
         }
         let seed: Seed = rand::random();
         let mut bits = vec![0; (items.len() * BITS_PER_KEY).div_ceil(8)];
-        let mut key = Vec::new();
+        let mut keys = Keys::new(shape);
         for item in items {
-            key.clear();
-            shape.write_key(item.row, &mut key)?;
-            for (byte, mask) in probes(seed, bits.len(), &key) {
+            for (byte, mask) in probes(seed, bits.len(), keys.of(item.row)?) {
                 bits[byte] |= mask;
             }
         }

@@ -71,7 +71,7 @@ impl Image {
             Place::InBundle(bundle, position) => return bundle.read(file, *position),
         };
         let compressed = file.read(location)?;
-        let bytes = lz4_flex::decompress_size_prepended(&compressed).map_err(|_| Malformed("image"))?;
+        let bytes = lz4::block::decompress(&compressed, None).map_err(|_| Malformed("image"))?;
         Ok(ImageBytes(bytes.into()))
     }
 
@@ -96,7 +96,7 @@ impl Image {
     }
 
     fn compress(&self, file: &File) -> Result<Vec<u8>, StoreError> {
-        Ok(lz4_flex::compress_prepend_size(&self.read(file)?.0))
+        lz4::block::compress(&self.read(file)?.0, None, true).map_err(StoreError::of_write)
     }
 
     /// Execution and a save may both have written the image. The first copy stays, since the save may point to it.
