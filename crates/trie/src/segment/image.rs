@@ -152,3 +152,19 @@ impl ImageBytes {
         Ok(TailBytes(reader.0.into()))
     }
 }
+
+/// The first release compressed with `lz4_flex`. The reference library is strict about how a block ends, so this tries
+/// every short length, with repeats that reach the very end.
+#[test]
+fn either_lz4_library_reads_what_the_other_wrote() {
+    use rand::prelude::*;
+    let mut random = StdRng::seed_from_u64(1);
+    for length in (0..600).chain(65_520..65_560).chain([1 << 20]) {
+        for greatest_byte in [0, 1, 15, 255] {
+            let bytes = Vec::from_iter((0..length).map(|_| random.random_range(0..=greatest_byte)));
+            assert_eq!(lz4::block::decompress(&lz4_flex::compress_prepend_size(&bytes), None).unwrap(), bytes);
+            let compressed = lz4::block::compress(&bytes, None, true).unwrap();
+            assert_eq!(lz4_flex::decompress_size_prepended(&compressed).unwrap(), bytes);
+        }
+    }
+}

@@ -203,7 +203,8 @@ mod tests {
     fn numbers() -> impl Strategy<Value = i64> {
         prop_oneof![
             (any::<i64>(), 0..64).prop_map(|(n, shift)| n >> shift),
-            (0..63, -1..=1i64, any::<bool>()).prop_map(|(bit, off, negated)| ((1 << bit) + off) ^ -i64::from(negated)),
+            (0..63, -1..=1i64, any::<bool>())
+                .prop_map(|(bit, off, negated)| ((1i64 << bit) + off) ^ -i64::from(negated)),
             prop_oneof![Just(i64::MIN), Just(0), Just(i64::MAX)],
         ]
     }
@@ -213,7 +214,7 @@ mod tests {
         fn rows_and_summaries_add_up_to_the_bytes_that_clients_work_out(
             rows in vec([numbers(), numbers()].prop_flat_map(|[a, b]| (Just(a), Just(b), any::<[bool; 2]>())), 1..20),
         ) {
-            let slot = |n: u8| Slot { column: ColumnId(n.into()), nullable: n >= 2, bytes_kept: None, summed: n % 2 == 1 };
+            let slot = |n: u8| Slot { column: ColumnId(n), nullable: n >= 2, bytes_kept: None, summed: n % 2 == 1 };
             let layout = &Layout { slots: Vec::from_iter((0..4).map(slot)) };
             let columns = layout.integer_columns([false; 4].into_iter()).unwrap();
             let encoded = |summary: &IntegerSummary| summary.encode(&mut vec![0; layout.integer_summary_room()]).to_vec();
