@@ -97,13 +97,15 @@ impl StateBuilder {
     /// Gives a quota to each member that has a key. The catalogue must be [`Catalogue::with_quotas`].
     pub fn add_quotas(&mut self, quota_of: impl Fn(i64) -> Quota) -> Result<(), StateBuilderError> {
         let table = self.schema.quotas.ok_or_else(StateBuilderError::misfit)?;
+        // This is 0, unless a benchmark has loaded rows with later versions.
+        let since = Version::new(self.height, 0);
         for member in std::mem::take(&mut self.members) {
             let numbers = quota_of(member).first_row(member).ok_or_else(|| {
                 StateBuilderError::Rule(format!("the quota of member {member}, and its daily renewal, must be above 0"))
             })?;
             self.add_new(
                 table,
-                &Cells::from_iter([Cell::Int(0), Cell::Null].into_iter().chain(numbers.map(Cell::Int))),
+                &Cells::from_iter([Cell::Int(since.0), Cell::Null].into_iter().chain(numbers.map(Cell::Int))),
             )?;
         }
         Ok(())

@@ -48,7 +48,7 @@ use crate::{
     Sandbox,
     liar::{LiarError, Liars, Role},
     openhand,
-    openhand::{Keys, OpenhandError},
+    openhand::{Keys, OpenhandError, history},
 };
 use company::Company;
 use load::Crowd;
@@ -122,7 +122,9 @@ pub enum BenchError {
     NotHere(usize),
     #[error("cannot get ready for the run: {0}")]
     System(#[from] io::Error),
-    #[error("the network was not founded with this seed, number of rows and kind of ids; give the ones that it was")]
+    #[error(
+        "the network was not founded with this seed, number of rows, kind of ids and history; give the ones that it was"
+    )]
     OtherLedger,
     #[error("the network has been written to since its founding, so answers cannot be checked; found a new one")]
     Written,
@@ -184,10 +186,11 @@ pub fn remote(
     load.setting.start()?;
     Runtime::new()?
         .block_on(check_untouched(&LightClient::new(&Servers::new(network)?, Limits::default()), &ledger))?;
+    let first_receipts = history::receipts(ledger.scale());
     let mut run = run(network, keys, ledger, load, &[], interrupt, progress)?;
     // A flood and a hot fund make transactions that the record lacks.
     if load.setting.stress == Stress::None {
-        run.record.receipts_at_end = count_receipts(network);
+        run.record.receipts_at_end = count_receipts(network).map(|count| count.saturating_sub(first_receipts));
     }
     Ok(run)
 }
@@ -205,7 +208,10 @@ async fn check_untouched(phone: &LightClient, ledger: &Ledger) -> Result<(), Ben
     let expected = ledger.entry(rows - 1);
     let last = openhand::ask(phone, &Question::Row { id: expected.id }.sql()).await?;
     let count = openhand::ask(phone, "SELECT COUNT(*) FROM entries").await?;
-    match (last.rows == [expected.shown()], count.rows == [[Datum::Integer(rows.into())]]) {
+    let before_founding = openhand::ask(phone, "SELECT height FROM troth_headers WHERE height = -1").await?;
+    let is_this_ledger =
+        last.rows == [expected.shown()] && before_founding.rows.is_empty() != ledger.scale().has_history;
+    match (is_this_ledger, count.rows == [[Datum::Integer(rows.into())]]) {
         (true, true) => Ok(()),
         (true, false) => Err(BenchError::Written),
         (false, _) => Err(BenchError::OtherLedger),

@@ -1,5 +1,7 @@
 //! Openhand, the example: its tables and members, founded from a [`Ledger`], and asked and written to in SQL.
 
+pub(crate) mod history;
+
 pub use troth_testkit::openhand::{ID_STEP, MEMBER_NAME, MEMBERS, Rules, SAFEGUARDS, SCHEMA, SOLVENCY, catalogue};
 
 use rayon::prelude::*;
@@ -11,10 +13,10 @@ use std::{
 use troth_cli::{Interrupt, cluster::local::ClusterError};
 use troth_client::{LightClient, Outcome, Selected, Unsent};
 use troth_database::{Quota, StateBuilder, StateBuilderError};
-use troth_model::{Height, Network, SecretKey, Version};
+use troth_model::{Height, Network, SecretKey, TableId, Value, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, SqlError};
-use troth_testkit::workload::Ledger;
+use troth_testkit::workload::{Entry, Ledger};
 
 /// How many rows a block holds at the peak.
 pub const PEAK_BLOCK_ROWS: u64 = 1_250;
@@ -77,6 +79,9 @@ fn fill_before_first_block(
     interrupt: &Interrupt,
 ) -> Result<(), OpenhandError> {
     let scale = ledger.scale();
+    if scale.has_history {
+        return history::fill(genesis, ledger, history::Placement::BeforeFounding, interrupt);
+    }
     let shift = Version::new(version_at_peak(scale.rows - 1).height().next(), 0).0;
     let version = |n| Version(if scale.has_versions { version_at_peak(n).0 - shift } else { 0 });
     // The benchmark and the demo pay for keeping the accounts, but may write for ever.
@@ -91,19 +96,35 @@ pub(crate) fn fill(
     version: impl Fn(u64) -> Version,
     interrupt: &Interrupt,
 ) -> Result<(), OpenhandError> {
+    fill_funds(genesis, ledger)?;
+    let entries = table(genesis, "entries")?;
+    each_entry(ledger, interrupt, |n, _, values| Ok(genesis.insert_at(entries, version(n), values)?))
+}
+
+fn table(genesis: &StateBuilder, name: &'static str) -> Result<TableId, OpenhandError> {
+    genesis.catalogue().find(name).map(|(id, _)| id).ok_or(OpenhandError::NoTable(name))
+}
+
+fn fill_funds(genesis: &mut StateBuilder, ledger: &Ledger) -> Result<(), OpenhandError> {
+    let funds = table(genesis, "funds")?;
+    Ok(ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?)
+}
+
+/// Makes the entries on all cores, and gives them to `take` in order, each with its number and its values.
+fn each_entry(
+    ledger: &Ledger,
+    interrupt: &Interrupt,
+    mut take: impl FnMut(u64, &Entry, &[Value]) -> Result<(), OpenhandError>,
+) -> Result<(), OpenhandError> {
     const BATCH: u64 = 1 << 16;
-    let table = |name| genesis.catalogue().find(name).map(|(id, _)| id).ok_or(OpenhandError::NoTable(name));
-    let funds = table("funds")?;
-    let entries = table("entries")?;
-    ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?;
     let rows = ledger.scale().rows;
     for first in (0..rows).step_by(BATCH as usize) {
         if interrupt.happened() {
             return Err(OpenhandError::Interrupted);
         }
-        let batch = (first..rows.min(first + BATCH)).into_par_iter().map(|id| ledger.entry(id).values());
-        for (n, values) in (first..).zip(&batch.collect::<Vec<_>>()) {
-            genesis.insert_at(entries, version(n), values)?;
+        let entries = (first..rows.min(first + BATCH)).into_par_iter().map(|id| ledger.entry(id));
+        for (n, (entry, values)) in (first..).zip(&entries.map(|entry| (entry, entry.values())).collect::<Vec<_>>()) {
+            take(n, entry, values)?;
         }
     }
     Ok(())

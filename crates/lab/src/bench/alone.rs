@@ -18,7 +18,7 @@ pub use writes::LargeBlocks;
 
 use crate::{
     openhand,
-    openhand::{OpenhandError, PEAK_BLOCK_ROWS},
+    openhand::{OpenhandError, PEAK_BLOCK_ROWS, history, history::Placement},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -65,7 +65,7 @@ pub struct Loaded {
     pub rows_per_s: f64,
     pub cores: usize,
     pub peak_memory_bytes: u64,
-    /// Tables and indexes only, since a load has no history and no receipts.
+    /// The whole state for each entry, with its history if that was loaded.
     pub disk_bytes_per_row: f64,
 }
 
@@ -85,6 +85,7 @@ pub struct Started {
 
 impl Alone {
     /// Fills an empty folder with the ledger's rows, with the versions that blocks at the peak would have given them.
+    /// A ledger that has a history gets the versions of that, and quotas.
     pub fn load(
         ledger: &Ledger,
         catalogue: Catalogue,
@@ -93,9 +94,14 @@ impl Alone {
     ) -> Result<Loaded, AloneError> {
         let began = Instant::now();
         let limits = troth_server::fit_to_memory(Limits::default(), 1, 1)?;
+        let has_history = ledger.scale().has_history;
+        let catalogue = if has_history { catalogue.with_quotas() } else { catalogue };
         let fill = |genesis: &mut StateBuilder| {
             genesis.limit_memory(limits.memory_bytes);
-            openhand::fill(genesis, ledger, openhand::version_at_peak, interrupt)
+            match has_history {
+                true => history::fill(genesis, ledger, Placement::AfterFounding(TestChain::FOUNDED), interrupt),
+                false => openhand::fill(genesis, ledger, openhand::version_at_peak, interrupt),
+            }
         };
         TestChain::load(catalogue, Arc::new(DiskStore::open(folder)?), folder, fill)?;
         let rows = ledger.scale().rows as f64;
@@ -117,7 +123,7 @@ impl Alone {
         let seconds = began.elapsed().as_secs_f64();
 
         // Writes are executed in order and each leaves a receipt, so this holds even if the last run was killed.
-        let writes = count(&test_chain, "troth_receipts");
+        let writes = count(&test_chain, "troth_receipts") - history::receipts(ledger.scale());
         let started = Started {
             seconds,
             memory_bytes: Memory::now().resident_bytes,

@@ -37,6 +37,8 @@ pub struct Report {
     pub seed: u64,
     pub rows: u64,
     pub ids: Ids,
+    /// Whether the first rows came with their receipts, old versions and headers.
+    pub history: bool,
     pub servers: usize,
     pub offered: Load,
     /// The load machines whose shares this leaves out. If there are any, no answer was compared.
@@ -148,6 +150,7 @@ impl Run {
             seed: self.seed,
             rows: self.scale.rows,
             ids: self.scale.ids,
+            history: self.scale.has_history,
             servers: self.servers,
             offered: self.load.clone(),
             missing_machines,

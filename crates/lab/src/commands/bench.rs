@@ -9,7 +9,7 @@ use crate::{
     bench::{Load, Progress, Run, Schedule, Setting, Stage, Stress, Visits, Way},
     liar::Role,
     openhand,
-    openhand::{Keys, Rules},
+    openhand::{Keys, Rules, history},
 };
 use anyhow::{Context, Result};
 use clap::value_parser;
@@ -34,6 +34,11 @@ pub struct Args {
     /// How writers choose ids: sequential or random
     #[arg(long, default_value = "sequential")]
     ids: Ids,
+    // This makes the state as large as a real one, which is about three times its entries. It is off so that runs compare
+    // with the earlier ones. Turn it on to judge memory, disk or a start. See journal/2027-01-08-a-load-with-its-history.md.
+    /// Also load the receipts, old versions and headers that writing those entries would have left
+    #[arg(long, conflicts_with = "work")]
+    history: bool,
     /// Servers to start on this machine
     #[arg(long, value_name = "N", default_value_t = 12, conflicts_with_all = ["found", "network"])]
     servers: usize,
@@ -59,9 +64,9 @@ pub struct Args {
     /// From idle to peak and then twice the peak: 10:0/0,10:to:50000/5000,60:50000/5000,60:100000/10000
     #[arg(long, value_name = "STAGE", value_delimiter = ',', conflicts_with_all = ["queries_per_s", "rows_per_s", "seconds", "hot_fund"])]
     stages: Vec<Stage>,
-    /// How long to offer the first load beforehand
-    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = value_parser!(u64).range(..=Stage::SECONDS_MAX))]
-    warm_up: u64,
+    /// How long to offer the first load beforehand [default: 5, or with --history until it has written a fiftieth of --rows]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(..=Stage::SECONDS_MAX))]
+    warm_up: Option<u64>,
     /// Decides every row, write and query, and when each is due [default: a new one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -164,10 +169,10 @@ struct Elsewhere {
     #[arg(long = "mirror", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
     mirror_addresses: Vec<Addresses>,
     /// Run nothing, but build the state that --found built, in a server's folder that was copied without its `data`.
-    /// Give the same --seed, --rows, --ids and --work. Do this on all servers or none, since each forgets its votes
+    /// Give the same --seed, --rows, --ids, --history and --work. Do this on all servers or none, since each forgets its votes
     #[arg(long, value_name = "DIR", requires_all = ["keys", "seed"], conflicts_with_all = ["found", "network", "merge", "save", "plots"])]
     genesis: Option<PathBuf>,
-    /// Load a network made by --found, given the same --seed, --rows and --ids. It must not have been written to
+    /// Load a network made by --found, given the same --seed, --rows, --ids and --history. It must not have been written to
     #[arg(long, value_name = "FILE", requires_all = ["keys", "seed"])]
     network: Option<PathBuf>,
     /// With --network or --genesis: the folder of the charities' keys
@@ -184,6 +189,7 @@ struct Elsewhere {
     start_at: Option<u64>,
 }
 
+const WARM_UP_SECONDS: u64 = 5;
 const PROGRESS_EVERY_SECONDS: usize = 5;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -213,8 +219,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Short enough to type again, and to survive a JSON reader that has only doubles.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let has_versions = matches!(args.work, Work::Openhand);
-    let ledger = Ledger::new(seed, Scale { ids: args.ids, has_versions, ..Scale::full(args.rows) });
-    let load = args.load()?;
+    let ledger =
+        Ledger::new(seed, Scale { ids: args.ids, has_versions, has_history: args.history, ..Scale::full(args.rows) });
+    let load = args.load(ledger.scale())?;
     let rules = match (args.work, args.hot_fund) {
         (Work::Openhand, None | Some(Payments::Insert)) => Rules::Solvent,
         _ => Rules::Plain,
@@ -262,7 +269,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
-    fn load(&self) -> Result<Load> {
+    fn load(&self, scale: Scale) -> Result<Load> {
         let is_plain = matches!(self.work, Work::Openhand) && self.flood.is_none() && self.hot_fund.is_none();
         anyhow::ensure!(
             is_plain || self.ids == Ids::Sequential,
@@ -273,7 +280,12 @@ impl Args {
             Work::Baseline1 => vec![Class::Row, Class::Whole],
             Work::Openhand | Work::Baseline2 => Class::ALL.into(),
         };
-        let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
+        let Self { queries_per_s, rows_per_s, seconds, .. } = *self;
+        // The warm-up before a ramp is idle.
+        let first_rows_per_s =
+            self.stages.first().map_or(rows_per_s, |first| if first.is_ramp { 0 } else { first.rows_per_s });
+        let warming_seconds = history::warming_writes(scale).checked_div(first_rows_per_s).unwrap_or(0);
+        let warm_up = self.warm_up.unwrap_or(warming_seconds.clamp(WARM_UP_SECONDS, Stage::SECONDS_MAX));
         let schedule = match self.stages.is_empty() {
             true => Schedule::steady(warm_up, seconds, queries_per_s, rows_per_s),
             false => Schedule { warm_up_seconds: warm_up, stages: self.stages.clone() },
@@ -362,8 +374,9 @@ fn found(
     cluster::describe(dir, &openhand::found(dir, ledger, rules, addresses, &Extras { mirrors, tls }, interrupt)?)?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
     let ids = if ledger.scale().ids == Ids::Random { " --ids random" } else { "" };
+    let history = if ledger.scale().has_history { " --history" } else { "" };
     show::note(&format!(
-        "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}{ids}`."
+        "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}{ids}{history}`."
     ));
     Ok(ExitCode::SUCCESS)
 }

@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     load_into: Option<PathBuf>,
     /// Measure what --load-into left in this folder. Each run goes on from the writes of the one before
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["load_into", "rows", "ids", "schemas", "seed"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["load_into", "rows", "ids", "history", "schemas", "seed"])]
     from: Option<PathBuf>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
@@ -49,6 +49,12 @@ struct LoadArgs {
     /// How writers choose ids: sequential or random
     #[arg(long, default_value = "sequential")]
     ids: Ids,
+    // This makes the state as large as a real one, which is about three times its entries. It is off so that runs compare
+    // with the earlier ones. Turn it on to judge memory, disk or a start. See journal/2027-01-08-a-load-with-its-history.md.
+    /// Also load the receipts, old versions and headers that writing those entries would have left.
+    /// Then write a fiftieth as many more, which brings the tails of the busy segments into memory
+    #[arg(long)]
+    history: bool,
     /// These files must declare Openhand's tables [default: examples/openhand/schema.sql and solvency.sql]
     #[arg(long = "schema", value_name = "FILE")]
     schemas: Vec<PathBuf>,
@@ -101,6 +107,8 @@ struct Label {
     seed: u64,
     rows: u64,
     ids: Ids,
+    #[serde(default)]
+    history: bool,
     load: Loaded,
 }
 
@@ -140,7 +148,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn load(folder: &Path, LoadArgs { rows, ids, schemas, seed }: LoadArgs, interrupt: &Interrupt) -> Result<Label> {
+fn load(folder: &Path, args: LoadArgs, interrupt: &Interrupt) -> Result<Label> {
+    let LoadArgs { rows, ids, history, schemas, seed } = args;
     let catalogue = if schemas.is_empty() {
         openhand::catalogue(Rules::Solvent)
     } else {
@@ -148,8 +157,11 @@ fn load(folder: &Path, LoadArgs { rows, ids, schemas, seed }: LoadArgs, interrup
     };
     let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
     show::note(&format!("Loading {} from seed {seed}", show::count(rows, "row")));
-    let ledger = Ledger::new(seed, Scale { ids, ..Scale::full(rows) });
-    let label = Label { seed, rows, ids, load: Alone::load(&ledger, catalogue, folder, interrupt)? };
+    let ledger = Ledger::new(seed, Scale { ids, has_history: history, ..Scale::full(rows) });
+    let label = Label { seed, rows, ids, history, load: Alone::load(&ledger, catalogue, folder, interrupt)? };
+    if history {
+        Alone::open(ledger, folder, None)?.0.warm_tails(interrupt)?;
+    }
     fs::write(folder.join(LABEL), serde_json::to_vec(&label)?)?;
     Ok(label)
 }
@@ -174,8 +186,10 @@ fn measure(
     printer: Printer,
     interrupt: &Interrupt,
 ) -> Result<Report> {
-    let ledger =
-        Ledger::new(label.seed, Scale { ids: label.ids, update_percent: args.updates, ..Scale::full(label.rows) });
+    let ledger = Ledger::new(
+        label.seed,
+        Scale { ids: label.ids, has_history: label.history, update_percent: args.updates, ..Scale::full(label.rows) },
+    );
     let (mut alone, start) = Alone::open(ledger, folder, args.cache.map(|mib| u64::from(mib) << 20))?;
 
     let mut soak = |part: &str, rows_per_s, laps| -> Result<Option<Lap>> {

@@ -15,6 +15,7 @@ pub enum Stream {
     WriteArrival = 5,
     Phone = 6,
     Waking = 7,
+    History = 8,
     Client = 20,
     Fault = 21,
     CompanyArrival = 22,

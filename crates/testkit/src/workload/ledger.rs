@@ -38,6 +38,9 @@ pub struct Scale {
     /// Whether a network's first entries carry distinct versions, as if blocks had written them. Those make replies
     /// larger. Otherwise all have version 0, as the frozen baselines do.
     pub has_versions: bool,
+    /// Whether the first state also holds the receipts, old versions and headers that writing its entries would have left.
+    #[serde(default)]
+    pub has_history: bool,
 }
 
 impl Scale {
@@ -58,6 +61,7 @@ impl Scale {
             ids: Ids::Sequential,
             update_percent: Self::UPDATE_PERCENT,
             has_versions: false,
+            has_history: false,
         }
     }
 

@@ -109,6 +109,20 @@ fn a_lean_load_says_how_many_proofs_it_left_unread_and_gets_past_a_dead_server()
     assert_eq!(report_at(500, "--rows-per-s 0")["unchecked_proofs"], 0);
 }
 
+#[test]
+fn a_network_with_a_history_gives_right_answers_and_its_old_receipts_are_not_foreign_writes() {
+    let ledger = |has_history| Ledger::new(1, Scale { has_history, ..Scale::full(20_000) });
+    let sandbox = four_servers(&ledger(true));
+    let run = |has_history| {
+        let keys = sandbox.keys().clone();
+        bench::remote(sandbox.network(), keys, ledger(has_history), &load(50), &Interrupt::default(), |_| ())
+    };
+    assert!(matches!(run(false), Err(BenchError::OtherLedger)));
+    let report = run(true).unwrap().report();
+    assert_eq!([report.figures.failed, report.wrong, report.foreign_writes], [0; 3]);
+    assert!(report.history && report.compared > 100 && report.figures.rows_per_s > 0.0);
+}
+
 /// Only the load is short of files, so the servers must not get the blame.
 #[test]
 fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_limit() {

@@ -51,6 +51,33 @@ fn a_load_has_real_versions_and_each_run_goes_on_from_the_last() {
     assert!(table.contains("a block of 5000 rows") && table.contains("once a writer has deepened"), "{table}");
 }
 
+/// At Openhand's pace, 100,000 entries take 126,737 blocks. One in fifty of the first 90,000 is corrected.
+#[test]
+fn a_load_with_its_history_has_a_past_that_adds_up_and_can_be_written_to() {
+    let temp = tempfile::tempdir().unwrap();
+    let dir = temp.path().display();
+    let counts = [
+        ("entries FOR SYSTEM_TIME AS OF HEIGHT 126737", 100_000),
+        ("troth_receipts FOR SYSTEM_TIME AS OF HEIGHT 126737", 101_800),
+        ("troth_headers FOR SYSTEM_TIME AS OF HEIGHT 126737", 126_737),
+        // Of these entries, 160 were corrected later, and every one of these quotas has been replaced.
+        ("entries FOR SYSTEM_TIME AS OF HEIGHT 10138", 8_000),
+        ("troth_quotas FOR SYSTEM_TIME AS OF HEIGHT 10138", 40),
+        ("troth_quotas", 40),
+    ];
+    let queries = counts.map(|(table, count)| format!("SELECT COUNT(*) FROM {table} HAVING COUNT(*) = {count};"));
+    fs::write(format!("{dir}/queries.sql"), queries.concat()).unwrap();
+    let load = report(&format!("measure --rows 100000 --seed 1 --ids random --history --load-into {dir}/db"));
+    assert!(load["history"] == true && load["load"]["disk_bytes_per_row"].as_f64() > Some(400.0), "{load}");
+
+    let no_laps = "--warm-up 0 --paced 0 --flat-out 0 --saves 0 --questions 0";
+    let asked = report(&format!("measure --from {dir}/db {no_laps} --sql {dir}/queries.sql"));
+    assert_eq!(asked["start"]["earlier_writes"], 20_000);
+    for (n, query) in queries.iter().enumerate() {
+        assert_eq!(asked["sql"][n]["rows"], 1, "{query} {}", asked["sql"][n]);
+    }
+}
+
 #[test]
 fn queries_are_not_charged_to_the_write_path() {
     let laps = "--lap 4 --warm-up 0 --paced 1 --flat-out 0 --saves 0 --questions 0";

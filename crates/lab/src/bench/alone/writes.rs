@@ -3,7 +3,7 @@
 use super::{Alone, AloneError, count, timed};
 use crate::{
     bench::{Percentiles, histogram::Distribution},
-    openhand::MEMBERS,
+    openhand::{MEMBERS, history},
 };
 use serde::Serialize;
 use std::{ops::Range, sync::LazyLock, time::Duration};
@@ -32,6 +32,13 @@ impl LargeBlocks {
 }
 
 impl Alone {
+    /// Executes and saves the ledger's next writes, until the segments that writes reach have their tails in memory.
+    pub fn warm_tails(&mut self, interrupt: &Interrupt) -> Result<(), AloneError> {
+        let writes_per_save = LargeBlocks::ROWS * u64::from(LargeBlocks::BLOCKS_PER_SAVE);
+        let saves = history::warming_writes(self.ledger.scale()).div_ceil(writes_per_save);
+        self.large_blocks(saves as u32, interrupt).map(drop)
+    }
+
     pub fn large_blocks(&mut self, saves: u32, interrupt: &Interrupt) -> Result<LargeBlocks, AloneError> {
         let [mut executing, mut saving, mut both] = [(); 3].map(|()| Distribution::default());
         self.save()?;
