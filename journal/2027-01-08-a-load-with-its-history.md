@@ -11,6 +11,8 @@ An independent review put 500M entries at 266 GB with those and 85 GB without (*
 `troth measure` puts the history after the founding, so its heights are real. A network can start only at height 0, so `troth bench` puts it at negative heights, as it already did for the versions of entries.
 The default load is unchanged, so that earlier versions can be compared on the same work.
 
+With 1M entries and random ids, the state takes 557 bytes for each entry with its history, and 171 without. The review had computed 532 and 170. Nothing larger has been loaded yet.
+
 ## Warm tails
 A bulk load parks every tail on the disk, and the first write to a segment reads it back. The load could have been taught to keep tails in memory, but that would tie the benchmark to one layout of the store.
 It makes real writes instead, one for every 50 entries. A segment holds about 360 rows, so under random ids each gets about seven, and one in a thousand gets none (*computed*).

@@ -88,7 +88,7 @@ pub struct Args {
     /// One fund takes 80% of the rows, and is asked for more than it holds. This says how its payments are made
     #[arg(long, value_enum, value_name = "WAY", conflicts_with_all = ["flood", "work", "machines"])]
     hot_fund: Option<Payments>,
-    // This lets one machine offer several times the load. It is off so that runs compare with the earlier ones, and
+    // This saves the load a third of its CPU. It is off so that runs compare with the earlier ones, and
     // because it would miss most false proofs. Turn it on to overload honest servers. See
     // journal/2027-01-08-a-lean-load.md.
     /// Spend less CPU on the load: check the proofs of only so many in a hundred queries, and vary think times.
