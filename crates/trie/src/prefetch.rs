@@ -9,6 +9,13 @@ pub fn bytes(bytes: &[u8]) {
     range(bytes.as_ptr(), bytes.len());
 }
 
+/// For bytes that will be read in order, and may be many. The processor's own prefetcher takes over after the start.
+#[inline]
+pub fn start_of(bytes: &[u8]) {
+    const BYTES_MAX: usize = 4096;
+    range(bytes.as_ptr(), bytes.len().min(BYTES_MAX));
+}
+
 /// A prefetch reads nothing and cannot fault, so the range need not be valid.
 #[inline]
 pub fn range(start: *const u8, length: usize) {

@@ -6,7 +6,7 @@
 use crate::{
     Shape, Store, StoreError,
     comb::{Comb, Links},
-    expanded::Expanded,
+    expanded::{Expanded, NodeRef, Nodes},
     file::File,
     journal::Recovered,
     lock, read_budget,
@@ -57,6 +57,7 @@ enum Part {
 #[derive(Clone)]
 enum Cached {
     Part(Arc<Expanded>),
+    Page(Nodes),
     Links(Arc<Links>),
 }
 
@@ -144,8 +145,18 @@ impl Access<'_> {
         self.cached(Part::Base, base_seal, || self.expand_base(&segment.contents().load(self)?))
     }
 
-    pub fn open_page(self, base: &Expanded, page: u16) -> Result<Arc<Expanded>, StoreError> {
-        self.cached(Part::Page, base.seal(page), || Ok(base.page(self.shape, page)?))
+    pub fn open_page(self, base: &Expanded, page: NodeRef) -> Result<Nodes, StoreError> {
+        read_budget::enter_page()?;
+        let key = (self.shape.id, Part::Page, seal::hash(page.seal()));
+        if let Some(Cached::Page(nodes)) = self.storage.cache.get(&key) {
+            return Ok(nodes);
+        }
+        let nodes = base.page(self.shape, page)?;
+        if nodes.root(0).seal() != page.seal() {
+            return Err(self.damaged());
+        }
+        self.storage.cache.insert(key, Cached::Page(nodes.clone()));
+        Ok(nodes)
     }
 
     pub fn open_links(self, comb: &Comb) -> Result<Arc<Links>, StoreError> {
@@ -189,7 +200,7 @@ impl Access<'_> {
             return Ok(expanded);
         }
         let expanded = Arc::new(expand()?);
-        if expanded.seal(expanded.root()) != seal {
+        if expanded.root().seal() != seal {
             return Err(self.damaged());
         }
         self.storage.cache.insert(key, Cached::Part(expanded.clone()));
@@ -208,8 +219,9 @@ impl<K> Weighter<K, Cached> for ByMemory {
     fn weight(&self, _: &K, cached: &Cached) -> u64 {
         let bytes = match cached {
             Cached::Part(expanded) => expanded.memory_bytes(),
+            Cached::Page(nodes) => nodes.memory_bytes(),
             Cached::Links(links) => links.memory_bytes(),
         };
-        (size_of::<K>() + bytes) as u64
+        (size_of::<(K, Cached)>() + bytes) as u64
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     CombEffort, Root, Shape, Storage, StoreError,
     comb::{Comb, OpenComb},
     crown::Tree,
-    expanded::{Expanded, Kind},
+    expanded::{Expanded, Kind, NodeRef, Nodes},
     read_budget,
     run::BASE_PAGE_ROWS,
     segment::Segment,
@@ -28,6 +28,7 @@ const SIDE_BYTES: usize = 256;
 pub struct Walk<'a> {
     access: Access<'a>,
     opened: Arena<Arc<Expanded>>,
+    pages: Arena<Nodes>,
     /// Few walks meet a comb, so the others do not pay for these arenas.
     of_combs: OnceCell<(Arena<OpenComb>, Arena<Segment>)>,
     opened_bytes: Cell<usize>,
@@ -42,7 +43,7 @@ enum Place<'a> {
     Crown(&'a Tree),
     Link { comb: &'a Comb, open: &'a OpenComb, link: u16 },
     Side { comb: &'a Comb, open: &'a OpenComb, link: u16 },
-    InSegment { segment: &'a Segment, part: &'a Expanded, node: u16 },
+    InSegment { segment: &'a Segment, part: &'a Expanded, node: NodeRef<'a> },
 }
 
 pub enum Opened<'a> {
@@ -65,7 +66,7 @@ impl<'a> Node<'a> {
             Place::Crown(tree) => tree.label().seal,
             Place::Link { open, link, .. } => open.links.seal(link),
             Place::Side { open, link, .. } => open.links.side_seal(link),
-            Place::InSegment { part, node, .. } => part.seal(node),
+            Place::InSegment { node, .. } => node.seal(),
         }
     }
 
@@ -112,6 +113,7 @@ impl<'a> Walk<'a> {
         Self {
             access,
             opened: Arena::with_capacity(32),
+            pages: Arena::with_capacity(32),
             of_combs: OnceCell::new(),
             opened_bytes: Cell::new(0),
             branches_opened: Cell::new(0),
@@ -147,6 +149,7 @@ impl<'a> Walk<'a> {
                     if self.branches_opened.replace(self.branches_opened.get() + 1).is_multiple_of(BRANCHES_PER_PAGE) {
                         read_budget::enter_page()?;
                     }
+                    branch.iter().for_each(Tree::prefetch);
                     let [left, right] = branch.each_ref().map(|child| Node(Place::Crown(child)));
                     return Ok(Opened::Branch { left, right });
                 }
@@ -156,14 +159,14 @@ impl<'a> Walk<'a> {
                 Place::Crown(Tree::Comb(comb)) => node = self.open_comb(comb)?,
                 Place::Link { comb, open, link } => return Ok(open_link(comb, open, link)),
                 Place::Side { open, link, .. } => node = self.open_side(open, link)?,
-                Place::InSegment { segment, part, node: at } => match part.kind(at) {
+                Place::InSegment { segment, part, node: at } => match at.kind() {
                     Kind::Row => return Ok(Opened::Row(part.row(at))),
-                    Kind::Branch { left } => {
-                        let [left, right] = [left, at - 1].map(|node| Node(Place::InSegment { segment, part, node }));
+                    Kind::Branch => {
+                        let [left, right] = at.children().map(|node| Node(Place::InSegment { segment, part, node }));
                         return Ok(Opened::Branch { left, right });
                     }
-                    Kind::Page => node = self.keep(segment, self.access.open_page(part, at)?)?,
-                    Kind::Base => node = self.keep(segment, self.access.open_base(segment, part.seal(at))?)?,
+                    Kind::Page => node = self.open_page(segment, part, at)?,
+                    Kind::Base => node = self.keep(segment, self.access.open_base(segment, at.seal())?)?,
                 },
             }
         }
@@ -202,6 +205,20 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
+    fn open_page<'n>(
+        &'n self,
+        segment: &'n Segment,
+        base: &'n Expanded,
+        page: NodeRef,
+    ) -> Result<Node<'n>, StoreError> {
+        base.prefetch_rows(page);
+        let nodes = self.access.open_page(base, page)?;
+        self.count_opened(nodes.memory_bytes())?;
+        nodes.prefetch();
+        let node = self.pages.alloc(nodes).root(page.rows().start);
+        Ok(Node(Place::InSegment { segment, part: base, node }))
+    }
+
     fn open_comb<'n>(&'n self, comb: &'n Comb) -> Result<Node<'n>, StoreError> {
         (0..usize::from(comb.spine().facts.links).div_ceil(BRANCHES_PER_PAGE))
             .try_for_each(|_| read_budget::enter_page())?;
@@ -229,7 +246,8 @@ impl<'a> Walk<'a> {
 
     fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Result<Node<'n>, StoreError> {
         self.count_opened(part.memory_bytes())?;
-        let part = self.opened.alloc(part);
+        part.nodes.prefetch();
+        let part = &**self.opened.alloc(part);
         Ok(Node(Place::InSegment { segment, part, node: part.root() }))
     }
 }

@@ -53,7 +53,11 @@ impl<'a> Pruning<'a> {
                     continue;
                 }
                 Finding::AllShown => (Need::Everything, 0),
-                Finding::Shown(rows @ 1..) => (Need::Open, rows),
+                Finding::Shown(rows @ 1..) => {
+                    // A subtree that is shown whole needs no seals, so its page need not be hashed.
+                    let is_whole = u64::from(rows.count_ones()) == Summary::count_in(trie.walk.summary(node))?;
+                    (if is_whole { Need::Everything } else { Need::Open }, rows)
+                }
                 Finding::Shown(0) | Finding::Nothing => {
                     trie.read(node, requirement, &mut summary)?;
                     let in_piece = *in_piece.get_or_insert_with(|| requirement.in_piece(&summary));
