@@ -11,7 +11,10 @@ use troth_model::{Malformed, SignedTransaction};
 use crate::mempool::Mempool;
 
 /// Larger batches save little more, and one forgery in a batch means checking all of it singly.
-const BATCH: usize = 128;
+const BATCH_LEN_MAX: usize = 512;
+/// Up to so many batches of gossip are checked on the caller's thread. The usual gossip then neither queues behind a
+/// block's execution in the thread pool, nor takes every core from the queries.
+const SERIAL_BATCHES_MAX: usize = 2;
 
 /// Whether each transaction's signature is good. None is checked that a block has had checked already.
 pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random: &mut impl CryptoRng) -> Vec<bool> {
@@ -24,7 +27,7 @@ pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random:
 
 /// Whether every transaction is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
 pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
-    let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
+    let batches = into_batches(transactions, random);
     batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
         && transactions.par_iter().with_min_len(16).all(|transaction| check_well_formed(transaction).is_ok())
 }
@@ -38,17 +41,26 @@ pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malforme
 }
 
 fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
-    let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
+    let batches = into_batches(transactions, random);
     let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
         let all_good = batch.len() > 1 && SignedTransaction::all_signed(batch.iter().copied(), random);
         let is_good = |one: &&SignedTransaction| (all_good || one.is_signed()) && check_well_formed(one).is_ok();
         batch.iter().map(is_good).collect::<Vec<_>>()
     };
-    match batches.len() {
-        // The usual gossip need not queue behind a block's execution in the thread pool.
-        1 => batches.into_iter().flat_map(check).collect(),
-        _ => batches.into_par_iter().flat_map_iter(check).collect(),
+    if batches.len() <= SERIAL_BATCHES_MAX {
+        batches.into_iter().flat_map(check).collect()
+    } else {
+        batches.into_par_iter().flat_map_iter(check).collect()
     }
+}
+
+/// Splits `items` into the fewest batches, of about equal length, each with its own source of coefficients.
+fn into_batches<'a, T>(items: &'a [T], random: &mut impl CryptoRng) -> Vec<(&'a [T], StdRng)> {
+    if items.is_empty() {
+        return Vec::new();
+    }
+    let batch_len = items.len().div_ceil(items.len().div_ceil(BATCH_LEN_MAX));
+    items.chunks(batch_len).map(|batch| (batch, StdRng::from_rng(random))).collect()
 }
 
 #[cfg(test)]
@@ -77,6 +89,22 @@ mod tests {
         assert!(arrived == sent && arrived[0].is_signed());
         assert_eq!(check_each(&[&arrived[0], &arrived[1]], &mut rand::rng()), [false, true]);
         assert!(!all_good(&arrived, &mut rand::rng()));
+    }
+
+    #[test]
+    fn verdicts_keep_their_order_across_batches_on_one_thread_and_on_many() {
+        for batches in [SERIAL_BATCHES_MAX, SERIAL_BATCHES_MAX + 1] {
+            let len = batches * BATCH_LEN_MAX - 1;
+            let mut all = Vec::from_iter((0..len as u64).map(transaction));
+            assert!(all_good(&all, &mut rand::rng()));
+            let mut expected = vec![true; len];
+            for place in [len - 1, BATCH_LEN_MAX, BATCH_LEN_MAX - 1] {
+                all[place] = forged(&all[place]);
+                expected[place] = false;
+                assert_eq!(check_each(&Vec::from_iter(&all), &mut rand::rng()), expected);
+                assert!(!all_good(&all, &mut rand::rng()));
+            }
+        }
     }
 
     #[test]
