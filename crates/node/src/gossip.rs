@@ -14,7 +14,7 @@ mod waste;
 
 pub use frames::Batches;
 pub use pace::Pace;
-pub use unchecked::{MESSAGE_BYTES_MAX, Unchecked};
+pub use unchecked::{Batch, MESSAGE_BYTES_MAX, Unchecked};
 
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
@@ -33,7 +33,6 @@ use crate::{
 };
 use frames::HEAD_BYTES_MAX;
 use outbox::Outbox;
-use unchecked::Batch;
 use waste::Waste;
 
 /// A batch is closed once it reaches this size.

@@ -1,19 +1,20 @@
 //! Finding the transactions that a list names.
 
-use std::cell::Cell;
+use std::{cell::Cell, sync::Arc};
 use troth_model::SignedTransaction;
 
-use super::messages::{CompactBlock, Name, Salt};
+use super::messages::{CompactBlock, IdPrefix, Name, Salt};
 use crate::{
     block::{BODY_BYTES_MAX, Head, encoded_len},
-    gossip::Unchecked,
+    gossip::{Batch, Unchecked},
     mempool::Mempool,
 };
 
 /// Of the transactions whose ids begin alike, so many are tried for a name. Any other is asked for.
 const TRIES_MAX: usize = 4;
 /// In one search, so many of the transactions that the mempool could not take are tried for all names together.
-const OVERFLOW_TRIES_MAX: usize = 1 << 15;
+/// As many of the unchecked ones may be tried in vain.
+const SEARCH_TRIES_MAX: usize = 1 << 15;
 
 /// Where a server has the transactions that gossip brought.
 pub struct Stock {
@@ -49,8 +50,7 @@ impl Gathering {
         if self.is_whole() {
             return Some(self);
         }
-        self.search_overflow(stock, work)?
-            .search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
+        self.search_overflow(stock, work)?.search_unchecked(&unchecked, work)
     }
 
     pub fn is_of(&self, list: &CompactBlock) -> bool {
@@ -86,7 +86,7 @@ impl Gathering {
         let tries = Cell::new(0);
         let filled = self.fill(&mut 0, |name, salt| {
             let alike =
-                (tries.get() < OVERFLOW_TRIES_MAX).then(|| stock.mempool.overflow_among(name.ids(), TRIES_MAX))?;
+                (tries.get() < SEARCH_TRIES_MAX).then(|| stock.mempool.overflow_among(name.ids(), TRIES_MAX))?;
             tries.update(|tries| tries + alike.len().max(1));
             pick(alike.iter(), name, salt)
         });
@@ -94,14 +94,31 @@ impl Gathering {
         filled
     }
 
-    fn search_among(self, mut some: Vec<SignedTransaction>, work: &mut usize) -> Option<Self> {
-        *work += some.len();
-        some.sort_by_key(SignedTransaction::id);
-        self.fill(work, |name, salt| {
-            let ids = name.ids();
-            let from_first = some[some.partition_point(|one| one.id() < *ids.start())..].iter();
-            pick(from_first.take_while(|one| ids.contains(&one.id())).take(TRIES_MAX), name, salt)
-        })
+    /// Each peer's first few are tried for a name, so that no peer can hide another's.
+    fn search_unchecked(self, batches: &[Arc<Batch>], work: &mut usize) -> Option<Self> {
+        let mut index = Vec::new();
+        for batch in batches {
+            index.extend(batch.transactions.iter().map(|one| (IdPrefix::of(one.id()), &batch.peer, one)));
+        }
+        *work += index.len();
+        index.sort_by_key(|&(prefix, peer, _)| (prefix, peer));
+        let groups = index.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1));
+        let index = Vec::from_iter(groups.flat_map(|group| group.iter().take(TRIES_MAX).copied()));
+
+        let misses = Cell::new(0);
+        let filled = self.fill(work, |name, salt| {
+            let from_first = index[index.partition_point(|(prefix, ..)| *prefix < name.prefix())..].iter();
+            let alike = from_first.take_while(|(prefix, ..)| *prefix == name.prefix());
+            for &(.., one) in alike.take(SEARCH_TRIES_MAX - misses.get()) {
+                if Name::of(one, salt) == *name {
+                    return Some(one.clone());
+                }
+                misses.update(|misses| misses + 1);
+            }
+            None
+        });
+        *work += misses.get();
+        filled
     }
 
     fn fill(mut self, work: &mut usize, find: impl Fn(&Name, &Salt) -> Option<SignedTransaction>) -> Option<Self> {

@@ -28,6 +28,10 @@ pub struct Name {
     mark: [u8; 4],
 }
 
+/// As much of a transaction's id as its [`Name`] gives: the expiry and the start of the hash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IdPrefix(Timestamp, u16);
+
 /// A block on the wire.
 #[derive(Clone)]
 pub struct CompactBlock {
@@ -54,6 +58,10 @@ impl Name {
         Self { expiry, hash_start: [hash[0], hash[1]], mark: [a, b, c, d] }
     }
 
+    pub fn prefix(&self) -> IdPrefix {
+        IdPrefix(self.expiry, u16::from_be_bytes(self.hash_start))
+    }
+
     /// The transaction's id is among these.
     pub fn ids(&self) -> RangeInclusive<TransactionId> {
         let id = |rest| {
@@ -62,6 +70,12 @@ impl Name {
             TransactionId { expiry: self.expiry, hash: Hash(hash), checksum: [rest; 4] }
         };
         id(0)..=id(u8::MAX)
+    }
+}
+
+impl IdPrefix {
+    pub fn of(TransactionId { expiry, hash: Hash(hash), .. }: TransactionId) -> Self {
+        Self(expiry, u16::from_be_bytes([hash[0], hash[1]]))
     }
 }
 

@@ -100,6 +100,20 @@ fn gossip_counts_before_it_is_checked_and_if_it_comes_before_the_answer() {
 }
 
 #[test]
+fn no_peer_can_hide_anothers_unchecked_gossip_behind_copies_with_other_signatures() {
+    let all = some(3);
+    for (liar, honest) in [(0, 2), (2, 0)] {
+        let mut voter = Voter::holding(&[]);
+        let gossip = |server: usize, transactions| {
+            let room = [(); 2].map(|()| Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
+            voter.unchecked.add(voter.chain.servers[server].clone(), transactions, room)
+        };
+        let _batches = [gossip(liar, vec![forged(&all[1]); 40_000]), gossip(honest, all.clone())];
+        assert_eq!(delivered(voter.hear_list(&lead(&all).1)), all);
+    }
+}
+
+#[test]
 fn a_wrong_find_costs_one_ask() {
     let all = some(3);
     let variant = [all[0].clone(), forged(&all[1]), all[2].clone()];
