@@ -3,9 +3,11 @@
 //! The server that a client chose sends its transaction to all the others, once, and nobody passes it further. Gossip
 //! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
 //! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
+//! Under a heavy load, a server that is not about to lead lets some gather first: see `deferral`.
 //!
 //! It is sent no faster than the links carry it, so that no member can make votes wait behind it: see `pace`.
 
+mod deferral;
 mod frames;
 mod outbox;
 mod pace;
@@ -77,23 +79,26 @@ impl Gossip {
 
     /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
     /// are known by their keys, so each can do that only once in a while.
+    ///
+    /// `leads_soon` says whether this server leads the open round or the next, and so needs all gossip in its mempool.
     pub async fn listen(
         self,
         mut runtime: impl Runtime,
         unchecked: Unchecked,
         mut heard: mpsc::UnboundedReceiver<Arc<Batch>>,
+        leads_soon: impl Fn() -> bool,
     ) {
         let mut accounts = BTreeMap::new();
-        while let Some(first) = heard.recv().await {
-            let (now, next, mut new) = (runtime.current(), runtime.current() + self.interval, Vec::new());
-            let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
+        while let Some(messages) = deferral::next_messages(&mut heard, &runtime, self.interval, &leads_soon).await {
+            let now = runtime.current();
+            let mut new = Vec::new();
             // A server that is catching up can use no gossip, and holds that against nobody.
             let (is_ready, mut seen) = (self.intake.is_open(), BTreeSet::new());
             for message in messages.iter().filter(|message| is_ready && !unchecked.is_disgraced(&message.peer, now)) {
                 let mut wasted = Vec::new();
                 for one in &message.transactions {
                     // No signature is checked again for a copy, which costs its sender nothing.
-                    let is_new = seen.insert((one.id(), one.signature().0)) && !self.mempool.is_ordered(one.id());
+                    let is_new = !self.mempool.is_ordered(one.id()) && seen.insert((one.id(), one.signature().0));
                     match is_new.then(|| self.intake.screen(one)) {
                         Some(Ok(Some(screened))) => new.push((&message.peer, screened, one)),
                         Some(Err(Refusal::Busy)) => {
@@ -123,7 +128,7 @@ impl Gossip {
                 }
             }
             drop(messages);
-            runtime.sleep_until(next).await;
+            runtime.sleep_until(now + self.interval).await;
         }
     }
 
@@ -133,15 +138,6 @@ impl Gossip {
             self.mempool.tick();
         }
     }
-}
-
-/// `first`, and what else is waiting, until the batch is full.
-fn batch<T>(first: T, mut waiting: impl FnMut() -> Option<T>, len: impl Fn(&T) -> usize) -> impl Iterator<Item = T> {
-    let mut bytes = 0;
-    std::iter::successors(Some(first), move |last| {
-        bytes += len(last);
-        (bytes < BATCH_BYTES).then(&mut waiting)?
-    })
 }
 
 #[cfg(test)]

@@ -294,7 +294,8 @@ impl Server {
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
-        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
+        let leads_soon = leads_soon(&seat);
+        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, leads_soon));
         let stamps = channels.take(Channel::Stamps);
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
@@ -316,6 +317,17 @@ impl Server {
             Ok(Err(failure)) = certifier => Err(failure),
             failure = ended => Err(failure),
         }
+    }
+}
+
+/// Returns a function that says whether this server leads the open round or the one after it.
+fn leads_soon(seat: &ConsensusContext) -> impl Fn() -> bool + use<> {
+    let vote_tracker = seat.vote_tracker.clone();
+    let chain = seat.chain.clone();
+    let number = usize::from(seat.number);
+    move || {
+        let open_view = vote_tracker.certified_view() + 1;
+        [open_view, open_view + 1].into_iter().any(|view| chain.leader_number(view) == number)
     }
 }
 

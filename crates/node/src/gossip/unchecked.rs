@@ -17,7 +17,7 @@ use crate::{PeerKey, block::read_transactions};
 /// The longest transaction, added to a batch that was all but full.
 pub const MESSAGE_BYTES_MAX: usize = BATCH_BYTES + size_of::<u32>() + SignedTransaction::BYTES_MAX;
 /// Beyond this, a peer's gossip is dropped unread. To wait for room would hold up the others'.
-const PEER_BYTES_MAX: usize = 2 << 20;
+pub(super) const PEER_BYTES_MAX: usize = 2 << 20;
 /// Beyond this, gossip waits in the network's own queue.
 const BYTES_MAX: usize = 8 << 20;
 /// How long a peer goes unheard after it sent what no honest server ever does.

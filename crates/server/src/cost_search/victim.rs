@@ -173,7 +173,7 @@ impl Victim {
             unchecked.clone().hear(clock, self.chain.network, peers, checker).await;
             // The message itself was allocated before the start, and has been freed since.
             let held_bytes = (ALLOCATOR.current_usage() + message.len()).saturating_sub(start.allocated);
-            gossip.listen(runtime, unchecked, heard).await;
+            gossip.listen(runtime, unchecked, heard, || true).await;
             Cost { held_bytes, ..start.cost() }
         })
     }
