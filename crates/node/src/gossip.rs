@@ -22,6 +22,7 @@ use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -41,6 +42,10 @@ use waste::Waste;
 const BATCH_BYTES: usize = 1 << 20;
 /// The channel carries 128 messages a second to each peer, and half of those may be acknowledgements.
 const PAUSE_MIN: Duration = Duration::from_millis(16);
+/// After a message of such a length, the pause is doubled. Each message wakes threads on every server, which costs more
+/// than handling a few transactions does. A shorter message means a light load, and a longer one may need all the room
+/// that `pace` gives it.
+const STEADY_STREAM_BYTES: Range<usize> = 1 << 10..8 << 10;
 
 #[derive(Clone)]
 pub struct Gossip {
@@ -70,6 +75,9 @@ impl Gossip {
             if let room @ 1.. = pace.room().min(BATCH_BYTES - HEAD_BYTES_MAX)
                 && let Some(message) = outbox.next(&self.mempool, &pace, room)
             {
+                if STEADY_STREAM_BYTES.contains(&message.len()) && message.len() < room / 2 {
+                    pause *= 2;
+                }
                 pause = pause.max(Duration::from_secs_f64(message.len() as f64 / bytes_per_s as f64));
                 peers.send(Recipients::All, message, false);
             }
@@ -127,8 +135,11 @@ impl Gossip {
                     self.mempool.keep_overflow(peer, transaction);
                 }
             }
+            // A leader looks twice as often at a stream, which makes up for half of the delay that its senders add.
+            let is_stream = messages.iter().any(|message| STEADY_STREAM_BYTES.contains(&message.bytes()));
+            let pause = if is_stream && leads_soon() { self.interval / 2 } else { self.interval };
             drop(messages);
-            runtime.sleep_until(now + self.interval).await;
+            runtime.sleep_until(now + pause).await;
         }
     }
 

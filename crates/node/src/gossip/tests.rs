@@ -1,7 +1,7 @@
 use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_p2p::{CheckedSender, LimitedSender, Receiver};
-use commonware_runtime::{IoBufs, Runner, Supervisor, deterministic};
+use commonware_runtime::{IoBufs, Runner, Spawner, Supervisor, deterministic};
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use std::time::SystemTime;
@@ -181,4 +181,33 @@ fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow
     });
     let sent: usize = peers.0.lock().iter().map(Vec::len).sum();
     assert!((30 << 20..=33 << 20).contains(&sent), "{sent} bytes in 2 s");
+}
+
+/// A client hands a server one small transaction every `gap_ms`. Returns how many messages it gossips in one second.
+fn messages_per_s(gap_ms: u64) -> usize {
+    let mempool = mempool_of([]);
+    let (service, _) = Service::new(Hash::default(), mempool.clone(), Feed::new(0), ProofCache::new(0));
+    let gossip = Gossip { intake: service.intake, mempool: mempool.clone(), interval: Duration::from_millis(20) };
+    let (to_gossip, news) = mpsc::channel(10_000);
+    let peers = Recorder::default();
+    deterministic::Runner::default().start(async |clock| {
+        let sender = peers.clone();
+        clock.child("telling").spawn(|clock| gossip.tell(clock, unlimited_pace(), news, sender));
+        let began = clock.current();
+        for ms in (0..1000).step_by(gap_ms as usize) {
+            let one = transaction(ms);
+            mempool.add(member(0), &one);
+            mempool.note_ungossiped(one.id());
+            to_gossip.try_send(one).unwrap();
+            clock.sleep_until(began + Duration::from_millis(ms + gap_ms)).await;
+        }
+    });
+    peers.0.lock().len()
+}
+
+#[test]
+fn a_steady_stream_takes_half_the_messages_and_a_light_load_waits_for_none() {
+    assert_eq!(messages_per_s(25), 40);
+    let messages = messages_per_s(2);
+    assert!((24..=27).contains(&messages), "{messages}");
 }
