@@ -4,11 +4,14 @@
 //! certificate that servers accept and clients refuse. They also make a batch agree with its signatures checked singly.
 
 mod coefficients;
+mod equation;
+mod keys;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use coefficients::Coefficients;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::SigningKey;
+use equation::Batch;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -33,7 +36,7 @@ impl PublicKey {
         if cfg!(target_family = "wasm") {
             return Self::is_good_batch(&[(*self, message, *signature)]);
         }
-        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
+        equation::holds(self, message, signature)
     }
 
     /// Anyone can sign for a key of small order, so such keys are refused when they are registered.
@@ -41,16 +44,19 @@ impl PublicKey {
         CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order() || !point.is_torsion_free())
     }
 
-    /// Whether every one is good. About twice as fast as checking each, and faster still when keys repeat.
+    /// Whether every one is good. It is two to three times as fast as checking each, and is meant for at most a few
+    /// hundred at once.
     pub fn all_signed<M: AsRef<[u8]>>(
         items: impl IntoIterator<Item = (Self, M, Signature)>,
-        random: impl rand_core::CryptoRng,
+        mut random: impl rand_core::CryptoRng,
     ) -> bool {
-        let mut batch = batch::Verifier::new();
+        let mut batch = Batch::new();
         for (key, message, signature) in items {
-            batch.queue((VerificationKeyBytes::from(key.0), signature.0.into(), message.as_ref()));
+            if batch.add(&key, message.as_ref(), &signature, &mut random).is_none() {
+                return false;
+            }
         }
-        batch.verify(random).is_ok()
+        batch.holds()
     }
 
     /// Returns the index of the first bad signature. They are checked as one batch, and singly only if that fails.
