@@ -4,14 +4,11 @@
 //! certificate that servers accept and clients refuse. They also make a batch agree with its signatures checked singly.
 
 mod coefficients;
-mod equation;
-mod keys;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use coefficients::Coefficients;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::SigningKey;
-use equation::Batch;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -36,7 +33,7 @@ impl PublicKey {
         if cfg!(target_family = "wasm") {
             return Self::is_good_batch(&[(*self, message, *signature)]);
         }
-        equation::holds(self, message, signature)
+        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
     }
 
     /// Anyone can sign for a key of small order, so such keys are refused when they are registered.
@@ -44,19 +41,16 @@ impl PublicKey {
         CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order() || !point.is_torsion_free())
     }
 
-    /// Whether every one is good. It is two to three times as fast as checking each, and is meant for at most a few
-    /// hundred at once.
+    /// Whether every one is good. About twice as fast as checking each, and faster still when keys repeat.
     pub fn all_signed<M: AsRef<[u8]>>(
         items: impl IntoIterator<Item = (Self, M, Signature)>,
-        mut random: impl rand_core::CryptoRng,
+        random: impl rand_core::CryptoRng,
     ) -> bool {
-        let mut batch = Batch::new();
+        let mut batch = batch::Verifier::new();
         for (key, message, signature) in items {
-            if batch.add(&key, message.as_ref(), &signature, &mut random).is_none() {
-                return false;
-            }
+            batch.queue((VerificationKeyBytes::from(key.0), signature.0.into(), message.as_ref()));
         }
-        batch.holds()
+        batch.verify(random).is_ok()
     }
 
     /// Returns the index of the first bad signature. They are checked as one batch, and singly only if that fails.

@@ -58,7 +58,7 @@ mod tests {
 
     #[test]
     fn errors_that_cancel_under_the_coefficients_of_the_honest_batch_are_caught() {
-        // The coefficients are drawn in the order of the signatures.
+        // With one key, the library draws the coefficients in the order of the signatures.
         let key = SecretKey::from_seed([1; 32]);
         let honest = [&b"one"[..], b"two"].map(|message| (key.public(), message, key.sign(message)));
         let mut coefficients = Coefficients::for_batch(&honest);
