@@ -43,10 +43,7 @@ pub use message::{MessageError, Reply, Request, Submission};
 pub use proof::{
     requirement::{Need, Place, Requirement},
     seal, state,
-    summary::{
-        Bounds, Layout, Slot, Summary,
-        integers::{IntegerBounds, IntegerSummary, RowColumn},
-    },
+    summary::{Bounds, Layout, Slot, Summary},
     tree::Tree,
     truth_set::Match,
 };

@@ -46,12 +46,12 @@ pub fn put_signed(out: &mut Vec<u8>, n: i64) {
 
 /// Zigzag coding keeps small negative numbers short.
 #[inline(always)]
-pub(crate) fn to_zigzag(n: i64) -> u64 {
+pub fn to_zigzag(n: i64) -> u64 {
     ((n << 1) ^ (n >> 63)) as u64
 }
 
 #[inline(always)]
-pub(crate) fn from_zigzag(n: u64) -> i64 {
+pub fn from_zigzag(n: u64) -> i64 {
     (n >> 1) as i64 ^ -((n & 1) as i64)
 }
 

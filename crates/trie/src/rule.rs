@@ -14,8 +14,12 @@
 //! [`FOLD_WEIGHT`] and the tail is *folded* into the base. The shape depends only on the rows and not on how they
 //! arrived, so a state sync arrives at the same root as the blocks did.
 
+use crate::varint::{Coder, Portable};
 use std::{cmp::Reverse, collections::BinaryHeap};
-use troth_model::{Era, Malformed, wire::Reader};
+use troth_model::{
+    Era, Malformed,
+    wire::{self, Reader},
+};
 
 pub const SEGMENT_WEIGHT: u32 = 512;
 pub const FOLD_WEIGHT: u32 = 32;
@@ -33,10 +37,10 @@ pub fn weight(row: &[u8]) -> u32 {
 /// The version at which a row entered its trie: its `_since` among live rows, and its `_until` in a history.
 #[inline]
 pub(crate) fn version(era: Era, row: &[u8]) -> Result<i64, Malformed> {
-    let mut reader = Reader(row);
-    let _present_columns = reader.wide()?;
-    let since = reader.signed()?;
-    if era == Era::Live { Ok(since) } else { reader.signed() }
+    let present_columns_bytes = row.iter().position(|&byte| byte < 0x80).ok_or(Malformed("row"))? + 1;
+    let mut reader = Reader(&row[present_columns_bytes..]);
+    let since = Portable.read(&mut reader)?;
+    Ok(wire::from_zigzag(if era == Era::Live { since } else { Portable.read(&mut reader)? }))
 }
 
 /// A row's place in the order of arrival: its version, and its position in the segment.
@@ -47,9 +51,14 @@ pub(crate) fn last_in_base(weight: u32, mut rows: impl Iterator<Item = (Arrival,
     let mut room_in_tail = weight % FOLD_WEIGHT;
     // Only the newest few rows matter, so the others need not be sorted.
     let mut newest = BinaryHeap::from_iter(rows.by_ref().take(room_in_tail as usize + 1).map(Reverse));
-    for row in rows {
-        if let Some(mut oldest) = newest.peek_mut().filter(|oldest| oldest.0 < row) {
-            *oldest = Reverse(row);
+    let oldest_version = |newest: &BinaryHeap<_>| newest.peek().map_or(0, |&Reverse(((version, _), _))| version);
+    let mut least_version = oldest_version(&newest);
+    for row @ ((version, _), _) in rows {
+        if version >= least_version {
+            if let Some(mut oldest) = newest.peek_mut().filter(|oldest| oldest.0 < row) {
+                *oldest = Reverse(row);
+            }
+            least_version = oldest_version(&newest);
         }
     }
     for Reverse((arrival, weight)) in newest.into_sorted_vec() {

@@ -108,21 +108,28 @@ impl<'a> Rows<'a> {
 pub struct Unhashed {
     /// `None` if the run is empty.
     pub root: Option<SealId>,
-    /// Where each page's seal starts in the buffer.
     pages: Pages,
 }
 
-type Pages = SmallVec<[(usize, SealId); 12]>;
+type Pages = SmallVec<[Page; 12]>;
+
+struct Page {
+    rows: u16,
+    seal: SealId,
+    /// Where the seal starts in the buffer.
+    seal_at: u32,
+}
 
 impl Unhashed {
-    pub fn pages(&self) -> u16 {
-        self.pages.len() as u16
+    /// The number of rows and the seal of each page.
+    pub fn pages(&self) -> impl ExactSizeIterator<Item = (u16, SealId)> {
+        self.pages.iter().map(|page| (page.rows, page.seal))
     }
 
     /// Completes the run in `buffer`, after [`SealBatch::hash`].
     pub fn fill_in(&self, batch: &SealBatch, buffer: &mut [u8]) {
-        for &(start, page) in &self.pages {
-            buffer[start..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page)).0);
+        for page in &self.pages {
+            buffer[page.seal_at as usize..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page.seal)).0);
         }
     }
 }
@@ -194,7 +201,8 @@ impl Writer<'_, '_> {
         let seal = self.add_subtree(items)?;
         wire::put_varint(self.out, items.len() as u64);
         wire::put_bytes(self.out, self.batch.seal(seal));
-        self.pages.push((self.out.len() - self.batch.seal(seal).len(), seal));
+        let seal_at = (self.out.len() - self.batch.seal(seal).len()) as u32;
+        self.pages.push(Page { rows: items.len() as u16, seal, seal_at });
         for (n, item) in items.iter().enumerate() {
             // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
             let is_first = n == 0 && self.pages.len() == 1;

@@ -3,8 +3,11 @@
 //! Sixteen hashes side by side take little longer than two in turn. So a [`SealBatch`] works out each node's summary as
 //! the node is added, but puts its hash off. It then hashes all the rows, then all the branches just above them, and so on.
 
+mod integers;
 mod lanes;
 mod summaries;
+
+pub use summaries::merge_summaries;
 
 use crate::Shape;
 use lanes::{INPUT_BYTES_MAX, LANES, Lanes};
@@ -77,7 +80,7 @@ impl<'a> SealBatch<'a> {
     }
 
     pub fn branch(&mut self, left: SealId, right: SealId) -> Result<SealId, Malformed> {
-        let child = |SealId(id)| (id, seal::summary(&self.bytes[self.nodes[id].seal.range()]));
+        let child = |SealId(id)| (id, seal::summary(&self.bytes[self.nodes[id].seal.range().start..]));
         let summary = self.summariser.branch(self.nodes.len(), child(left), child(right))?;
         let seal = append(&mut self.bytes, &[0; HASH_BYTES], summary);
         Ok(self.add_branch(seal, left, right))

@@ -12,8 +12,6 @@
 //!
 //! A greatest value of [`TOP`] is written as its length alone.
 
-pub mod integers;
-
 use crate::{
     Cell, ColumnId, KEY_BYTES_MAX, Malformed, row,
     wire::{self, Reader},
@@ -144,6 +142,27 @@ impl Layout {
             summary.set(slot.column, Some(slot.read(summary.count, 0, &mut rest)?));
         }
         *reader = rest;
+        Ok(())
+    }
+
+    /// The same for only the columns that are `wanted`. The summary then knows nothing of the others.
+    #[inline]
+    pub fn read_only<'a>(
+        &self,
+        wanted: impl Fn(ColumnId) -> bool,
+        bytes: &'a [u8],
+        summary: &mut Summary<'a>,
+    ) -> Result<(), Malformed> {
+        let mut reader = Reader(bytes);
+        summary.count = read_count(&mut reader)?;
+        let end = self.slots.iter().rposition(|slot| wanted(slot.column)).map_or(0, |last| last + 1);
+        for slot in &self.slots[..end] {
+            if wanted(slot.column) {
+                summary.set(slot.column, Some(slot.read(summary.count, 0, &mut reader)?));
+            } else {
+                slot.read(summary.count, 0, &mut reader)?;
+            }
+        }
         Ok(())
     }
 

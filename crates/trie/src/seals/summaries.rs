@@ -3,9 +3,11 @@
 //! A parent nearly always comes just after its children. So summaries of integers stay decoded on a stack until their
 //! parent takes them, and are decoded from their bytes only if they are not at its top.
 
-use crate::Shape;
+use super::integers::{self, IntegerBounds, IntegerSummary, RowColumn};
+use crate::{Shape, shape::LabelBytes};
+use smallvec::SmallVec;
 use troth_model::{
-    IntegerBounds, IntegerSummary, Layout, Malformed, RowColumn, Table,
+    Layout, Malformed, Table,
     row::{self, Cells},
     wire::Reader,
 };
@@ -25,7 +27,7 @@ pub struct Summariser<'a> {
     encoded: Vec<u8>,
 }
 
-/// A node's name and its encoded summary. The name is any number that no other node in use has.
+/// A node's name, and bytes that start with its summary. The name is any number that no other node in use has.
 pub type Child<'c> = (usize, &'c [u8]);
 
 impl<'a> Summariser<'a> {
@@ -34,10 +36,13 @@ impl<'a> Summariser<'a> {
         Self {
             layout,
             table: &shape.table,
-            integer_columns: layout.integer_columns(shape.table.columns.iter().map(|column| column.kind.holds_bytes())),
+            integer_columns: integers::row_columns(
+                layout,
+                shape.table.columns.iter().map(|column| column.kind.holds_bytes()),
+            ),
             stack: Vec::with_capacity(USUAL_DEPTH),
             columns: Vec::with_capacity(USUAL_DEPTH * layout.slots.len()),
-            encoded: vec![0; layout.integer_summary_room()],
+            encoded: vec![0; integers::room_bytes(layout)],
         }
     }
 
@@ -53,7 +58,7 @@ impl<'a> Summariser<'a> {
         let start = self.columns.len();
         self.columns.resize(start + self.layout.slots.len(), IntegerBounds::NO_VALUES);
         let mut summary = IntegerSummary { layout: self.layout, count: 0, columns: &mut self.columns[start..] };
-        summary.add_row(row_columns, row)?;
+        summary.set_to_row(row_columns, row)?;
         self.stack.push((name, summary.count));
         Ok(summary.encode(&mut self.encoded))
     }
@@ -91,4 +96,20 @@ impl<'a> Summariser<'a> {
         self.columns.truncate(end);
         Ok(encoded)
     }
+}
+
+/// Appends the summary of the rows of both, for a branch that is made by itself.
+#[inline]
+pub fn merge_summaries(layout: &Layout, left: &[u8], right: &[u8], out: &mut LabelBytes) -> Result<(), Malformed> {
+    if !integers::has_only_integers(layout) {
+        let mut summary = Vec::with_capacity(left.len() + right.len());
+        return layout.merge(left, right, &mut summary).map(|()| out.extend_from_slice(&summary));
+    }
+    let mut columns = SmallVec::<[_; 10]>::new();
+    columns.extend(layout.slots.iter().map(|_| IntegerBounds::NO_VALUES));
+    let mut summary = IntegerSummary { layout, count: 0, columns: &mut columns };
+    summary.add_encoded(left)?;
+    summary.add_encoded(right)?;
+    out.extend_from_slice(summary.encode(&mut SmallVec::<[u8; 512]>::from_elem(0, integers::room_bytes(layout))));
+    Ok(())
 }

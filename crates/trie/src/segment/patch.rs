@@ -32,9 +32,13 @@ struct Parts<'a> {
 }
 
 impl Patch {
-    /// The patch that turns an image's `stored` base into `base`, or `None` if it would be too large. `base_run` is `base`
-    /// as it has just been written.
-    pub fn between(stored: &[Item], base: &[Item], base_run: &[u8]) -> Result<Option<Self>, Malformed> {
+    /// The patch that turns an image's `stored` base into `base`, or `None` if it would be too large. `pages` has the
+    /// number of rows and the seal of each page of `base`.
+    pub fn between<'a>(
+        stored: &[Item],
+        base: &[Item],
+        pages: impl Iterator<Item = (u16, &'a [u8])>,
+    ) -> Result<Option<Self>, Malformed> {
         let added = Vec::from_iter(base.iter().filter(|item| item.stored_at.is_none()).map(|item| item.row));
         let added_weight: u32 = added.iter().map(|row| rule::weight(row)).sum();
         let removed_rows = stored.len() - (base.len() - added.len());
@@ -54,13 +58,15 @@ impl Patch {
         for row in added {
             wire::put_bytes(&mut bytes, row);
         }
-        for (position, first) in run::read(base_run)?.iter().enumerate().filter(|(_, item)| item.page_rows > 0) {
+        let mut position = 0;
+        for (rows, seal) in pages {
             let stored_first = base[position].stored_at.map(|stored_at| &stored[usize::from(stored_at)]);
-            if stored_first.is_none_or(|stored_first| stored_first.page_seal != first.page_seal) {
+            if stored_first.is_none_or(|stored_first| stored_first.page_seal != seal) {
                 wire::put_varint(&mut bytes, position as u64);
-                wire::put_varint(&mut bytes, first.page_rows.into());
-                wire::put_bytes(&mut bytes, first.page_seal);
+                wire::put_varint(&mut bytes, rows.into());
+                wire::put_bytes(&mut bytes, seal);
             }
+            position += usize::from(rows);
         }
         Ok(Some(Self(bytes.into())))
     }
