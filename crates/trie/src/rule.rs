@@ -14,7 +14,7 @@
 //! [`FOLD_WEIGHT`] and the tail is *folded* into the base. The shape depends only on the rows and not on how they
 //! arrived, so a state sync arrives at the same root as the blocks did.
 
-use crate::varint::{Coder, Portable};
+use crate::varint;
 use std::{cmp::Reverse, collections::BinaryHeap};
 use troth_model::{
     Era, Malformed,
@@ -39,8 +39,8 @@ pub fn weight(row: &[u8]) -> u32 {
 pub(crate) fn version(era: Era, row: &[u8]) -> Result<i64, Malformed> {
     let present_columns_bytes = row.iter().position(|&byte| byte < 0x80).ok_or(Malformed("row"))? + 1;
     let mut reader = Reader(&row[present_columns_bytes..]);
-    let since = Portable.read(&mut reader)?;
-    Ok(wire::from_zigzag(if era == Era::Live { since } else { Portable.read(&mut reader)? }))
+    let since = varint::read(&mut reader)?;
+    Ok(wire::from_zigzag(if era == Era::Live { since } else { varint::read(&mut reader)? }))
 }
 
 /// A row's place in the order of arrival: its version, and its position in the segment.

@@ -103,7 +103,7 @@ impl<'a> Goal<'a> {
 }
 
 /// Summaries say nothing of a formula, so its columns do not count.
-pub fn tested_by(condition: &Condition) -> Columns {
+fn tested_by(condition: &Condition) -> Columns {
     match condition {
         Condition::And(parts) | Condition::Or(parts) => parts.iter().fold(0, |set, part| set | tested_by(part)),
         Condition::Not(inner) => tested_by(inner),

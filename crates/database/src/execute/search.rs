@@ -3,7 +3,7 @@
 use super::{Failure, effort, rules, work::Work};
 use crate::{
     State,
-    choose::{self, Columns, Sought, Step, set_of, tested_by},
+    choose::{self, Sought, Step},
     price::Price,
 };
 use std::sync::Arc;
@@ -13,8 +13,6 @@ use troth_model::{
     wire::Reader,
 };
 use troth_trie::{Node, Opened, Walk};
-
-const USUAL_DEPTH_MAX: usize = 24;
 
 /// One trie, and the budget that reading it is charged to.
 pub struct Search<'a> {
@@ -63,7 +61,7 @@ impl Search<'_> {
     pub fn rows(self, condition: &Condition, most: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
         let table = &self.walk.shape().table;
         let mut found = Vec::new();
-        self.visit(tested_by(condition), |met| {
+        self.visit(|met| {
             Ok(match met {
                 Met::Subtree(summary) if condition.judge(summary) == Match::None => Next::Pass,
                 Met::Subtree(_) => Next::Open,
@@ -83,7 +81,7 @@ impl Search<'_> {
         let needs_rows = condition.may_be_undefined();
         // It starts from a row of NULLs, which adds to no measure, and does not count that row.
         let mut all = Group { rows: 0, ..totals.of_row(&[]).1 };
-        self.visit(tested_by(condition) | set_of(measure.map(|measure| measure.column())), |met| {
+        self.visit(|met| {
             let more = match met {
                 Met::Subtree(summary) => match condition.judge(summary) {
                     Match::None => None,
@@ -103,7 +101,7 @@ impl Search<'_> {
     /// Some write after `height` that conflicts with having read `range`, and the row that it wrote or replaced.
     pub fn conflict(self, range: &Range, height: Height) -> Result<Option<(Version, Vec<Value>)>, Failure> {
         let (era, mut found) = (self.walk.shape().id.era, None);
-        self.visit(Columns::MAX, |met| {
+        self.visit(|met| {
             Ok(match met {
                 Met::Subtree(summary) => {
                     if range.may_conflict(height, era, summary) {
@@ -121,10 +119,9 @@ impl Search<'_> {
         Ok(found)
     }
 
-    /// The summaries that `meet` is given say nothing of any but these `columns`.
-    fn visit(self, columns: Columns, meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
+    fn visit(self, meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
         let step = Work::of_visit(self.walk.shape(), self.price);
-        let mut visitor = Visitor { work: self.work, price: self.price, step, columns, meet };
+        let mut visitor = Visitor { work: self.work, price: self.price, step, meet };
         self.top.map_or(Ok(()), |top| visitor.visit(&self.walk, top).map(drop))
     }
 }
@@ -134,7 +131,6 @@ struct Visitor<'w, M> {
     price: Price,
     /// The work of judging one node.
     step: u64,
-    columns: Columns,
     meet: M,
 }
 
@@ -142,8 +138,7 @@ impl<M: FnMut(Met) -> Result<Next, Failure>> Visitor<'_, M> {
     /// Returns [`Next::Stop`] if the scan is over.
     fn visit(&mut self, walk: &Walk, top: Node) -> Result<Next, Failure> {
         let shape = walk.shape();
-        let mut ahead = Vec::with_capacity(USUAL_DEPTH_MAX);
-        ahead.push(top);
+        let mut ahead = vec![top];
         let mut summary = Summary::default();
         let mut row = Cells::new();
         let mut is_top = true;
@@ -156,11 +151,7 @@ impl<M: FnMut(Met) -> Result<Next, Failure>> Visitor<'_, M> {
                 continue;
             }
             self.work.charge(self.step)?;
-            shape.layout().read_only(
-                |column| self.columns & set_of([column]) != 0,
-                walk.summary(node),
-                &mut summary,
-            )?;
+            shape.layout().read(&mut Reader(walk.summary(node)), &mut summary)?;
             if (self.meet)(Met::Subtree(&mut summary))? != Next::Open {
                 continue;
             }

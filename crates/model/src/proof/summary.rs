@@ -145,27 +145,6 @@ impl Layout {
         Ok(())
     }
 
-    /// The same for only the columns that are `wanted`. The summary then knows nothing of the others.
-    #[inline]
-    pub fn read_only<'a>(
-        &self,
-        wanted: impl Fn(ColumnId) -> bool,
-        bytes: &'a [u8],
-        summary: &mut Summary<'a>,
-    ) -> Result<(), Malformed> {
-        let mut reader = Reader(bytes);
-        summary.count = read_count(&mut reader)?;
-        let end = self.slots.iter().rposition(|slot| wanted(slot.column)).map_or(0, |last| last + 1);
-        for slot in &self.slots[..end] {
-            if wanted(slot.column) {
-                summary.set(slot.column, Some(slot.read(summary.count, 0, &mut reader)?));
-            } else {
-                slot.read(summary.count, 0, &mut reader)?;
-            }
-        }
-        Ok(())
-    }
-
     /// What [`Self::recode`] writes to a proof, for a summary that is decoded already.
     pub(crate) fn code_for_proof(&self, summary: &Summary, neighbour: &mut [i64], out: &mut Vec<u8>) {
         wire::put_varint(out, summary.count);

@@ -3,7 +3,7 @@
 //! A server makes about eighty summaries for each row that it writes, and most tries summarise only integers. The bytes
 //! that come out are those of [`Layout::summarise`] and [`Layout::merge`], which clients use and which define them.
 
-use crate::varint::{self, Coder, with_best_coder};
+use crate::varint;
 use troth_model::{
     Layout, Malformed,
     wire::{self, Reader},
@@ -74,7 +74,7 @@ impl IntegerSummary<'_> {
     #[inline]
     pub fn set_to_row(&mut self, columns: &[RowColumn], row: &[u8]) -> Result<(), Malformed> {
         self.count = 1;
-        with_best_coder!(coder => read_row(coder, columns, row, self.columns))
+        read_row(columns, row, self.columns)
     }
 
     /// Adds the rows of another decoded summary.
@@ -91,34 +91,29 @@ impl IntegerSummary<'_> {
     /// Adds the rows of the summary that `bytes` start with. It is quickest if a few more bytes follow.
     #[inline]
     pub fn add_encoded(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
-        let count = with_best_coder!(coder => add_encoded(coder, self.layout, bytes, self.columns))?;
+        let count = add_encoded(self.layout, bytes, self.columns)?;
         self.add(count, &[])
     }
 
     /// Writes the summary, which has at least one row, at the start of `buffer`, which has [`room_bytes`].
     #[inline]
     pub fn encode<'b>(&self, buffer: &'b mut [u8]) -> &'b [u8] {
-        let length = with_best_coder!(coder => encode(coder, self, buffer));
+        let length = encode(self, buffer);
         &buffer[..length]
     }
 }
 
 #[inline(always)]
-fn read_row(
-    coder: impl Coder,
-    columns: &[RowColumn],
-    row: &[u8],
-    bounds: &mut [IntegerBounds],
-) -> Result<(), Malformed> {
+fn read_row(columns: &[RowColumn], row: &[u8], bounds: &mut [IntegerBounds]) -> Result<(), Malformed> {
     let mut reader = Reader(row);
-    let mut present = read_wide(coder, &mut reader)?;
+    let mut present = read_wide(&mut reader)?;
     for column in columns {
         match column {
             _ if present & 1 == 0 => {}
             RowColumn::Bytes => _ = reader.bytes()?,
-            RowColumn::Integer => _ = coder.read(&mut reader)?,
+            RowColumn::Integer => _ = varint::read(&mut reader)?,
             RowColumn::Summarised { slot } => {
-                let value = wire::from_zigzag(coder.read(&mut reader)?);
+                let value = wire::from_zigzag(varint::read(&mut reader)?);
                 bounds[usize::from(*slot)] =
                     IntegerBounds { values: 1, least: value, greatest: value, sum: value.into() };
             }
@@ -130,25 +125,20 @@ fn read_row(
 
 /// Returns the summary's number of rows.
 #[inline(always)]
-fn add_encoded(
-    coder: impl Coder,
-    layout: &Layout,
-    bytes: &[u8],
-    columns: &mut [IntegerBounds],
-) -> Result<u64, Malformed> {
+fn add_encoded(layout: &Layout, bytes: &[u8], columns: &mut [IntegerBounds]) -> Result<u64, Malformed> {
     let mut reader = Reader(bytes);
-    let count = coder.read(&mut reader)?;
+    let count = varint::read(&mut reader)?;
     for (slot, column) in layout.slots.iter().zip(columns) {
-        let nulls = if slot.nullable { coder.read(&mut reader)? } else { 0 };
+        let nulls = if slot.nullable { varint::read(&mut reader)? } else { 0 };
         let values = count.checked_sub(nulls).ok_or(IMPOSSIBLE)?;
         if values == 0 {
             continue;
         }
-        let least = wire::from_zigzag(coder.read(&mut reader)?);
-        let span = if values > 1 { coder.read(&mut reader)? } else { 0 };
+        let least = wire::from_zigzag(varint::read(&mut reader)?);
+        let span = if values > 1 { varint::read(&mut reader)? } else { 0 };
         column.add_bounds(values, least, least.wrapping_add(span as i64));
         if slot.summed {
-            let excess = if span > 0 { read_wide(coder, &mut reader)? } else { 0 };
+            let excess = if span > 0 { read_wide(&mut reader)? } else { 0 };
             column.sum = column.sum.wrapping_add(i128::from(least) * i128::from(values)).wrapping_add(excess as i128);
         }
     }
@@ -157,19 +147,19 @@ fn add_encoded(
 
 /// Returns the summary's length.
 #[inline(always)]
-fn encode(coder: impl Coder, summary: &IntegerSummary, buffer: &mut [u8]) -> usize {
-    let mut end = coder.put(buffer, 0, summary.count);
+fn encode(summary: &IntegerSummary, buffer: &mut [u8]) -> usize {
+    let mut end = varint::put(buffer, 0, summary.count);
     for (slot, column) in summary.layout.slots.iter().zip(&*summary.columns) {
         let IntegerBounds { values, least, greatest, .. } = *column;
         if slot.nullable {
-            end = coder.put(buffer, end, summary.count - values);
+            end = varint::put(buffer, end, summary.count - values);
         }
         if values == 0 {
             continue;
         }
-        end = coder.put(buffer, end, wire::to_zigzag(least));
+        end = varint::put(buffer, end, wire::to_zigzag(least));
         if values > 1 {
-            end = coder.put(buffer, end, greatest.wrapping_sub(least) as u64);
+            end = varint::put(buffer, end, greatest.wrapping_sub(least) as u64);
         }
         if slot.summed && greatest != least {
             let mut excess = column.sum.wrapping_sub(i128::from(least) * i128::from(values)) as u128;
@@ -178,7 +168,7 @@ fn encode(coder: impl Coder, summary: &IntegerSummary, buffer: &mut [u8]) -> usi
                 end += 1;
                 excess >>= 7;
             }
-            end = coder.put(buffer, end, excess as u64);
+            end = varint::put(buffer, end, excess as u64);
         }
     }
     end
@@ -186,9 +176,9 @@ fn encode(coder: impl Coder, summary: &IntegerSummary, buffer: &mut [u8]) -> usi
 
 /// Nearly every wide number fits in 64 bits.
 #[inline(always)]
-fn read_wide(coder: impl Coder, reader: &mut Reader) -> Result<u128, Malformed> {
+fn read_wide(reader: &mut Reader) -> Result<u128, Malformed> {
     let start = *reader;
-    if let Ok(narrow) = coder.read(reader) {
+    if let Ok(narrow) = varint::read(reader) {
         return Ok(narrow.into());
     }
     *reader = start;
