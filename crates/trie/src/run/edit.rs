@@ -2,13 +2,13 @@
 
 use super::{Item, descend};
 use crate::{Shape, bits, shape::Keys};
-use troth_model::Malformed;
+use troth_model::{KEY_BYTES_MAX, Malformed};
 
 /// A key, with its new row or `None` to delete it.
 pub type Edit<'k, 'a> = (&'k [u8], Option<&'a [u8]>);
 
 /// A descent without [`Branches`] passes over all the forks, and making them takes about this many such passes.
-const EDITS_WORTH_A_TRIE_MIN: usize = 5;
+const EDITS_WORTH_A_TRIE_MIN: usize = 3;
 
 /// Returns `old` with `edits` applied. The keys of the edits are sorted and distinct.
 pub fn apply<'k, 'a>(
@@ -32,15 +32,15 @@ pub fn apply_into<'k, 'a>(
     let mut next_old = 0;
     // If an edit was the last thing to be placed: its key, and its fork with the next old row.
     let mut last_edit: Option<(&[u8], u16)> = None;
-    let branches = (edits.len() >= EDITS_WORTH_A_TRIE_MIN).then(|| Branches::of(old));
+    let mut branches = (edits.len() >= EDITS_WORTH_A_TRIE_MIN).then(|| Branches::of(old));
     let mut keys = Keys::new(shape);
     for (key, row) in edits {
         let is_past_the_end = next_old == old.len() && (last_edit.is_some() || old.is_empty());
         let place = if is_past_the_end {
             Place::end_of(old)
         } else {
-            let nearest = match &branches {
-                Some(branches) => branches.descend(old, key),
+            let nearest = match &mut branches {
+                Some(branches) => branches.descend(key),
                 None => descend(old.iter().map(|item| item.fork), key),
             };
             Place::of(old, key, nearest, keys.of(old[nearest].row)?)
@@ -82,39 +82,38 @@ fn copy<'a>(old: &[Item<'a>], last_edit: &mut Option<(&[u8], u16)>, out: &mut Se
     }
 }
 
-/// The trie that the forks of a run describe. The branch between rows `n - 1` and `n` has the number `n`.
+/// The trie that the forks of a run describe, worked out as far as descents have needed it. The branch between rows `n - 1`
+/// and `n` has the number `n`.
 struct Branches {
-    root: usize,
-    /// The children of each branch that are branches too. A row is shown as 0.
+    /// As signed numbers, of which every processor can compare eight at once. No key is long enough to make one negative.
+    forks: Vec<i16>,
+    /// The children of each branch, or 0 if they are not known yet. The root is the first child of branch 0.
     children: Vec<[u32; 2]>,
 }
 
 impl Branches {
     fn of(items: &[Item]) -> Self {
-        let mut children = vec![[0; 2]; items.len()];
-        let mut right_edge: Vec<(u16, u32)> = Vec::with_capacity(32);
-        for (n, item) in (0..).zip(items).skip(1) {
-            while let Some((_, below)) = right_edge.pop_if(|(fork, _)| *fork > item.fork) {
-                children[n as usize][0] = below;
-            }
-            if let Some(&(_, above)) = right_edge.last() {
-                children[above as usize][1] = n;
-            }
-            right_edge.push((item.fork, n));
-        }
-        Self { root: right_edge.first().map_or(0, |&(_, root)| root as usize), children }
+        const { assert!(8 * KEY_BYTES_MAX <= i16::MAX as usize) };
+        Self { forks: items.iter().map(|item| item.fork as i16).collect(), children: vec![[0; 2]; items.len()] }
     }
 
     /// The same as [`descend`].
-    fn descend(&self, items: &[Item], key: &[u8]) -> usize {
-        let mut branch = self.root;
-        let mut position = 0;
-        while branch != 0 {
-            let side = usize::from(bits::is_set(key, items[branch].fork.into()));
-            position = branch - 1 + side;
-            branch = self.children[branch][side] as usize;
+    fn descend(&mut self, key: &[u8]) -> usize {
+        let mut rows = 0..self.forks.len();
+        let mut branch = 0;
+        let mut is_right = false;
+        while rows.len() > 1 {
+            let child = &mut self.children[branch][usize::from(is_right)];
+            if *child == 0 {
+                let forks = &self.forks[rows.start + 1..rows.end];
+                let least = forks.iter().copied().fold(i16::MAX, i16::min);
+                *child = (rows.start + 1 + forks.iter().take_while(|&&fork| fork != least).count()) as u32;
+            }
+            branch = *child as usize;
+            is_right = bits::is_set(key, self.forks[branch] as usize);
+            rows = std::hint::select_unpredictable(is_right, branch..rows.end, rows.start..branch);
         }
-        position
+        rows.start
     }
 }
 
