@@ -10,11 +10,11 @@ use crate::{
     file::File,
     journal::Recovered,
     lock, read_budget,
-    segment::{Loaded, Segment, Tail},
+    segment::{Image, ImageBytes, Loaded, Segment, Tail},
     unsaved::Unsaved,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
-use std::sync::{Arc, Mutex, atomic::Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak, atomic::Ordering::Relaxed};
 use troth_model::{Hash, TrieId, seal};
 
 /// The share of the cache for parts that were asked for twice. A part that a block changes gets a new hash, so newcomers
@@ -52,6 +52,7 @@ enum Part {
     Base,
     Page,
     Links,
+    Image,
 }
 
 #[derive(Clone)]
@@ -59,6 +60,11 @@ enum Cached {
     Part(Arc<Expanded>),
     Page(Nodes),
     Links(Arc<Links>),
+    /// Its key is the image's address, which the weak pointer keeps from being reused.
+    Image {
+        bytes: ImageBytes,
+        _image: Weak<Image>,
+    },
 }
 
 impl MemoryBudget {
@@ -179,6 +185,32 @@ impl Access<'_> {
         links
     }
 
+    /// Caches the image of a segment that a block is about to change, so that its look-up and its change share one read.
+    pub fn keep_image(self, image: &Arc<Image>) -> Result<(), StoreError> {
+        if image.location().is_some() {
+            let kept = Cached::Image { bytes: self.read_image(image)?, _image: Arc::downgrade(image) };
+            self.storage.cache.insert(self.image_key(image), kept);
+        }
+        Ok(())
+    }
+
+    pub fn forget_image(self, image: &Arc<Image>) {
+        self.storage.cache.remove(&self.image_key(image));
+    }
+
+    pub fn read_image(self, image: &Arc<Image>) -> Result<ImageBytes, StoreError> {
+        match self.storage.cache.peek(&self.image_key(image)) {
+            Some(Cached::Image { bytes, .. }) => Ok(bytes),
+            _ => image.read(&self.storage.file),
+        }
+    }
+
+    fn image_key(self, image: &Arc<Image>) -> (TrieId, Part, Hash) {
+        let mut address = Hash::default();
+        address.0[..size_of::<usize>()].copy_from_slice(&Arc::as_ptr(image).addr().to_ne_bytes());
+        (self.shape.id, Part::Image, address)
+    }
+
     fn expand_base(self, loaded: &Loaded) -> Result<Expanded, StoreError> {
         let items = loaded.base(self.shape)?;
         if items.is_empty() {
@@ -221,6 +253,7 @@ impl<K> Weighter<K, Cached> for ByMemory {
             Cached::Part(expanded) => expanded.memory_bytes(),
             Cached::Page(nodes) => nodes.memory_bytes(),
             Cached::Links(links) => links.memory_bytes(),
+            Cached::Image { bytes, .. } => bytes.0.capacity(),
         };
         (size_of::<(K, Cached)>() + bytes) as u64
     }
