@@ -2,6 +2,7 @@
 //!
 //! The cache is keyed by hash, so nothing in it is ever stale. Whatever enters it has been hashed up to that key,
 //! except that a base is hashed from the stored seals of its pages. Until a page is opened, its rows have only a checksum.
+//! The cache also holds, briefly, the images of the segments that a block is about to change.
 
 use crate::{
     Shape, Store, StoreError,

@@ -36,6 +36,26 @@ fn most_inserts_and_most_searches_for_an_absent_key_read_nothing() {
 }
 
 #[test]
+fn an_update_reads_its_segment_once_even_if_the_tail_is_parked() {
+    for resident_bytes_max in [u64::MAX, 0] {
+        let mut world = World::new(MemoryBudget::of_cache(64 << 20));
+        world.journal.limit_resident_bytes(resident_bytes_max);
+        world.block(Vec::from_iter((0..300).map(|id| world.insert(id, 1 + id))));
+        world.save().unwrap();
+
+        let (key, row) = world.insert(7, 1000);
+        let reads = count_reads(|| {
+            let root = &world.state.roots[0];
+            root.read_ahead(&world.shapes[0], &world.storage, &key).unwrap();
+            assert!(root.find(&world.shapes[0], &world.storage, &key).unwrap().is_some());
+            world.block([(key.clone(), None), (key, row)]);
+        });
+        assert_eq!(reads, 1);
+        world.assert_right_roots();
+    }
+}
+
+#[test]
 fn tails_stay_within_the_memory_budget_and_the_crown_must_fit_in_it() {
     let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000 };
     let mut unlimited = World::new(MemoryBudget::of_cache(0));
