@@ -187,12 +187,11 @@ impl Access<'_> {
     }
 
     /// Caches the image of a segment that a block is about to change, so that its look-up and its change share one read.
-    pub fn keep_image(self, image: &Arc<Image>) -> Result<(), StoreError> {
-        if image.location().is_some() {
-            let kept = Cached::Image { bytes: self.read_image(image)?, _image: Arc::downgrade(image) };
-            self.storage.cache.insert(self.image_key(image), kept);
-        }
-        Ok(())
+    /// Returns false if the cache has no room for it.
+    pub fn keep_image(self, image: &Arc<Image>) -> Result<bool, StoreError> {
+        let key = self.image_key(image);
+        self.storage.cache.insert(key, Cached::Image { bytes: self.read_image(image)?, _image: Arc::downgrade(image) });
+        Ok(self.storage.cache.contains_key(&key))
     }
 
     pub fn forget_image(self, image: &Arc<Image>) {
