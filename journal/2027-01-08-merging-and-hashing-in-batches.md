@@ -73,7 +73,7 @@ Both libraries write the same block format, and a test has each read what the ot
 | The journal's records | 4% |
 
 An insert still makes about 80 nodes where the roofline counts 50, and a node's summary and copies cost more than its hash.
-Neither that nor the folds will yield to more tuning. The designs that could reach a half were not built, and their gains are *computed*:
+The last attempts at tuning gained 1 to 3% each. These larger designs were not built, and their gains are *computed*:
 
 - Keep the seal of every node of a tail, so that an insert redoes about 6 nodes of it and not 15. That would about double the memory of tails, which is the scarcer resource.
 - Fold half as often, which saves up to a sixth. It changes the roots, and doubles the tails.
