@@ -124,7 +124,7 @@ impl Connection {
     async fn open(&self, stream: &mut Stream) -> io::Result<()> {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
         let turn = unless_hung_up(stream, self.caller.turn_or_refusal()).await?;
-        drop(counted);
+        counted.end_wait(turn.is_ok());
         if turn.is_err() {
             listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
             return Err(io::ErrorKind::ConnectionRefused.into());

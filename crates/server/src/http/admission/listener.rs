@@ -5,11 +5,13 @@ use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 use tokio::{
     net::{TcpListener, TcpStream},
+    task::coop::consume_budget,
     time::sleep,
 };
 
@@ -39,7 +41,7 @@ pub struct Listener {
     filtered_at: Instant,
     /// When each of the recent flooders was last found to be one.
     flooders: BTreeMap<AddressPrefix, Instant>,
-    /// When it last accepted anyone else.
+    /// When anyone else last connected.
     bystander_seen_at: Option<Instant>,
     /// Who that was. Every burst from one address begins as a bystander, and is no reason to turn itself away.
     bystander: Option<AddressPrefix>,
@@ -117,16 +119,20 @@ impl Listener {
             // Turning a connection away changes nothing that the verdict depends on, and must stay cheap.
             if Instant::now() >= due {
                 has_room = self.regulate(newcomers);
-                if !has_room && !is_saturated() {
+                if !has_room && !is_saturated() && !newcomers.are_short_of_places() {
                     sleep(RECHECK).await;
                     continue;
                 }
                 due = Instant::now() + RECHECK;
             }
+            if !has_room {
+                self.refuse_next(newcomers).await;
+                continue;
+            }
             let accepted = tokio::select! {
                 biased;
                 accepted = self.socket.accept() => accepted,
-                () = sleep(RECHECK), if !self.ignored.is_empty() || !has_room => continue,
+                () = sleep(RECHECK), if !self.ignored.is_empty() => continue,
                 () = sleep(THROTTLE_STEP), if self.throttle.is_active() => continue,
             };
             let Ok((socket, from)) = accepted else {
@@ -134,11 +140,22 @@ impl Listener {
                 sleep(RECHECK).await;
                 continue;
             };
-            if has_room && self.admits(from.ip(), newcomers) {
+            if self.admits(from.ip(), newcomers) {
                 return (socket, from.ip().into());
             }
             reset_on_close(&socket, newcomers);
         }
+    }
+
+    /// Resets the next connection in the kernel's queue, without the cost of registering it with the runtime.
+    async fn refuse_next(&mut self, newcomers: &Newcomers) {
+        let Ok((socket, from)) = SockRef::from(&self.socket).accept() else { return sleep(RECHECK).await };
+        if let Some(from) = from.as_socket() {
+            self.note_attempt(from.ip().into(), newcomers);
+        }
+        reset_on_close(&socket, newcomers);
+        drop(socket);
+        consume_budget().await;
     }
 
     fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
@@ -150,12 +167,16 @@ impl Listener {
         if !address.to_canonical().is_loopback() && !self.throttle.admits() {
             return false;
         }
+        self.note_attempt(address_prefix, newcomers);
+        true
+    }
+
+    fn note_attempt(&mut self, address_prefix: AddressPrefix, newcomers: &Newcomers) {
         let is_flooder = self.flooders.get(&address_prefix).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
         if !is_flooder && !newcomers.is_frequent(address_prefix) {
             self.bystander_seen_at = Some(Instant::now());
             self.bystander = Some(address_prefix);
         }
-        true
     }
 
     /// Updates whom the kernel ignores, and returns whether there is room for a visitor's connection to wait.
@@ -191,7 +212,7 @@ impl Listener {
 }
 
 /// Refuses a new connection, once it is dropped. A reset is one packet, and leaves the kernel nothing to remember.
-pub fn reset_on_close(socket: &TcpStream, newcomers: &Newcomers) {
+pub fn reset_on_close(socket: &impl AsFd, newcomers: &Newcomers) {
     newcomers.refused.fetch_add(1, Relaxed);
     let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
 }

@@ -1,16 +1,22 @@
 //! Counts the new connections that wait for their first turn, so that the [listener](super::listener) knows when it has
 //! accepted enough, and from whom.
+//!
+//! A connection that waits in vain costs several times as much as one that is reset on arrival. So each such connection
+//! takes away a place to wait, and each that is served gives one back.
 
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::atomic::AtomicU64, time::Instant};
 
 use super::{
     address_prefix::AddressPrefix,
-    policy::{FLOODERS_MAX, NEWCOMERS_PER_THREAD, REMEMBERED_PER_NEWCOMER, VISITOR_CONNECTIONS, VISITOR_INTERVAL},
+    policy::{
+        FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD, REMEMBERED_PER_NEWCOMER, VISITOR_CONNECTIONS,
+        VISITOR_INTERVAL,
+    },
 };
 
 pub struct Newcomers {
-    enough: usize,
+    places_max: usize,
     counts: Mutex<Counts>,
     /// How many have been reset for want of room.
     pub refused: AtomicU64,
@@ -18,6 +24,8 @@ pub struct Newcomers {
 
 #[derive(Default)]
 struct Counts {
+    /// How many may wait.
+    places: usize,
     total: usize,
     by_address_prefix: BTreeMap<AddressPrefix, Waiting>,
     /// How many of them came from an address that was frequent at the time.
@@ -40,15 +48,16 @@ pub struct Counted<'a> {
 }
 
 impl Newcomers {
-    pub fn new(enough: usize) -> Self {
-        Self { enough, counts: Mutex::default(), refused: AtomicU64::new(0) }
+    pub fn new(places_max: usize) -> Self {
+        let counts = Counts { places: places_max, ..Counts::default() };
+        Self { places_max, counts: counts.into(), refused: AtomicU64::new(0) }
     }
 
     pub fn count(&self, address_prefix: AddressPrefix) -> Counted<'_> {
         let mut counts = self.counts.lock();
         let frequent = usize::from(counts.is_frequent(address_prefix));
         // Below capacity nothing is held against an address.
-        if counts.total >= self.enough / 2 {
+        if counts.total >= counts.places / 2 {
             self.charge(&mut counts, address_prefix);
         }
         counts.total += 1;
@@ -68,15 +77,21 @@ impl Newcomers {
     /// Whether a connection that was just accepted must be closed, since its address is frequent and enough are waiting.
     pub fn turns_away(&self, address_prefix: AddressPrefix) -> bool {
         let mut counts = self.counts.lock();
-        let is_turned_away = counts.total >= self.enough && counts.is_frequent(address_prefix);
+        let is_turned_away = counts.total >= counts.places && counts.is_frequent(address_prefix);
         if is_turned_away {
             self.charge(&mut counts, address_prefix);
         }
         is_turned_away
     }
 
+    /// Whether newcomers have lately waited in vain.
+    pub fn are_short_of_places(&self) -> bool {
+        self.counts.lock().places < self.places_max
+    }
+
     pub fn are_enough(&self) -> bool {
-        self.counts.lock().total >= self.enough
+        let counts = self.counts.lock();
+        counts.total >= counts.places
     }
 
     /// The same, apart from those of the `ignored` and of frequent addresses.
@@ -84,18 +99,18 @@ impl Newcomers {
         let counts = self.counts.lock();
         let ignored = ignored.iter().filter_map(|address_prefix| counts.by_address_prefix.get(address_prefix));
         let of_ignored: usize = ignored.map(|waiting| waiting.total - waiting.frequent).sum();
-        counts.total - counts.frequent - of_ignored >= self.enough
+        counts.total - counts.frequent - of_ignored >= counts.places
     }
 
     /// Returns who has far more than its share of a full queue, or `None` if the last verdict should stand. It stands
     /// until the queue has shrunk by a quarter, so that it does not change with every connection.
     pub fn flooders(&self) -> Option<Vec<AddressPrefix>> {
         let counts = self.counts.lock();
-        if counts.total < self.enough {
-            return (counts.total < self.enough - self.enough / 4).then(Vec::new);
+        if counts.total < counts.places {
+            return (counts.total < counts.places - counts.places / 4).then(Vec::new);
         }
-        let flooders =
-            counts.by_address_prefix.iter().filter(|(_, waiting)| waiting.total > counts.total / FLOODERS_MAX);
+        let share = (counts.total / FLOODERS_MAX).max(NEWCOMERS_MIN / 2);
+        let flooders = counts.by_address_prefix.iter().filter(|(_, waiting)| waiting.total > share);
         Some(flooders.map(|(&address_prefix, _)| address_prefix).collect())
     }
 
@@ -105,7 +120,7 @@ impl Newcomers {
         let debt =
             counts.rested_at(address_prefix).map_or(VISITOR_INTERVAL, |at| at.duration_since(now) + VISITOR_INTERVAL);
         let [newer, older] = &mut counts.rested_at;
-        if newer.len() >= REMEMBERED_PER_NEWCOMER * self.enough.max(NEWCOMERS_PER_THREAD) {
+        if newer.len() >= REMEMBERED_PER_NEWCOMER * self.places_max.max(NEWCOMERS_PER_THREAD) {
             *older = mem::take(newer);
         }
         newer.insert(address_prefix, now + debt.min((VISITOR_CONNECTIONS + 2) * VISITOR_INTERVAL));
@@ -119,6 +134,14 @@ impl Counts {
 
     fn is_frequent(&self, address_prefix: AddressPrefix) -> bool {
         self.rested_at(address_prefix).is_some_and(|at| at > Instant::now() + VISITOR_CONNECTIONS * VISITOR_INTERVAL)
+    }
+}
+
+impl Counted<'_> {
+    pub fn end_wait(self, is_served: bool) {
+        let places_max = self.newcomers.places_max;
+        let places = &mut self.newcomers.counts.lock().places;
+        *places = if is_served { *places + 1 } else { places.saturating_sub(1).max(NEWCOMERS_MIN) }.min(places_max);
     }
 }
 

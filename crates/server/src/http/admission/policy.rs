@@ -49,8 +49,11 @@ pub const USUAL_SCAN_SIZE: usize = 32;
 /// made every query wait whenever the cores were busy.
 pub const COSTLY_NICENESS: i32 = 5;
 
-/// While so many new connections for each serving thread wait for their first turn, the server accepts no more.
+/// At most so many new connections for each serving thread wait for their first turn.
 pub const NEWCOMERS_PER_THREAD: usize = 256;
+
+/// An overload lowers that limit, but to no fewer than this for the whole server.
+pub const NEWCOMERS_MIN: usize = 16;
 
 /// An address with more than one in so many of those is a flooder. It is ignored, so that others can be accepted.
 pub const FLOODERS_MAX: usize = 64;

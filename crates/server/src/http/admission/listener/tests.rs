@@ -1,7 +1,7 @@
 //! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
 
 use super::{
-    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_PER_THREAD},
+    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD},
     *,
 };
 use std::{
@@ -66,6 +66,24 @@ async fn a_burst_waits_in_the_kernel_and_a_saturated_server_resets_it_and_no_att
     drop(crowd);
     let _visitor = connect(local(200), &listener).unwrap();
     assert_eq!(listener.accept(&newcomers, || true).await.1, local(200).into());
+}
+
+#[tokio::test]
+async fn newcomers_that_wait_in_vain_leave_fewer_places_until_as_many_have_been_served() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let crowd = |size: usize| Vec::from_iter((0..size as u32).map(|n| newcomers.count(AddressPrefix::V4(n))));
+    crowd(ENOUGH).into_iter().for_each(|newcomer| newcomer.end_wait(false));
+    let _waiting = crowd(NEWCOMERS_MIN);
+    let mut refused = connect(local(2), &listener).unwrap();
+    while newcomers.refused.load(Relaxed) == 0 {
+        assert!(timeout(10 * RECHECK, listener.accept(&newcomers, || false)).await.is_err());
+    }
+    assert_eq!(refused.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    assert!(!listener.regulate(&newcomers) && listener.ignored.is_empty(), "a few visitors are no flooders");
+
+    crowd(ENOUGH).into_iter().for_each(|newcomer| newcomer.end_wait(true));
+    assert!(listener.regulate(&newcomers) && !newcomers.are_short_of_places());
 }
 
 #[tokio::test]
