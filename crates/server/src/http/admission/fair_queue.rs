@@ -20,7 +20,7 @@ use std::{
 
 use super::{
     address_prefix::AddressPrefix,
-    policy::{ADDRESSES, ALLOWANCE, BURST, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION, WAIT_MAX},
+    policy::{ADDRESSES, ALLOWANCE, BURST, QUERY_WAIT_MAX, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION, WAIT_MAX},
 };
 
 /// Addresses share this many counts by chance, so that no number of addresses takes more memory.
@@ -88,7 +88,8 @@ impl Class {
     pub fn wait_max(self) -> Option<Duration> {
         match self {
             Self::Write | Self::FirstQuery => None,
-            Self::UrgentQuery | Self::Query | Self::NewConnection | Self::BusyConnection => Some(WAIT_MAX),
+            Self::UrgentQuery | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
+            Self::NewConnection => Some(WAIT_MAX),
             Self::Hedge => Some(BURST),
         }
     }

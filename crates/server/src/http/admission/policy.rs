@@ -13,8 +13,11 @@ pub const SATURATION: Duration = Duration::from_millis(250);
 /// long, a fifth of that work saturates it.
 pub const SLOW_SATURATION: Duration = Duration::from_millis(500);
 
-/// How long a query or a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
+/// How long a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
 pub const WAIT_MAX: Duration = Duration::from_millis(80);
+
+/// The same for a query. It gets longer, because refusing it makes its client open a connection to another server.
+pub const QUERY_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// The same for a query that waits for a thread to read the disk.
 pub const COLD_WAIT_MAX: Duration = Duration::from_millis(500);
