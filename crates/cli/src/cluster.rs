@@ -231,10 +231,10 @@ impl Contents {
                 "examples/openhand/safeguards.sql shows these cures. The schema is fixed once the network is founded.",
             );
         }
-        let catalogue = catalogue.with_quotas();
+        let catalogue = catalogue.with_quotas_and_governance();
         ensure!(
             catalogue.bytes().len() <= Catalogue::BYTES_MAX,
-            "with the table of quotas, the schema is too large to send to a phone; declare less"
+            "with the table of quotas and the network's other tables, the schema is too large to send to a phone; declare less"
         );
         Ok(catalogue)
     }

@@ -79,12 +79,8 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// With or without the `\x` that a query shows before it.
 fn public_key(text: &str) -> Result<PublicKey> {
-    let mut key = [0; 32];
-    hex::decode_to_slice(text.strip_prefix("\\x").unwrap_or(text), &mut key)
-        .context("a public key has 64 hex digits")?;
-    Ok(PublicKey(key))
+    troth_sql::hex_bytes(text).map(PublicKey).context("a public key has 64 hex digits")
 }
 
 /// It never replaces a file, which might hold the only copy of another key.

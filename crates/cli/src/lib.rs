@@ -12,6 +12,7 @@ mod key;
 pub mod lab;
 mod mirror;
 mod outcome;
+mod proposal;
 mod proxy;
 mod serve;
 pub mod show;
@@ -41,6 +42,8 @@ enum Command {
     Outcome(outcome::Args),
     /// Make or show a key to sign writes with
     Key(key::Args),
+    /// List, read or sign proposals to change the network
+    Proposal(proposal::Args),
     /// Send a CSV file to a running network. It can be interrupted, and run again
     Import(import::Args),
     /// Fetch and check the header of any block
@@ -81,6 +84,7 @@ pub fn main() -> ExitCode {
         Command::Proxy(args) => proxy::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),
+        Command::Proposal(args) => proposal::run(args),
         Command::Header(args) => header::run(args),
         Command::Import(args) => import::run(args),
         Command::Verify(args) => verify::run(args),

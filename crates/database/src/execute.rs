@@ -5,9 +5,11 @@ mod ahead;
 mod claims;
 mod conflict;
 mod effort;
+mod governance;
 mod junk;
 mod keys;
-mod quota;
+mod members;
+pub(crate) mod quota;
 mod rehearsal;
 pub(crate) mod rules;
 mod search;
@@ -16,7 +18,7 @@ pub(crate) mod tables;
 pub mod work;
 
 pub use admit::{Inadmissible, Signer};
-pub use quota::{GRACE_BLOCKS, Quota};
+pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 
@@ -102,6 +104,7 @@ pub fn block(
         revoked: BTreeSet::new(),
     };
     tables.network = parent_header.network;
+    tables.time = time;
     tables.balances = balances;
     let left_out = run_in_turn(&mut tables, &mut run, height, time, candidates, decoded, signers)?;
     let Run { spending, mut ledger, included_bytes, revoked } = run;
@@ -164,20 +167,25 @@ fn run_in_turn(
         tables.begin(version, rules.transaction_work_max);
         let ran = match over_quota {
             Some(reason) => Err(Failure::Rejected(reason)),
-            None => statement::run(tables, signer, transaction),
+            None => statement::run(tables, signer, candidate, transaction),
         };
+        let proposal = *ran.as_ref().unwrap_or(&None);
         let ending = match ran {
-            Ok(()) => Ending::Committed,
+            Ok(_) => Ending::Committed,
             Err(Failure::Aborted(reason)) => Ending::Aborted(reason),
             Err(Failure::Rejected(reason)) => Ending::Rejected(reason),
             Err(Failure::Store(error)) => return Err(error),
         };
         match ending {
-            Ending::Committed => revoked.extend(tables.revoked.drain(..)),
+            Ending::Committed => {
+                revoked.extend(tables.revoked.drain(..));
+                ledger.new_quotas.extend(tables.new_quotas.drain(..));
+            }
             _ => tables.roll_back(),
         }
         included.insert(candidate.id());
-        let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
+        let receipt =
+            Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending, proposal };
         let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
         ledger.pay(signer.member, account, candidate.bytes().len() as u64 + tables.stored_bytes)?;

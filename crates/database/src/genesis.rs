@@ -9,7 +9,12 @@ mod sizes;
 mod sorter;
 mod spill;
 
-use crate::{Quota, State, execute::rules, saved, schema::Schema};
+use crate::{
+    Quota, State,
+    execute::{quota, rules},
+    saved,
+    schema::Schema,
+};
 use between_rows::Sample;
 use build::Build;
 use intake::{Intake, Runs};
@@ -90,7 +95,11 @@ impl StateBuilder {
                 "the key of member {member} is one that anyone could sign for"
             )));
         }
-        self.members.insert(member);
+        if self.members.insert(member)
+            && let Some(governance) = self.schema.governance
+        {
+            self.add_new(governance.members, &[Cell::Int(0), Cell::Null, Cell::Int(member)])?;
+        }
         self.add_new(keys::TABLE, &[Cell::Int(0), Cell::Null, Cell::Bytes(&key.0), Cell::Int(member)])
     }
 
@@ -100,13 +109,11 @@ impl StateBuilder {
         // This is 0, unless a benchmark has loaded rows with later versions.
         let since = Version::new(self.height, 0);
         for member in std::mem::take(&mut self.members) {
-            let numbers = quota_of(member).first_row(member).ok_or_else(|| {
-                StateBuilderError::Rule(format!("the quota of member {member}, and its daily renewal, must be above 0"))
-            })?;
-            self.add_new(
-                table,
-                &Cells::from_iter([Cell::Int(since.0), Cell::Null].into_iter().chain(numbers.map(Cell::Int))),
-            )?;
+            let quota = quota_of(member);
+            if !quota.is_valid() {
+                return Err(Reason::InvalidQuota { member }.into());
+            }
+            self.add_new(table, &quota::first_row(since, member, quota))?;
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
 //! The catalogue as a server needs it: with every index's key understood.
 
 use crate::price::Price;
-use troth_model::{Catalogue, Era, RuleKind, Table, TableId, TrieId, system::quotas};
+use troth_model::{
+    Catalogue, Era, RuleKind, Table, TableId, TrieId,
+    system::{approvals, members, proposals, quotas},
+};
 use troth_trie::{Shape, StoreError};
 
 pub struct Schema {
@@ -12,6 +15,15 @@ pub struct Schema {
     live_tries: Vec<Vec<usize>>,
     constraints: Vec<Constraints>,
     pub quotas: Option<TableId>,
+    /// `None` if the network takes no proposals.
+    pub governance: Option<GovernanceTables>,
+}
+
+#[derive(Clone, Copy)]
+pub struct GovernanceTables {
+    pub members: TableId,
+    pub proposals: TableId,
+    pub approvals: TableId,
 }
 
 /// What execution needs to know of one table's constraints for every row, worked out once.
@@ -35,7 +47,8 @@ impl Schema {
             live_tries[usize::from(trie.table.0)].push(number);
         }
         let quotas = catalogue.find(quotas::NAME).map(|(id, _)| id);
-        Ok(Self { constraints: constraints_of(&catalogue), quotas, shapes, live_tries, catalogue })
+        let governance = GovernanceTables::of(&catalogue).filter(|_| quotas.is_some());
+        Ok(Self { constraints: constraints_of(&catalogue), quotas, governance, shapes, live_tries, catalogue })
     }
 
     /// The table must exist.
@@ -57,6 +70,17 @@ impl Schema {
     pub fn ready_tries(&self, table: TableId, era: Era) -> impl Iterator<Item = usize> {
         let indexes = self.catalogue.table(table).into_iter().flat_map(Table::ready_indexes);
         indexes.map(move |(index, _)| self.trie_number(table, index, era))
+    }
+}
+
+impl GovernanceTables {
+    fn of(catalogue: &Catalogue) -> Option<Self> {
+        let find = |name| catalogue.find(name).map(|(id, _)| id).filter(|_| catalogue.rules().has_governance);
+        Some(Self {
+            members: find(members::NAME)?,
+            proposals: find(proposals::NAME)?,
+            approvals: find(approvals::NAME)?,
+        })
     }
 }
 

@@ -22,8 +22,8 @@ pub struct Signed {
 /// How a transaction ended. A server's word is never an outcome: each of these is proven, or else it is unknown.
 #[derive(uniffi::Enum)]
 pub enum Outcome {
-    /// It took effect, and all that it read was still true.
-    Committed { id: String, height: u64, warrant: Warrant },
+    /// It took effect, and all that it read was still true. After a `PROPOSE`, `proposal` is the new proposal's id.
+    Committed { id: String, height: u64, warrant: Warrant, proposal: Option<String> },
     /// Another write changed what it had read. Wait as long as this says, and begin again.
     Aborted { id: String, height: u64, reason: String, retry_after: Duration, warrant: Warrant },
     /// It broke a rule, and changed nothing. `reason` is for people; programs go by `code` and `constraint`.
@@ -110,7 +110,9 @@ impl Phone {
             troth_client::Outcome::Included { receipt, warrant } => {
                 let (height, warrant) = (receipt.version.height().0, warrant.into());
                 match receipt.ending {
-                    Ending::Committed => Outcome::Committed { id, height, warrant },
+                    Ending::Committed => {
+                        Outcome::Committed { id, height, warrant, proposal: receipt.proposal.map(|id| id.to_string()) }
+                    }
                     Ending::Aborted(reason) => {
                         Outcome::Aborted { id, height, reason: reason.to_string(), retry_after, warrant }
                     }

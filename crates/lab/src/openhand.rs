@@ -56,8 +56,12 @@ pub fn found(
     extras: &Extras,
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
-    let plan =
-        Plan { catalogue: catalogue(rules).with_quotas(), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
+    let plan = Plan {
+        catalogue: catalogue(rules).with_quotas_and_governance(),
+        members: MEMBERS,
+        member_name: MEMBER_NAME.into(),
+        servers,
+    };
     troth_server::found_with(dir, plan, extras, |genesis| fill_before_first_block(genesis, ledger, interrupt))
 }
 

@@ -16,6 +16,8 @@ pub struct Rules {
     pub has_catalogue_trailer: bool,
     /// Whether a schema file must quote names such as `begin` and `commit`.
     pub reserves_transaction_words: bool,
+    /// Whether a block may hold `PROPOSE`, `APPROVE` and `ENACT`.
+    pub has_governance: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -43,6 +45,7 @@ impl Rules {
         version: 1,
         has_catalogue_trailer: false,
         reserves_transaction_words: false,
+        has_governance: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -57,6 +60,7 @@ impl Rules {
         version: 2,
         has_catalogue_trailer: true,
         reserves_transaction_words: true,
+        has_governance: true,
         ..*Self::V1
     };
 

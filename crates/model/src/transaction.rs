@@ -2,16 +2,18 @@
 
 pub(crate) mod claim;
 pub(crate) mod consent;
+pub(crate) mod governance;
 pub(crate) mod id;
 pub(crate) mod possession;
+pub(crate) mod quota;
 pub(crate) mod read_set;
 pub mod reason;
 pub(crate) mod receipt;
 pub(crate) mod signer;
 
 use crate::{
-    ColumnId, Condition, Consent, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature,
-    TableId, Timestamp, TransactionId, Value, digest,
+    ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, Malformed, PublicKey, Reads, Rules,
+    SecretKey, Signature, TableId, Timestamp, TransactionId, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -65,6 +67,7 @@ pub enum Statement {
         new: PublicKey,
         consents: Vec<Consent>,
     },
+    Govern(Governance),
 }
 
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
@@ -127,6 +130,16 @@ impl SignedTransaction {
     /// What [`Self::decode_envelope`] left unchecked.
     pub fn check_well_formed(&self) -> Result<(), Malformed> {
         self.try_transaction().map(drop)
+    }
+
+    /// Fails if the transaction has a statement that is newer than `rules`. A program that knows no later rules cannot decode
+    /// such a transaction, so no block may include it.
+    pub fn check_allowed_by(&self, rules: &Rules) -> Result<(), Malformed> {
+        let governs = |statement: &Statement| matches!(statement, Statement::Govern(_));
+        if !rules.has_governance && self.try_transaction()?.statements.iter().any(governs) {
+            return Err(Malformed("transaction: PROPOSE, APPROVE and ENACT need version 2 of the rules"));
+        }
+        Ok(())
     }
 
     pub fn bytes(&self) -> &[u8] {

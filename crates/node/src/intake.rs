@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use troth_database::{Inadmissible, Signer, State};
 use troth_model::{
-    BacklogProof, Hash, Header, Height, PublicKey, Request, SignedTransaction, Timestamp, TransactionId, wire,
+    BacklogProof, Hash, Header, Height, PublicKey, Request, Rules, SignedTransaction, Timestamp, TransactionId, wire,
 };
 
 use crate::{
@@ -32,6 +32,7 @@ pub(crate) struct Screened {
     signer: Signer,
     /// The state that gave it was at this height or above.
     height: Height,
+    rules: &'static Rules,
 }
 
 impl Intake {
@@ -97,7 +98,8 @@ impl Intake {
     /// Adds a transaction to the mempool once its signature has been checked. That may have taken any time, as on a machine
     /// that was starved. An outdated verdict could let in what would count as this server's junk when it leads.
     pub(crate) fn hold(&self, screened: Screened, transaction: &SignedTransaction) -> Result<Added, Refusal> {
-        let add = |Screened { signer, height }| self.mempool.add_screened(signer, transaction, height);
+        signatures::check_allowed_by(screened.rules, transaction)?;
+        let add = |Screened { signer, height, .. }| self.mempool.add_screened(signer, transaction, height);
         match add(screened) {
             Some(added) => Ok(added),
             None => self.screen(transaction)?.map_or(Some(Added::AlreadyHeld), add).ok_or(Refusal::Busy),
@@ -133,7 +135,9 @@ impl Intake {
         let (header, state) =
             executed.as_deref().map_or((&newest.header, &newest.state), |(header, state)| (header, state));
         match state.admits(transaction, header.time).map_err(|failure| self.states.fail(failure))? {
-            Ok(signer) if self.mempool.has_room(signer, transaction) => Ok(Some(Screened { signer, height })),
+            Ok(signer) if self.mempool.has_room(signer, transaction) => {
+                Ok(Some(Screened { signer, height, rules: state.rules() }))
+            }
             Ok(_) => Err(Refusal::Busy),
             // The client is owed a proof of either, not a refusal.
             Err(Inadmissible::Expired | Inadmissible::AlreadyIncluded) => Ok(None),

@@ -7,7 +7,7 @@
 mod back_pressure;
 mod block_shares;
 mod suspensions;
-mod validity;
+pub(crate) mod validity;
 mod watermark;
 
 pub use back_pressure::BackPressure;

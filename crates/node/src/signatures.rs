@@ -3,10 +3,10 @@
 //! A transaction counts as good only if its statements also decode. That is checked second, so a forger cannot make a
 //! server decode anything.
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
-use troth_model::{Malformed, SignedTransaction};
+use troth_model::{Malformed, Rules, SignedTransaction};
 
 use crate::mempool::Mempool;
 
@@ -32,12 +32,22 @@ pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng)
         && transactions.par_iter().with_min_len(16).all(|transaction| check_well_formed(transaction).is_ok())
 }
 
-/// A decoded transaction can be 72 times larger than its bytes, so only one thread at a time decodes a large one.
 pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malformed> {
+    let _turn = turn_to_decode(transaction);
+    transaction.check_well_formed()
+}
+
+/// Whether `rules` allow all the statements of a good transaction. The newest rules allow whatever is well formed.
+pub fn check_allowed_by(rules: &Rules, transaction: &SignedTransaction) -> Result<(), Malformed> {
+    let _turn = (rules != Rules::NEWEST).then(|| turn_to_decode(transaction));
+    transaction.check_allowed_by(rules)
+}
+
+/// A decoded transaction can be 72 times larger than its bytes, so only one thread at a time decodes a large one.
+fn turn_to_decode(transaction: &SignedTransaction) -> Option<MutexGuard<'static, ()>> {
     const SMALL_BYTES_MAX: usize = 32 << 10;
     static TURN: Mutex<()> = Mutex::new(());
-    let _turn = (transaction.bytes().len() > SMALL_BYTES_MAX).then(|| TURN.lock());
-    transaction.check_well_formed()
+    (transaction.bytes().len() > SMALL_BYTES_MAX).then(|| TURN.lock())
 }
 
 fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {

@@ -110,6 +110,10 @@ impl<'a> Ledger<'a> {
         let signers = words::count(warrant.header.signers().len() as u64, "signer");
         self.warrant =
             format!("{ending} · height {} · {signers} · transaction {id}", words::number(receipt.version.height().0));
+        if let Some(proposal) = receipt.proposal {
+            self.warrant += &format!(" · proposal {proposal}");
+            self.notices.push(Problem::new("00000", format!("proposal {proposal}")));
+        }
         result
     }
 

@@ -82,7 +82,9 @@ impl From<Error> for Problem {
             Error::Busy(_) => "53000",
             Error::Refused(_) | Error::Fork(_) => "XX001",
             Error::Answer(AnswerError::Undefined(undefined)) => sqlstate::of_arithmetic(*undefined),
-            Error::Answer(AnswerError::Unforeseen(Unforeseen::Versions | Unforeseen::Keys)) => "0A000",
+            Error::Answer(AnswerError::Unforeseen(
+                Unforeseen::Versions | Unforeseen::Keys | Unforeseen::Governance,
+            )) => "0A000",
             Error::Answer(_) => "54000",
             Error::UnknownKey { .. } => "42501",
             Error::OverQuota { .. } => "53100",

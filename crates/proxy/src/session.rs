@@ -16,7 +16,7 @@ use super::{
 };
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
-use troth_model::{Datum, Statement};
+use troth_model::{Datum, Governance, Statement};
 use troth_sql::{Boundary, Command, Splitter};
 
 const PORTALS_MAX: usize = 64;
@@ -313,6 +313,9 @@ impl<'a> Session<'a> {
             Some(Statement::Authorise { .. }) => "GRANT",
             Some(Statement::Revoke { .. }) => "REVOKE",
             Some(Statement::Replace { .. }) => "REPLACE",
+            Some(Statement::Govern(Governance::Propose { .. })) => "PROPOSE",
+            Some(Statement::Govern(Governance::Approve { .. })) => "APPROVE",
+            Some(Statement::Govern(Governance::Enact { .. })) => "ENACT",
             Some(Statement::Guard(_)) | None => "ASSERT",
         };
         if self.settings.is_on("transaction_read_only") {

@@ -60,8 +60,20 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::TooManyKeys { .. } => "53400",
         Reason::OverQuota { .. } => "53100",
         Reason::NotStaffKey { .. } | Reason::NotOwnKey { .. } => "42704",
-        Reason::ReplacementNotAlone => "25001",
-        Reason::TooFewConsents { .. } => "42501",
+        Reason::ReplacementNotAlone | Reason::ProposalNotAlone => "25001",
+        Reason::TooFewConsents { .. } | Reason::TooFewApprovals { .. } => "42501",
+        Reason::NoGovernance => "0A000",
+        Reason::InvalidTitle { .. }
+        | Reason::WrongChangeCount { .. }
+        | Reason::MemberNamedTwice { .. }
+        | Reason::InvalidQuota { .. } => "22023",
+        Reason::MemberNumberTaken { .. } => "42710",
+        Reason::UnknownMember { .. } | Reason::UnknownProposal { .. } => "42704",
+        Reason::NoMemberLeft
+        | Reason::ProposalExpired { .. }
+        | Reason::AlreadyEnacted { .. }
+        | Reason::ProposalSuperseded { .. } => "55000",
+        Reason::InvalidApproval { .. } => "28000",
     }
 }
 

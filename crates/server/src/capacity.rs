@@ -13,7 +13,10 @@ const STATE_SYNC_BYTES_PER_STATE_BYTE: u64 = 3;
 /// It only warns: a server that refused to start would be as lost to the network as one that is full.
 pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> Result<(), StoreError> {
     warn_of_no_room_for_state_sync(dir);
-    let quotas = (0..).map_while(|member| Some(state.quota(member).transpose()?.map(|quota| (member, quota))));
+    let quotas = state
+        .members()?
+        .into_iter()
+        .filter_map(|member| Some(state.quota(member).transpose()?.map(|quota| (member, quota))));
     let Some((member, quota)) = quotas.collect::<Result<Vec<_>, _>>()?.into_iter().max_by_key(|(_, quota)| quota.bytes)
     else {
         tracing::warn!("this network was founded without storage quotas, so any member can fill this server");

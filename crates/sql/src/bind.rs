@@ -5,6 +5,7 @@ mod call;
 mod cast;
 mod claim;
 pub mod constants;
+mod governance;
 mod group;
 mod heading;
 mod literal;
@@ -59,6 +60,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Grant { key, name, proof } => Command::Write(vec![binder.grant(key, name, proof)?]),
         Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
         Statement::Replace { old, new, consents } => Command::Write(vec![binder.replace(old, new, consents)?]),
+        Statement::Govern(written) => binder.governance(written, catalogue)?,
         Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,

@@ -113,6 +113,11 @@ impl Mistake {
         Mistake { kind, ..self }
     }
 
+    /// For a mistake that was found in the part of a text that begins at byte `start`.
+    pub fn shifted(self, start: usize) -> Mistake {
+        Mistake { span: (start + self.span.start..start + self.span.end).into(), ..self }
+    }
+
     pub fn within(self, text: &str) -> SqlError {
         let before = text.get(..self.span.start).unwrap_or(text);
         SqlError {

@@ -6,6 +6,7 @@
 mod boundary;
 mod definition;
 mod expression;
+mod governance;
 mod keyword;
 mod statement;
 mod token;
@@ -34,7 +35,8 @@ pub fn statement_in(dialect: Dialect, text: &str) -> Checked<Statement> {
     whole(dialect, text, |input| {
         let one = need(
             statement::statement,
-            "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, REPLACE, EXPLAIN, BEGIN, COMMIT or ROLLBACK",
+            "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, REPLACE, PROPOSE, APPROVE, ENACT, EXPLAIN, \
+             BEGIN, COMMIT or ROLLBACK",
         );
         terminated(one, opt(";")).parse_next(input)
     })
@@ -53,21 +55,29 @@ pub fn select_list(text: &str) -> Checked<Vec<Item>> {
 
 pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
     whole(dialect, text, |input| {
-        let mut definitions = Vec::new();
-        loop {
-            while eat(input, ";") {}
-            if next(input).kind == Kind::End {
-                return Ok(definitions);
-            }
-            definitions.push(
-                need(definition::definition, "CREATE TABLE, CREATE INDEX, CREATE TYPE or ALTER TABLE")
-                    .parse_next(input)?,
-            );
-            if next(input).kind != Kind::End {
-                symbol(";").parse_next(input)?;
-            }
-        }
+        script(input, definition::definition, "CREATE TABLE, CREATE INDEX, CREATE TYPE or ALTER TABLE")
     })
+}
+
+/// All that is left of the input, as items with semicolons between them.
+fn script<T>(input: &mut Input, item: fn(&mut Input) -> Parsed<T>, what: &'static str) -> Parsed<Vec<T>> {
+    let mut items = Vec::new();
+    loop {
+        while eat(input, ";") {}
+        if next(input).kind == Kind::End {
+            return Ok(items);
+        }
+        items.push(need(item, what).parse_next(input)?);
+        if next(input).kind != Kind::End {
+            symbol(";").parse_next(input)?;
+        }
+    }
+}
+
+/// Hex digits, with or without the `\x` that a query shows before them.
+pub fn hex_bytes<const N: usize>(text: &str) -> Option<[u8; N]> {
+    let mut bytes = [0; N];
+    hex::decode_to_slice(text.strip_prefix("\\x").unwrap_or(text), &mut bytes).ok().map(|()| bytes)
 }
 
 /// The text on one line, without its comments.

@@ -28,7 +28,7 @@ pub use bind::moment_parameter;
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{
-    Boundary, boundary, comment_swallows_begin, is_write, may_hide_begin, quoted_name, swallows_boundary,
+    Boundary, boundary, comment_swallows_begin, hex_bytes, is_write, may_hide_begin, quoted_name, swallows_boundary,
 };
 pub use kind::Kind;
 pub use operand::Operand;

@@ -1,6 +1,6 @@
 //! What the text says, before any name is looked up. Whatever an error may point at carries its span.
 
-use troth_model::{Comparison, Decimal, Operator};
+use troth_model::{Change, Comparison, Decimal, Operator};
 
 use crate::error::Span;
 
@@ -22,9 +22,17 @@ pub enum Statement {
     Grant { key: Expr, name: Expr, proof: Expr },
     Revoke { key: Expr },
     Replace { old: Expr, new: Expr, consents: Vec<Expr> },
+    Govern(Governance),
     Begin { is_read_only: bool },
     Commit,
     Rollback,
+}
+
+#[derive(Debug)]
+pub enum Governance {
+    Propose { title: Expr, changes: Vec<Change>, span: Span },
+    Approve { proposal: Expr, relayed: Vec<Expr> },
+    Enact { proposal: Expr },
 }
 
 #[derive(Debug)]

@@ -86,6 +86,7 @@ pub fn outcome(id: TransactionId, outcome: Outcome) -> JsValue {
     let status = match outcome {
         Outcome::Included { receipt, warrant: proven } => {
             fields.extend([("height", receipt.version.height().0.into()), ("warrant", warrant(&proven))]);
+            fields.extend(receipt.proposal.map(|id| ("proposal", id.to_string().into())));
             if let Some(reason) = receipt.ending.reason() {
                 fields.extend([("reason", reason.to_string().into()), ("code", reason.code().into())]);
                 fields.extend(reason.constraint().map(|rule| ("constraint", rule.name.as_str().into())));

@@ -11,7 +11,7 @@ pub fn print(report: Report) -> io::Result<()> {
     let fields = match report {
         Report::Verified { sheet, warrant, saved } => return verified(sheet, &warrant, saved.as_deref()),
         Report::Ok | Report::Cancelled => vec![],
-        Report::Included { receipt, warrant, block } => vec![
+        Report::Included { receipt, warrant, block } => [
             ("id", json!(receipt.id.to_string())),
             ("height", json!(receipt.version.height())),
             ("position", json!(receipt.version.position())),
@@ -19,7 +19,10 @@ pub fn print(report: Report) -> io::Result<()> {
             ("proven_at", json!(warrant.as_of)),
             ("reason", json!(receipt.ending.reason().map(Reason::to_string))),
             ("code", json!(receipt.ending.reason().map(Reason::code))),
-        ],
+        ]
+        .into_iter()
+        .chain(receipt.proposal.map(|id| ("proposal", json!(id))))
+        .collect(),
         Report::Fork(fork) => vec![
             ("heights", json!([fork.earlier(), fork.later()].map(|header| header.header().height))),
             ("headers", json!([fork.earlier().hash(), fork.later().hash()])),

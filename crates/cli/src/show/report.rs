@@ -132,7 +132,10 @@ Exit codes, of which the highest counts:
                 let signers = count(warrant.header.signers().len() as u64, "signer");
                 let proof = format!("height {} · {signers}", number(receipt.version.height().0));
                 match receipt.ending {
-                    Ending::Committed => return Ok(Some(format!("{status} · {proof}"))),
+                    Ending::Committed => {
+                        let proposal = receipt.proposal.map(|id| format!(" · proposal {id}")).unwrap_or_default();
+                        return Ok(Some(format!("{status} · {proof}{proposal}")));
+                    }
                     Ending::Aborted(reason) | Ending::Rejected(reason) => {
                         format!("{}\nNothing was changed · {proof}", inert(&reason.to_string()))
                     }

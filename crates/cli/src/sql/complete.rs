@@ -6,7 +6,8 @@ use troth_model::Catalogue;
 use troth_sql::quoted_name;
 
 const KEYWORDS: &str = "SELECT DISTINCT FROM WHERE BETWEEN LIKE NULL JOIN LEFT GROUP HAVING ORDER LIMIT OFFSET \
-                        EXPLAIN INSERT INTO VALUES UPDATE DELETE ASSERT EXISTS FILTER GRANT REVOKE BEGIN COMMIT ROLLBACK";
+                        EXPLAIN INSERT INTO VALUES UPDATE DELETE ASSERT EXISTS FILTER GRANT REVOKE \
+                        PROPOSE APPROVE ENACT BEGIN COMMIT ROLLBACK";
 
 #[derive(Helper, Highlighter, Hinter, Validator)]
 pub struct Names {

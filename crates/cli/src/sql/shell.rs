@@ -23,7 +23,8 @@ const HELP: &str = r"Statements end with a semicolon. Tab completes names, and C
 
   SELECT ...           ask, and check the proof
   EXPLAIN SELECT ...   show which index answered, and what the proof was made of
-  INSERT, UPDATE, DELETE, ASSERT, GRANT KEY, REVOKE KEY, REPLACE KEY, BEGIN, COMMIT, ROLLBACK
+  INSERT, UPDATE, DELETE, ASSERT, GRANT KEY, REVOKE KEY, REPLACE KEY,
+  PROPOSE, APPROVE, ENACT, BEGIN, COMMIT, ROLLBACK
                        write, signing with --key
 
   \d TABLE   a table's columns, indexes and rules

@@ -1,17 +1,17 @@
 //! The keys of a member's staff write for it, but only its own key can add or revoke them. That key is replaced only if
 //! over two thirds of the members consent.
 
-use super::{Failure, Signer, rules, tables::Tables};
+use super::{Failure, Signer, members, rules, tables::Tables};
 use crate::choose::Sought;
 use std::{collections::BTreeSet, sync::Arc};
 use troth_model::{
-    Cell, ColumnId, Condition, Consent, Era, Figure, PublicKey, Reason, Signature, Tally, Value, row, system::keys,
+    Cell, Condition, Consent, Era, PublicKey, Reason, Signature, Value, row, supermajority, system::keys,
 };
 
 const NAME_BYTES_MAX: usize = 256;
 /// Checking that a key is sound takes a multiplication on the curve, and checking its proof of possession another.
-const KEY_WORK: u64 = 1024;
-const SIGNATURE_WORK: u64 = KEY_WORK / 2;
+pub const KEY_WORK: u64 = 1024;
+pub const SIGNATURE_WORK: u64 = KEY_WORK / 2;
 
 pub fn authorise(
     tables: &mut Tables,
@@ -60,31 +60,48 @@ pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<()
 pub fn replace(tables: &mut Tables, old: PublicKey, new: PublicKey, consents: &[Consent]) -> Result<(), Failure> {
     tables.work.charge(KEY_WORK)?;
     let member = owner(tables, &old)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key: old }))?;
-    if new.is_weak() {
-        return Err(Failure::Rejected(Reason::WeakKey { key: new }));
-    } else if find(tables, &new)?.is_some() {
-        return Err(Failure::Rejected(Reason::KeyTaken { key: new }));
-    } else if find_revoked(tables, &new)?.is_some() {
-        return Err(Failure::Rejected(Reason::KeyRevoked { key: new }));
-    }
+    check_unused(tables, new)?;
     let mut consenting = BTreeSet::new();
     for consent in consents {
         tables.work.charge(SIGNATURE_WORK)?;
         consenting.extend(owner(tables, &consent.key)?.filter(|_| consent.is_for(tables.network, old, new)));
     }
     // A key never replaces itself, even if there is no other member: its thief would be first.
-    let (found, needed) = (consenting.len() as u64, (count_members(tables)? * 2 / 3 + 1).max(2));
+    let (found, needed) = (consenting.len() as u64, supermajority(members::count(tables)?).max(2));
     if found < needed {
         return Err(Failure::Rejected(Reason::TooFewConsents { found, needed }));
     }
 
     // The thief chooses the staff's keys, and so what it costs to remove them. But it cannot have more than the most.
     tables.work.lift_limit();
+    revoke_all(tables, member)?;
+    add_own(tables, member, new)
+}
+
+/// Whether `key` can become a member's own. The caller charges [`KEY_WORK`].
+pub fn check_unused(tables: &mut Tables, key: PublicKey) -> Result<(), Failure> {
+    if key.is_weak() {
+        Err(Failure::Rejected(Reason::WeakKey { key }))
+    } else if find(tables, &key)?.is_some() {
+        Err(Failure::Rejected(Reason::KeyTaken { key }))
+    } else if find_revoked(tables, &key)?.is_some() {
+        Err(Failure::Rejected(Reason::KeyRevoked { key }))
+    } else {
+        Ok(())
+    }
+}
+
+/// Revokes the member's own key, and those of its staff.
+pub fn revoke_all(tables: &mut Tables, member: i64) -> Result<(), Failure> {
     for bytes in tables.select(keys::TABLE, &Condition::equal(keys::MEMBER, member.into()), usize::MAX)? {
         remove(tables, &bytes)?;
     }
+    Ok(())
+}
+
+pub fn add_own(tables: &mut Tables, member: i64, key: PublicKey) -> Result<(), Failure> {
     let since = Cell::Int(tables.version().0);
-    tables.add(keys::TABLE, &[since, Cell::Null, Cell::Bytes(&new.0), Cell::Int(member), Cell::Null])
+    tables.add(keys::TABLE, &[since, Cell::Null, Cell::Bytes(&key.0), Cell::Int(member), Cell::Null])
 }
 
 /// Whom a key speaks for, and its row.
@@ -97,7 +114,7 @@ fn find(tables: &mut Tables, key: &PublicKey) -> Result<Option<Found>, Failure> 
 }
 
 /// The member whose own key this is.
-fn owner(tables: &mut Tables, key: &PublicKey) -> Result<Option<i64>, Failure> {
+pub fn owner(tables: &mut Tables, key: &PublicKey) -> Result<Option<i64>, Failure> {
     Ok(find(tables, key)?.filter(|(signer, _)| !signer.is_staff).map(|(signer, _)| signer.member))
 }
 
@@ -108,18 +125,6 @@ fn remove(tables: &mut Tables, bytes: &Arc<[u8]>) -> Result<(), Failure> {
     tables.remove(keys::TABLE, bytes)
 }
 
-/// Each member had one key at the founding. Summaries rule out all later keys, however many there are.
-fn count_members(tables: &mut Tables) -> Result<u64, Failure> {
-    let first = || Condition::equal(ColumnId::SINCE, 0.into());
-    Ok(count(tables, Era::Live, first())? + count(tables, Era::History, first())?)
-}
-
-fn count(tables: &mut Tables, era: Era, condition: Condition) -> Result<u64, Failure> {
-    let count = Figure { condition, measure: None };
-    let found = tables.search(keys::TABLE, era, Sought::Figure(&count))?.figure(&count)?;
-    Ok(if let Tally::Count(keys) = found { keys } else { 0 })
-}
-
 /// The row that a revoked key has left in the history.
 pub fn find_revoked(tables: &mut Tables, key: &PublicKey) -> Result<Option<Arc<[u8]>>, Failure> {
     let named = Condition::equal(keys::KEY, Value::Bytes(key.0.to_vec()));
@@ -128,7 +133,8 @@ pub fn find_revoked(tables: &mut Tables, key: &PublicKey) -> Result<Option<Arc<[
 
 /// The count comes from the summaries of the index by member. It includes the member's own key.
 fn has_most_keys(tables: &mut Tables, member: i64) -> Result<bool, Failure> {
-    Ok(count(tables, Era::Live, Condition::equal(keys::MEMBER, member.into()))? > keys::STAFF_KEYS_MAX.into())
+    Ok(tables.count(keys::TABLE, Era::Live, Condition::equal(keys::MEMBER, member.into()))?
+        > keys::STAFF_KEYS_MAX.into())
 }
 
 fn is_in_charge(signer: Signer) -> Result<(), Failure> {

@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 use troth_model::{
-    Cell, Height, KEY_BYTES_MAX, Malformed, Reason, SignedTransaction, Slot, Statement, Timestamp, Version,
+    Cell, Height, KEY_BYTES_MAX, Malformed, Quota, Reason, SignedTransaction, Slot, Statement, Timestamp, Version,
     row::{self, Cells},
     seal::HASH_BYTES,
     system::{self, quotas},
@@ -27,33 +27,15 @@ const BYTES_PER_WEIGHT: usize = 128;
 const REVOCATION_BYTES_MAX: usize = 4 << 10;
 const DAY_MS: i128 = 86_400_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Quota {
-    pub bytes: u64,
-    /// How much of what has been used is forgiven each day.
-    pub bytes_per_day: u64,
+/// The row of a member that has used nothing yet.
+pub fn first_row(since: Version, member: i64, quota: Quota) -> Cells<'static> {
+    let numbers = [member, quota.bytes as i64, quota.bytes_per_day as i64, 0, 0, 0, 0, 0, 0, 0];
+    [Cell::Int(since.0), Cell::Null].into_iter().chain(numbers.map(Cell::Int)).collect()
 }
 
-impl Quota {
-    /// The size of each of the two accounts that the founders do not set.
-    pub const RESERVE: Self = Self { bytes: 4_000_000, bytes_per_day: 1_000_000 };
-    /// No member can reach this one, since blocks cannot hold so much.
-    pub const UNREACHABLE: Self = Self { bytes: 1 << 50, bytes_per_day: 1 << 50 };
-    /// By how much a member can exceed its quota: the largest transaction, both reserves, and the blocks that are under way.
-    pub const OVERRUN_BYTES: u64 = 100_000_000;
-    /// At worst, since a small segment takes whole blocks of the file.
-    pub const DISK_BYTES_PER_BYTE: u64 = 2;
-
-    /// The member's row in the first state, without its hidden columns.
-    pub(crate) fn first_row(self, member: i64) -> Option<[i64; 10]> {
-        let [bytes, per_day] = [self.bytes, self.bytes_per_day].map(|n| i64::try_from(n).ok().filter(|&n| n > 0));
-        Some([member, bytes?, per_day?, 0, 0, 0, 0, 0, 0, 0])
-    }
-
-    /// What has been forgiven since 1970. Taking differences of it loses nothing to rounding.
-    fn forgiven(self, time: Timestamp) -> i128 {
-        i128::from(self.bytes_per_day) * i128::from(time.int()) / DAY_MS
-    }
+/// What has been forgiven since 1970. Taking differences of it loses nothing to rounding.
+fn forgiven(quota: Quota, time: Timestamp) -> i128 {
+    i128::from(quota.bytes_per_day) * i128::from(time.int()) / DAY_MS
 }
 
 /// What a row counts for in one index.
@@ -197,7 +179,7 @@ impl State {
         let (quota, then) = (Quota { bytes: number(0)?, bytes_per_day: number(1)? }, Timestamp(number(2)?));
         let time = time.max(then);
         let left =
-            |used: u64, size: Quota| (i128::from(used) - (size.forgiven(time) - size.forgiven(then))).max(0) as u64;
+            |used: u64, size: Quota| (i128::from(used) - (forgiven(size, time) - forgiven(size, then))).max(0) as u64;
         let used = [left(number(3)?, quota), left(number(5)?, Quota::RESERVE), left(number(7)?, Quota::RESERVE)];
         let heights = [number(4)?, number(6)?, number(8)?].map(Height);
         drop(cells);
@@ -210,11 +192,13 @@ pub(super) struct Ledger<'a> {
     parent: &'a State,
     time: Timestamp,
     members: BTreeMap<i64, Option<Accounts>>,
+    /// The quotas that the block has enacted. They hold from the next block on.
+    pub new_quotas: BTreeMap<i64, Quota>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(parent: &'a State, time: Timestamp) -> Self {
-        Self { parent, time, members: BTreeMap::new() }
+        Self { parent, time, members: BTreeMap::new(), new_quotas: BTreeMap::new() }
     }
 
     fn of(&mut self, member: i64) -> Result<Option<&mut Accounts>, StoreError> {
@@ -254,11 +238,20 @@ impl<'a> Ledger<'a> {
         Ok(true)
     }
 
-    /// Writes the row of each member that has paid.
-    pub fn record(self, tables: &mut Tables) -> Result<(), StoreError> {
+    /// Writes the row of each member that has paid, or has a new quota.
+    pub fn record(mut self, tables: &mut Tables) -> Result<(), StoreError> {
         let Some(id) = self.parent.0.schema.quotas else { return Ok(()) };
         let since = Version::new(self.parent.height().next(), 0);
         tables.begin(since, u64::MAX);
+        for (member, quota) in std::mem::take(&mut self.new_quotas) {
+            // The accounts have been renewed up to this block's date at the old rate.
+            if let Some(accounts) = self.of(member)? {
+                accounts.quota = quota;
+                accounts.is_changed = true;
+            } else {
+                tables.record(id, &first_row(since, member, quota));
+            }
+        }
         for accounts in self.members.into_values().flatten().filter(|accounts| accounts.is_changed) {
             // With no limit on work, and an integer for a key, only the store can fail.
             if let Err(Failure::Store(error)) =

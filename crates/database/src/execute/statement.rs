@@ -1,33 +1,50 @@
 //! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
-use super::{Failure, Signer, claims, conflict, keys, rules, tables::Tables, work::Work};
+use super::{Failure, Signer, claims, conflict, governance, keys, rules, tables::Tables, work::Work};
 use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Condition, Expression, Height, Reason, Scalar, Statement, Table, TableId, Transaction, Value,
+    Cell, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, Scalar, SignedTransaction, Statement,
+    Table, TableId, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
 
 /// Nothing about the transaction is taken on trust: its signer may have made it by hand.
+///
+/// Returns the id of the proposal that it has made, if it has made one.
 pub fn run(
     tables: &mut Tables,
     signer: Signer,
+    signed: &SignedTransaction,
     Transaction { reads, statements, .. }: &Transaction,
-) -> Result<(), Failure> {
-    if statements.len() > 1 && statements.iter().any(|statement| matches!(statement, Statement::Replace { .. })) {
-        return Err(Failure::Rejected(Reason::ReplacementNotAlone));
+) -> Result<Option<Hash>, Failure> {
+    if statements.len() > 1
+        && let Some(reason) = statements.iter().find_map(reason_to_stand_alone)
+    {
+        return Err(Failure::Rejected(reason));
     }
     reads.iter().try_for_each(|reads| conflict::check(tables, reads))?;
-    let mut run = Run { tables, signer, read_height: reads.as_ref().map(|reads| reads.height) };
+    let mut run = Run { tables, signer, signed, proposal: None, read_height: reads.as_ref().map(|reads| reads.height) };
     statements.iter().try_for_each(|statement| run.statement(statement))?;
-    tables.end()
+    run.tables.end().map(|()| run.proposal)
+}
+
+fn reason_to_stand_alone(statement: &Statement) -> Option<Reason> {
+    match statement {
+        Statement::Replace { .. } => Some(Reason::ReplacementNotAlone),
+        // A receipt names one proposal. And a member that enacts its own removal must not go on to grant itself a key.
+        Statement::Govern(Governance::Propose { .. } | Governance::Enact { .. }) => Some(Reason::ProposalNotAlone),
+        _ => None,
+    }
 }
 
 struct Run<'t, 'a> {
     tables: &'t mut Tables<'a>,
     signer: Signer,
+    signed: &'t SignedTransaction,
     read_height: Option<Height>,
+    proposal: Option<Hash>,
 }
 
 impl<'a> Run<'_, 'a> {
@@ -55,6 +72,10 @@ impl<'a> Run<'_, 'a> {
             Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
             Statement::Revoke { key } => keys::revoke(self.tables, self.signer, key),
             Statement::Replace { old, new, consents } => keys::replace(self.tables, *old, *new, consents),
+            Statement::Govern(statement) => {
+                self.proposal = governance::run(self.tables, self.signer, self.signed, statement)?;
+                Ok(())
+            }
         }
     }
 

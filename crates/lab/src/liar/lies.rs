@@ -39,7 +39,7 @@ pub fn with_receipt(transaction: &[u8], catalogue: &Catalogue, absent: &[u8]) ->
     let header = Reply::decode(absent).ok()?.header;
     let signed = SignedTransaction::decode(header.network, transaction).ok()?;
     let (id, key, version) = (signed.id(), signed.signer(), Version::new(header.height, 0));
-    let receipt = Receipt { id, version, member: 0, key, ending: Ending::Committed };
+    let receipt = Receipt { id, version, member: 0, key, ending: Ending::Committed, proposal: None };
 
     let mut forgery = Forgery::read(&Receipt::query(id), catalogue, absent).ok()?;
     match forgery.trie() {

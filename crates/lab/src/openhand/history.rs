@@ -177,7 +177,7 @@ impl Writer<'_> {
         let expiry = time.after(Duration::from_millis(self.dice.within(14_500..15_000)));
         let id = TransactionId::new(Hash(self.constant(0)), expiry, Hash(random_bytes(&mut self.dice)));
         let key = PublicKey(self.constant(2 + member as u64));
-        let receipt = Receipt { id, version, member, key, ending: Ending::Committed };
+        let receipt = Receipt { id, version, member, key, ending: Ending::Committed, proposal: None };
         self.genesis.restore(receipts::TABLE, &row::encode(&receipt.to_row(time, &mut Vec::new())))?;
 
         let paid = std::mem::replace(&mut self.last_paid[member as usize], self.block);

@@ -71,10 +71,21 @@ impl Catalogue {
     }
 
     /// Adds [`system::quotas`], which needs a row for each member.
-    pub fn with_quotas(mut self) -> Self {
-        self.creation_order.push((TableId(self.tables.len() as u16), 0));
-        self.tables.push(system::quotas::table());
-        Self::assemble(self.rules, self.tables, self.creation_order)
+    pub fn with_quotas(self) -> Self {
+        self.with_tables(&[system::quotas::table()])
+    }
+
+    /// Adds all the tables that follow the declared ones in a new network: [`system::quotas`] and, if the rules have them,
+    /// [`system::governance_tables`].
+    pub fn with_quotas_and_governance(self) -> Self {
+        let catalogue = self.with_quotas();
+        if catalogue.rules.has_governance { catalogue.with_tables(&system::governance_tables()) } else { catalogue }
+    }
+
+    fn with_tables(mut self, added: &[Table]) -> Self {
+        let tables = [&self.tables, added].concat();
+        self.creation_order.extend(added_indexes(&self.tables, &tables));
+        Self::assemble(self.rules, tables, self.creation_order)
     }
 
     /// The catalogue after a change of the schema or of the rules. Every trie keeps its number, and the tries of new indexes

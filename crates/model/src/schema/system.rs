@@ -16,9 +16,10 @@ pub mod receipts {
     pub const KEY: ColumnId = ColumnId(5);
     pub const AT: ColumnId = ColumnId(6);
     pub const ENDING: ColumnId = ColumnId(7);
-    /// The code of a [`crate::Reason`]. This column and the later ones are NULL if the transaction committed.
+    /// The code of a [`crate::Reason`]. This column and the next two are NULL if the transaction committed.
     pub const REASON: ColumnId = ColumnId(8);
     /// The whole reason, encoded. The two columns before it repeat what SQL is likely to ask for.
+    /// A transaction that committed has NULL here, or the id of the proposal that it made.
     pub const DETAIL: ColumnId = ColumnId(11);
 }
 
@@ -69,6 +70,67 @@ pub mod quotas {
         table.set_primary_key(&[MEMBER], &[]);
         table
     }
+}
+
+/// One row for each present member. A dropped member's row is in the history.
+pub mod members {
+    use crate::ColumnId;
+    pub const NAME: &str = "troth_members";
+    pub const MEMBER: ColumnId = ColumnId(2);
+}
+
+/// One row for each proposal that was ever made.
+pub mod proposals {
+    use crate::ColumnId;
+    pub const NAME: &str = "troth_proposals";
+    pub const ENACTED_AT: ColumnId = ColumnId(7);
+    /// The whole [`crate::Proposal`]. Other columns repeat what SQL is likely to ask for.
+    pub const ENCODED: ColumnId = ColumnId(8);
+}
+
+/// One row for each proposal and each member that has approved it.
+pub mod approvals {
+    use crate::ColumnId;
+    pub const NAME: &str = "troth_approvals";
+    pub const PROPOSAL: ColumnId = ColumnId(2);
+    pub const KEY: ColumnId = ColumnId(4);
+}
+
+/// The tables of [`members`], [`proposals`] and [`approvals`].
+///
+/// Servers find them by their names, so an upgrade can append them to any catalogue that has [`quotas`]. It must also add a
+/// row for each member.
+pub fn governance_tables() -> [Table; 3] {
+    let integer = |name| Column::required(name, Type::Integer);
+    let bytes = |name| Column::required(name, Type::Bytes);
+    let time = |name| Column::required(name, Type::Time);
+
+    let mut members = table("members", [integer("member"), Column::optional("proposal", Type::Bytes)]);
+    members.set_primary_key(&[members::MEMBER], &[]);
+
+    let mut proposals = table(
+        "proposals",
+        [
+            bytes("id"),
+            Column::required("title", Type::Text { chars_max: None }),
+            integer("member"),
+            time("proposed_at"),
+            time("expires_at"),
+            Column::optional("enacted_at", Type::Time),
+            bytes("encoded"),
+        ],
+    );
+    let [id, expires_at] = ["id", "expires_at"].map(|name| proposals.column(name).expect("it is declared above"));
+    proposals.set_primary_key(&[id], &[expires_at]);
+
+    let mut approvals = table(
+        "approvals",
+        [bytes("proposal"), integer("member"), bytes("key"), time("at"), Column::optional("signature", Type::Bytes)],
+    );
+    let member = approvals.column("member").expect("it is declared above");
+    approvals.set_primary_key(&[approvals::PROPOSAL, member], &[]);
+
+    [members, proposals, approvals]
 }
 
 pub fn tables() -> Vec<Table> {

@@ -10,7 +10,7 @@ mod fields;
 
 pub use fields::{Columns, Comparands, Constraint, Name, Sample};
 
-use crate::{Height, PublicKey, TransactionId, Type, Undefined, time};
+use crate::{Hash, Height, PublicKey, TransactionId, Type, Undefined, time};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(
@@ -118,6 +118,37 @@ pub enum Reason {
     NotOwnKey { key: PublicKey },
     #[error("{found} members have signed for this with their own keys, and it takes {needed}")]
     TooFewConsents { found: u64, needed: u64 },
+
+    #[error("this network takes no proposals")]
+    NoGovernance,
+    #[error("PROPOSE and ENACT must each be the only statement of their transaction")]
+    ProposalNotAlone,
+    #[error("a proposal's title takes 1 to {limit} bytes, none of them NUL")]
+    InvalidTitle { limit: u32 },
+    #[error("a proposal holds 1 to {limit} changes")]
+    WrongChangeCount { limit: u32 },
+    #[error("the proposal changes member {member} twice")]
+    MemberNamedTwice { member: i64 },
+    #[error("the quota of member {member}, and its daily renewal, must be above 0 and fit in a BIGINT")]
+    InvalidQuota { member: i64 },
+    #[error("the number {member} is or was a member's, and is never given again")]
+    MemberNumberTaken { member: i64 },
+    #[error("there is no member {member}")]
+    UnknownMember { member: i64 },
+    #[error("the proposal would leave no member")]
+    NoMemberLeft,
+    #[error("there is no proposal {id}")]
+    UnknownProposal { id: Hash },
+    #[error("proposal {id} has expired; propose it again")]
+    ProposalExpired { id: Hash },
+    #[error("proposal {id} has already been enacted")]
+    AlreadyEnacted { id: Hash },
+    #[error("the quota of member {member} has changed since this was proposed; propose it again")]
+    ProposalSuperseded { member: i64 },
+    #[error("the signature by {key} is not an approval of this proposal")]
+    InvalidApproval { key: PublicKey },
+    #[error("the proposal has {found} of the {needed} approvals that it needs")]
+    TooFewApprovals { found: u64, needed: u64 },
 }
 
 impl Reason {

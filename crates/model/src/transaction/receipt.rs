@@ -13,6 +13,8 @@ pub struct Receipt {
     pub member: i64,
     pub key: PublicKey,
     pub ending: Ending,
+    /// The id of the proposal that the transaction made, if it is a `PROPOSE` that committed.
+    pub proposal: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +71,11 @@ impl Receipt {
             text(reason.map(Reason::code)),
             text(reason.and_then(Reason::table).map(Name::as_str)),
             text(reason.and_then(Reason::constraint).map(|rule| rule.name.as_str())),
-            if reason.is_some() { Cell::Bytes(detail) } else { Cell::Null },
+            match (reason, &self.proposal) {
+                (Some(_), _) => Cell::Bytes(detail),
+                (None, Some(proposal)) => Cell::Bytes(&proposal.0),
+                (None, None) => Cell::Null,
+            },
         ]
     }
 
@@ -94,6 +100,10 @@ impl Receipt {
                 0 => Ending::Committed,
                 1 => Ending::Aborted(reason()?),
                 _ => Ending::Rejected(reason()?),
+            },
+            proposal: match int(receipts::ENDING)? {
+                0 => bytes(receipts::DETAIL).and_then(|id| id.try_into().ok()).map(Hash),
+                _ => None,
             },
         })
     }

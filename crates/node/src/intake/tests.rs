@@ -1,14 +1,16 @@
 //! What can happen between the screening of a transaction and the end of its signature check.
 
 use troth_database::{Allowance, Database, MemoryBudget, StateBuilder};
-use troth_model::{Founding, SecretKey, Statement, Transaction};
+use troth_model::{Founding, Governance, SecretKey, Statement, Transaction};
 use troth_trie::MemoryStore;
 
 use super::*;
 use crate::{
     Service,
+    block::{Block, Chain, Head},
     feed::Feed,
     fixtures::{founding, transaction},
+    ordering::validity::{self, Flaw},
     states::proof_cache::ProofCache,
 };
 
@@ -23,7 +25,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let (member, catalogue) = (SecretKey::from_seed([7; 32]), troth_sql::Schema::new().finish());
+        Self::under(Rules::NEWEST)
+    }
+
+    fn under(rules: &'static Rules) -> Self {
+        let (member, catalogue) = (SecretKey::from_seed([7; 32]), troth_sql::Schema::with_rules(rules).finish());
         let (store, folder) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
         let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
         genesis.add_key(0, member.public()).unwrap();
@@ -82,5 +88,31 @@ fn a_slow_signature_check_lets_in_nothing_that_was_included_meanwhile() {
             Added::AlreadyHeld,
             "after {later_blocks} blocks"
         );
+    }
+}
+
+#[test]
+fn under_the_released_rules_no_mempool_takes_a_proposal_and_no_valid_block_holds_one() {
+    for rules in Rules::ALL {
+        let server = Fixture::under(rules);
+        let enact = Statement::Govern(Governance::Enact { proposal: Hash::default() });
+        let sent = server.sign(&server.member, 0, vec![Statement::Revoke { key: server.member.public() }, enact]);
+        let intake = &server.service.intake;
+        let refusal = intake.offer(sent.clone()).err();
+        assert_eq!(refusal.map(|why| why.to_string().contains("version 2")), (rules.version == 1).then_some(true));
+        assert_eq!(intake.pending(), usize::from(rules.version > 1));
+
+        // That its signature is known to be good must not excuse it.
+        intake.mempool.vouch(vec![sent.clone()]);
+        let leader = || Chain::new(&founding()).unwrap().servers[0].clone();
+        let parent = Block::new(Head::first(&founding()), Vec::new(), leader());
+        let head = Head {
+            time: Timestamp(1),
+            last_filled: parent.inner().last_filled_for_child(),
+            ..Head::first(&founding())
+        };
+        let block = Block::new(head, vec![sent], leader());
+        let verdict = validity::check(rules, block.inner(), parent.inner(), &intake.mempool, &mut rand::rng());
+        assert_eq!(verdict.err(), (rules.version == 1).then_some(Flaw::NewerStatement));
     }
 }

@@ -19,6 +19,8 @@ pub enum Flaw {
     TooMuchWork,
     #[error("a transaction's signature is bad, or it does not decode")]
     Signature,
+    #[error("a transaction has a statement that the network's rules do not allow")]
+    NewerStatement,
 }
 
 pub fn check(
@@ -37,7 +39,11 @@ pub fn check(
     if count_affordable(rules, block.transactions()) < block.transactions().len() {
         return Err(Flaw::TooMuchWork);
     }
-    if are_signed(block.transactions(), mempool, random) { Ok(()) } else { Err(Flaw::Signature) }
+    if !are_signed(block.transactions(), mempool, random) {
+        return Err(Flaw::Signature);
+    }
+    let is_allowed = |transaction| signatures::check_allowed_by(rules, transaction).is_ok();
+    if block.transactions().iter().all(is_allowed) { Ok(()) } else { Err(Flaw::NewerStatement) }
 }
 
 /// How many of the first `transactions` a valid block can hold, by what they cost before any of them has run.

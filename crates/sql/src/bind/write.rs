@@ -10,7 +10,7 @@ use super::{Binder, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::{Lowering, for_servers};
 use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
-use crate::{Formula, Kind, Operand};
+use crate::{Formula, Kind, Operand, grammar};
 
 impl<'a> Binder<'a> {
     pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
@@ -78,9 +78,8 @@ impl<'a> Binder<'a> {
         let (old, new, mut consents) = (self.key(old)?, self.key(new)?, Vec::new());
         for expr in signed {
             let hint = "write the 192 hex digits that `troth key consent` prints, in single quotes";
-            let bytes: [u8; 96] = self.hex(expr, "this is not a consent", hint)?;
-            let (key, signature) = (array::from_fn(|n| bytes[n]), array::from_fn(|n| bytes[32 + n]));
-            consents.push(Consent { key: PublicKey(key), signature: Signature(signature) });
+            let (key, signature) = self.key_and_signature(expr, "this is not a consent", hint)?;
+            consents.push(Consent { key, signature });
         }
         Ok(Statement::Replace { old, new, consents })
     }
@@ -90,12 +89,19 @@ impl<'a> Binder<'a> {
         self.hex(expr, "this is not a public key", hint).map(PublicKey)
     }
 
-    /// With or without the `\x` that a query shows before it.
-    fn hex<const N: usize>(&mut self, expr: &Expr, problem: &str, hint: &str) -> Checked<[u8; N]> {
+    pub(super) fn key_and_signature(
+        &mut self,
+        expr: &Expr,
+        problem: &str,
+        hint: &str,
+    ) -> Checked<(PublicKey, Signature)> {
+        let bytes: [u8; 96] = self.hex(expr, problem, hint)?;
+        Ok((PublicKey(array::from_fn(|n| bytes[n])), Signature(array::from_fn(|n| bytes[32 + n]))))
+    }
+
+    pub(super) fn hex<const N: usize>(&mut self, expr: &Expr, problem: &str, hint: &str) -> Checked<[u8; N]> {
         let text = Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?).to_string();
-        let mut bytes = [0; N];
-        let decoded = hex::decode_to_slice(text.strip_prefix("\\x").unwrap_or(&text), &mut bytes);
-        decoded.map(|()| bytes).map_err(|_| expr.span.mistake(problem, hint).of(ErrorKind::InvalidText))
+        grammar::hex_bytes(&text).ok_or_else(|| expr.span.mistake(problem, hint).of(ErrorKind::InvalidText))
     }
 
     /// A condition on the one table in sight, which servers are to judge.

@@ -5,6 +5,7 @@ use winnow::combinator::{alt, opt, preceded, repeat, terminated};
 
 use super::boundary::ends_in_keyword;
 use super::expression::{sum, value};
+use super::governance::governance;
 use super::{
     Input, Parsed, bracketed, column_name, column_names, eat, keyword, label, list, name, need, next, since, symbol,
     table_name,
@@ -22,7 +23,13 @@ pub fn statement(input: &mut Input) -> Parsed<Statement> {
         insert.map(Statement::Insert),
         update.map(Statement::Update),
         delete.map(Statement::Delete),
-        alt((preceded("assert", value).map(Statement::Assert), grant, revoke, replace)),
+        alt((
+            preceded("assert", value).map(Statement::Assert),
+            grant,
+            revoke,
+            replace,
+            governance.map(Statement::Govern),
+        )),
         preceded((alt(("begin", "start")), noise()), transaction_modes),
         (alt(("commit", "end")), noise()).map(|_| Statement::Commit),
         (alt(("rollback", "abort")), noise()).map(|_| Statement::Rollback),

@@ -27,6 +27,8 @@ pub enum Kind {
     Text,
     /// `E'...'`, which drivers write for text with a backslash in it.
     Escaped,
+    /// `$$...$$` or `$tag$...$tag$`, which only PROPOSE takes.
+    DollarQuoted,
     Hex,
     Number,
     Parameter,
@@ -47,6 +49,12 @@ impl Token<'_> {
     pub fn unquoted(&self) -> String {
         let quote = &self.text[..1];
         self.text[1..self.text.len() - 1].replace(&quote.repeat(2), quote)
+    }
+
+    /// The same for [`Kind::DollarQuoted`], with the place in the whole text at which it starts.
+    pub fn between_dollar_quotes(&self) -> (usize, &str) {
+        let quote_length = self.text[1..].find('$').expect("the token has its quotes") + 2;
+        (self.span.start + quote_length, &self.text[quote_length..self.text.len() - quote_length])
     }
 
     /// The same for [`Kind::Escaped`]. `None` if it gives a character by its number, which is not supported.
@@ -92,6 +100,9 @@ pub fn tokens(text: &str) -> Checked<Vec<Token<'_>>> {
             match first {
                 '\'' | '"' => span.mistake("this quote is never closed", format!("add a closing {first}")),
                 'e' | 'E' | 'x' | 'X' => span.mistake("this quote is never closed", "add a closing '"),
+                '$' if dollar_quote(&text[start..]).is_some() => {
+                    span.mistake("this quote is never closed", "repeat it at the end")
+                }
                 _ => span.mistake(format!("{first:?} has no meaning here"), "remove it, or put it inside quotes"),
             }
         })?;
@@ -106,7 +117,14 @@ fn token(first: char, letters: &mut Letters) -> Matched<Kind> {
     match first {
         '\'' => quoted('\'').value(Kind::Text).parse_next(letters),
         '"' => quoted('"').value(Kind::QuotedName).parse_next(letters),
-        '$' => ('$', digit1, junk()).value(Kind::Parameter).parse_next(letters),
+        '$' => match dollar_quote(letters) {
+            Some(quote) => {
+                let length = 2 * quote.len() + letters[quote.len()..].find(quote).ok_or(EmptyError)?;
+                letters.next_slice(length);
+                Ok(Kind::DollarQuoted)
+            }
+            None => ('$', digit1, junk()).value(Kind::Parameter).parse_next(letters),
+        },
         '0'..='9' | '.' => {
             let mantissa = alt(((digit1, opt(('.', digit0))).void(), ('.', digit1).void()));
             let exponent = (one_of(['e', 'E']), one_of(['+', '-']));
@@ -127,6 +145,13 @@ fn token(first: char, letters: &mut Letters) -> Matched<Kind> {
             }
         },
     }
+}
+
+/// The `$$` or `$tag$` that `text` starts with, if it does. Its first character must be `$`.
+fn dollar_quote(text: &str) -> Option<&str> {
+    let tag_length = text[1..].find(|letter| letter == '$' || !is_in_word(letter))?;
+    let is_quote = text[1 + tag_length..].starts_with('$') && !text.as_bytes()[1].is_ascii_digit();
+    is_quote.then(|| &text[..tag_length + 2])
 }
 
 /// As in PostgreSQL, every character beyond ASCII is part of a name, even one that looks like a space.

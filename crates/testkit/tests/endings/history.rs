@@ -168,12 +168,12 @@ impl History {
         self.send("not_own_key", &own, vec![replace(27)]);
     }
 
-    fn sql(&mut self, code: &str, sql: &str) {
+    pub fn sql(&mut self, code: &str, sql: &str) {
         self.send(code, &TestChain::key(MEMBER), self.test_chain.statements(sql));
     }
 
     /// Runs one transaction in a block of its own. `code` is the reason that it must end for, or "committed".
-    fn send(&mut self, code: &str, key: &SecretKey, intent: impl Into<TransactionBody>) {
+    pub fn send(&mut self, code: &str, key: &SecretKey, intent: impl Into<TransactionBody>) {
         let transaction = self.test_chain.sign(key, intent);
         assert_eq!(self.test_chain.commit(std::slice::from_ref(&transaction)), []);
         let receipt = self.test_chain.receipt(transaction.id()).unwrap();

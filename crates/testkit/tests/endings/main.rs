@@ -4,6 +4,7 @@
 //! receipt holds, and passes if only a message is reworded. After a deliberate change, update `docs/protocol.md` and
 //! then [`ROOT`].
 
+mod governed;
 mod history;
 
 use history::History;
@@ -14,7 +15,8 @@ const ROOT: &str = "00544fd87db07276a44df6d9be1ff09edaf9df3a747d4b186f1ba5f5e34f
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {
-    let History { test_chain, receipts } = History::new();
+    let History { test_chain, mut receipts } = History::new();
+    receipts.extend(History::governed().receipts);
     let seen: BTreeSet<_> = receipts.iter().filter_map(|receipt| receipt.ending.reason()).map(Reason::code).collect();
     let missing: Vec<_> = given_codes().filter(|(_, code)| !seen.contains(code)).collect();
     assert_eq!(missing, [], "add a transaction that ends for each of these reasons to the history");

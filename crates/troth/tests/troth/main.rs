@@ -25,6 +25,7 @@ mod forks;
 #[cfg(target_os = "linux")]
 mod founding_crashes;
 mod golden;
+mod governance;
 mod halts;
 mod harness;
 mod import;

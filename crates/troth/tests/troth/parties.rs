@@ -4,7 +4,9 @@ use crate::harness::{Output, Site, payment};
 use rcgen::{CertificateParams, CertifiedKey, DnType, KeyPair};
 use serde_json::json;
 use std::fs;
-use troth_model::{Catalogue, Domain, Network, PublicKey, Rules, SecretKey, Timestamp, digest};
+use troth_database::StateBuilder;
+use troth_model::{Catalogue, Domain, Network, PublicKey, Quota, Rules, SecretKey, Timestamp, digest, system};
+use troth_trie::MemoryStore;
 
 const AGREED: &str = "--parties parties.txt --load funds=funds.csv";
 const FOUNDER: u8 = 99;
@@ -262,8 +264,18 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
     run(&site, &format!("cluster init net {AGREED} --schema bare.sql")).expect_complaint(&["write \"begin\""]);
     succeed(&site, &format!("cluster init net {AGREED} --schema quoted.sql"));
     run(&site, &(check(1, "net") + " --schema bare.sql")).expect_complaint(&["write \"begin\""]);
-    let tables = Catalogue::decode(&site.network().catalogue).unwrap().tables().to_vec();
-    site.write("net/network.json", founded_on(site.network(), Catalogue::with_rules(Rules::V1, tables).bytes()));
+    let mut tables = Catalogue::decode(&site.network().catalogue).unwrap().tables().to_vec();
+    tables.retain(|table| !system::governance_tables().contains(table));
+    let catalogue = Catalogue::with_rules(Rules::V1, tables);
+    let mut genesis =
+        StateBuilder::new(std::sync::Arc::new(MemoryStore::default()), catalogue.clone(), &site.path("")).unwrap();
+    (0..2).for_each(|member| genesis.add_key(member.into(), key(10 + member).public()).unwrap());
+    genesis.add_quotas(|_| Quota { bytes: 50_000_000_000, bytes_per_day: 1_000_000_000 }).unwrap();
+    let wells = [7.into(), 1.into(), troth_model::Value::Bytes(b"Wells".into()), 1.into()];
+    genesis.insert(catalogue.find("funds").unwrap().0, wells).unwrap();
+    let mut network = site.network();
+    network.founding.tries = genesis.finish().unwrap().tries();
+    site.write("net/network.json", founded_on(network, catalogue.bytes()));
 
     succeed(&site, &(check(1, "net") + " --schema bare.sql"));
     for n in 0..4 {

@@ -276,7 +276,7 @@ fn psql_lists_and_describes_tables() {
         let said = said(Command::new("psql").args(["-XA", &proxy.url(), "-c", command]));
         assert!(lines.iter().all(|line| said.ok().contains(line)), "wanted {lines:?} in {}", said.out);
     };
-    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(8 rows)"]);
+    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(11 rows)"]);
     shows(r"\d+", &["public|troth_receipts|table"]);
     shows(
         r"\d entries",
@@ -677,4 +677,21 @@ fn a_query_as_of_the_time_of_a_write_holds_that_write() {
     proxy.psql("UPDATE funds SET budget = 5 WHERE id = 7").ok();
     let at = proxy.psql("SELECT at FROM troth_receipts").ok().trim().to_owned();
     assert_eq!(proxy.psql(&format!("SELECT budget FROM funds AS OF '{at}' WHERE id = 7")).ok(), "5\n");
+}
+
+#[test]
+fn psql_proposes_and_enacts_and_is_told_the_id() {
+    let site = Site::openhand(4);
+    let proxy = Proxy::start(&site, &KEY);
+    let proposed = proxy.psql("PROPOSE 'Two leave' AS $$ DROP MEMBER 38; DROP MEMBER 39; $$");
+    assert_eq!(proposed.out.trim(), "PROPOSE", "{}", proposed.err);
+    let id = &proposed.err.split_once("proposal ").unwrap().1[..64];
+    let early = proxy.psql(&format!("ENACT '{id}'"));
+    assert!(!early.is_ok && early.err.contains("42501") && early.err.contains("0 of the 27"), "{}", early.err);
+    let approve = crate::governance::relay(&site, id, 27);
+    let unforeseen = proxy.psql(&format!("BEGIN; {approve}; SELECT count(*) FROM troth_approvals; COMMIT;"));
+    assert!(unforeseen.err.contains("only once they have committed"), "{}", unforeseen.err);
+    assert!(proxy.psql(&format!("BEGIN; SELECT title FROM troth_proposals; {approve}; COMMIT;")).is_ok);
+    assert_eq!(proxy.psql(&format!("ENACT '{id}'")).out.trim(), "ENACT");
+    assert_eq!(proxy.psql("SELECT count(*) FROM troth_members").out.trim(), "38");
 }

@@ -31,12 +31,13 @@ const SCHEMA: &str = "CREATE TABLE notes (name TEXT PRIMARY KEY, tag TEXT, n BIG
 const ROWS: u64 = 6000;
 const BLOCK_BYTES: u64 = 4096;
 /// Between them these read every segment of every index.
-const QUERIES: [&str; 5] = [
+const QUERIES: [&str; 6] = [
     "SELECT * FROM notes FOR SYSTEM_TIME ALL ORDER BY name, _since",
     "SELECT * FROM notes FOR SYSTEM_TIME ALL ORDER BY tag, name, _since",
     "SELECT * FROM notes FOR SYSTEM_TIME ALL ORDER BY n, name, _since",
     "SELECT * FROM troth_receipts ORDER BY _since",
     "SELECT * FROM troth_quotas FOR SYSTEM_TIME ALL ORDER BY member, _since",
+    "SELECT * FROM troth_members ORDER BY member",
 ];
 
 /// It has text keys, NULLs, texts too long for a summary, history and receipts.
@@ -101,12 +102,12 @@ fn images(site: &Site, folder: &str) -> BTreeMap<TrieId, Vec<u64>> {
     images
 }
 
-/// Waits until the writes are saved: six tries of notes, and two each of receipts, keys and quotas, then have images.
+/// Waits until the writes are saved: six tries of notes, one of members, and two each of receipts, keys and quotas then have images.
 fn saved_images(site: &Site, folder: &str) -> BTreeMap<TrieId, Vec<u64>> {
     let mut found = BTreeMap::new();
     until("every trie has an image", || {
         found = images(site, folder);
-        found.len() == 12
+        found.len() == 13
     });
     assert_eq!(found.keys().filter(|trie| trie.era == Era::History).count(), 4);
     found

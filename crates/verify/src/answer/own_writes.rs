@@ -44,6 +44,10 @@ pub enum Unforeseen {
     Versions,
     #[error("troth_keys shows a GRANT or REVOKE only once it has committed; read before writing, or after COMMIT")]
     Keys,
+    #[error(
+        "the network's own tables show PROPOSE, APPROVE and ENACT only once they have committed; read before writing, or after COMMIT"
+    )]
+    Governance,
     #[error("the transaction has changed too much of this table to read it back; read before writing, or after COMMIT")]
     TooMany,
 }
@@ -53,6 +57,11 @@ impl OwnWrites {
         let mut tables = BTreeMap::new();
         for source in &plan.sources {
             let id = source.scan.table;
+            if statements.iter().any(|statement| matches!(statement, Statement::Govern(_)))
+                && catalogue.table(id).is_some_and(|table| table.name.starts_with(system::PREFIX))
+            {
+                return Err(Unforeseen::Governance.into());
+            }
             let own: Vec<_> = statements.iter().filter(|one| table_of(one) == Some(id)).cloned().collect();
             match catalogue.table(id).filter(|_| !own.is_empty()) {
                 None => {}
@@ -183,7 +192,8 @@ fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Va
             Statement::Guard(_)
             | Statement::Authorise { .. }
             | Statement::Revoke { .. }
-            | Statement::Replace { .. } => {}
+            | Statement::Replace { .. }
+            | Statement::Govern(_) => {}
         }
     }
     Ok(rows)
@@ -204,7 +214,7 @@ fn table_of(statement: &Statement) -> Option<TableId> {
             Some(*table)
         }
         Statement::Authorise { .. } | Statement::Revoke { .. } | Statement::Replace { .. } => Some(system::keys::TABLE),
-        Statement::Guard(_) => None,
+        Statement::Guard(_) | Statement::Govern(_) => None,
     }
 }
 

@@ -1,0 +1,165 @@
+//! `PROPOSE`, `APPROVE` and `ENACT`.
+//!
+//! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
+//! key voids the thief's approvals, and dropping a member voids the member's.
+
+use super::{Failure, Signer, keys, members, tables::Tables};
+use crate::schema::GovernanceTables;
+use std::sync::Arc;
+use troth_model::{
+    Approval, Cell, ColumnId, Condition, Governance, Hash, Malformed, Proposal, PublicKey, Reason, Signature,
+    SignedTransaction, Value, row, supermajority,
+    system::{approvals, proposals},
+    wire,
+};
+
+/// Returns the id of the proposal that the statement has made, if it has made one.
+pub fn run(
+    tables: &mut Tables,
+    signer: Signer,
+    transaction: &SignedTransaction,
+    statement: &Governance,
+) -> Result<Option<Hash>, Failure> {
+    let ids = tables.schema().governance.ok_or(Failure::Rejected(Reason::NoGovernance))?;
+    match statement {
+        Governance::Propose { title, changes } => {
+            Proposal::check(title, changes).map_err(Failure::Rejected)?;
+            members::check(tables, ids, changes, tables.version())?;
+            let proposal = Proposal {
+                transaction: transaction.id().hash,
+                member: signer.member,
+                expires_at: seconds(tables) + Proposal::LIFE.as_secs() as i64,
+                title: title.clone(),
+                changes: changes.clone(),
+            };
+            store_proposal(tables, ids, &proposal).map(Some)
+        }
+        Governance::Approve { proposal, relayed } => {
+            approve(tables, ids, *proposal, transaction.signer(), relayed).map(|()| None)
+        }
+        Governance::Enact { proposal } => enact(tables, ids, *proposal).map(|()| None),
+    }
+}
+
+fn store_proposal(tables: &mut Tables, ids: GovernanceTables, proposal: &Proposal) -> Result<Hash, Failure> {
+    let id = proposal.id(tables.network);
+    let encoded = wire::encode(proposal);
+    let row = [
+        Cell::Int(tables.version().0),
+        Cell::Null,
+        Cell::Bytes(&id.0),
+        Cell::Bytes(proposal.title.as_bytes()),
+        Cell::Int(proposal.member),
+        Cell::Int(seconds(tables)),
+        Cell::Int(proposal.expires_at),
+        Cell::Null,
+        Cell::Bytes(&encoded),
+    ];
+    tables.add(ids.proposals, &row).map(|()| id)
+}
+
+fn approve(
+    tables: &mut Tables,
+    ids: GovernanceTables,
+    id: Hash,
+    signer: PublicKey,
+    relayed: &[Approval],
+) -> Result<(), Failure> {
+    find_open(tables, ids, id)?;
+    if relayed.is_empty() {
+        return store_approval(tables, ids, id, signer, None);
+    }
+    for approval in relayed {
+        tables.work.charge(keys::SIGNATURE_WORK)?;
+        if !approval.is_for(id) {
+            return Err(Failure::Rejected(Reason::InvalidApproval { key: approval.key }));
+        }
+        store_approval(tables, ids, id, approval.key, Some(&approval.signature))?;
+    }
+    Ok(())
+}
+
+/// A member has one row for each proposal, so no member can make an `ENACT` costly. Approving again changes nothing.
+fn store_approval(
+    tables: &mut Tables,
+    ids: GovernanceTables,
+    id: Hash,
+    key: PublicKey,
+    signature: Option<&Signature>,
+) -> Result<(), Failure> {
+    let member = keys::owner(tables, &key)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key }))?;
+    let row = [
+        Cell::Int(tables.version().0),
+        Cell::Null,
+        Cell::Bytes(&id.0),
+        Cell::Int(member),
+        Cell::Bytes(&key.0),
+        Cell::Int(seconds(tables)),
+        signature.map_or(Cell::Null, |signature| Cell::Bytes(&signature.0)),
+    ];
+    if let Some(earlier) = tables.get(ids.approvals, &row)? {
+        if approver(tables, ids, &earlier)? == key {
+            return Ok(());
+        }
+        tables.remove(ids.approvals, &earlier)?;
+    }
+    tables.add(ids.approvals, &row)
+}
+
+fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Failure> {
+    let (proposal, bytes) = find_open(tables, ids, id)?;
+    let mut row = row::decode(tables.table(ids.proposals)?, &bytes)?;
+    members::check(tables, ids, &proposal.changes, members::since(&row)?)?;
+
+    let mut found = 0;
+    let of_proposal = Condition::equal(approvals::PROPOSAL, Value::Bytes(id.0.to_vec()));
+    for approval in tables.select(ids.approvals, &of_proposal, usize::MAX)? {
+        let key = approver(tables, ids, &approval)?;
+        match keys::owner(tables, &key)? {
+            Some(_) => found += 1,
+            // The live approvals of an enacted proposal are thus exactly those that counted.
+            None => tables.remove(ids.approvals, &approval)?,
+        }
+    }
+    let needed = supermajority(members::count(tables)?);
+    if found < needed {
+        return Err(Failure::Rejected(Reason::TooFewApprovals { found, needed }));
+    }
+
+    // A member chooses its staff's keys, and so what it costs to remove them. That must not save it from being dropped.
+    // The limits on keys and on changes bound the work.
+    tables.work.lift_limit();
+    proposal.changes.iter().try_for_each(|change| members::apply(tables, ids, id, change))?;
+    tables.remove(ids.proposals, &bytes)?;
+    row[ColumnId::SINCE.index()] = Cell::Int(tables.version().0);
+    row[proposals::ENACTED_AT.index()] = Cell::Int(seconds(tables));
+    tables.add(ids.proposals, &row)
+}
+
+/// The proposal and its row, unless it has been enacted or has expired.
+fn find_open(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Proposal, Arc<[u8]>), Failure> {
+    let found = tables.get(ids.proposals, &[Cell::Null, Cell::Null, Cell::Bytes(&id.0)])?;
+    let bytes = found.ok_or(Failure::Rejected(Reason::UnknownProposal { id }))?;
+    let row = row::decode(tables.table(ids.proposals)?, &bytes)?;
+    let encoded = row::cell(&row, proposals::ENCODED).bytes().unwrap_or_default();
+    let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal")?;
+    if row::cell(&row, proposals::ENACTED_AT) != Cell::Null {
+        Err(Failure::Rejected(Reason::AlreadyEnacted { id }))
+    } else if seconds(tables) >= proposal.expires_at {
+        Err(Failure::Rejected(Reason::ProposalExpired { id }))
+    } else {
+        Ok((proposal, bytes.clone()))
+    }
+}
+
+/// The key in a row of the approvals.
+fn approver(tables: &Tables, ids: GovernanceTables, approval: &[u8]) -> Result<PublicKey, Failure> {
+    let row = row::decode(tables.table(ids.approvals)?, approval)?;
+    let key = row::cell(&row, approvals::KEY).bytes().and_then(|key| key.try_into().ok());
+    Ok(PublicKey(key.ok_or(Malformed("approval"))?))
+}
+
+/// The block's date, in seconds since 1970.
+fn seconds(tables: &Tables) -> i64 {
+    tables.time.int() / 1000
+}

@@ -1,0 +1,101 @@
+//! Who the members are, and the changes to them that a proposal can make.
+
+use super::{Failure, keys, tables::Tables};
+use crate::{State, schema::GovernanceTables};
+use std::sync::Arc;
+use troth_model::{Cell, Change, ColumnId, Condition, Era, Hash, Malformed, Reason, Version, row, system};
+use troth_trie::StoreError;
+
+impl State {
+    /// The numbers of the present members, in order. The list is empty if the network has no quotas.
+    pub fn members(&self) -> Result<Vec<i64>, StoreError> {
+        let (id, column) = match (self.0.schema.governance, self.0.schema.quotas) {
+            (Some(ids), _) => (ids.members, system::members::MEMBER),
+            (None, Some(quotas)) => (quotas, system::quotas::MEMBER),
+            (None, None) => return Ok(Vec::new()),
+        };
+        let mut tables = Tables::new(self);
+        tables.begin(Version::default(), u64::MAX);
+        // With no limit on work, only the store can fail.
+        let rows = match tables.select(id, &Condition::TRUE, usize::MAX) {
+            Err(Failure::Store(error)) => return Err(error),
+            rows => rows.unwrap_or_default(),
+        };
+        let mut members = Vec::new();
+        for bytes in rows {
+            members
+                .extend(row::cell(&row::decode(&self.catalogue().tables()[usize::from(id.0)], &bytes)?, column).int());
+        }
+        members.sort_unstable();
+        Ok(members)
+    }
+}
+
+pub fn count(tables: &mut Tables) -> Result<u64, Failure> {
+    let Some(ids) = tables.schema().governance else { return count_founders(tables) };
+    match tables.count(ids.members, Era::Live, Condition::TRUE)? {
+        // A member has signed the transaction. If an unfilled table were believed, one approval would be enough.
+        0 => Err(Malformed("table of members: it is empty").into()),
+        members => Ok(members),
+    }
+}
+
+/// Each founder had one key at the founding. Summaries rule out all later keys, however many there are.
+fn count_founders(tables: &mut Tables) -> Result<u64, Failure> {
+    let mut count = |era| tables.count(system::keys::TABLE, era, Condition::equal(ColumnId::SINCE, 0.into()));
+    Ok(count(Era::Live)? + count(Era::History)?)
+}
+
+/// Whether `changes`, which were `proposed` at that version, can all be made now.
+pub fn check(tables: &mut Tables, ids: GovernanceTables, changes: &[Change], proposed: Version) -> Result<(), Failure> {
+    let mut members_after = count(tables)?;
+    for change in changes {
+        let member = change.member();
+        match (change, find(tables, ids, member)?) {
+            (Change::AddMember { key, .. }, found) => {
+                // A newcomer under a dropped member's number would own that member's rows.
+                let numbered = Condition::equal(system::members::MEMBER, member.into());
+                if found.is_some() || tables.count(ids.members, Era::History, numbered)? > 0 {
+                    return Err(Failure::Rejected(Reason::MemberNumberTaken { member }));
+                }
+                tables.work.charge(keys::KEY_WORK)?;
+                keys::check_unused(tables, *key)?;
+                members_after += 1;
+            }
+            (_, None) => return Err(Failure::Rejected(Reason::UnknownMember { member })),
+            (Change::DropMember { .. }, Some(_)) => members_after -= 1,
+            (Change::SetQuota { .. }, Some(bytes)) => {
+                // Otherwise any member could undo a decision by enacting an older one that it had held back.
+                if since(&row::decode(tables.table(ids.members)?, &bytes)?)? > proposed {
+                    return Err(Failure::Rejected(Reason::ProposalSuperseded { member }));
+                }
+            }
+        }
+    }
+    if members_after == 0 { Err(Failure::Rejected(Reason::NoMemberLeft)) } else { Ok(()) }
+}
+
+/// Makes a change that has passed [`check`].
+pub fn apply(tables: &mut Tables, ids: GovernanceTables, proposal: Hash, change: &Change) -> Result<(), Failure> {
+    let member = change.member();
+    if let Some(old) = find(tables, ids, member)? {
+        tables.remove(ids.members, &old)?;
+    }
+    let quota = match change {
+        // Its row of the quotas stays, and pays for its transactions that leaders have yet to hear are void.
+        Change::DropMember { .. } => return keys::revoke_all(tables, member),
+        Change::AddMember { key, quota, .. } => keys::add_own(tables, member, *key).map(|()| quota)?,
+        Change::SetQuota { quota, .. } => quota,
+    };
+    tables.new_quotas.push((member, *quota));
+    tables.add(ids.members, &[Cell::Int(tables.version().0), Cell::Null, Cell::Int(member), Cell::Bytes(&proposal.0)])
+}
+
+fn find(tables: &mut Tables, ids: GovernanceTables, member: i64) -> Result<Option<Arc<[u8]>>, Failure> {
+    tables.get(ids.members, &[Cell::Null, Cell::Null, Cell::Int(member)])
+}
+
+/// The version that wrote `row`.
+pub fn since(row: &[Cell]) -> Result<Version, Malformed> {
+    row::cell(row, ColumnId::SINCE).int().map(Version).ok_or(Malformed("row"))
+}

@@ -1,0 +1,138 @@
+//! Changing a network by agreement. A member proposes changes, over two thirds of the members approve them, and then any
+//! member enacts them.
+//!
+//! A proposal holds typed changes and never SQL, so every program shows and applies the same thing. Its id is a hash of the
+//! network and of the whole proposal, so an approval of the id is an approval of exactly those changes on that network.
+
+use crate::{Domain, Hash, PublicKey, Quota, Reason, SecretKey, Signature, digest, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{fmt, time::Duration};
+
+/// The statements that only rules with [`crate::Rules::has_governance`] allow in a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Governance {
+    /// Stores a proposal, and puts its id into the receipt. It does not approve it.
+    Propose { title: String, changes: Vec<Change> },
+    /// Stores the `relayed` approvals. If there are none, it stores the approval of the transaction's signer.
+    Approve { proposal: Hash, relayed: Vec<Approval> },
+    /// Makes all of the proposal's changes, or none.
+    Enact { proposal: Hash },
+}
+
+/// A variant's position is its tag, so new kinds of change are appended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    /// The number must never have been used. `key` becomes the member's own key.
+    AddMember {
+        member: u16,
+        key: PublicKey,
+        quota: Quota,
+    },
+    /// Revokes the member's own key and those of its staff. The rows that it wrote stay.
+    DropMember {
+        member: u16,
+    },
+    SetQuota {
+        member: u16,
+        quota: Quota,
+    },
+}
+
+/// What the members approve, as the network stores it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The hash of the transaction that proposed it, so that no two proposals have the same id.
+    pub transaction: Hash,
+    /// The member that proposed it.
+    pub member: i64,
+    /// From this second since 1970 on, it can be neither approved nor enacted.
+    pub expires_at: i64,
+    /// The proposer's own words, which need not be true of the changes.
+    pub title: String,
+    pub changes: Vec<Change>,
+}
+
+/// A signature of a proposal's id by a member's own key. It can be made offline, and any member can relay it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Approval {
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+/// The least number that is over two thirds of `members`.
+pub fn supermajority(members: u64) -> u64 {
+    members * 2 / 3 + 1
+}
+
+impl Proposal {
+    /// How long a proposal stays open.
+    pub const LIFE: Duration = Duration::from_secs(30 * 86_400);
+    pub const TITLE_BYTES_MAX: usize = 256;
+    pub const CHANGES_MAX: usize = 32;
+
+    pub fn id(&self, network: Hash) -> Hash {
+        digest(Domain::Proposal, &wire::encode(&(network, self)))
+    }
+
+    /// The checks that need no state. Changes that pass them are independent of each other, so their order does not matter.
+    pub fn check(title: &str, changes: &[Change]) -> Result<(), Reason> {
+        if !(1..=Self::TITLE_BYTES_MAX).contains(&title.len()) || title.contains('\0') {
+            return Err(Reason::InvalidTitle { limit: Self::TITLE_BYTES_MAX as u32 });
+        } else if !(1..=Self::CHANGES_MAX).contains(&changes.len()) {
+            return Err(Reason::WrongChangeCount { limit: Self::CHANGES_MAX as u32 });
+        }
+        for (n, change) in changes.iter().enumerate() {
+            let member = change.member();
+            if changes[..n].iter().any(|earlier| earlier.member() == member) {
+                return Err(Reason::MemberNamedTwice { member });
+            } else if change.quota().is_some_and(|quota| !quota.is_valid()) {
+                return Err(Reason::InvalidQuota { member });
+            } else if let Some(key) =
+                change.key().filter(|&key| changes[..n].iter().any(|earlier| earlier.key() == Some(key)))
+            {
+                return Err(Reason::KeyTaken { key });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Change {
+    pub fn member(&self) -> i64 {
+        let (Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. }) = self;
+        (*member).into()
+    }
+
+    fn quota(&self) -> Option<Quota> {
+        match self {
+            Self::AddMember { quota, .. } | Self::SetQuota { quota, .. } => Some(*quota),
+            Self::DropMember { .. } => None,
+        }
+    }
+
+    fn key(&self) -> Option<PublicKey> {
+        if let Self::AddMember { key, .. } = self { Some(*key) } else { None }
+    }
+}
+
+impl Approval {
+    pub fn new(key: &SecretKey, proposal: Hash) -> Self {
+        Self { key: key.public(), signature: key.sign(&message(proposal)) }
+    }
+
+    pub fn is_for(&self, proposal: Hash) -> bool {
+        self.key.signed(&message(proposal), &self.signature)
+    }
+}
+
+/// As `APPROVE ... SIGNED BY` takes it.
+impl fmt::Display for Approval {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}{}", self.key, self.signature)
+    }
+}
+
+/// Its prefix is that of no other signature, so none can pass for this one.
+fn message(proposal: Hash) -> Vec<u8> {
+    [b"troth approval ".as_slice(), &proposal.0].concat()
+}

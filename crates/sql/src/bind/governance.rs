@@ -1,0 +1,60 @@
+//! PROPOSE, APPROVE and ENACT.
+
+use troth_model::{Approval, Catalogue, Governance, Hash, Proposal, Statement, system};
+
+use super::Binder;
+use crate::error::{Checked, ErrorKind, Span};
+use crate::syntax::{self, Expr};
+use crate::{Command, Kind};
+
+impl Binder<'_> {
+    pub(super) fn governance(mut self, written: &syntax::Governance, catalogue: &Catalogue) -> Checked<Command> {
+        if catalogue.find(system::proposals::NAME).is_none() {
+            let mistake =
+                Span::default().mistake("this network takes no proposals", "they need version 2 of the rules");
+            return Err(mistake.of(ErrorKind::Unsupported));
+        } else if self.unbound.is_some() {
+            return self.describe_governance(written);
+        }
+        let statement = match written {
+            syntax::Governance::Propose { title, changes, span } => {
+                let title = Kind::TEXT.show(self.constant(title, &Kind::TEXT)?).to_string();
+                Proposal::check(&title, changes).map_err(|reason| {
+                    span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument)
+                })?;
+                Governance::Propose { title, changes: changes.clone() }
+            }
+            syntax::Governance::Approve { proposal, relayed: signed } => {
+                let proposal = self.proposal_id(proposal)?;
+                let mut relayed = Vec::new();
+                for expr in signed {
+                    let hint = "write the 192 hex digits that `troth proposal sign` prints, in single quotes";
+                    let (key, signature) = self.key_and_signature(expr, "this is not an approval", hint)?;
+                    relayed.push(Approval { key, signature });
+                }
+                Governance::Approve { proposal, relayed }
+            }
+            syntax::Governance::Enact { proposal } => Governance::Enact { proposal: self.proposal_id(proposal)? },
+        };
+        Ok(Command::Write(vec![Statement::Govern(statement)]))
+    }
+
+    /// Every parameter of these statements is text.
+    fn describe_governance(mut self, written: &syntax::Governance) -> Checked<Command> {
+        let (first, others) = match written {
+            syntax::Governance::Propose { title: first, .. } | syntax::Governance::Enact { proposal: first } => {
+                (first, &[][..])
+            }
+            syntax::Governance::Approve { proposal, relayed } => (proposal, &relayed[..]),
+        };
+        for expr in [first].into_iter().chain(others) {
+            self.constant(expr, &Kind::TEXT)?;
+        }
+        Ok(Command::Write(Vec::new()))
+    }
+
+    fn proposal_id(&mut self, expr: &Expr) -> Checked<Hash> {
+        let hint = "write the 64 hex digits that `troth proposal list` prints, in single quotes";
+        self.hex(expr, "this is not a proposal's id", hint).map(Hash)
+    }
+}

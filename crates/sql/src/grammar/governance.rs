@@ -1,0 +1,81 @@
+//! PROPOSE, APPROVE and ENACT, and the changes that a proposal can hold.
+//!
+//! The changes stand between dollar quotes, so that psql and drivers pass over their semicolons. To those programs they are
+//! quoted text, and therefore they hold only literals, and no parameters.
+
+use troth_model::{Change, PublicKey, Quota};
+use winnow::Parser;
+use winnow::combinator::{alt, opt, preceded};
+
+use super::expression::sum;
+use super::token::Kind;
+use super::{Input, Parsed, Stop, eat, list, need, next, of_kind, script, since, symbol, whole};
+use crate::error::ErrorKind;
+use crate::syntax::Governance;
+
+pub fn governance(input: &mut Input) -> Parsed<Governance> {
+    let start = next(input).span;
+    if eat(input, "propose") {
+        let (title, (), changes) = (sum, symbol("AS"), changes).parse_next(input)?;
+        Ok(Governance::Propose { title, changes, span: since(start, input) })
+    } else if eat(input, "approve") {
+        let proposal = sum(input)?;
+        let relayed = opt(preceded(("signed", symbol("BY")), list(sum))).parse_next(input)?;
+        Ok(Governance::Approve { proposal, relayed: relayed.unwrap_or_default() })
+    } else {
+        preceded("enact", sum).map(|proposal| Governance::Enact { proposal }).parse_next(input)
+    }
+}
+
+fn changes(input: &mut Input) -> Parsed<Vec<Change>> {
+    let token = need(of_kind(Kind::DollarQuoted), "the changes, between `$$` and `$$`").parse_next(input)?;
+    let (start, body) = token.between_dollar_quotes();
+    let changes =
+        whole(input.state.dialect, body, |input| script(input, change, "ADD MEMBER, DROP MEMBER or ALTER MEMBER"));
+    Ok(changes.map_err(|mistake| mistake.shifted(start))?)
+}
+
+fn change(input: &mut Input) -> Parsed<Change> {
+    let verb = *next(input);
+    if !["add", "drop", "alter", "create", "set"].iter().any(|word| eat(input, word)) {
+        return Err(Stop::Miss);
+    }
+    if !eat(input, "member") || verb == "create" || verb == "set" {
+        let problem =
+            "a proposal can change only the members and their quotas, and not the schema, the servers or the rules";
+        let mistake = verb.span.mistake(problem, "use ADD MEMBER, DROP MEMBER or ALTER MEMBER");
+        return Err(mistake.of(ErrorKind::Unsupported).into());
+    }
+    let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
+    let member = need(number, "a member's number, from 0 to 65535").parse_next(input)?;
+    Ok(if verb == "add" {
+        Change::AddMember { member, key: key(input)?, quota: quota(input)? }
+    } else if verb == "drop" {
+        Change::DropMember { member }
+    } else {
+        Change::SetQuota { member, quota: quota(input)? }
+    })
+}
+
+fn key(input: &mut Input) -> Parsed<PublicKey> {
+    symbol("KEY").parse_next(input)?;
+    let key = of_kind(Kind::Text).verify_map(|token| super::hex_bytes(&token.unquoted()));
+    need(key, "the 64 hex digits that `troth key show` prints, in single quotes").parse_next(input).map(PublicKey)
+}
+
+fn quota(input: &mut Input) -> Parsed<Quota> {
+    const FORM: &str = "a quota, as in QUOTA 500 MB PLUS 10 MB PER DAY";
+    need("quota", FORM).parse_next(input)?;
+    let bytes = size(input)?;
+    need("plus", FORM).parse_next(input)?;
+    let bytes_per_day = size(input)?;
+    (need("per", FORM), need("day", FORM)).parse_next(input)?;
+    Ok(Quota { bytes, bytes_per_day })
+}
+
+fn size(input: &mut Input) -> Parsed<u64> {
+    let count = of_kind(Kind::Number).verify_map(|token| token.text.parse::<u32>().ok());
+    let count = need(count, "a whole number of MB or GB, up to 4294967295").parse_next(input)?;
+    let unit = need(alt(("mb".value(1_000_000), "gb".value(1_000_000_000))), "MB or GB").parse_next(input)?;
+    Ok(u64::from(count) * unit)
+}

@@ -1,0 +1,78 @@
+//! A history in which some transaction ends for each reason that only proposals can give. Its rules are not released, so its
+//! root is not pinned.
+
+use crate::history::History;
+use troth_model::{Approval, Change, Governance, Hash, Quota, Statement, Timestamp};
+use troth_testkit::TestChain;
+
+impl History {
+    pub fn governed() -> Self {
+        let mut history = Self { test_chain: TestChain::new(""), receipts: Vec::new() };
+        let nothing = Hash::default();
+        history.govern("no_governance", Governance::Enact { proposal: nothing });
+
+        let catalogue = troth_sql::Schema::new().finish().with_quotas_and_governance();
+        let store = std::sync::Arc::new(troth_trie::MemoryStore::default());
+        history.test_chain = TestChain::found(catalogue, store, &std::env::temp_dir(), 64 << 20, |genesis| {
+            genesis.add_quotas(|_| Quota::UNREACHABLE)
+        })
+        .unwrap();
+        history.propose_badly();
+        history.sql("unknown_proposal", &format!("ENACT '{nothing}'"));
+        history.sql("proposal_not_alone", &format!("APPROVE '{nothing}'; ENACT '{nothing}'"));
+
+        let raise = || vec![Change::SetQuota { member: 2, quota: Quota::RESERVE }];
+        let [first, second] = [history.approved(raise()), history.approved(raise())];
+        history.sql("committed", &format!("ENACT '{second}'"));
+        history.sql("already_enacted", &format!("ENACT '{second}'"));
+        history.sql("proposal_superseded", &format!("ENACT '{first}'"));
+        let other = Approval::new(&TestChain::key(2), second);
+        history.sql("invalid_approval", &format!("APPROVE '{first}' SIGNED BY '{other}'"));
+        let unapproved = history.propose("committed", raise()).unwrap();
+        history.sql("too_few_approvals", &format!("ENACT '{unapproved}'"));
+
+        let most = history.approved((8..40).map(|member| Change::DropMember { member }).collect());
+        history.sql("committed", &format!("ENACT '{most}'"));
+        history.propose("no_member_left", (0..8).map(|member| Change::DropMember { member }).collect());
+        history.test_chain.commit_at(Timestamp(2 * TestChain::FOUNDED.0), &[]);
+        history.sql("proposal_expired", &format!("ENACT '{first}'"));
+        history
+    }
+
+    fn propose_badly(&mut self) {
+        let drop = |member| Change::DropMember { member };
+        let add = |member, bytes| Change::AddMember {
+            member,
+            key: TestChain::key(99).public(),
+            quota: Quota { bytes, bytes_per_day: 1 },
+        };
+        for title in [String::new(), "t".repeat(257), "a\0b".into()] {
+            self.govern("invalid_title", Governance::Propose { title, changes: vec![drop(2)] });
+        }
+        self.propose("wrong_change_count", Vec::new());
+        self.propose("wrong_change_count", (0..33).map(drop).collect());
+        self.propose("member_named_twice", vec![drop(2), add(2, 1)]);
+        self.propose("invalid_quota", vec![add(40, u64::MAX)]);
+        self.propose("key_taken", vec![add(40, 1), add(41, 1)]);
+        self.propose("member_number_taken", vec![add(2, 1)]);
+        self.propose("unknown_member", vec![drop(40)]);
+    }
+
+    fn approved(&mut self, changes: Vec<Change>) -> Hash {
+        let proposal = self.propose("committed", changes).unwrap();
+        let relayed = (0..27).map(|member| Approval::new(&TestChain::key(member), proposal)).collect();
+        self.govern("committed", Governance::Approve { proposal, relayed });
+        proposal
+    }
+
+    fn propose(&mut self, code: &str, changes: Vec<Change>) -> Option<Hash> {
+        self.govern(code, Governance::Propose { title: "title".into(), changes });
+        let proposal = self.receipts.last().unwrap().proposal;
+        assert_eq!(proposal.is_some(), code == "committed");
+        proposal
+    }
+
+    fn govern(&mut self, code: &str, statement: Governance) {
+        self.send(code, &TestChain::key(1), vec![Statement::Govern(statement)]);
+    }
+}
