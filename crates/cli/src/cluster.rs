@@ -228,7 +228,7 @@ impl Contents {
         warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
         if !warnings.is_empty() {
             show::note(
-                "examples/openhand/safeguards.sql shows these cures. The schema is fixed once the network is founded.",
+                "examples/openhand/safeguards.sql shows these cures. No constraint or index can be added to a table later.",
             );
         }
         let catalogue = catalogue.with_quotas_and_governance();

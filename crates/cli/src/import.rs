@@ -75,6 +75,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let key = files::key(&args.key)?;
     let home = args.connect.home()?;
     let light_client = args.connect.light_client(Limits { write_patience: Window::TIME, ..Limits::default() })?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(light_client.refresh_catalogue());
     let catalogue = light_client.catalogue();
     let (id, table) = csv::table(&catalogue, &args.table)?;
     let name = || args.file.display().to_string();
@@ -103,7 +105,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     progress.unreadable_lines = source.unreadable_lines;
     let sender = Sender { light_client, network, key, table: id, bar, window: Window::default() };
     let import = Import { args: &args, table, home: &home, source, record, progress, old_batches, sender };
-    tokio::runtime::Runtime::new()?.block_on(import.run()).with_context(name)
+    runtime.block_on(import.run()).with_context(name)
 }
 
 impl Import<'_> {

@@ -16,7 +16,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
 };
-use troth_model::{Approval, Datum, Hash};
+use troth_model::{Approval, Catalogue, Datum, Hash};
 
 #[derive(clap::Args)]
 #[command(after_help = "Proposals are made, approved and enacted in SQL, with PROPOSE, APPROVE and ENACT.")]
@@ -29,7 +29,7 @@ pub struct Args {
 enum Action {
     /// List the open proposals, with their approvals
     List {
-        /// Also list those that were enacted or have expired
+        /// Also list those that were enacted, have expired or are for an earlier schema
         #[arg(long)]
         all: bool,
         #[command(flatten)]
@@ -81,7 +81,7 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
 fn list(connect: &connect::Args, all: bool, format: Format) -> Result<()> {
     let mut reader = Reader::connect(connect)?;
     let mut sheet = Sheet::new(format, ["id", "status", "approvals", "needed", "member", "expires_at", "title"]);
-    for entry in reader.list(all)? {
+    for entry in reader.list(all)?.into_iter().filter(|entry| all || entry.status == Status::Open) {
         sheet.push(&[
             Datum::Text(entry.id.to_string()),
             Datum::Text(entry.status.name().into()),
@@ -99,7 +99,7 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
     let mut reader = Reader::connect(connect)?;
     let entry = reader.one(id)?;
     if let Some(path) = save {
-        file::save(path, &entry.proposal)?;
+        file::save(path, &entry.proposal, &reader.catalogue)?;
     }
     let is_open = entry.status == Status::Open;
     if format == Format::Json {
@@ -115,13 +115,17 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
             "title": entry.proposal.title,
             "member": entry.proposal.member,
             "expires_at": entry.proposal.expires_at,
-            "changes": Vec::from_iter(entry.proposal.changes.iter().map(words::change)),
+            "changes": words::changes(&entry.proposal, &reader.catalogue),
             "needed": is_open.then_some(reader.needed),
             "approvals": Vec::from_iter(entry.approvals.iter().map(approval)),
         });
         return Ok(writeln!(io::stdout(), "{line}")?);
     }
-    let text = format!("{}\n{}", words::proposal(id, &entry.proposal), words::status(&entry, reader.needed));
+    let text = format!(
+        "{}\n{}",
+        words::proposal(id, &entry.proposal, &reader.catalogue),
+        words::status(&entry, reader.needed)
+    );
     if format == Format::Csv { writeln!(io::stderr(), "{text}") } else { writeln!(io::stdout(), "{text}") }?;
     let mut sheet = Sheet::new(format, ["member", "key", "at", "counts"]);
     for one in &entry.approvals {
@@ -133,18 +137,18 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
 
 fn sign(connect: &connect::Args, id: Hash, key: &Path, from: Option<&Path>) -> Result<()> {
     let key = files::key(key)?;
-    let proposal = match from {
+    let (proposal, catalogue) = match from {
         Some(path) => file::load(path, connect.network()?.id, id)?,
         None => {
             let mut reader = Reader::connect(connect)?;
             let entry = reader.one(id)?;
             ensure!(entry.status == Status::Open, "proposal {id} is {}, so it cannot be approved", entry.status.name());
             ensure!(reader.is_own_key(key.public())?, "only a member's own key can approve, and this is not one");
-            entry.proposal
+            (entry.proposal, Catalogue::clone(&reader.catalogue))
         }
     };
     let approval = Approval::new(&key, id);
-    writeln!(io::stderr(), "{}", words::proposal(id, &proposal))?;
+    writeln!(io::stderr(), "{}", words::proposal(id, &proposal, &catalogue))?;
     show::note(&format!(
         "Nothing has been sent. Pass the approval on only if you agree. Any member can then run: APPROVE '{id}' SIGNED BY '{approval}';"
     ));

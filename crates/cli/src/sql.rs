@@ -1,7 +1,7 @@
 //! `troth sql`.
 
 mod complete;
-mod describe;
+pub mod describe;
 mod runner;
 mod script;
 mod shell;

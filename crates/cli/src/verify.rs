@@ -120,7 +120,7 @@ fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&
     let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
     while !reading.is_complete() {
         let page = page(reading.next_query(0)?, reply, trust)?;
-        reading.accept(page, &catalogue)?.rows.iter().try_for_each(|row| sheet.push(row))?;
+        reading.accept(page)?.rows.iter().try_for_each(|row| sheet.push(row))?;
         reply = if reading.is_complete() { Vec::new() } else { lines.next_reply()? };
     }
     let warrant = reading.finish();
@@ -201,7 +201,8 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &TrustAnchor) -> Result<Time
 fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<Verified<ScanResults>>> {
     let reply = Reply::decode_saved(&bytes)?;
     let header = trust.certify(reply.header.clone(), reply.certificate)?;
-    let value = troth_verify::verify(query, &header, &catalogue(&reply, trust)?, reply.proofs)?;
+    let catalogue = catalogue(&reply, trust)?;
+    let value = troth_verify::verify(query, &header, &catalogue, reply.proofs)?;
     let (as_of, wire_bytes) = (value.as_of, bytes.len() as u64);
     let warrant = Warrant {
         as_of,
@@ -215,7 +216,14 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<V
         server: 0,
         failures: Vec::new(),
     };
-    Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into(), wasted_bytes: 0, call: Default::default() })
+    Ok(Accepted {
+        value,
+        warrant,
+        catalogue: catalogue.into(),
+        proofs: reply.proofs.to_vec().into(),
+        wasted_bytes: 0,
+        call: Default::default(),
+    })
 }
 
 fn catalogue(reply: &Reply, trust: &TrustAnchor) -> Result<Catalogue> {

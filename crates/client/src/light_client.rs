@@ -1,5 +1,6 @@
 //! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
+mod schema;
 mod writing;
 
 use crate::{
@@ -149,7 +150,7 @@ impl<D: Platform> LightClientOn<D> {
             }
             // The server stays on record while the query is evaluated on its reply, too.
             let (request, result, _called) = first_to_finish(&mut tasks).await;
-            if let Some(page) = reading.end_task(request, result, &self.catalogue(), self.now().steady)? {
+            if let Some(page) = reading.end_task(request, result, self.now().steady)? {
                 return Ok(page);
             }
         }
@@ -166,7 +167,7 @@ impl<D: Platform> LightClientOn<D> {
         if answer.as_of == answer.header.header().height {
             return Ok(None);
         }
-        Ok(Some(self.header(answer.as_of).await?.to_reply(&self.catalogue(), first_catalogue)))
+        Ok(Some(self.header(answer.as_of).await?.to_reply(first_catalogue)))
     }
 
     /// The header at `height`, or the proof that there is no such block yet.

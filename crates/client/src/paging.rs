@@ -24,7 +24,7 @@ pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use time_budget::TimeBudget;
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
-use troth_sql::{Heading, Plan};
+use troth_sql::{Command, Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Handover, ScanResults, Verified};
 
 /// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
@@ -60,6 +60,8 @@ pub struct PagedQuery {
     age_max: Option<Duration>,
     /// Whether the shared state has passed that age.
     is_too_old: bool,
+    /// See [`Self::following_schema`]. It is taken by the first reply.
+    sql: Option<(String, Vec<Datum>)>,
 }
 
 /// See [`PagedQuery::spool_replies`].
@@ -138,6 +140,7 @@ impl PagedQuery {
             spool: None,
             age_max: None,
             is_too_old: false,
+            sql: None,
         }
     }
 
@@ -158,6 +161,13 @@ impl PagedQuery {
         let shared = Arc::unwrap_or_clone(self.shared);
         self.shared = Attempt { answer: shared.answer.pinned_at(height), ..shared }.into();
         self
+    }
+
+    /// Has the query planned again from its text if the first reply shows that one of its tables has gained a column.
+    /// [`Self::columns`] is then final only once a page has come. Without this, the answer keeps the columns of its plan.
+    #[must_use]
+    pub fn following_schema(self, sql: &str, parameters: &[Datum]) -> Self {
+        Self { sql: Some((sql.into(), parameters.into())), ..self }
     }
 
     /// From now on its pages come with their replies, as evidence for anyone who has the network's file.
@@ -198,25 +208,32 @@ impl PagedQuery {
     }
 
     /// Takes a reply to [`Self::next_query`] for its server that came by no request of this reading, such as a saved one.
-    pub fn accept(
-        &mut self,
-        reply: Accepted<Verified<ScanResults>>,
-        catalogue: &Catalogue,
-    ) -> Result<Page, AnswerError> {
+    pub fn accept(&mut self, reply: Accepted<Verified<ScanResults>>) -> Result<Page, AnswerError> {
         if self.is_complete() || *self.next_query(reply.warrant.server)? != reply.value.asked {
             return Err(AnswerError::NotAsked);
         }
-        self.add(reply, catalogue, Duration::ZERO..Duration::ZERO)?;
+        self.add(reply, Duration::ZERO..Duration::ZERO)?;
         Ok(self.take_page())
     }
 
     /// Adds a reply that was awaited `during` that time.
-    fn add(
-        &mut self,
-        mut reply: Accepted<Verified<ScanResults>>,
-        catalogue: &Catalogue,
-        during: Range<Duration>,
-    ) -> Result<(), AnswerError> {
+    fn add(&mut self, mut reply: Accepted<Verified<ScanResults>>, during: Range<Duration>) -> Result<(), AnswerError> {
+        if let Some((sql, parameters)) = self.sql.take()
+            && self.shared.answer.lacks_columns_of(&reply.catalogue)
+        {
+            let Ok(Command::Select(plan) | Command::Explain(plan)) =
+                troth_sql::parse(&sql, &parameters, &reply.catalogue)
+            else {
+                return Err(AnswerError::SchemaChanged);
+            };
+            let answer = self.shared.answer.replanned(plan, &reply.catalogue)?;
+            let is_of_use = answer.next_query() == Some(&reply.value.asked);
+            Arc::make_mut(&mut self.shared).answer = answer;
+            if !is_of_use {
+                self.sql = Some((sql, parameters));
+                return Ok(());
+            }
+        }
         let server = reply.warrant.server;
         let timing = self.time.end_page(&reply, during);
         self.shares.record(&reply, timing);
@@ -231,7 +248,7 @@ impl PagedQuery {
         let too_old =
             self.age_max.filter(|&max_age| age > max_age).map(|max_age| Fault::TooOld { height, age, max_age });
         if let Some(first) = self.first_catalogue {
-            let bytes = reply.to_reply(catalogue, first);
+            let bytes = reply.to_reply(first);
             let bytes = if let Some(Spool(store)) = &self.spool { store(bytes) } else { bytes };
             attempt.replies.push(KeptReply { warrant: reply.warrant.clone(), bytes });
         }
@@ -257,7 +274,7 @@ impl PagedQuery {
             }
             Err(error) => return Err(error),
         }
-        let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(catalogue));
+        let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(&reply.catalogue));
         let sorts = attempt
             .answer
             .next_query()

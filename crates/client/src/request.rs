@@ -463,7 +463,7 @@ impl<Q: Question> RequestTask<Q> {
         let proofs = body.slice_ref(reply.proofs);
         let (with_reading, lineage_bytes) = (terms.freshness.nonce().is_some(), reply.lineage.len() as u64);
         let detour = terms.detour();
-        let (value, age) = client.accept(self.question_for(server), reply, terms, now)?;
+        let (value, age, catalogue) = client.accept(self.question_for(server), reply, terms, now)?;
         let as_of = self.question_for(server).settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
@@ -492,6 +492,7 @@ impl<Q: Question> RequestTask<Q> {
 
         let header = value.header().clone();
         Ok(Accepted {
+            catalogue,
             value,
             warrant: Warrant {
                 as_of,

@@ -115,8 +115,12 @@ pub fn block(
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
     tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
+    let state = match tables.next_catalogue.take() {
+        Some(catalogue) => tables.seal()?.with_catalogue(catalogue)?,
+        None => tables.seal()?,
+    };
     Ok(Executed {
-        state: tables.seal()?,
+        state,
         left_out,
         work: spending.by_member,
         least_work: spending.least_by_member,

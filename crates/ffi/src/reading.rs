@@ -44,7 +44,7 @@ impl Phone {
     #[uniffi::method(default(parameters = []))]
     pub async fn query(self: Arc<Self>, sql: String, parameters: Vec<Cell>) -> Result<Answer> {
         background::run(async move {
-            let mut reading = self.reading(&sql, parameters)?;
+            let mut reading = self.reading(&sql, parameters).await?;
             let rows = value::rows(self.core.complete(&mut reading).await?);
             Ok(Answer { columns: columns(&reading), rows, warrant: reading.finish().into() })
         })
@@ -54,7 +54,7 @@ impl Phone {
     /// For an answer of any size.
     #[uniffi::method(default(parameters = []))]
     pub async fn first_page(self: Arc<Self>, sql: String, parameters: Vec<Cell>) -> Result<Page> {
-        background::run(async move { page(self.reading(&sql, parameters)?, self).await }).await
+        background::run(async move { page(self.reading(&sql, parameters).await?, self).await }).await
     }
 }
 
@@ -69,12 +69,14 @@ impl Rest {
 
 impl Phone {
     /// Reads one statement that is in no transaction.
-    pub(crate) fn action(&self, sql: &str, parameters: Vec<Cell>) -> Result<Action> {
-        Ok(Session::default().read(sql, &value::parameters(sql, parameters)?, &self.core.catalogue())?)
+    pub(crate) async fn action(&self, sql: &str, parameters: Vec<Cell>) -> Result<Action> {
+        let parameters = value::parameters(sql, parameters)?;
+        let parsed = self.core.parse(sql, &parameters).await;
+        Ok(Session::default().read_parsed(sql, &parameters, parsed, &self.core.catalogue())?)
     }
 
-    fn reading(&self, sql: &str, parameters: Vec<Cell>) -> Result<PagedQuery> {
-        match self.action(sql, parameters)? {
+    async fn reading(&self, sql: &str, parameters: Vec<Cell>) -> Result<PagedQuery> {
+        match self.action(sql, parameters).await? {
             Action::Read(reading) => Ok(*reading),
             _ => Err(invalid("this is not a query; use `write`, or `begin` a transaction")),
         }

@@ -91,9 +91,10 @@ async fn statement(
     sql: String,
     parameters: Vec<Cell>,
 ) -> Result<(TransactionBuilder, Vec<Vec<Cell>>)> {
-    let catalogue = phone.core.catalogue();
-    let command = troth_sql::parse(&sql, &value::parameters(&sql, parameters)?, &catalogue).map_err(invalid)?;
-    let Some(mut reading) = draft.run(command, &catalogue)? else { return Ok((draft, Vec::new())) };
+    let parameters = value::parameters(&sql, parameters)?;
+    let command = phone.core.parse(&sql, &parameters).await.map_err(invalid)?;
+    let Some(reading) = draft.run(command, &phone.core.catalogue())? else { return Ok((draft, Vec::new())) };
+    let mut reading = reading.following_schema(&sql, &parameters);
     let rows = phone.core.complete(&mut reading).await?;
     draft.finish(reading);
     Ok((draft, value::rows(rows)))

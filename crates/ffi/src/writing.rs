@@ -48,7 +48,7 @@ impl Phone {
     #[uniffi::method(default(parameters = []))]
     pub async fn sign(self: Arc<Self>, key: Arc<Key>, sql: String, parameters: Vec<Cell>) -> Result<Signed> {
         background::run(async move {
-            match self.action(&sql, parameters)? {
+            match self.action(&sql, parameters).await? {
                 Action::Commit(intent) => self.signed(&key, intent).await,
                 _ => Err(invalid("this is not a write; use `query`, or `begin` a transaction")),
             }

@@ -58,6 +58,7 @@ pub use reason::Reason;
 pub use rules::{Rules, UnknownRules};
 pub use schema::{
     catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
+    change::{SchemaChange, SchemaEdit},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
     paging::PAGE_ENDS_BYTES_MAX,
     system,

@@ -18,6 +18,8 @@ pub struct Rules {
     pub reserves_transaction_words: bool,
     /// Whether a block may hold `PROPOSE`, `APPROVE` and `ENACT`.
     pub has_governance: bool,
+    /// Whether an inserted row may lack its last columns, as one that was signed before they were added does.
+    pub pads_inserted_rows: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -46,6 +48,7 @@ impl Rules {
         has_catalogue_trailer: false,
         reserves_transaction_words: false,
         has_governance: false,
+        pads_inserted_rows: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -61,6 +64,7 @@ impl Rules {
         has_catalogue_trailer: true,
         reserves_transaction_words: true,
         has_governance: true,
+        pads_inserted_rows: true,
         ..*Self::V1
     };
 

@@ -1,6 +1,8 @@
 //! Tables, indexes and the catalogue, and the rules that every schema must satisfy.
 
 pub mod catalogue;
+pub mod change;
+mod declarable;
 pub mod enforceable;
 pub mod key;
 pub mod paging;

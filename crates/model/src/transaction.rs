@@ -34,7 +34,7 @@ pub struct Transaction {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Statement {
-    /// Each row has a value for every declared column.
+    /// Each row has a value for every declared column that the signer knew of.
     Insert {
         table: TableId,
         rows: Vec<Vec<Value>>,

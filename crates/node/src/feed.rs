@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use std::{collections::VecDeque, sync::OnceLock};
 use troth_client::Certifier;
 use troth_model::{
-    Header, Height, Malformed, Reply, Request,
+    Hash, Header, Height, Malformed, Reply, Request,
     wire::{self, Reader},
 };
 use troth_verify::{CertifiedHeader, Rejection};
@@ -103,10 +103,11 @@ impl Excerpt {
         self.blocks.push(block);
     }
 
-    /// The bytes of a [`Run`], given the height of the first block.
-    pub fn prove(&self, from: Height, states: &States) -> Result<Vec<u8>, Refusal> {
+    /// The bytes of a [`Run`], given the height of the first block. It carries the catalogue if the follower has named
+    /// another as `known`.
+    pub fn prove(&self, from: Height, known: Option<Hash>, states: &States) -> Result<Vec<u8>, Refusal> {
         let last = Height(from.0.saturating_add(self.blocks.len() as u64).saturating_sub(1));
-        let catalogue = states.newest()?.state.catalogue().hash();
+        let catalogue = known.unwrap_or(states.newest()?.state.catalogue().hash());
         let proof = states.answer(&Request::new(Height(0), catalogue, Header::query(last)))?;
         let mut message = Vec::with_capacity(proof.len() + self.bytes + 4 * (1 + self.blocks.len()));
         wire::put_bytes(&mut message, &proof);
@@ -122,10 +123,11 @@ impl Run {
         let proof_bytes = reader.bytes()?;
         let proof = Reply::decode(proof_bytes)?;
         // Parts of a reply are never read, and a mirror keeps whole runs on its disk during a snapshot.
-        if proof_bytes.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
+        if proof_bytes.len() - proof.catalogue.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
             return Err(Malformed("run of blocks: its proof is padded").into());
         }
         let newest = certifier.certify(proof.header, proof.certificate)?;
+        let catalogue = troth_verify::catalogue_unless_known(&newest, proof.catalogue, certifier.trust().catalogue())?;
 
         let mut blocks = Vec::<Block>::new();
         while !reader.0.is_empty() {
@@ -143,8 +145,7 @@ impl Run {
         }
         let mut last_header = None;
         if let Some(last) = blocks.last().map(Block::head) {
-            let catalogue = certifier.trust().catalogue();
-            last_header = troth_verify::past_header(last.height, &newest, catalogue, proof.proofs)?.into_inner();
+            last_header = troth_verify::past_header(last.height, &newest, &catalogue, proof.proofs)?.into_inner();
             if last_header.as_ref().is_none_or(|header| header.block != last.hash()) {
                 return Err(Malformed("run of blocks: they are not final").into());
             }

@@ -38,6 +38,12 @@ impl<'a> Ledger<'a> {
         self.proxy.light_client.catalogue()
     }
 
+    /// Asks the servers whether the schema has changed. Returns false if it is still the first one.
+    pub fn refresh_catalogue(&self) -> bool {
+        self.proxy.runtime.block_on(self.proxy.light_client.refresh_catalogue());
+        self.catalogue().hash() != self.proxy.light_client.first_catalogue()
+    }
+
     pub fn key(&self) -> Checked<&'a SecretKey> {
         match &self.proxy.key {
             Some(key) if self.may_sign => Ok(key),

@@ -132,6 +132,22 @@ impl Prepared {
         Ok(Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists }) })
     }
 
+    /// Whether a change of the schema could alter its result, though it names nothing new.
+    pub fn shows_schema(&self) -> bool {
+        match &self.body {
+            Body::Ledger { .. } if self.fields.is_some() => {
+                let _turn = Turn::to_read(self.text.len());
+                troth_sql::selects_all_columns(&self.text)
+            }
+            Body::Local(_) => {
+                let text = self.text.to_ascii_lowercase();
+                ["pg_", "information_schema", "regclass"].iter().any(|word| text.contains(word))
+            }
+            Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => statement.shows_schema(),
+            _ => false,
+        }
+    }
+
     /// The zone to read it in, if the session's is `present` now.
     pub fn zone_in(&self, present: Zone) -> Zone {
         if self.zone == Zone::Other { Zone::Other } else { present }
@@ -149,8 +165,13 @@ impl Prepared {
         for &oid in &oids[kinds.len()..] {
             kinds.push(kind(oid)?);
         }
-        troth_sql::parse_described(&text, &values, &kinds, zone, catalogue)
-            .map_err(|error| Problem::in_sql(&text, error))
+        match troth_sql::parse_described(&text, &values, &kinds, zone, catalogue) {
+            // A table has gained a column since. These are PostgreSQL's words, by which drivers know to prepare again.
+            Ok(Command::Select(plan)) if Some(plan.headings.len()) != self.fields.as_ref().map(Vec::len) => {
+                Err(Problem::new("0A000", "cached plan must not change result type"))
+            }
+            command => command.map_err(|error| Problem::in_sql(&text, error)),
+        }
     }
 
     pub fn check_count(&self, given: usize) -> Checked<()> {

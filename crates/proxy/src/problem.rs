@@ -12,6 +12,8 @@ pub type Checked<T> = Result<T, Problem>;
 #[derive(Clone, Debug)]
 pub struct Problem {
     pub code: &'static str,
+    /// See [`SqlError::may_be_outdated`].
+    pub may_be_outdated: bool,
     message: String,
     hint: Option<String>,
     /// In characters, counted from 1.
@@ -20,7 +22,7 @@ pub struct Problem {
 
 impl Problem {
     pub fn new(code: &'static str, message: impl Display) -> Self {
-        Self { code, message: message.to_string(), hint: None, position: None }
+        Self { code, may_be_outdated: false, message: message.to_string(), hint: None, position: None }
     }
 
     pub fn unsupported(what: impl Display) -> Self {
@@ -31,9 +33,11 @@ impl Problem {
         Self::new("08P01", message)
     }
 
-    pub fn in_sql(sql: &str, SqlError { kind, span, problem, mend, .. }: SqlError) -> Self {
+    pub fn in_sql(sql: &str, error: SqlError) -> Self {
+        let may_be_outdated = error.may_be_outdated();
+        let SqlError { kind, span, problem, mend, .. } = error;
         let position = sql.get(..span.start).map(|before| before.chars().count() + 1);
-        Self { position, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
+        Self { position, may_be_outdated, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
     }
 
     /// Its position would count from the first argument, and not from the start of the statement.

@@ -292,6 +292,9 @@ impl<'a> Session<'a> {
     }
 
     fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
+        if statement.fields.is_none() && troth_sql::is_proposal(&statement.text) {
+            self.ledger.refresh_catalogue();
+        }
         let command = statement.command(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue())?;
         let verb = match command {
             Command::Write(statements) => return self.write(statements, is_last).map(Progress::Done),

@@ -5,7 +5,7 @@ use troth_sql::ErrorKind;
 
 pub fn of_error(kind: ErrorKind) -> &'static str {
     match kind {
-        ErrorKind::Syntax => "42601",
+        ErrorKind::Syntax | ErrorKind::TooManyValues => "42601",
         ErrorKind::Unsupported => "0A000",
         ErrorKind::TooComplex => "54001",
         ErrorKind::UnknownTable => "42P01",
@@ -73,6 +73,11 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         | Reason::ProposalExpired { .. }
         | Reason::AlreadyEnacted { .. }
         | Reason::ProposalSuperseded { .. } => "55000",
+        Reason::ProposalTooLarge { .. } | Reason::SchemaTooLarge => "54000",
+        Reason::SchemaHasChanged => "55000",
+        Reason::InvalidSchemaEdit { .. } => "42P16",
+        Reason::NameTaken { .. } => "42710",
+        Reason::IndexNeeded { .. } => "2BP01",
         Reason::InvalidApproval { .. } => "28000",
     }
 }

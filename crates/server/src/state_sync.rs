@@ -16,6 +16,7 @@ mod history;
 mod kept;
 pub mod ownership;
 mod part;
+mod past_catalogue;
 mod peer_selector;
 mod plan;
 mod rebuild;

@@ -29,6 +29,8 @@ pub enum ErrorKind {
     TooComplex,
     UnknownTable,
     UnknownColumn,
+    /// An inserted row has more values than its table has columns.
+    TooManyValues,
     UnknownFunction,
     UnknownOperator,
     UnknownParameter,
@@ -52,6 +54,13 @@ pub enum ErrorKind {
     Arithmetic(Undefined),
     /// The statement writes to one of the network's own tables.
     Forbidden,
+}
+
+impl SqlError {
+    /// Whether a newer catalogue might have what the statement lacks.
+    pub fn may_be_outdated(&self) -> bool {
+        matches!(self.kind, ErrorKind::UnknownTable | ErrorKind::UnknownColumn | ErrorKind::TooManyValues)
+    }
 }
 
 /// A stretch of the text, in bytes.

@@ -24,8 +24,7 @@ use crate::error::{Checked, Mistake, Span, excerpt};
 use crate::syntax::{Definition, Expr, Form, Item, Name, Statement};
 use crate::{Dialect, TEXT_BYTES_MAX};
 
-/// PostgreSQL's limit.
-const NAME_BYTES_MAX: usize = 63;
+const NAME_BYTES_MAX: usize = troth_model::Catalogue::NAME_BYTES_MAX;
 
 pub fn statement(text: &str) -> Checked<Statement> {
     statement_in(Dialect::default(), text)
@@ -48,6 +47,17 @@ pub fn is_write(text: &str) -> bool {
     !matches!(statement(text), Err(_) | Ok(Select(_) | Explain(_) | Begin { .. } | Commit | Rollback))
 }
 
+/// Whether `text` starts with PROPOSE. A change of the schema holds only for the catalogue that it was read by.
+pub fn is_proposal(text: &str) -> bool {
+    token::first_word(text).eq_ignore_ascii_case("propose")
+}
+
+/// Whether `text` is a query with a `*` in its list, whose columns therefore depend on the catalogue.
+pub fn selects_all_columns(text: &str) -> bool {
+    let is_star = |item: &Item| matches!(item, Item::Star { .. });
+    text.contains('*') && matches!(statement(text), Ok(Statement::Select(select)) if select.items.iter().any(is_star))
+}
+
 /// A SELECT that has nothing after its list.
 pub fn select_list(text: &str) -> Checked<Vec<Item>> {
     whole(Dialect::default(), text, |input| delimited("select", list(statement::item), opt(";")).parse_next(input))
@@ -60,14 +70,14 @@ pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
 }
 
 /// All that is left of the input, as items with semicolons between them.
-fn script<T>(input: &mut Input, item: fn(&mut Input) -> Parsed<T>, what: &'static str) -> Parsed<Vec<T>> {
+fn script<T>(input: &mut Input, mut item: impl FnMut(&mut Input) -> Parsed<T>, what: &'static str) -> Parsed<Vec<T>> {
     let mut items = Vec::new();
     loop {
         while eat(input, ";") {}
         if next(input).kind == Kind::End {
             return Ok(items);
         }
-        items.push(need(item, what).parse_next(input)?);
+        items.push(need(&mut item, what).parse_next(input)?);
         if next(input).kind != Kind::End {
             symbol(";").parse_next(input)?;
         }

@@ -28,7 +28,8 @@ pub use bind::moment_parameter;
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{
-    Boundary, boundary, comment_swallows_begin, hex_bytes, is_write, may_hide_begin, quoted_name, swallows_boundary,
+    Boundary, boundary, comment_swallows_begin, hex_bytes, is_proposal, is_write, may_hide_begin, quoted_name,
+    selects_all_columns, swallows_boundary,
 };
 pub use kind::Kind;
 pub use operand::Operand;
@@ -44,6 +45,9 @@ pub const PLANNER_VERSION: u32 = 2;
 
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
+
+/// Reading a schema takes code that nothing else in a browser needs, and that every visitor would have to download.
+const CAN_PROPOSE_SCHEMA: bool = !cfg!(target_family = "wasm");
 
 /// What one statement asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! Schema files to a catalogue. A constraint that servers could not enforce is refused, never ignored.
 
+mod change;
 mod constraint;
 pub mod key;
 mod table;
@@ -13,8 +14,7 @@ use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{Dialect, SqlError, bind, grammar};
 
-/// PostgreSQL's limit.
-const VARCHAR_MAX: u32 = 10 << 20;
+pub(crate) use change::schema_change;
 
 /// A catalogue in the making. Later files may use the types and tables of earlier ones.
 #[derive(Clone, Debug)]
@@ -55,18 +55,21 @@ impl Schema {
         let dialect = if self.rules.reserves_transaction_words { Dialect::V2 } else { Dialect::V1 };
         let mut definitions = grammar::definitions(dialect, text)?;
         table::gather_primary_keys(&mut definitions);
-        for definition in definitions {
-            let name = match &definition {
-                Definition::Enumeration { name, labels } => self.create_enumeration(name, labels).map(|()| name),
-                Definition::Table(table) => self.create_table(table).map(|()| &table.name),
-                Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
-                Definition::Index(index) => self.create_index(index).map(|()| &index.table),
-            }?;
-            if Catalogue::encoded_len(self.rules, &self.tables) > Catalogue::BYTES_MAX {
-                return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));
-            }
-        }
+        definitions.iter().try_for_each(|definition| self.define(definition))?;
         Ok(self)
+    }
+
+    fn define(&mut self, definition: &Definition) -> Checked<()> {
+        let name = match definition {
+            Definition::Enumeration { name, labels } => self.create_enumeration(name, labels).map(|()| name),
+            Definition::Table(table) => self.create_table(table).map(|()| &table.name),
+            Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
+            Definition::Index(index) => self.create_index(index).map(|()| &index.table),
+        }?;
+        if Catalogue::encoded_len(self.rules, &self.tables) > Catalogue::BYTES_MAX {
+            return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));
+        }
+        Ok(())
     }
 
     fn create_enumeration(&mut self, name: &Name, written: &[Name]) -> Checked<()> {
@@ -152,7 +155,7 @@ pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checke
         ("bigint" | "int8", []) => return Ok(Type::Integer),
         ("integer" | "int" | "int4", []) => return Ok(Type::Integer32),
         ("smallint" | "int2", []) => return Ok(Type::Integer16),
-        ("text", []) | ("varchar", [] | [1..=VARCHAR_MAX]) => {
+        ("text", []) | ("varchar", [] | [1..=Type::CHARS_MAX]) => {
             return Ok(Type::Text { chars_max: modifiers.first().copied() });
         }
         ("boolean" | "bool", []) => return Ok(Type::Boolean),

@@ -30,9 +30,31 @@ pub enum Statement {
 
 #[derive(Debug)]
 pub enum Governance {
-    Propose { title: Expr, changes: Vec<Change>, span: Span },
+    Propose { title: Expr, members: Vec<Change>, schema: SchemaStatements, span: Span },
     Approve { proposal: Expr, relayed: Vec<Expr> },
     Enact { proposal: Expr },
+}
+
+/// What a proposal says about the schema.
+#[derive(Debug, Default)]
+pub struct SchemaStatements {
+    pub definitions: Vec<Definition>,
+    pub added_columns: Vec<AddColumn>,
+    pub dropped_indexes: Vec<DropIndex>,
+}
+
+#[derive(Debug)]
+pub struct AddColumn {
+    pub table: Name,
+    pub if_not_exists: bool,
+    pub column: ColumnDefinition,
+    pub constraints: Vec<Constraint>,
+}
+
+#[derive(Debug)]
+pub struct DropIndex {
+    pub name: Name,
+    pub if_exists: bool,
 }
 
 #[derive(Debug)]

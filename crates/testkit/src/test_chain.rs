@@ -236,7 +236,7 @@ impl TestChain {
         let bytes = self.reply_within(Budget::DEFAULT, &Receipt::query(id)).expect("a lookup is answerable");
         let reply = Reply::decode(&bytes).expect("an honest reply");
         let header = self.certified.as_ref().expect("there is a block");
-        self.verifier.check_receipt(id, header, reply.proofs).expect("an honest proof")
+        self.verifier.check_receipt_under(id, header, reply.catalogue, reply.proofs).expect("an honest proof")
     }
 
     /// The signatures of `signers`, who may be too few or repeat, in the domain `kind`. The true one is `_HEADER`.
@@ -291,7 +291,7 @@ impl TestChain {
     }
 
     fn reply_within(&self, budget: Budget, query: &Query) -> Result<Vec<u8>, ProveError> {
-        let request = Request::new(self.header.height, self.catalogue().hash(), query.clone());
+        let request = Request::new(self.header.height, self.network.founding.catalogue, query.clone());
         let mut reply = Vec::with_capacity(16 << 10);
         self.state.prove_within(budget, &request, &self.head, &mut reply).map(|()| reply)
     }

@@ -18,7 +18,7 @@ mod reader;
 mod row;
 
 use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Statement, Undefined};
-use troth_sql::{Heading, Plan};
+use troth_sql::{Heading, Plan, Source};
 
 pub(crate) use self::handover::is_order_of_an_index;
 pub use self::{budget::AnswerBudget, handover::Handover};
@@ -78,6 +78,8 @@ pub enum AnswerError {
     Undefined(#[from] Undefined),
     #[error(transparent)]
     Unforeseen(#[from] Unforeseen),
+    #[error("a column has been added that makes this query invalid; run it again to see why")]
+    SchemaChanged,
     /// The caller's mistake. It leaves the answer as it was.
     #[error("these findings answer another query than the one that was asked")]
     NotAsked,
@@ -129,6 +131,29 @@ impl Answer {
             *moment = Moment::Height(height);
         }
         self
+    }
+
+    /// Whether a table of the query has gained a column in `catalogue` since the query was planned.
+    pub fn lacks_columns_of(&self, catalogue: &Catalogue) -> bool {
+        let has_grown = |source: &Source| {
+            catalogue.table(source.scan.table).is_some_and(|table| table.columns.len() > source.slots.len())
+        };
+        self.plan.sources.iter().any(has_grown)
+    }
+
+    /// Starts again with `plan`, which the same SQL gives by a newer `catalogue`. No reply may have been accepted yet.
+    pub fn replanned(&self, plan: Plan, catalogue: &Catalogue) -> Result<Answer, AnswerError> {
+        let mut answer = Answer {
+            explanation: self.explanation.as_ref().map(|_| Explanation::new(&plan, catalogue)),
+            own: self.own.clone(),
+            footprint: self.footprint.as_ref().map(|_| ReadSetBuilder::new(&plan)),
+            ..Answer::new(plan, self.budget)
+        };
+        answer.query = answer.ask_with_own_writes()?;
+        Ok(match self.query {
+            Some(Query { as_of: Moment::Height(height), .. }) => answer.pinned_at(height),
+            _ => answer,
+        })
     }
 
     #[must_use]

@@ -1,6 +1,7 @@
 //! Checking a catalogue that a server sent.
 
 use crate::{CertifiedHeader, Rejection};
+use std::borrow::Cow;
 use troth_model::{Catalogue, Domain, digest, state, wire::Reader};
 
 /// Checks a [`Catalogue::with_proof`] against the state root of `header`, and only then decodes it.
@@ -14,4 +15,13 @@ pub fn catalogue(header: &CertifiedHeader, with_proof: &[u8]) -> Result<Catalogu
         return Err(Rejection::WrongCatalogue);
     }
     Catalogue::decode(reader.0).map_err(Rejection::of_proven_catalogue)
+}
+
+/// The same, for a reply that carries no catalogue if it is the `known` one. The reply's proofs then show whether it is.
+pub fn catalogue_unless_known<'a>(
+    header: &CertifiedHeader,
+    with_proof: &[u8],
+    known: &'a Catalogue,
+) -> Result<Cow<'a, Catalogue>, Rejection> {
+    if with_proof.is_empty() { Ok(Cow::Borrowed(known)) } else { catalogue(header, with_proof).map(Cow::Owned) }
 }

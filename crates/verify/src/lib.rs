@@ -23,7 +23,7 @@ mod time;
 mod verified;
 
 pub use answer::{Answer, AnswerBudget, AnswerError, Handover, Unforeseen};
-pub use catalogue::catalogue;
+pub use catalogue::{catalogue, catalogue_unless_known};
 pub use certificate::{CertifiedHeader, TrustAnchor, Validators};
 pub use fork::Fork;
 pub use piece::{Cost, Piece};

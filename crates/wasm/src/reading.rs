@@ -21,15 +21,17 @@ pub struct Reading {
 
 #[wasm_bindgen]
 impl Core {
-    pub fn read(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Reading, Thrown> {
+    pub async fn read(&self, sql: &str, parameters: Vec<JsValue>, cancelled: Promise) -> Result<Reading, Thrown> {
         // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
+        let parameters = values::parameters(sql, parameters)?;
+        let command = unless(cancelled, self.light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
         let catalogue = self.light_client.catalogue();
-        let reading = match troth_sql::parse(sql, &values::parameters(sql, parameters)?, &catalogue).map_err(invalid)? {
+        let reading = match command {
             Command::Select(plan) => troth_client::PagedQuery::new(plan),
             Command::Explain(plan) => troth_client::PagedQuery::explaining(plan, &catalogue),
             _ => return Err(invalid("this is not a query; use `write` or `transact`")),
         };
-        Ok(Reading::new(self, reading, None))
+        Ok(Reading::new(self, reading.following_schema(sql, &parameters), None))
     }
 }
 
@@ -49,7 +51,7 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{rows, replies, planner, failures, warrant, date}`, of which only the last page has the last two.
+    /// Gives `{columns, rows, replies, planner, failures, warrant, date}`, of which only the last page has the last two.
     pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let light_client = &self.core.light_client;
         let mut reading = self.reading.take().ok_or_else(|| invalid("this answer has ended"))?;
@@ -57,6 +59,7 @@ impl Reading {
             reading.keep_replies(self.core.first_catalogue);
         }
         let page = unless(cancelled.clone(), light_client.next_page(&mut reading)).await??;
+        let columns: Array = reading.columns().iter().map(values::column).collect();
         let rows = rows::pack(&page.rows);
         let replies: Array = page.replies.iter().map(|reply| Uint8Array::from(&*reply.bytes)).collect();
         let failures = values::failures(&page.failures);
@@ -75,6 +78,7 @@ impl Reading {
         let date = date.map(|reply| Uint8Array::from(&*reply)).into();
         let warrant = warrant.as_ref().map(values::warrant).into();
         Ok(object(&[
+            ("columns", columns.into()),
             ("rows", rows),
             ("replies", replies.into()),
             ("planner", troth_sql::PLANNER_VERSION.into()),

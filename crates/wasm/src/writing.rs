@@ -60,15 +60,21 @@ impl Core {
 #[wasm_bindgen]
 impl Draft {
     /// Takes a write, or starts on a query. After an error the transaction cannot commit.
-    pub fn run(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Option<Reading>, Thrown> {
-        let (catalogue, mut draft) = (self.core.light_client.catalogue(), self.draft.borrow_mut());
-        let run = || {
-            let command = troth_sql::parse(sql, &values::parameters(sql, parameters)?, &catalogue).map_err(invalid)?;
-            draft.run(command, &catalogue).map_err(invalid)
+    pub async fn run(
+        &self,
+        sql: &str,
+        parameters: Vec<JsValue>,
+        cancelled: Promise,
+    ) -> Result<Option<Reading>, Thrown> {
+        let light_client = &self.core.light_client;
+        let run = async {
+            let parameters = values::parameters(sql, parameters)?;
+            let command = unless(cancelled, light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
+            let reading = self.draft.borrow_mut().run(command, &light_client.catalogue()).map_err(invalid)?;
+            Ok::<_, Thrown>(reading.map(|reading| reading.following_schema(sql, &parameters)))
         };
-        Ok(run()
-            .inspect_err(|_| draft.spoil())?
-            .map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))
+        let reading = run.await.inspect_err(|_| self.draft.borrow_mut().spoil())?;
+        Ok(reading.map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))
     }
 
     /// `sign` is given a message, and promises its signature.

@@ -49,7 +49,7 @@ export class LocalEngine {
   readonly #instance: Instance;
   readonly #storage: Storage;
   readonly #fetch: typeof fetch;
-  readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean }>();
+  readonly #queries = new Map<number, { reading: Reading; keepProof: boolean }>();
   readonly #drafts = new Map<number, Draft>();
 
   constructor(instance: Instance, storage: Storage, fetch = globalThis.fetch) {
@@ -71,14 +71,12 @@ export class LocalEngine {
   /** Gives a query's first step, or nothing for a transaction's write. */
   async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
     const { text, parameters, draft, keepProof } = statement;
-    const reading = draft === undefined ? this.#core.read(text, parameters) : this.#draft(draft).run(text, parameters);
+    const reading = await (draft === undefined
+      ? this.#core.read(text, parameters, cancelled)
+      : this.#draft(draft).run(text, parameters, cancelled));
     if (!reading) return undefined;
-    const columns: Column[] = reading.columns();
-    this.#queries.set(handle, { reading, columns, keepProof });
-    const names = columns.map((column) => column.name);
-    const twice = names.find((name, n) => names.indexOf(name) < n);
-    // Like the core's errors it is bare fields, because the class of an error does not survive being posted.
-    if (twice) throw { kind: "invalid", message: `two columns are called ${twice}; give one another name with AS` };
+    this.#queries.set(handle, { reading, keepProof });
+    checkDistinct(reading.columns());
     return this.next(handle, cancelled);
   }
 
@@ -86,7 +84,9 @@ export class LocalEngine {
   async next(handle: number, cancelled: Promise<void>): Promise<Step> {
     const query = this.#queries.get(handle);
     if (!query) throw new Error("this answer has ended");
-    const step: Step = { ...(await query.reading.next(query.keepProof, cancelled)), columns: query.columns };
+    const step: Step = await query.reading.next(query.keepProof, cancelled);
+    // The first reply may have shown that a table has gained a column.
+    checkDistinct(step.columns);
     if (step.warrant) await this.close(handle);
     return step;
   }
@@ -139,4 +139,11 @@ export class LocalEngine {
     this.#drafts.set(handle, draft);
     return draft;
   }
+}
+
+function checkDistinct(columns: Column[]): void {
+  const names = columns.map((column) => column.name);
+  const twice = names.find((name, n) => names.indexOf(name) < n);
+  // Like the core's errors it is bare fields, because the class of an error does not survive being posted.
+  if (twice) throw { kind: "invalid", message: `two columns are called ${twice}; give one another name with AS` };
 }

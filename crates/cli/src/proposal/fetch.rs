@@ -2,10 +2,10 @@
 
 use crate::connect;
 use anyhow::{Context, Result, bail};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::runtime::Runtime;
 use troth_client::{LightClient, Limits, Warrant};
-use troth_model::{Datum, Hash, Moment, Proposal, PublicKey, row, supermajority, system, wire};
+use troth_model::{Catalogue, Change, Datum, Hash, Moment, Proposal, PublicKey, row, supermajority, system, wire};
 use troth_sql::{Command, Plan};
 
 const UNKNOWN_FORMAT: &str = "the network keeps its proposals in an unknown format; update Troth";
@@ -13,6 +13,8 @@ const UNKNOWN_FORMAT: &str = "the network keeps its proposals in an unknown form
 pub struct Reader {
     /// How many approvals an open proposal needs.
     pub needed: u64,
+    /// That of the height that is read.
+    pub catalogue: Arc<Catalogue>,
     /// That of the last query.
     pub warrant: Warrant,
     /// The date of the height that is read, in seconds since 1970.
@@ -31,8 +33,12 @@ pub struct Entry {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Status {
     Open,
-    Enacted { at: i64 },
+    Enacted {
+        at: i64,
+    },
     Expired,
+    /// It was written for an earlier schema.
+    Outdated,
 }
 
 pub struct Approved {
@@ -54,6 +60,7 @@ impl Reader {
             runtime.block_on(light_client.select(plan(&light_client, "SELECT member FROM troth_members", &[])?))?;
         let now = members.warrant.header.header().time.int() / 1000;
         Ok(Self {
+            catalogue: light_client.catalogue(),
             needed: supermajority(members.rows.len() as u64),
             warrant: members.warrant,
             now,
@@ -89,9 +96,11 @@ impl Reader {
         for row in self.select(&sql, parameters)? {
             let [Datum::Bytes(encoded), enacted_at] = &row[..] else { bail!(UNKNOWN_FORMAT) };
             let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal").context(UNKNOWN_FORMAT)?;
+            let base = proposal.changes.iter().find_map(Change::schema).map(|change| change.base);
             let status = match *enacted_at {
                 Datum::Time(at) => Status::Enacted { at },
                 _ if self.now >= proposal.expires_at => Status::Expired,
+                _ if base.is_some_and(|base| base != self.catalogue.hash()) => Status::Outdated,
                 _ => Status::Open,
             };
             let id = proposal.id(self.light_client.network());
@@ -140,6 +149,7 @@ impl Status {
             Self::Open => "open",
             Self::Enacted { .. } => "enacted",
             Self::Expired => "expired",
+            Self::Outdated => "outdated",
         }
     }
 }

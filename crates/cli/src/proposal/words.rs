@@ -1,20 +1,34 @@
 //! A proposal in plain words. They are made from its typed changes, so a proposer cannot make them say something else.
 
 use super::fetch::{Entry, Status};
-use crate::show::{inert, number};
-use troth_model::{Change, Hash, Proposal, Quota, time};
+use crate::{
+    show::{inert, number},
+    sql::describe,
+};
+use troth_model::{
+    Catalogue, Change, Column, ColumnId, Era, Hash, Proposal, Quota, RuleKind, SchemaChange, SchemaEdit, Table,
+    TableId, Type, Value, time,
+};
+use troth_sql::{quoted_name, spell};
 
-pub fn proposal(id: Hash, Proposal { member, title, changes, .. }: &Proposal) -> String {
+/// `catalogue` is the one that the proposal was written for, or a later one.
+pub fn proposal(id: Hash, proposal: &Proposal, catalogue: &Catalogue) -> String {
+    let Proposal { member, title, .. } = proposal;
     let mut text =
         format!("Proposal {id}\nMember {member} proposed it, and calls it: {}\nIts changes are:", inert(title));
-    for (n, one) in (1..).zip(changes) {
-        text += &format!("\n  {n}. {}", change(one));
+    for (n, one) in (1..).zip(changes(proposal, catalogue)) {
+        text += &format!("\n  {n}. {}", one.replace('\n', "\n       "));
     }
     text
 }
 
-pub fn change(change: &Change) -> String {
-    match change {
+pub fn changes(proposal: &Proposal, catalogue: &Catalogue) -> Vec<String> {
+    proposal.changes.iter().flat_map(|one| change(one, catalogue)).collect()
+}
+
+fn change(change: &Change, catalogue: &Catalogue) -> Vec<String> {
+    vec![match change {
+        Change::Schema(change) => return schema(change, catalogue),
         Change::AddMember { member, key, quota: size } => {
             format!("Admit member {member}, which gets a vote. Its own key is {key}. Its quota is {}.", quota(size))
         }
@@ -22,7 +36,73 @@ pub fn change(change: &Change) -> String {
             "Drop member {member} for good. It loses its vote, and its own key and all its staff's keys are revoked. Its rows stay."
         ),
         Change::SetQuota { member, quota: size } => format!("Set the quota of member {member} to {}.", quota(size)),
+    }]
+}
+
+fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
+    // Another proposal may have given the numbers of the new tables to other tables since.
+    let mut tables = catalogue.tables().to_vec();
+    for edit in &change.edits {
+        match edit {
+            SchemaEdit::CreateTable { id, table } => drop(tables.splice(usize::from(id.0).., [table.clone()])),
+            SchemaEdit::AddColumn { table, column } => tables[usize::from(table.0)].columns.push(column.clone()),
+            SchemaEdit::DropIndex { .. } => {}
+        }
     }
+    let table = |id: &TableId| &tables[usize::from(id.0)];
+    let lines = |edit: &SchemaEdit| match edit {
+        SchemaEdit::CreateTable { table, .. } => new_table(table, &tables),
+        SchemaEdit::AddColumn { table: id, column: added } => {
+            vec![format!(
+                "Add to {} the column {}. It is NULL in every row so far.",
+                quoted_name(&table(id).name),
+                column(added)
+            )]
+        }
+        SchemaEdit::DropIndex { table: id, index } => {
+            let index = &table(id).indexes[usize::from(*index)];
+            vec![format!(
+                "Drop the index {} on {} ({}) for good. Queries that use it may become far slower, or fail.",
+                quoted_name(&index.name),
+                quoted_name(&table(id).name),
+                describe::key(table(id), index)
+            )]
+        }
+    };
+    change.edits.iter().map(|edit| Vec::from_iter(lines(edit).iter().map(|line| inert(line))).join("\n")).collect()
+}
+
+fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
+    let mut lines = vec![format!("Create the table {}.", quoted_name(&table.name))];
+    lines.extend(table.declared().iter().map(|one| format!("Column {}", column(one))));
+    for (place, index) in table.ready_indexes() {
+        let summarised =
+            index.layout(Era::Live).slots.iter().map(|slot| slot.column).filter(|&id| id != ColumnId::SINCE);
+        let summarised = spell::names(table, &Vec::from_iter(summarised));
+        let kind = if place == 0 { "Primary key".into() } else { format!("Index {}", quoted_name(&index.name)) };
+        lines.push(format!("{kind} ({}), which summarises {summarised}", describe::key(table, index)));
+    }
+    for rule in &table.rules {
+        lines.push(format!("Constraint {}: {}", quoted_name(&rule.name), describe::rule(rule, table, tables)));
+    }
+    if !table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::OwnedBy(_))) {
+        lines.push("Any member can change or delete any of its rows.".into());
+    }
+    lines
+}
+
+fn column(Column { name, kind, nullable, default }: &Column) -> String {
+    let mut text = match kind {
+        Type::Enum { name: kind, labels } => format!("{} {} {labels:?}", quoted_name(name), quoted_name(kind)),
+        _ => format!("{} {kind}", quoted_name(name)),
+    };
+    if !nullable {
+        text += " NOT NULL";
+    }
+    if *default != Value::Null {
+        text += &format!(" DEFAULT {}", spell::constant(kind, default));
+    }
+    text
 }
 
 pub fn status(entry: &Entry, needed: u64) -> String {
@@ -31,6 +111,7 @@ pub fn status(entry: &Entry, needed: u64) -> String {
     match entry.status {
         Status::Open => format!("It has {approvals} of the {needed} approvals that it needs, and expires at {expiry}."),
         Status::Enacted { at } => format!("It was enacted at {}.", time::format(at)),
+        Status::Outdated => "It can no longer be enacted, since the schema has changed.".into(),
         Status::Expired => format!("It expired at {expiry}, and was never enacted."),
     }
 }

@@ -1,4 +1,4 @@
-//! `\d`, `\dt` and `\di`. They ask no server: the catalogue is already proven.
+//! `\d`, `\dt` and `\di`.
 
 use crate::show::{self, Format, Sheet, Style, inert};
 use std::io::{self, Write};
@@ -37,7 +37,7 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
     });
     print(["column", "type", "nullable", "default"], rows)?;
     list("Indexes", table.ready_indexes().map(|(_, index)| format!("{} ({})", index.name, key(table, index))))?;
-    list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue))))
+    list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))
 }
 
 fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
@@ -47,12 +47,13 @@ fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
     declared.into_iter().chain(system).chain(late)
 }
 
-fn key(table: &Table, index: &Index) -> String {
+pub fn key(table: &Table, index: &Index) -> String {
     let declared = troth_sql::index_key_text(index, table);
     if declared.is_empty() { names(table, &table.primary_key) } else { declared }
 }
 
-fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
+/// `tables` are all those that the rule may refer to.
+pub fn rule(rule: &Rule, table: &Table, tables: &[Table]) -> String {
     match &rule.kind {
         RuleKind::System => "only the network writes here".into(),
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
@@ -60,7 +61,7 @@ fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
         RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
         RuleKind::Balance(balance) => spell::balance(table, balance),
         RuleKind::References { columns, parent, parent_columns } => {
-            let parent = &catalogue.tables()[usize::from(parent.0)];
+            let parent = &tables[usize::from(parent.0)];
             format!(
                 "FOREIGN KEY ({}) REFERENCES {} ({})",
                 names(table, columns),

@@ -51,6 +51,12 @@ impl Runner {
         self.light_client.catalogue()
     }
 
+    /// The same, after asking the servers whether the schema has changed.
+    pub fn newest_catalogue(&self) -> Arc<Catalogue> {
+        self.wait(self.light_client.refresh_catalogue());
+        self.catalogue()
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.session.is_in_transaction()
     }
@@ -74,7 +80,11 @@ impl Runner {
     fn run(&mut self, sql: &str) -> Result<Report> {
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
         let was_in_transaction = self.is_in_transaction();
-        let action = self.session.read(sql, &parameters, &self.light_client.catalogue());
+        let Some(parsed) = self.wait(self.light_client.parse(sql, &parameters)) else {
+            self.session.refuse(sql);
+            return Ok(Report::Cancelled);
+        };
+        let action = self.session.read_parsed(sql, &parameters, parsed, &self.light_client.catalogue());
         match (was_in_transaction, &action, self.is_in_transaction()) {
             (false, Err(_), true) => show::note(TAKEN_FOR_BEGIN),
             (false, Ok(Action::Nothing), false) => show::note("No transaction is open, so nothing was rolled back."),
@@ -112,7 +122,10 @@ impl Runner {
     }
 
     fn read(&mut self, sql: &str, mut reading: PagedQuery) -> Result<Report> {
-        let mut sheet = Sheet::new(self.format, reading.columns().iter().map(|column| &column.name));
+        let format = self.format;
+        let empty_sheet =
+            |reading: &PagedQuery| Sheet::new(format, reading.columns().iter().map(|column| &column.name));
+        let mut sheet = None;
         let mut draft = match &self.archive {
             Some(_) if reading.shows_own_writes() => {
                 show::note("This answer is not saved: it shows writes that have not committed.");
@@ -131,8 +144,11 @@ impl Runner {
             if let Some(draft) = &mut draft {
                 page.replies.into_iter().try_for_each(|reply| draft.add(&reply.bytes))?;
             }
-            page.rows.iter().try_for_each(|row| sheet.push(row)).context(NO_ROOM)?;
+            for row in &page.rows {
+                sheet.get_or_insert_with(|| empty_sheet(&reading)).push(row).context(NO_ROOM)?;
+            }
         }
+        let sheet = sheet.unwrap_or_else(|| empty_sheet(&reading));
         let warrant = self.session.finish(reading);
         if let Some(draft) = &mut draft {
             match self.wait(self.light_client.prove_date(&warrant, draft.first_catalogue)) {
@@ -211,6 +227,7 @@ impl Runner {
         let mut ctrl_c = self.ctrl_c.borrow_mut();
         self.runtime.block_on(async {
             tokio::select! {
+                biased;
                 done = work => Some(done),
                 Some(_) = OptionFuture::from(ctrl_c.as_mut().map(Signal::recv)) => None,
             }

@@ -141,13 +141,13 @@ impl Shell {
     }
 
     fn obey(&mut self, line: &str) -> Result<ControlFlow<()>> {
-        let catalogue = self.runner.catalogue();
+        let catalogue = || self.runner.newest_catalogue();
         match line.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
             [r"\q" | "quit" | "exit"] => return Ok(ControlFlow::Break(())),
             [r"\?" | r"\h" | "help"] => writeln!(io::stdout(), "{HELP}")?,
-            [r"\d" | r"\dt"] => describe::tables(&catalogue)?,
-            [r"\di"] => describe::indexes(&catalogue)?,
-            [r"\d" | r"\d+", name] if !name.contains(';') => describe::table(&catalogue, name)?,
+            [r"\d" | r"\dt"] => describe::tables(&catalogue())?,
+            [r"\di"] => describe::indexes(&catalogue())?,
+            [r"\d" | r"\d+", name] if !name.contains(';') => describe::table(&catalogue(), name)?,
             [r"\x" | r"\timing", ref setting @ ..] if !matches!(setting, [] | ["on" | "off"]) => {
                 self.refuse(line, "write on, off or nothing")?
             }

@@ -63,11 +63,11 @@ impl Transaction<'_> {
     }
 
     async fn execute(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>, Unsent> {
-        let catalogue = self.light_client.catalogue();
-        let command = troth_sql::parse(sql, parameters, &catalogue).inspect_err(|_| self.draft.spoil());
-        let Some(mut reading) = self.draft.run(command.map_err(Invalid::from)?, &catalogue)? else {
+        let command = self.light_client.parse(sql, parameters).await.inspect_err(|_| self.draft.spoil());
+        let Some(reading) = self.draft.run(command.map_err(Invalid::from)?, &self.light_client.catalogue())? else {
             return Ok(Vec::new());
         };
+        let mut reading = reading.following_schema(sql, parameters);
         let rows = self.light_client.complete(&mut reading).await?;
         self.draft.finish(reading);
         Ok(rows)

@@ -14,7 +14,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Catalogue, Moment, Query};
+use troth_model::{Moment, Query};
 use troth_verify::{AnswerBudget, ScanResults, Verified};
 
 /// Identifies a request from [`PagedQuery::next_task`].
@@ -116,7 +116,6 @@ impl PagedQuery {
         &mut self,
         request: PageRequest,
         result: Result<Accepted<Verified<ScanResults>>, Error>,
-        catalogue: &Catalogue,
         now: Duration,
     ) -> Result<Option<Page>, Error> {
         let place = self.requests.iter().position(|other| other.server == request.server);
@@ -125,7 +124,7 @@ impl PagedQuery {
         let took = now.saturating_sub(request.began);
         match result {
             Ok(reply) if self.next_query(reply.warrant.server).is_ok_and(|query| *query == reply.value.asked) => {
-                self.add(reply, catalogue, request.began..now)?;
+                self.add(reply, request.began..now)?;
             }
             // Another request has had this page from the same server meanwhile.
             Ok(reply) => self.go_on(reply.wasted_bytes + reply.warrant.wire_bytes, reply.warrant.failures, took),

@@ -3,7 +3,7 @@
 
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use troth_model::{Catalogue, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
@@ -13,6 +13,9 @@ const SHARED_BYTES_MAX: usize = 2000;
 /// Longer than any age, but time can still be added to it.
 const UNKNOWN_AGE: Duration = Duration::from_secs(u32::MAX as u64);
 
+/// A reply's answer, the most that its age can be, and its catalogue.
+type Judged<T> = (Verified<T>, Duration, Arc<Catalogue>);
+
 /// What one call asked, which its reply is held to.
 #[derive(Clone, Debug)]
 pub(crate) struct Terms {
@@ -21,6 +24,8 @@ pub(crate) struct Terms {
     floor: Height,
     /// The newest header when the request was made. The reply must show that it descends from it.
     left_at: Option<CertifiedHeader>,
+    /// The catalogue that the request named, which the reply need not carry. The client may have a newer one by then.
+    catalogue: Arc<Catalogue>,
     wakings: u32,
     /// Whether only a time reading can show that the answer is not out of date.
     may_go_stale: bool,
@@ -75,7 +80,21 @@ impl Client {
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query(), page_halvings: 0 };
         let floor = unlinked.map_or(floor, |height| height.max(floor));
         let wakings = self.clock.wakings;
-        (request, Terms { sent: now, freshness, floor, left_at, wakings, may_go_stale, may_overlap, may_lag: true })
+        let catalogue = self.memory.catalogue.clone();
+        (
+            request,
+            Terms {
+                sent: now,
+                freshness,
+                floor,
+                left_at,
+                catalogue,
+                wakings,
+                may_go_stale,
+                may_overlap,
+                may_lag: true,
+            },
+        )
     }
 
     /// The target of a GET that every phone with this question and floor would make, if there is one and it is wanted.
@@ -87,17 +106,17 @@ impl Client {
         (bytes.len() <= SHARED_BYTES_MAX).then(|| format!("{}?request={}", Query::PATH, hex::encode(bytes)))
     }
 
-    /// Judges a reply by what is known at this moment. Returns its answer, and the most that its age can be.
+    /// Judges a reply by what is known at this moment.
     pub(crate) fn accept<Q: Question>(
         &mut self,
         question: &Q,
         reply: Reply,
         terms: &Terms,
         now: Now,
-    ) -> Result<(Verified<Q::Answer>, Duration), Fault> {
+    ) -> Result<Judged<Q::Answer>, Fault> {
         let header = self.certifier.certify(reply.header, reply.certificate)?;
         let catalogue = match reply.catalogue {
-            [] => self.memory.catalogue.clone(),
+            [] => terms.catalogue.clone(),
             bytes => troth_verify::catalogue(&header, bytes)?.into(),
         };
         self.check_history(&header, terms, &catalogue, reply.lineage)?;
@@ -142,10 +161,10 @@ impl Client {
         // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
         // server that is one block behind.
         if !is_overtaken {
-            (self.memory.newest, self.memory.catalogue) = ((!self.limits.undated).then_some(header), catalogue);
+            (self.memory.newest, self.memory.catalogue) = ((!self.limits.undated).then_some(header), catalogue.clone());
         }
         self.clock.fix = fix;
-        Ok((answer, age))
+        Ok((answer, age, catalogue))
     }
 
     fn check_history(

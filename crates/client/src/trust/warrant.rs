@@ -2,6 +2,7 @@
 
 use crate::Failure;
 use bytes::Bytes;
+use std::sync::Arc;
 use std::time::Duration;
 use troth_model::{Catalogue, Hash, Height, Reply};
 use troth_verify::{CertifiedHeader, Verified};
@@ -11,6 +12,8 @@ use troth_verify::{CertifiedHeader, Verified};
 pub struct Accepted<T> {
     pub value: T,
     pub warrant: Warrant,
+    /// The one that the reply's header commits to.
+    pub catalogue: Arc<Catalogue>,
     /// As they came, so that they can be saved and checked again.
     pub proofs: Bytes,
     /// How much arrived of other replies to the same question: false ones, late ones and those that were cut off.
@@ -29,10 +32,13 @@ pub struct WinningCall {
 impl<T> Accepted<Verified<T>> {
     /// The reply written anew, to be checked again by anyone who has the network's file. The server's own may lean on
     /// a certificate or a catalogue that this phone held.
-    pub fn to_reply(&self, catalogue: &Catalogue, first_catalogue: Hash) -> Vec<u8> {
+    pub fn to_reply(&self, first_catalogue: Hash) -> Vec<u8> {
         let (header, certificate) = (self.warrant.header.header().clone(), self.warrant.header.certificate());
-        let catalogue =
-            if catalogue.hash() == first_catalogue { Vec::new() } else { catalogue.with_proof(self.value.tries()) };
+        let catalogue = if self.catalogue.hash() == first_catalogue {
+            Vec::new()
+        } else {
+            self.catalogue.with_proof(self.value.tries())
+        };
         Reply::new(header, certificate, &catalogue, &self.proofs).encode()
     }
 }

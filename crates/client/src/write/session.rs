@@ -5,7 +5,7 @@
 
 use crate::{Invalid, PagedQuery, TransactionBody, TransactionBuilder, Warrant};
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Boundary, Command};
+use troth_sql::{Boundary, Command, SqlError};
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
@@ -37,8 +37,19 @@ impl Session {
 
     /// Takes the next statement.
     pub fn read(&mut self, text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Action, Invalid> {
-        let command = troth_sql::parse(text, parameters, catalogue).inspect_err(|_| self.refuse(text))?;
-        let read = |reading| Action::Read(Box::new(reading));
+        self.read_parsed(text, parameters, troth_sql::parse(text, parameters, catalogue), catalogue)
+    }
+
+    /// The same, with what [`crate::LightClientOn::parse`] has made of the statement.
+    pub fn read_parsed(
+        &mut self,
+        text: &str,
+        parameters: &[Datum],
+        parsed: Result<Command, SqlError>,
+        catalogue: &Catalogue,
+    ) -> Result<Action, Invalid> {
+        let command = parsed.inspect_err(|_| self.refuse(text))?;
+        let read = |reading: PagedQuery| Action::Read(Box::new(reading.following_schema(text, parameters)));
         Ok(match (command, &mut self.open) {
             // If this ended the outer transaction, the rest of its writes would commit one by one.
             (Command::Commit, _) if self.nested > 0 => {

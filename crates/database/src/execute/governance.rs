@@ -4,14 +4,19 @@
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
 use super::{Failure, Signer, keys, members, tables::Tables};
-use crate::schema::GovernanceTables;
+use crate::{price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
-    Approval, Cell, ColumnId, Condition, Governance, Hash, Malformed, Proposal, PublicKey, Reason, Signature,
-    SignedTransaction, Value, row, supermajority,
+    Approval, Catalogue, Cell, Change, ColumnId, Condition, Governance, Hash, Malformed, Proposal, PublicKey, Reason,
+    Signature, SignedTransaction, Value, row, supermajority,
     system::{approvals, proposals},
     wire,
 };
+
+/// A change of the schema copies, encodes and decodes the whole catalogue.
+const CATALOGUE_BYTES_PER_WORK: usize = 4;
+/// Each condition of a new table is searched for every column that the table lacks.
+const WORK_PER_EDIT_BYTE: usize = 2;
 
 /// Returns the id of the proposal that the statement has made, if it has made one.
 pub fn run(
@@ -25,6 +30,7 @@ pub fn run(
         Governance::Propose { title, changes } => {
             Proposal::check(title, changes).map_err(Failure::Rejected)?;
             members::check(tables, ids, changes, tables.version())?;
+            catalogue_after(tables, changes)?;
             let proposal = Proposal {
                 transaction: transaction.id().hash,
                 member: signer.member,
@@ -110,6 +116,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     let (proposal, bytes) = find_open(tables, ids, id)?;
     let mut row = row::decode(tables.table(ids.proposals)?, &bytes)?;
     members::check(tables, ids, &proposal.changes, members::since(&row)?)?;
+    let catalogue = catalogue_after(tables, &proposal.changes)?;
 
     let mut found = 0;
     let of_proposal = Condition::equal(approvals::PROPOSAL, Value::Bytes(id.0.to_vec()));
@@ -133,7 +140,24 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     tables.remove(ids.proposals, &bytes)?;
     row[ColumnId::SINCE.index()] = Cell::Int(tables.version().0);
     row[proposals::ENACTED_AT.index()] = Cell::Int(seconds(tables));
-    tables.add(ids.proposals, &row)
+    tables.add(ids.proposals, &row)?;
+    // Nothing can reject the transaction from here on, so this needs no undoing.
+    if catalogue.is_some() {
+        tables.next_catalogue = catalogue;
+    }
+    Ok(())
+}
+
+/// `None` if `changes` leave the schema as it is.
+fn catalogue_after(tables: &mut Tables, changes: &[Change]) -> Result<Option<Catalogue>, Failure> {
+    let Some(change) = changes.iter().find_map(Change::schema) else { return Ok(None) };
+    if tables.next_catalogue.is_some() {
+        return Err(Failure::Rejected(Reason::SchemaHasChanged));
+    }
+    let catalogue = &tables.schema().catalogue;
+    let work = catalogue.bytes().len() / CATALOGUE_BYTES_PER_WORK + WORK_PER_EDIT_BYTE * encoded_length(change);
+    tables.work.charge(work as u64)?;
+    change.apply(catalogue).map(Some).map_err(Failure::Rejected)
 }
 
 /// The proposal and its row, unless it has been enacted or has expired.

@@ -50,7 +50,7 @@ fn count_founders(tables: &mut Tables) -> Result<u64, Failure> {
 pub fn check(tables: &mut Tables, ids: GovernanceTables, changes: &[Change], proposed: Version) -> Result<(), Failure> {
     let mut members_after = count(tables)?;
     for change in changes {
-        let member = change.member();
+        let Some(member) = change.member() else { continue };
         match (change, find(tables, ids, member)?) {
             (Change::AddMember { key, .. }, found) => {
                 // A newcomer under a dropped member's number would own that member's rows.
@@ -62,6 +62,7 @@ pub fn check(tables: &mut Tables, ids: GovernanceTables, changes: &[Change], pro
                 keys::check_unused(tables, *key)?;
                 members_after += 1;
             }
+            (Change::Schema(_), _) => {}
             (_, None) => return Err(Failure::Rejected(Reason::UnknownMember { member })),
             (Change::DropMember { .. }, Some(_)) => members_after -= 1,
             (Change::SetQuota { .. }, Some(bytes)) => {
@@ -77,7 +78,7 @@ pub fn check(tables: &mut Tables, ids: GovernanceTables, changes: &[Change], pro
 
 /// Makes a change that has passed [`check`].
 pub fn apply(tables: &mut Tables, ids: GovernanceTables, proposal: Hash, change: &Change) -> Result<(), Failure> {
-    let member = change.member();
+    let Some(member) = change.member() else { return Ok(()) };
     if let Some(old) = find(tables, ids, member)? {
         tables.remove(ids.members, &old)?;
     }
@@ -86,6 +87,7 @@ pub fn apply(tables: &mut Tables, ids: GovernanceTables, proposal: Hash, change:
         Change::DropMember { .. } => return keys::revoke_all(tables, member),
         Change::AddMember { key, quota, .. } => keys::add_own(tables, member, *key).map(|()| quota)?,
         Change::SetQuota { quota, .. } => quota,
+        Change::Schema(_) => return Ok(()),
     };
     tables.new_quotas.push((member, *quota));
     tables.add(ids.members, &[Cell::Int(tables.version().0), Cell::Null, Cell::Int(member), Cell::Bytes(&proposal.0)])

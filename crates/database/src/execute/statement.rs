@@ -4,8 +4,8 @@ use super::{Failure, Signer, claims, conflict, governance, keys, rules, tables::
 use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, Scalar, SignedTransaction, Statement,
-    Table, TableId, Transaction, Value,
+    Cell, Column, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, Rules, Scalar, SignedTransaction,
+    Statement, Table, TableId, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -54,7 +54,9 @@ impl<'a> Run<'_, 'a> {
         match statement {
             Statement::Insert { table: id, rows } => {
                 let table = self.writable(*id)?;
-                let new = rows.iter().map(|values| inserted(table, since, values)).collect::<Result<Vec<_>, _>>();
+                let rules = self.tables.schema().catalogue.rules();
+                let new =
+                    rows.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
                 self.replace(*id, &[], &new.map_err(Failure::Rejected)?)
             }
             Statement::Update { table: id, set, condition } => {
@@ -123,9 +125,15 @@ pub fn add_if_key_is_free(tables: &mut Tables, id: TableId, row: &[Cell]) -> Res
     tables.add(id, row)
 }
 
-pub fn inserted<'a>(table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<Cells<'a>, Reason> {
-    rules::has_every_column(table, values)?;
-    Ok([since, Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect())
+pub fn inserted<'a>(rules: &Rules, table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<Cells<'a>, Reason> {
+    let missing = table.declared().get(values.len()..).unwrap_or_default();
+    let may_be_added = |column: &Column| column.nullable && column.default == Value::Null;
+    if missing.is_empty() || !rules.pads_inserted_rows || !missing.iter().all(may_be_added) {
+        rules::has_every_column(table, values)?;
+    }
+    let mut row: Cells = [since, Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
+    row.resize(table.columns.len(), Cell::Null);
+    Ok(row)
 }
 
 fn updated<'a>(

@@ -47,6 +47,18 @@ pub enum Cell<'a> {
 }
 
 impl Type {
+    /// PostgreSQL's limit on the length of a VARCHAR.
+    pub const CHARS_MAX: u32 = 10 << 20;
+
+    /// Whether a foreign key can lead from a column of this type to one of type `parent`.
+    pub fn can_refer_to(&self, parent: &Self) -> bool {
+        let both = |test: fn(&Self) -> bool| test(self) && test(parent);
+        self == parent
+            || both(Self::is_integer)
+            || both(Self::is_time)
+            || both(|kind| matches!(kind, Self::Text { .. }))
+    }
+
     #[inline]
     pub fn holds_bytes(&self) -> bool {
         matches!(self, Self::Text { .. } | Self::Bytes)

@@ -51,6 +51,10 @@ impl Catalogue {
     pub const BYTES_MAX: usize = 1 << 20;
     /// The most indexes on one table.
     pub const INDEXES_MAX: usize = 32;
+    /// No table can be declared once there are this many.
+    pub const TABLES_MAX: usize = 1024;
+    /// PostgreSQL's limit on a name.
+    pub const NAME_BYTES_MAX: usize = 63;
 
     /// The first catalogue of a new network. `tables` starts with [`system::tables`].
     pub fn new(tables: Vec<Table>) -> Self {

@@ -35,6 +35,9 @@ pub struct Key {
 }
 
 impl KeyPart {
+    /// Each part takes at least nine of a key's bytes, and there must be room for text and the primary key.
+    pub const PER_KEY_MAX: usize = 16;
+
     pub fn terms(self) -> impl Iterator<Item = Term> {
         match self {
             Self::One(term) => [Some(term), None],

@@ -121,7 +121,7 @@ pub fn governance_tables() -> [Table; 3] {
         ],
     );
     let [id, expires_at] = ["id", "expires_at"].map(|name| proposals.column(name).expect("it is declared above"));
-    proposals.set_primary_key(&[id], &[expires_at]);
+    proposals.set_primary_key(&[id], &[expires_at, proposals::ENACTED_AT]);
 
     let mut approvals = table(
         "approvals",

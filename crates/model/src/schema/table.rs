@@ -1,6 +1,6 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
-use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Type, Value, sorting, wire};
+use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Term, Type, Value, sorting, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A column's place in a row. Every row starts with the two hidden columns that hold its version.
@@ -101,6 +101,7 @@ impl Column {
 impl Table {
     /// The most columns that may be declared.
     pub const COLUMNS_MAX: usize = 128 - ColumnId::HIDDEN;
+    pub const RULES_MAX: usize = 256;
 
     /// A table with only its hidden columns. Add the others, then set the primary key, then add indexes.
     pub fn new(name: &str) -> Self {
@@ -173,7 +174,7 @@ impl Table {
     }
 
     /// Whether the tries that were made for the `old` table mean the same under this one.
-    pub(crate) fn extends(&self, old: &Self) -> bool {
+    pub fn extends(&self, old: &Self) -> bool {
         let is_same_column = |(new, old): (&Column, &Column)| {
             new.name == old.name && new.kind == old.kind && new.nullable == old.nullable
         };
@@ -190,6 +191,18 @@ impl Table {
         (0..).zip(&self.indexes).filter(|(_, index)| index.is_ready())
     }
 
+    /// Whether `columns` include the primary key or all the columns of a UNIQUE.
+    pub fn is_unique_by(&self, columns: &[ColumnId]) -> bool {
+        let is_covered = |key: &[ColumnId]| key.iter().all(|column| columns.contains(column));
+        let is_covered_unique = |rule: &Rule| matches!(&rule.kind, RuleKind::Unique(key) if is_covered(key));
+        is_covered(&self.primary_key) || self.rules.iter().any(is_covered_unique)
+    }
+
+    /// The declared columns that `condition` mentions.
+    pub fn mentioned_by(&self, condition: &Condition) -> impl Iterator<Item = ColumnId> {
+        (ColumnId::HIDDEN..self.columns.len()).map(|n| ColumnId(n as u8)).filter(|&column| condition.mentions(column))
+    }
+
     pub fn column(&self, name: &str) -> Option<ColumnId> {
         self.columns.iter().position(|column| column.name == name).map(|n| ColumnId(n as u8))
     }
@@ -200,7 +213,29 @@ impl Table {
     }
 }
 
+impl Balance {
+    /// The columns that an index must start with, and those that it must summarise, if a group is to be added up from a few
+    /// summaries however many rows it has.
+    pub fn index_columns(&self, table: &Table) -> (Vec<ColumnId>, Vec<ColumnId>) {
+        let mut leading = self.group_by.clone();
+        for column in self.figures.iter().flat_map(|figure| table.mentioned_by(&figure.condition)) {
+            if !leading.contains(&column) {
+                leading.push(column);
+            }
+        }
+        let measures = self.figures.iter().filter_map(|figure| figure.measure);
+        (leading, measures.map(|measure| measure.column()).collect())
+    }
+}
+
 impl Index {
+    /// Whether its key starts with the `leading` columns, in any order, and its summaries cover the `summarised` ones.
+    pub fn serves(&self, table: &Table, leading: &[ColumnId], summarised: &[ColumnId]) -> bool {
+        let first = Vec::from_iter(self.key(table).iter().flat_map(Key::parts).take(leading.len()));
+        leading.iter().all(|&column| first.contains(&KeyPart::One(Term::Column(column))))
+            && summarised.iter().all(|&column| self.live.slot(column).is_some())
+    }
+
     pub fn is_ready(&self) -> bool {
         self.state == IndexState::Ready
     }

@@ -4,7 +4,7 @@
 //! A proposal holds typed changes and never SQL, so every program shows and applies the same thing. Its id is a hash of the
 //! network and of the whole proposal, so an approval of the id is an approval of exactly those changes on that network.
 
-use crate::{Domain, Hash, PublicKey, Quota, Reason, SecretKey, Signature, digest, wire};
+use crate::{Domain, Hash, PublicKey, Quota, Reason, SchemaChange, SecretKey, Signature, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
 
@@ -36,6 +36,8 @@ pub enum Change {
         member: u16,
         quota: Quota,
     },
+    /// It takes effect at the end of its block.
+    Schema(SchemaChange),
 }
 
 /// What the members approve, as the network stores it.
@@ -69,6 +71,8 @@ impl Proposal {
     pub const LIFE: Duration = Duration::from_secs(30 * 86_400);
     pub const TITLE_BYTES_MAX: usize = 256;
     pub const CHANGES_MAX: usize = 32;
+    /// A whole proposal must fit in a row.
+    pub const CHANGES_BYTES_MAX: usize = 60 << 10;
 
     pub fn id(&self, network: Hash) -> Hash {
         digest(Domain::Proposal, &wire::encode(&(network, self)))
@@ -76,14 +80,20 @@ impl Proposal {
 
     /// The checks that need no state. Changes that pass them are independent of each other, so their order does not matter.
     pub fn check(title: &str, changes: &[Change]) -> Result<(), Reason> {
+        let sizes = changes.iter().map(|change| change.schema().map_or(1, |schema| schema.edits.len()));
         if !(1..=Self::TITLE_BYTES_MAX).contains(&title.len()) || title.contains('\0') {
             return Err(Reason::InvalidTitle { limit: Self::TITLE_BYTES_MAX as u32 });
-        } else if !(1..=Self::CHANGES_MAX).contains(&changes.len()) {
+        } else if sizes.clone().any(|size| size == 0) || !(1..=Self::CHANGES_MAX).contains(&sizes.sum()) {
             return Err(Reason::WrongChangeCount { limit: Self::CHANGES_MAX as u32 });
+        } else if wire::encode(&changes).len() > Self::CHANGES_BYTES_MAX {
+            return Err(Reason::ProposalTooLarge { limit: Self::CHANGES_BYTES_MAX as u32 });
+        } else if changes.iter().filter_map(Change::schema).count() > 1 {
+            // The first would move the base of the second.
+            return Err(Reason::SchemaHasChanged);
         }
         for (n, change) in changes.iter().enumerate() {
-            let member = change.member();
-            if changes[..n].iter().any(|earlier| earlier.member() == member) {
+            let Some(member) = change.member() else { continue };
+            if changes[..n].iter().any(|earlier| earlier.member() == Some(member)) {
                 return Err(Reason::MemberNamedTwice { member });
             } else if change.quota().is_some_and(|quota| !quota.is_valid()) {
                 return Err(Reason::InvalidQuota { member });
@@ -98,15 +108,24 @@ impl Proposal {
 }
 
 impl Change {
-    pub fn member(&self) -> i64 {
-        let (Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. }) = self;
-        (*member).into()
+    pub fn schema(&self) -> Option<&SchemaChange> {
+        if let Self::Schema(change) = self { Some(change) } else { None }
+    }
+
+    /// The member that it changes, if it changes one.
+    pub fn member(&self) -> Option<i64> {
+        match self {
+            Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. } => {
+                Some((*member).into())
+            }
+            Self::Schema(_) => None,
+        }
     }
 
     fn quota(&self) -> Option<Quota> {
         match self {
             Self::AddMember { quota, .. } | Self::SetQuota { quota, .. } => Some(*quota),
-            Self::DropMember { .. } => None,
+            Self::DropMember { .. } | Self::Schema(_) => None,
         }
     }
 

@@ -149,6 +149,18 @@ pub enum Reason {
     InvalidApproval { key: PublicKey },
     #[error("the proposal has {found} of the {needed} approvals that it needs")]
     TooFewApprovals { found: u64, needed: u64 },
+    #[error("the changes of a proposal take at most {limit} bytes; split it")]
+    ProposalTooLarge { limit: u32 },
+    #[error("the schema has changed since this proposal was written; propose it again")]
+    SchemaHasChanged,
+    #[error("edit {number} of the schema is not one that SQL can declare")]
+    InvalidSchemaEdit { number: u32 },
+    #[error("the name {name} is in use")]
+    NameTaken { name: Name },
+    #[error("the index {index} cannot be dropped, since a key or a constraint of its table needs it")]
+    IndexNeeded { index: Name },
+    #[error("the schema would have too many tables, or be too large to send to a phone")]
+    SchemaTooLarge,
 }
 
 impl Reason {

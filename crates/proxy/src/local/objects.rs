@@ -2,6 +2,7 @@
 
 use super::value::Value;
 use crate::types;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{collections::HashSet, sync::LazyLock};
 use troth_model::{Catalogue, Column, ColumnId, RuleKind, Table, Type};
 use troth_sql::Kind;
@@ -73,12 +74,20 @@ impl<'a> Objects<'a> {
                 if let Type::Enum { name, labels } = &column.kind
                     && objects.enumerations.iter().all(|(_, known, _)| known != name)
                 {
-                    let oid = objects.next_oid();
+                    let oid = objects.oid_of_enumeration(name);
                     objects.enumerations.push((oid, name, labels));
                 }
             }
         }
         objects
+    }
+
+    /// Drivers remember the OIDs of types, so these depend on the name, and not on how many objects the schema has gained.
+    fn oid_of_enumeration(&self, name: &str) -> i64 {
+        const FIRST: i64 = 1 << 30;
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+        let mut oids = FIRST + (hash >> 35) as i64..;
+        oids.find(|&oid| self.enumerations.iter().all(|&(taken, ..)| taken != oid)).expect("the OIDs never run out")
     }
 
     fn next_oid(&mut self) -> i64 {

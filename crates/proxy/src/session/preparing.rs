@@ -18,6 +18,15 @@ impl Session<'_> {
     /// Fails if the statement cannot be read, whatever runs before it. PostgreSQL parses a whole message before it runs
     /// any of it, so a syntax error at its end keeps its first writes from committing.
     pub fn check_readable(&self, text: &str) -> Checked<()> {
+        match self.check_readable_by_known_catalogue(text) {
+            Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue() => {
+                self.check_readable_by_known_catalogue(text)
+            }
+            checked => checked,
+        }
+    }
+
+    fn check_readable_by_known_catalogue(&self, text: &str) -> Checked<()> {
         let _turn = Turn::to_read(text.len());
         let (body, types) = match words(text)?.control()? {
             None => (0, Vec::new()),
@@ -49,7 +58,18 @@ impl Session<'_> {
             || is_read(Constants::describe(text, &[], &catalogue).err())
     }
 
+    /// A client is told a query's columns before the query runs. So the catalogue must be current beforehand, if it matters.
     pub fn prepare(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
+        let prepared = self.prepare_by_known_catalogue(text, declared);
+        let needs_newest = prepared.as_ref().map_or_else(|problem| problem.may_be_outdated, Prepared::shows_schema);
+        if needs_newest && self.ledger.refresh_catalogue() {
+            self.prepare_by_known_catalogue(text, declared)
+        } else {
+            prepared
+        }
+    }
+
+    fn prepare_by_known_catalogue(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
         let _turn = Turn::to_read(text.len());
         let words = words(text)?;
         let Some(control) = words.control()? else { return self.prepare_sql(text, words, declared) };

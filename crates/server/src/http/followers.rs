@@ -45,7 +45,10 @@ struct Root(());
 #[utoipa::path(
     get,
     path = "/v1/blocks",
-    params(("from" = u64, Query, description = "The height of the first block", format = "uint64")),
+    params(
+        ("from" = u64, Query, description = "The height of the first block", format = "uint64"),
+        ("catalogue" = Option<String>, Query, description = "The hash of a catalogue that the run need not carry, in hex", pattern = "^[0-9a-f]{64}$", nullable = false)
+    ),
     responses(
         (status = OK, description = "A `Run`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
         Refused
@@ -56,8 +59,8 @@ pub async fn blocks(
     admission: Extension<Admission>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, Refused> {
-    let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
-    let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
+    let (from, catalogue) =
+        query.as_deref().and_then(parse_query).ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?;
     let (known, feed) = (api.service.states.newest()?.header.height, &api.service.feed);
     let through =
         timeout(WAIT_MAX, api.service.states.reached(from)).await.map_or(known, |newest| newest.header.height);
@@ -69,10 +72,19 @@ pub async fn blocks(
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
     let states = api.service.states.clone();
-    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, &states));
+    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, catalogue, &states));
     // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
     let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
     Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], reply))
+}
+
+/// The first height that is wanted, and the hash of the follower's catalogue if it names one.
+fn parse_query(query: &str) -> Option<(Height, Option<Hash>)> {
+    let (from, catalogue) = match query.split_once("&catalogue=") {
+        Some((from, hash)) => (from, Some(Hash(hex::FromHex::from_hex(hash).ok()?))),
+        None => (query, None),
+    };
+    Some((Height(from.strip_prefix("from=")?.parse().ok()?), catalogue))
 }
 
 /// Have voters stamp a mirror's batch of nonces with the time

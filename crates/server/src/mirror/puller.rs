@@ -141,7 +141,12 @@ impl Puller {
     ) -> impl Future<Output = (usize, Height, Result<Delivery, Fault>)> + use<> {
         self.free_at[server] = None;
         let (servers, from) = (self.upstreams.servers.clone(), self.height.next());
-        let call = Call::new(server, format!("/v1/blocks?from={}", from.0), Vec::new());
+        let mut target = format!("/v1/blocks?from={}", from.0);
+        // A run is checked again after it has waited on the disk, so it may lean on no catalogue but the first.
+        if servers.catalogue().rules().has_governance {
+            target += &format!("&catalogue={}", servers.catalogue().hash());
+        }
+        let call = Call::new(server, target, Vec::new());
         let (abort, registration) = AbortHandle::new_pair();
         let heard = self.race.begin(&call, is_sure, abort, Instant::now());
         async move {

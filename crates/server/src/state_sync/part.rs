@@ -22,7 +22,7 @@ use troth_model::{
 };
 use troth_verify::{ScanResults, Verified};
 
-use super::{PeerSelector, frames::FrameFile};
+use super::{PeerSelector, frames::FrameFile, past_catalogue::PastCatalogue};
 use crate::{Error, folder::cannot};
 use edges::Extent;
 use scale::Scale;
@@ -218,6 +218,30 @@ impl Part {
                 *light_client = LightClient::new(&sources.peers, *limits);
             }
             return Ok(Piece { rows, end: found.end });
+        }
+    }
+}
+
+/// The catalogue that the header at `height` commits to. It counts its queries in `answered`.
+pub async fn catalogue_at(peers: &Servers, height: Height, answered: &AtomicU64) -> Result<Catalogue, Error> {
+    let first = peers.catalogue();
+    let mut past = PastCatalogue::new(Catalogue::clone(first));
+    let Some(mut scan) = past.scan() else { return past.finish() };
+    let table = &first.tables()[usize::from(scan.table.0)];
+    let part =
+        Part { table: scan.table, condition: scan.condition.clone(), order: Order::total([], table, scan.versions) };
+    let sources = Sources::new(peers);
+    let mut limits = of_any_age();
+    let mut light_client = LightClient::new(peers, limits);
+    loop {
+        let piece = part.next_piece(&sources, &mut light_client, &mut limits, height, &scan).await?;
+        answered.fetch_add(1, Ordering::Relaxed);
+        for bytes in &piece.rows {
+            past.add(&row::decode(table, bytes).map_err(|error| Error::Failed(error.to_string()))?)?;
+        }
+        match piece.end {
+            Some(end) => scan.resume(end),
+            None => return past.finish(),
         }
     }
 }

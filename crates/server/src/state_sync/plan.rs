@@ -78,7 +78,7 @@ impl Plan {
             Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
             None => Offer { anchor: Anchor { header: newest, finalization: Vec::new() }, certificate: Vec::new() },
         };
-        Self::at(&light_client, offer, least, own, &AtomicU64::new(0)).await
+        Self::at(peers, &light_client, offer, least, own, &AtomicU64::new(0)).await
     }
 
     /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
@@ -110,13 +110,14 @@ impl Plan {
         loop {
             let height = offer.height();
             offer = tokio::select! {
-                plan = Self::at(&light_client, offer, least, own, answered) => return plan,
+                plan = Self::at(peers, &light_client, offer, least, own, answered) => return plan,
                 lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
             };
         }
     }
 
     async fn at(
+        peers: &Servers,
         light_client: &LightClient,
         offer: Offer,
         least: Height,
@@ -124,7 +125,7 @@ impl Plan {
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
-        let catalogue = light_client.catalogue();
+        let catalogue = part::catalogue_at(peers, header.height, answered).await?;
         let (parts, rows) = Part::all(light_client, &catalogue, header.height, answered).await?;
         check_history(light_client, own, header.height).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })

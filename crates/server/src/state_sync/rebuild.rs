@@ -10,11 +10,13 @@
 use commonware_runtime::{Runner, tokio as engine};
 use std::{fs, path::Path, sync::Arc};
 use troth_database::{Database, ProveError, StateBuilder, StoreError};
-use troth_model::{Founding, Header, HeaderId, Height, Moment, Query, Reply, Request, wire::Reader};
+use troth_model::{
+    Catalogue, Founding, Header, HeaderId, Height, Moment, Network, Query, Reply, Request, Scan, row, wire::Reader,
+};
 use troth_trie::DiskStore;
-use troth_verify::Validators;
+use troth_verify::{Piece, Validators};
 
-use super::{exists, genesis_state, remove, sync, volumes};
+use super::{exists, genesis_state, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
     Error, diagnosis, fit_to_memory,
     folder::{Claim, DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
@@ -54,7 +56,7 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
     let work = if has_folder { &data } else { dir }.join(REBUILDING);
     let seat = ConsensusContext::new(founding, &key, settings.timing, limits)?;
     remove(&work)?;
-    let rebuilt = rebuild(backup, &work, founding, &seat, &limits).and_then(|rebuilt| {
+    let rebuilt = rebuild(backup, &work, &network, &seat, &limits).and_then(|rebuilt| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
         // The record is of the data that was moved away, and may name a block that the new data gives up.
         remove(&dir.join(EXECUTED))?;
@@ -71,7 +73,7 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
 fn rebuild(
     backup: &Path,
     work: &Path,
-    founding: &Founding,
+    Network { founding, catalogue: first_catalogue, .. }: &Network,
     seat: &ConsensusContext,
     limits: &Limits,
 ) -> Result<Rebuilt, Error> {
@@ -104,10 +106,14 @@ fn rebuild(
     let is_proven = certified >= backup_height;
 
     let (new_state, new_log) = (work.join(STATE), work.join(LOG));
-    let mut genesis =
-        StateBuilder::new(Arc::new(DiskStore::open(&new_state)?), replica.state().catalogue().clone(), work)?;
+    let height = anchor.header.height;
+    let catalogue = catalogue_at(&replica, first_catalogue, height)?;
+    let mut genesis = StateBuilder::new(Arc::new(DiskStore::open(&new_state)?), catalogue, work)?;
     genesis.limit_memory(limits.memory_bytes);
-    copy_rows(&replica, anchor.header.height, &mut genesis)?;
+    for scan in genesis_state::whole_tables(genesis.catalogue()) {
+        let table = scan.table;
+        read_pages(&replica, height, scan, |page| genesis_state::restore(&mut genesis, table, page))?;
+    }
     drop((replica, database));
     remove(&old_state)?;
     genesis.finish_as(&anchor.header, &anchor.finalization)?;
@@ -189,28 +195,40 @@ fn certified_height(
     }
 }
 
-/// Reads every version of every row as of `height`, by the queries that a state sync sends.
-fn copy_rows(replica: &Replica, height: Height, genesis: &mut StateBuilder) -> Result<(), Error> {
+fn catalogue_at(replica: &Replica, first_catalogue: &[u8], height: Height) -> Result<Catalogue, Error> {
+    let mut past = PastCatalogue::new(Catalogue::decode(first_catalogue).map_err(StoreError::from)?);
+    if let Some(scan) = past.scan() {
+        read_pages(replica, height, scan, |page| {
+            page.rows.iter().try_for_each(|values| past.add(&row::cells(values)))
+        })?;
+    }
+    past.finish()
+}
+
+/// Reads the rows of `scan` as of `height`, by the queries that a state sync sends.
+fn read_pages(
+    replica: &Replica,
+    height: Height,
+    mut scan: Scan,
+    mut take: impl FnMut(&Piece) -> Result<(), Error>,
+) -> Result<(), Error> {
     let (header, state) = (replica.header(), replica.state());
     let (head, catalogue) = (Reply::head(header, &[]), state.catalogue());
-    for mut scan in genesis_state::whole_tables(catalogue) {
-        loop {
-            let (query, mut reply) = (Query { as_of: Moment::Height(height), scans: vec![scan.clone()] }, Vec::new());
-            state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| {
-                match failure {
-                    ProveError::Store(failure) => failure.into(),
-                    other => Error::Failed(other.to_string()),
-                }
-            })?;
-            let proofs = Reply::decode(&reply).map_err(|error| Error::Failed(error.to_string()))?.proofs;
-            let page = troth_verify::unproven_piece(&scan, height, header, catalogue, proofs)
-                .map_err(|_| Error::Foreign(header.height))?;
-            genesis_state::restore(genesis, scan.table, &page)?;
-            match page.end {
-                Some(end) => scan.resume(end),
-                None => break,
+    loop {
+        let (query, mut reply) = (Query { as_of: Moment::Height(height), scans: vec![scan.clone()] }, Vec::new());
+        state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| {
+            match failure {
+                ProveError::Store(failure) => failure.into(),
+                other => Error::Failed(other.to_string()),
             }
+        })?;
+        let proofs = Reply::decode(&reply).map_err(|error| Error::Failed(error.to_string()))?.proofs;
+        let page = troth_verify::unproven_piece(&scan, height, header, catalogue, proofs)
+            .map_err(|_| Error::Foreign(header.height))?;
+        take(&page)?;
+        match page.end {
+            Some(end) => scan.resume(end),
+            None => return Ok(()),
         }
     }
-    Ok(())
 }

@@ -25,7 +25,7 @@ use tokio::{
 };
 use troth_client::{Call, LightClient, Limits, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
-use troth_model::{Catalogue, Cursor, Founding, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
+use troth_model::{Catalogue, Cursor, Founding, Hash, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
 use troth_trie::DiskStore;
 use troth_verify::Handover;
 
@@ -264,6 +264,13 @@ impl Fetcher<'_> {
             let body = self.peers.send(Call::new(server, "/v1/repair".into(), request)).await.ok()?.body;
             self.wire_bytes.fetch_add(body.len() as u64, Relaxed);
             let reply = Reply::decode(&body).ok()?;
+            let catalogue = match reply.catalogue.get(size_of::<Hash>()..) {
+                // The peer's schema is newer. Nothing proves it, but it must read the table's old columns as this server does.
+                Some(bytes) => &Catalogue::decode(bytes).ok().filter(|newer| {
+                    newer.table(scan.table).zip(catalogue.table(scan.table)).is_some_and(|(new, old)| new.extends(old))
+                })?,
+                None => catalogue,
+            };
             let page = troth_verify::unproven_piece(&scan, height, &reply.header, catalogue, reply.proofs).ok()?;
             lost.extend(self.lost_among(&page.rows, damage).into_iter().inspect(|row| lost_bytes += row.len()));
             match page.end {

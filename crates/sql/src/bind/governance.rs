@@ -1,11 +1,12 @@
 //! PROPOSE, APPROVE and ENACT.
 
-use troth_model::{Approval, Catalogue, Governance, Hash, Proposal, Statement, system};
+use troth_model::{Approval, Catalogue, Change, Governance, Hash, Proposal, Statement, system};
 
 use super::Binder;
 use crate::error::{Checked, ErrorKind, Span};
+use crate::schema::schema_change;
 use crate::syntax::{self, Expr};
-use crate::{Command, Kind};
+use crate::{CAN_PROPOSE_SCHEMA, Command, Kind};
 
 impl Binder<'_> {
     pub(super) fn governance(mut self, written: &syntax::Governance, catalogue: &Catalogue) -> Checked<Command> {
@@ -17,12 +18,17 @@ impl Binder<'_> {
             return self.describe_governance(written);
         }
         let statement = match written {
-            syntax::Governance::Propose { title, changes, span } => {
+            syntax::Governance::Propose { title, members, schema, span } => {
+                let mut changes = members.clone();
+                if CAN_PROPOSE_SCHEMA {
+                    let change = schema_change(schema, catalogue, *span)?;
+                    changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));
+                }
                 let title = Kind::TEXT.show(self.constant(title, &Kind::TEXT)?).to_string();
-                Proposal::check(&title, changes).map_err(|reason| {
+                Proposal::check(&title, &changes).map_err(|reason| {
                     span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument)
                 })?;
-                Governance::Propose { title, changes: changes.clone() }
+                Governance::Propose { title, changes }
             }
             syntax::Governance::Approve { proposal, relayed: signed } => {
                 let proposal = self.proposal_id(proposal)?;

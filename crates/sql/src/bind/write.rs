@@ -26,7 +26,9 @@ impl<'a> Binder<'a> {
                 if insert.columns.is_some() { columns.len() } else { columns.len().min(insert.rows[0].0.len()) };
             if values.len() != wanted {
                 let problem = format!("this row has {} values for {wanted} columns", values.len());
-                return Err(span.mistake(problem, "give one value for each column"));
+                let kind =
+                    if values.len() > table.declared().len() { ErrorKind::TooManyValues } else { ErrorKind::Syntax };
+                return Err(span.mistake(problem, "give one value for each column").of(kind));
             }
             let mut given = vec![None; table.declared().len()];
             columns.iter().zip(values).for_each(|(&column, value)| given[column] = Some(value));

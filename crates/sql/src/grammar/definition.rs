@@ -1,20 +1,54 @@
 //! CREATE and ALTER as PostgreSQL writes them, and two constraints that it lacks: `OWNED BY` and `FOR EACH`.
 
 use winnow::Parser;
-use winnow::combinator::{alt, opt, preceded, repeat};
+use winnow::combinator::{alt, not, opt, preceded, repeat};
 
 use super::expression::{sum, type_name, value};
 use super::statement::order;
 use super::token::Kind;
 use super::{
-    Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, of_kind, since, symbol,
+    Input, Parsed, Stop, bracketed, column_name, column_names, eat, list, name, need, next, of_kind, since, symbol,
     table_name,
 };
-use crate::syntax::{AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, Expr, Name, Rule};
+use crate::syntax::{
+    AddColumn, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, DropIndex, Expr, Name,
+    Rule, SchemaStatements,
+};
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
     let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration));
     alt((preceded("create", need(kinds, "TABLE, INDEX or TYPE")), alter.map(Definition::Alter))).parse_next(input)
+}
+
+/// One statement about the schema in a proposal, which is added to `statements`.
+pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<()> {
+    if let Some(columns) = opt(added_columns).parse_next(input)? {
+        statements.added_columns.extend(columns);
+    } else if opt::<_, _, Stop, _>(("drop", "index", opt("concurrently"))).parse_next(input)?.is_some() {
+        let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
+        let names = list(preceded(opt(("public", ".")), need(name, "an index's name"))).parse_next(input)?;
+        statements.dropped_indexes.extend(names.into_iter().map(|name| DropIndex { name, if_exists }));
+    } else {
+        statements.definitions.push(definition(input)?);
+    }
+    Ok(())
+}
+
+fn added_columns(input: &mut Input) -> Parsed<Vec<AddColumn>> {
+    let table = preceded(("alter", "table", opt("only")), table_name).parse_next(input)?;
+    if *next(input) == "drop" || *next(input) == "rename" {
+        let mistake =
+            next(input).span.mistake("nothing of a table can be dropped or renamed", "add a column, or a table");
+        return Err(mistake.of(crate::ErrorKind::Unsupported).into());
+    }
+    let added = |input: &mut Input| {
+        let (_, (), _, if_not_exists, name) =
+            ("add", not(("owned", "by")), opt("column"), if_not_exists, name).parse_next(input)?;
+        let of_type = type_name(input)?;
+        let constraints = repeat(0.., |input: &mut Input| constraint(input, Some(&name))).parse_next(input)?;
+        Ok(AddColumn { table: table.clone(), if_not_exists, column: ColumnDefinition { name, of_type }, constraints })
+    };
+    list(added).parse_next(input)
 }
 
 fn alter(input: &mut Input) -> Parsed<AlterTable> {

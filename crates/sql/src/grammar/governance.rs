@@ -5,19 +5,22 @@
 
 use troth_model::{Change, PublicKey, Quota};
 use winnow::Parser;
-use winnow::combinator::{alt, opt, preceded};
+use winnow::combinator::{alt, opt, peek, preceded};
 
 use super::expression::sum;
 use super::token::Kind;
-use super::{Input, Parsed, Stop, eat, list, need, next, of_kind, script, since, symbol, whole};
+use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, script, since, symbol, whole};
+use crate::CAN_PROPOSE_SCHEMA;
 use crate::error::ErrorKind;
-use crate::syntax::Governance;
+use crate::syntax::{Governance, SchemaStatements};
+
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, CREATE TABLE, ALTER TABLE with ADD COLUMN, or DROP INDEX";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
     if eat(input, "propose") {
-        let (title, (), changes) = (sum, symbol("AS"), changes).parse_next(input)?;
-        Ok(Governance::Propose { title, changes, span: since(start, input) })
+        let (title, (), (members, schema)) = (sum, symbol("AS"), changes).parse_next(input)?;
+        Ok(Governance::Propose { title, members, schema, span: since(start, input) })
     } else if eat(input, "approve") {
         let proposal = sum(input)?;
         let relayed = opt(preceded(("signed", symbol("BY")), list(sum))).parse_next(input)?;
@@ -27,24 +30,39 @@ pub fn governance(input: &mut Input) -> Parsed<Governance> {
     }
 }
 
-fn changes(input: &mut Input) -> Parsed<Vec<Change>> {
+fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     let token = need(of_kind(Kind::DollarQuoted), "the changes, between `$$` and `$$`").parse_next(input)?;
     let (start, body) = token.between_dollar_quotes();
-    let changes =
-        whole(input.state.dialect, body, |input| script(input, change, "ADD MEMBER, DROP MEMBER or ALTER MEMBER"));
-    Ok(changes.map_err(|mistake| mistake.shifted(start))?)
+    let mut schema = SchemaStatements::default();
+    let members = whole(input.state.dialect, body, |input| script(input, |input| change(input, &mut schema), CHANGES));
+    let members = members.map_err(|mistake| mistake.shifted(start))?;
+    Ok((members.into_iter().flatten().collect(), schema))
 }
 
-fn change(input: &mut Input) -> Parsed<Change> {
+/// Returns a change of a member, or adds a statement to `schema`.
+fn change(input: &mut Input, schema: &mut SchemaStatements) -> Parsed<Option<Change>> {
     let verb = *next(input);
-    if !["add", "drop", "alter", "create", "set"].iter().any(|word| eat(input, word)) {
-        return Err(Stop::Miss);
+    let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
+    let about_schema =
+        alt((("alter", "table"), ("drop", "index"), ("create", alt(("table", "unique", "index", "type")))));
+    if let Some(change) = opt(member).parse_next(input)? {
+        Ok(Some(change))
+    } else if opt::<_, _, Stop, _>(peek(about_schema)).parse_next(input)?.is_none() {
+        unsupported(
+            "a proposal cannot do this, and changes neither the servers nor the rules",
+            &format!("use {CHANGES}"),
+        )
+    } else if CAN_PROPOSE_SCHEMA {
+        definition::proposed(input, schema).map(|()| None)
+    } else {
+        unsupported("the JavaScript client cannot propose a change of the schema", "use `troth sql`")
     }
-    if !eat(input, "member") || verb == "create" || verb == "set" {
-        let problem =
-            "a proposal can change only the members and their quotas, and not the schema, the servers or the rules";
-        let mistake = verb.span.mistake(problem, "use ADD MEMBER, DROP MEMBER or ALTER MEMBER");
-        return Err(mistake.of(ErrorKind::Unsupported).into());
+}
+
+fn member(input: &mut Input) -> Parsed<Change> {
+    let verb = *next(input);
+    if !["add", "drop", "alter"].iter().any(|word| eat(input, word)) || !eat(input, "member") {
+        return Err(Stop::Miss);
     }
     let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
     let member = need(number, "a member's number, from 0 to 65535").parse_next(input)?;

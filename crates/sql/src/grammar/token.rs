@@ -111,6 +111,13 @@ pub fn tokens(text: &str) -> Checked<Vec<Token<'_>>> {
     }
 }
 
+/// It is empty if the text starts with anything else.
+pub fn first_word(text: &str) -> &str {
+    let mut letters = LocatingSlice::new(text.trim_start_matches(BYTE_ORDER_MARK));
+    let rest = if skip_space(&mut letters).is_ok() { *letters } else { "" };
+    rest.split(|letter| !is_in_word(letter)).next().unwrap_or_default()
+}
+
 fn token(first: char, letters: &mut Letters) -> Matched<Kind> {
     // Letters stay with the digits before them, so that `1x` is refused and not read as 1 with the alias x.
     let junk = || take_while(0.., is_in_word);

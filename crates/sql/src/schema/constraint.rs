@@ -1,13 +1,13 @@
 //! Constraints, whether they come in CREATE TABLE or in ALTER TABLE.
 
-use troth_model::{Balance, ColumnId, Condition, KeyPart, RuleKind, Table, TableId, Term, Type};
+use troth_model::{Balance, ColumnId, KeyPart, RuleKind, Table, TableId, Term, Type};
 
 use super::{Schema, fresh_name, refuse_system_name, taken};
 use crate::bind::{Binder, find_column, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{AlterTable, Constraint, Name, Rule};
 
-const RULES_MAX: usize = 256;
+const RULES_MAX: usize = Table::RULES_MAX;
 
 impl Schema {
     pub(super) fn alter_table(&mut self, AlterTable { name, constraints }: &AlterTable) -> Checked<()> {
@@ -55,7 +55,7 @@ impl Schema {
                 let mut binder = Binder::new(&[]);
                 binder.see(&table.name, table);
                 let condition = binder.filter(Some(condition))?;
-                let columns: Vec<_> = mentioned(table, &condition).collect();
+                let columns: Vec<_> = table.mentioned_by(&condition).collect();
                 let only_column = if columns.len() == 1 { columns } else { Vec::new() };
                 (vec![RuleKind::Check(condition)], only_column, "check")
             }
@@ -108,22 +108,10 @@ impl Schema {
 
     /// Sees to it that a group can be added up from a few summaries, however many rows it has. That takes an index
     /// that starts with the columns which choose the rows, and summarises those which are added up.
-    fn index_for(&self, Balance { group_by, figures, .. }: &Balance, table: &mut Table, span: Span) -> Checked<()> {
-        let mut choosing = group_by.clone();
-        for column in figures.iter().flat_map(|figure| mentioned(table, &figure.condition)) {
-            if !choosing.contains(&column) {
-                choosing.push(column);
-            }
-        }
-        let (key, measures) = (plain_key(&choosing), figures.iter().filter_map(|figure| figure.measure));
-        let measured: Vec<_> = measures.map(|measure| measure.column()).collect();
-        let suits = |index: &troth_model::Index| {
-            let parts = index.key(table).expect("the index was made here").parts().collect::<Vec<_>>();
-            parts.get(..key.len()).is_some_and(|leading| key.iter().all(|part| leading.contains(part)))
-                && measured.iter().all(|&column| index.layout(troth_model::Era::Live).slot(column).is_some())
-        };
-        if !table.indexes.iter().any(suits) {
-            self.add_index(table, None, &key, &measured, span)?;
+    fn index_for(&self, balance: &Balance, table: &mut Table, span: Span) -> Checked<()> {
+        let (leading, summarised) = balance.index_columns(table);
+        if !table.indexes.iter().any(|index| index.serves(table, &leading, &summarised)) {
+            self.add_index(table, None, &plain_key(&leading), &summarised, span)?;
         }
         Ok(())
     }
@@ -137,26 +125,18 @@ fn foreign_key(
     span: Span,
 ) -> Checked<RuleKind> {
     let parent_columns = references.map_or(Ok(parent.primary_key.clone()), |names| find_columns(parent, names))?;
-    let is_covered = |key: &[ColumnId]| key.iter().all(|column| parent_columns.contains(column));
-    let is_covered_unique = |rule: &troth_model::Rule| matches!(&rule.kind, RuleKind::Unique(key) if is_covered(key));
-    if !is_covered(&parent.primary_key) && !parent.rules.iter().any(is_covered_unique) {
+    if !parent.is_unique_by(&parent_columns) {
         let mend = format!("include the primary key of {}, or columns that are UNIQUE there", parent.name);
         return Err(span.mistake("these columns may name more than one row", mend));
     }
     let are_alike = |(own, theirs): (&ColumnId, &ColumnId)| {
-        let (own, theirs) = (&table.columns[own.index()].kind, &parent.columns[theirs.index()].kind);
-        let both = |test: fn(&Type) -> bool| test(own) && test(theirs);
-        own == theirs || both(Type::is_integer) || both(Type::is_time) || both(|kind| matches!(kind, Type::Text { .. }))
+        table.columns[own.index()].kind.can_refer_to(&parent.columns[theirs.index()].kind)
     };
     if columns.len() != parent_columns.len() || !columns.iter().zip(&parent_columns).all(are_alike) {
         let problem = format!("these columns do not match those of {}", parent.name);
         return Err(span.mistake(problem, "refer from as many columns, of the same types"));
     }
     Ok(RuleKind::References { columns: columns.to_vec(), parent: id, parent_columns })
-}
-
-fn mentioned(table: &Table, condition: &Condition) -> impl Iterator<Item = ColumnId> {
-    (ColumnId::HIDDEN..table.columns.len()).map(|n| ColumnId(n as u8)).filter(|&column| condition.mentions(column))
 }
 
 fn plain_key(columns: &[ColumnId]) -> Vec<KeyPart> {

@@ -8,8 +8,7 @@ use crate::pushdown::Lowering;
 use crate::syntax::{Call, Expr, Form};
 use crate::{Formula, Kind, grammar};
 
-/// Each part takes at least nine of a key's bytes, and there must be room for text and the primary key.
-pub const PARTS_MAX: usize = 16;
+pub const PARTS_MAX: usize = KeyPart::PER_KEY_MAX;
 
 pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
     if let Some(extra) = written.get(PARTS_MAX) {

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use troth_model::{Column, Table, TableId};
+use troth_model::{Catalogue, Column, Table, TableId};
 
 use super::{Schema, refuse_system_name, taken};
 use crate::bind::{find_column, find_columns, find_table};
 use crate::error::Checked;
-use crate::syntax::{AlterTable, Constraint, CreateTable, Definition, Rule};
+use crate::syntax::{AlterTable, Constraint, CreateTable, Definition, Name, Rule};
 
-const TABLES_MAX: usize = 1024;
+const TABLES_MAX: usize = Catalogue::TABLES_MAX;
 
 impl Schema {
     pub(super) fn create_table(&mut self, written: &CreateTable) -> Checked<()> {
@@ -37,10 +37,7 @@ impl Schema {
             if table.column(&column.name.text).is_some() {
                 return Err(taken("column", &column.name));
             }
-            if table.declared().len() == Table::COLUMNS_MAX {
-                let problem = format!("a table has at most {} columns", Table::COLUMNS_MAX);
-                return Err(column.name.span.mistake(problem, "split it in two"));
-            }
+            check_room_for_column(&table, &column.name)?;
             table.add_column(Column::optional(&column.name.text, self.find_type(&column.of_type)?));
         }
         for constraint in &written.constraints {
@@ -51,6 +48,15 @@ impl Schema {
         }
         Ok(table)
     }
+}
+
+pub fn check_room_for_column(table: &Table, column: &Name) -> Checked<()> {
+    if table.declared().len() == Table::COLUMNS_MAX {
+        return Err(column
+            .span
+            .mistake(format!("a table has at most {} columns", Table::COLUMNS_MAX), "split it in two"));
+    }
+    Ok(())
 }
 
 /// `pg_dump` adds primary keys by ALTER TABLE, but a table cannot be made without one. So they move to its CREATE.

@@ -40,9 +40,15 @@ impl TestChain {
                 server: 0,
                 failures,
             };
-            let reply =
-                Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0, call: Default::default() };
-            rows.append(&mut reading.accept(reply, self.catalogue())?.rows);
+            let reply = Accepted {
+                value,
+                warrant,
+                catalogue: self.catalogue().clone().into(),
+                proofs: Default::default(),
+                wasted_bytes: 0,
+                call: Default::default(),
+            };
+            rows.append(&mut reading.accept(reply)?.rows);
         }
         Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
     }

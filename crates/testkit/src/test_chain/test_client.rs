@@ -190,8 +190,7 @@ impl TestClient {
             match task.step(&mut self.client, self.now, event) {
                 Step::Wait { call, until } => waiting.push((request, task, call, until)),
                 Step::Done(result) => {
-                    let catalogue = self.client.memory().catalogue();
-                    if let Some(page) = reading.end_task(request, result, catalogue, self.now.steady)? {
+                    if let Some(page) = reading.end_task(request, result, self.now.steady)? {
                         return Ok(page);
                     }
                 }

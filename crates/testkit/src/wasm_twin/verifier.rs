@@ -54,9 +54,23 @@ impl Verifier {
         header: &CertifiedHeader,
         proofs: &[u8],
     ) -> Result<Option<Receipt>, Rejection> {
-        let verdict = troth_verify::receipt(id, header, self.trust.catalogue(), proofs).map(Verified::into_inner);
-        let case =
-            || [wire::encode(&id), Reply::new(header.header().clone(), header.certificate(), &[], proofs).encode()];
+        self.check_receipt_under(id, header, &[], proofs)
+    }
+
+    /// The same, for a reply that may carry a `catalogue`.
+    pub fn check_receipt_under(
+        &self,
+        id: TransactionId,
+        header: &CertifiedHeader,
+        catalogue: &[u8],
+        proofs: &[u8],
+    ) -> Result<Option<Receipt>, Rejection> {
+        let verdict = troth_verify::catalogue_unless_known(header, catalogue, self.trust.catalogue())
+            .and_then(|catalogue| troth_verify::receipt(id, header, &catalogue, proofs))
+            .map(Verified::into_inner);
+        let case = || {
+            [wire::encode(&id), Reply::new(header.header().clone(), header.certificate(), catalogue, proofs).encode()]
+        };
         hold(&self.twin, "receipt", case, verdict, |found| json!(found.as_ref().map(|one| one.version.0.to_string())))
     }
 

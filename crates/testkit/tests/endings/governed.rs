@@ -2,7 +2,7 @@
 //! root is not pinned.
 
 use crate::history::History;
-use troth_model::{Approval, Change, Governance, Hash, Quota, Statement, Timestamp};
+use troth_model::{Approval, Change, Governance, Hash, Quota, SchemaChange, SchemaEdit, Statement, TableId, Timestamp};
 use troth_testkit::TestChain;
 
 impl History {
@@ -18,6 +18,7 @@ impl History {
         })
         .unwrap();
         history.propose_badly();
+        history.propose_a_bad_schema();
         history.sql("unknown_proposal", &format!("ENACT '{nothing}'"));
         history.sql("proposal_not_alone", &format!("APPROVE '{nothing}'; ENACT '{nothing}'"));
 
@@ -56,6 +57,34 @@ impl History {
         self.propose("key_taken", vec![add(40, 1), add(41, 1)]);
         self.propose("member_number_taken", vec![add(2, 1)]);
         self.propose("unknown_member", vec![drop(40)]);
+    }
+
+    fn propose_a_bad_schema(&mut self) {
+        let edit = |history: &Self, sql: &str| {
+            let mut schema = troth_sql::Schema::new();
+            schema.read(sql).unwrap();
+            let id = TableId(history.test_chain.catalogue().tables().len() as u16);
+            SchemaEdit::CreateTable { id, table: schema.finish().tables().last().unwrap().clone() }
+        };
+        let change = |history: &Self, edit| {
+            vec![Change::Schema(SchemaChange { base: history.test_chain.catalogue().hash(), edits: vec![edit] })]
+        };
+        let create = |history: &Self, n: usize, bytes: usize| {
+            let sql = format!("CREATE TABLE t{n} (id INT PRIMARY KEY, memo TEXT DEFAULT '{}')", "x".repeat(bytes));
+            change(history, edit(history, &sql))
+        };
+        let first = TableId(self.test_chain.catalogue().tables().len() as u16);
+        let outdated = create(self, 99, 0);
+        self.propose("proposal_too_large", create(self, 0, 62_000));
+        for n in 0..17 {
+            let id = self.approved(create(self, n, 60_000));
+            self.sql("committed", &format!("ENACT '{id}'"));
+        }
+        self.propose("schema_too_large", create(self, 17, 60_000));
+        self.propose("schema_has_changed", outdated);
+        self.propose("name_taken", create(self, 0, 0));
+        self.propose("index_needed", change(self, SchemaEdit::DropIndex { table: first, index: 0 }));
+        self.propose("invalid_schema_edit", change(self, SchemaEdit::DropIndex { table: TableId(0), index: 1 }));
     }
 
     fn approved(&mut self, changes: Vec<Change>) -> Hash {

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod members;
+mod schema;
 
 use std::{ops::Range, sync::Arc};
 use troth_model::{Approval, Catalogue, Hash, Quota, Reason, Receipt, Rules, SecretKey, SignedTransaction};

@@ -288,7 +288,7 @@ fn padding_cannot_spend_the_budget_that_honest_servers_need() {
         let query = reading.next_query(0).unwrap().clone();
         let reply = phone.ask(query, |_, request, time| padded_page(request, time, next_cursor())).unwrap();
         shared_bytes += reply.warrant.wire_bytes;
-        reading.accept(reply, LEDGER.catalogue()).unwrap();
+        reading.accept(reply).unwrap();
     }
     assert!((60 << 20..70 << 20).contains(&shared_bytes), "{shared_bytes}");
 }
@@ -311,6 +311,6 @@ fn slow_liars_cannot_use_up_the_time_before_an_honest_server_is_asked() {
             false => honest(request, time),
         });
         phone.wait(TURN - 2 * TestClient::ROUND_TRIP);
-        reading.end_task(request, Ok(reply.unwrap()), LEDGER.catalogue(), phone.now.steady).unwrap();
+        reading.end_task(request, Ok(reply.unwrap()), phone.now.steady).unwrap();
     }
 }

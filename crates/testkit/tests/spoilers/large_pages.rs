@@ -53,12 +53,7 @@ fn the_only_server_in_reach_may_send_pages_that_exceed_its_share() {
                     }
                 };
             };
-            rows += reading
-                .end_task(request, Ok(reply), test_chain.catalogue(), phone.now.steady)
-                .unwrap()
-                .unwrap()
-                .rows
-                .len();
+            rows += reading.end_task(request, Ok(reply), phone.now.steady).unwrap().unwrap().rows.len();
         }
         assert_eq!(rows, ROWS);
     }

@@ -199,9 +199,15 @@ fn replay(test_chain: &TestChain, sql: &str, replies: Vec<KeptReply>) -> Result<
         let value = troth_verify::verify(query, &warrant.header, test_chain.catalogue(), reply.proofs);
         let (value, warrant) =
             (value.map_err(|error| error.to_string())?, Warrant { server: 0, failures: Vec::new(), ..warrant });
-        let accepted =
-            Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0, call: Default::default() };
-        rows.extend(reading.accept(accepted, test_chain.catalogue()).map_err(|error| error.to_string())?.rows);
+        let accepted = Accepted {
+            value,
+            warrant,
+            catalogue: test_chain.catalogue().clone().into(),
+            proofs: Default::default(),
+            wasted_bytes: 0,
+            call: Default::default(),
+        };
+        rows.extend(reading.accept(accepted).map_err(|error| error.to_string())?.rows);
     }
     if reading.is_complete() { Ok(rows) } else { Err("a reply is missing".into()) }
 }

@@ -48,7 +48,7 @@ fn an_outdated_attempt_adds_no_row_and_its_server_starts_again_only_once() {
     let mut next_page = |reading: &mut PagedQuery, server| {
         let mut reply = phone.ask_of(reading.next_query(server).unwrap().clone(), &test_chain).unwrap();
         reply.warrant.server = server;
-        let page = reading.accept(reply, test_chain.catalogue()).unwrap();
+        let page = reading.accept(reply).unwrap();
         rows.extend_from_slice(&page.rows);
         page.rows.len()
     };

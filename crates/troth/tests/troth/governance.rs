@@ -8,19 +8,19 @@ use serde_json::{Value, json};
 use troth_model::{Approval, Hash, SecretKey};
 
 /// Four servers, and the mirror numbered 4.
-fn site() -> Site {
+pub fn site() -> Site {
     let mut site = Site::new();
     site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
     site.up(&["--servers", "4", "--mirrors", "1", "--load", "funds=funds.csv"]);
     site
 }
 
-fn proposal(site: &Site, args: &str) -> Output {
+pub fn proposal(site: &Site, args: &str) -> Output {
     let line = format!("proposal {args} --network net/network.json --home home --timeout 55");
     site.run(&Vec::from_iter(line.split(' ')))
 }
 
-fn propose(site: &Site, changes: &str) -> String {
+pub fn propose(site: &Site, changes: &str) -> String {
     let line = site.sql(&format!("PROPOSE 'Our\nplan' AS $$ {changes} $$")).expect("committed");
     line["proposal"].as_str().unwrap().into()
 }
@@ -34,8 +34,14 @@ pub fn relay(site: &Site, id: &str, count: usize) -> String {
     format!("APPROVE '{id}' SIGNED BY {}", Vec::from_iter((0..count).map(approval)).join(", "))
 }
 
+pub fn pass(site: &Site, changes: &str) {
+    let id = propose(site, changes);
+    site.sql(&relay(site, &id, 27)).expect("committed");
+    site.sql(&format!("ENACT '{id}'")).expect("committed");
+}
+
 /// The rows that one server or mirror proves, once it has caught up with the home.
-fn rows_from(site: &Site, server: u16, sql: &str) -> Value {
+pub fn rows_from(site: &Site, server: u16, sql: &str) -> Value {
     let mut line = Value::Null;
     until("the server answers", || {
         line = site.sql_with(&["--server", &mirrors::url(site, server), "--timeout", "5"], sql).lines().remove(0);

@@ -54,6 +54,7 @@ mod rejoining;
 mod relay;
 mod restores;
 mod sandbox;
+mod schema_changes;
 mod segment_repair;
 mod shell;
 mod shortcut;

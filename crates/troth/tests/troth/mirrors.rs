@@ -185,6 +185,15 @@ fn a_mirror_executes_no_forged_block_that_comes_before_a_true_one() {
 /// A mirror keeps whole runs on its disk while it fetches a snapshot, and does not read a run's catalogue.
 #[test]
 fn a_mirror_refuses_true_blocks_whose_proof_is_padded() {
+    assert_refuses_padding("its proof is padded", |proof, padding| {
+        Reply { proofs: &[proof.proofs, padding].concat(), ..proof }.encode()
+    });
+    assert_refuses_padding("the catalogue is not the one", |proof, padding| {
+        Reply { catalogue: padding, ..proof }.encode()
+    });
+}
+
+fn assert_refuses_padding(complaint: &str, pad: fn(Reply, &[u8]) -> Vec<u8>) {
     let mut site = Site::new();
     site.up(&["--servers", "1"]);
     let voter = url(&site, 0);
@@ -193,14 +202,14 @@ fn a_mirror_refuses_true_blocks_whose_proof_is_padded() {
         if request.target.starts_with(BLOCKS) {
             let (mut reader, padding, mut body) = (Reader(&response.body), vec![0; 1 << 20], Vec::new());
             let proof = Reply::decode(reader.bytes().ok()?).ok()?;
-            wire::put_bytes(&mut body, &Reply { catalogue: &padding, ..proof }.encode());
+            wire::put_bytes(&mut body, &pad(proof, &padding));
             body.extend(reader.0);
             response.body = body;
         }
         Some(response)
     });
     site.mirror(4, &[padder]);
-    let is_caught = || said(&site, 4).contains("its proof is padded");
+    let is_caught = || said(&site, 4).contains(complaint);
     until("the padder is caught, or followed", || is_caught() || status(&site, 4)["ready"] == true);
     assert!(is_caught(), "the mirror has taken padded runs");
 }
@@ -374,7 +383,7 @@ fn a_mirror_that_is_fed_old_blocks_says_that_it_is_behind() {
         thread::sleep(Duration::from_secs(1));
         runs.lock()
             .unwrap()
-            .get(&request.target)
+            .get(request.target.split('&').next()?)
             .cloned()
             .or_else(|| request.target.starts_with(BLOCKS).then(|| request.pass_to(&voter))?)
     });

@@ -695,3 +695,21 @@ fn psql_proposes_and_enacts_and_is_told_the_id() {
     assert_eq!(proxy.psql(&format!("ENACT '{id}'")).out.trim(), "ENACT");
     assert_eq!(proxy.psql("SELECT count(*) FROM troth_members").out.trim(), "38");
 }
+
+#[test]
+fn a_running_proxy_follows_each_change_of_the_schema() {
+    let site = Site::openhand(4);
+    let proxy = Proxy::start(&site, &KEY);
+    for (change, sql, expected) in [
+        ("ALTER TABLE funds ADD a INT", "SELECT * FROM funds WHERE id = 7", "7|1|Wells|0|"),
+        ("ALTER TABLE funds ADD b INT", "INSERT INTO funds VALUES (9, 1, 'x', 0, 1, 2)", "INSERT 0 1"),
+        ("ALTER TABLE funds ADD c INT", "SELECT b, c FROM funds WHERE id = 9", "2|"),
+        ("CREATE TABLE one (id INT PRIMARY KEY)", "SELECT count(*) FROM one", "0"),
+        ("CREATE TABLE two (id INT PRIMARY KEY)", "SELECT count(*) FROM pg_class WHERE relname = 'two'", "1"),
+        ("CREATE TABLE three (id INT PRIMARY KEY)", "PROPOSE 't' AS $$ ALTER TABLE three ADD n INT $$", "PROPOSE"),
+    ] {
+        crate::governance::pass(&site, change);
+        let said = proxy.psql(sql);
+        assert_eq!(said.out.trim(), expected, "{sql}: {}", said.err);
+    }
+}

@@ -38,6 +38,22 @@ pub fn relay(respond: impl Fn(Exchange) -> Option<Response> + Send + Sync + 'sta
     url
 }
 
+/// The URL of a server that passes on only the requests for `path`. Unlike [`relay`], it keeps a validator's credential.
+pub fn only_path(path: &'static str, upstream: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let pass = move |mut socket: TcpStream| {
+        let (head, body) = read(&socket).ok()?;
+        head.split(' ').nth(1)?.strip_prefix(path)?;
+        let mut server = TcpStream::connect(upstream.trim_start_matches("http://")).ok()?;
+        server.write_all(&[head.as_bytes(), &body].concat()).ok()?;
+        let (head, body) = read(&server).ok()?;
+        write(&mut socket, head.lines().next()?, &body).ok()
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|socket| _ = pass(socket)));
+    url
+}
+
 impl Exchange {
     pub fn get(target: &str) -> Self {
         Self { method: "GET".into(), target: target.into(), body: Vec::new() }

@@ -283,12 +283,18 @@ fn a_server_that_no_peer_can_repair_tries_its_own_state_again() {
 
 /// `peers` is given the addresses of the other three servers, and returns those that server 0 is to ask.
 fn assert_repairs_through(peers: impl FnOnce([String; 3]) -> [String; 3]) {
+    assert_repairs_after(|_| (), peers);
+}
+
+/// The same, and it runs `meanwhile` while server 0 is down.
+fn assert_repairs_after(meanwhile: impl FnOnce(&Site), peers: impl FnOnce([String; 3]) -> [String; 3]) {
     let mut site = site();
     saved_images(&site, "net/server-0");
     site.kill([0]);
     let images = images(&site, "net/server-0");
     let notes = &images[&primary_of_notes(Era::Live)];
     flip(&site.path("net/server-0/data/state"), notes[0]);
+    meanwhile(&site);
     let peers = peers([url(&site, 1), url(&site, 2), url(&site, 3)]);
     site.redirect_state_sync(0, [url(&site, 0)].into_iter().chain(peers));
     site.serve_aloud(0);
@@ -297,6 +303,18 @@ fn assert_repairs_through(peers: impl FnOnce([String; 3]) -> [String; 3]) {
         site.read("said-0").contains("fetching damaged segments")
     });
     until("the segment is repaired", || site.read("said-0").contains("repaired the state"));
+}
+
+/// Server 0 meets the damage as it executes the update, so its saved state is from before the change.
+#[test]
+fn a_state_with_an_older_schema_is_repaired_with_and_without_certificates() {
+    let change_the_schema = |site: &Site| {
+        site.sql("UPDATE notes SET memo = 'again' WHERE memo LIKE '%nothing'").expect("committed");
+        crate::governance::pass(site, "ALTER TABLE notes ADD size INT; CREATE TABLE more (id INT PRIMARY KEY)");
+    };
+    for path in ["/v1/query", "/v1/repair"] {
+        assert_repairs_after(change_the_schema, |peers| peers.map(|peer| crate::relay::only_path(path, peer)));
+    }
 }
 
 #[test]

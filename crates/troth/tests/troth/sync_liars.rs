@@ -124,7 +124,9 @@ fn a_quick_liar_cannot_win_every_piece_of_a_mirrors_state() {
 /// One true block a second, where the chain makes four.
 fn doling(upstream: String) -> String {
     relay(move |exchange| {
-        let Some(from) = exchange.target.strip_prefix("/v1/blocks?from=") else { return exchange.pass_to(&upstream) };
+        let Some(from) = exchange.target.split('&').next()?.strip_prefix("/v1/blocks?from=") else {
+            return exchange.pass_to(&upstream);
+        };
         thread::sleep(Duration::from_secs(1));
         let run = exchange.pass_to(&upstream)?;
         let mut parts = Reader(&run.body);

@@ -203,6 +203,8 @@ fn updated(old: &[Value], set: &[(ColumnId, Expression)]) -> Result<Vec<Value>, 
     let (cells, mut new) = (row::cells(old), old.to_vec());
     new[ColumnId::SINCE.index()] = Value::Null;
     for (column, value) in set {
+        // The row may have been inserted before the client knew of this column.
+        new.resize(new.len().max(column.index() + 1), Value::Null);
         new[column.index()] = value.evaluate(&cells)?.cell()?.to_value();
     }
     Ok(new)

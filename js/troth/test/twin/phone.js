@@ -62,7 +62,7 @@ export class Phone {
   async #read(sql) {
     let [reading, rows] = [undefined, []];
     try {
-      reading = this.#core.read(sql, []);
+      reading = await this.#core.read(sql, [], new Promise(() => {}));
       const positions = reading.columns().map((_, n) => `${n}`);
       for (;;) {
         const page = await reading.next(false, new Promise(() => {}));

@@ -1,0 +1,120 @@
+//! Whether a table is one that SQL could have declared.
+//!
+//! Servers rely on much that a catalogue's decoder does not check, such as an index's summaries covering its key. Members
+//! who approve a new table are not shown those details. So a proposer who made them up could stop every server.
+
+use crate::{
+    Catalogue, Column, ColumnId, Condition, Era, Index, KeyPart, Measure, RuleKind, Table, Term, Type, system,
+};
+use std::collections::BTreeSet;
+
+/// `tables` are all those of the new catalogue.
+pub fn is_declarable(table: &Table, tables: &[Table]) -> bool {
+    is_name(&table.name)
+        && !table.name.starts_with(system::PREFIX)
+        && table.is_within_bounds()
+        && table.has_only_enforceable_rules(tables)
+        && table.declared().iter().all(is_declarable_column)
+        && are_distinct(table.columns.iter().map(|column| &column.name))
+        && is_column_list(&table.primary_key)
+        && rebuilt(table).as_ref() == Some(table)
+        && table.primary_key_bytes_max() >= size_of::<i64>() * table.primary_key.len()
+        && table.rules.len() <= Table::RULES_MAX
+        && table.rules.iter().all(|rule| is_text(&rule.name) && is_declarable_rule(&rule.kind, table, tables))
+}
+
+pub fn is_declarable_column(column: &Column) -> bool {
+    let is_declarable_type = match &column.kind {
+        Type::Enum { name, labels } => {
+            is_name(name)
+                && !labels.is_empty()
+                && are_distinct(labels.iter())
+                && !labels.iter().any(|label| label.contains('\0'))
+        }
+        Type::Text { chars_max } => chars_max.is_none_or(|most| (1..=Type::CHARS_MAX).contains(&most)),
+        _ => true,
+    };
+    is_name(&column.name) && is_declarable_type
+}
+
+/// The table with each index made anew from its name, its key and the columns that it summarises.
+fn rebuilt(table: &Table) -> Option<Table> {
+    let summarised = |index: &Index| Vec::from_iter(index.layout(Era::Live).slots.iter().map(|slot| slot.column));
+    let mut rebuilt = Table { indexes: Vec::new(), ..table.clone() };
+    rebuilt.set_primary_key(&table.primary_key, &summarised(&table.indexes[0]));
+    for index in &table.indexes[1..] {
+        let parts = index.parts(table).filter(|parts| (1..=KeyPart::PER_KEY_MAX).contains(&parts.len()))?;
+        if !is_text(&index.name) || !parts.iter().all(|&part| is_declarable_part(part, table)) {
+            return None;
+        }
+        let in_key = parts.iter().flat_map(|part| part.terms()).map(Term::column);
+        rebuilt.add_index(&index.name, &parts, &Vec::from_iter(in_key.chain(summarised(index))));
+    }
+    Some(rebuilt)
+}
+
+fn is_declarable_part(part: KeyPart, table: &Table) -> bool {
+    part.terms().all(|term| {
+        let kind = &table.columns[term.column().index()].kind;
+        match term {
+            Term::Column(_) => matches!(part, KeyPart::One(_)) || !kind.holds_bytes(),
+            Term::Period(..) => kind.is_time(),
+            Term::Magnitude(_) => kind.is_integer(),
+        }
+    })
+}
+
+/// The rule is known to be enforceable, so the columns that it lists exist.
+fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool {
+    let kind = |column: &ColumnId| &table.columns[column.index()].kind;
+    match rule {
+        RuleKind::System => false,
+        RuleKind::OwnedBy(column) => kind(column).is_integer(),
+        RuleKind::Check(condition) => mentions_only_first(table.columns.len(), condition),
+        RuleKind::Unique(columns) => {
+            is_column_list(columns) && table.indexes.iter().any(|index| index.serves(table, columns, &[]))
+        }
+        RuleKind::References { columns, parent, parent_columns } => {
+            let parent = &tables[usize::from(parent.0)];
+            let are_alike =
+                |(own, theirs): (_, &ColumnId)| kind(own).can_refer_to(&parent.columns[theirs.index()].kind);
+            is_column_list(columns)
+                && parent.is_unique_by(parent_columns)
+                && columns.iter().zip(parent_columns).all(are_alike)
+        }
+        RuleKind::Balance(balance) => {
+            let claim =
+                Condition::Formula(balance.claim.left.clone(), balance.claim.comparison, balance.claim.right.clone());
+            let (leading, summarised) = balance.index_columns(table);
+            is_column_list(&balance.group_by)
+                && mentions_only_first(balance.figures.len(), &claim)
+                && table.indexes.iter().any(|index| index.serves(table, &leading, &summarised))
+                && balance.figures.iter().all(|figure| {
+                    mentions_only_first(table.columns.len(), &figure.condition)
+                        && !matches!(&figure.measure, Some(Measure::Sum(column)) if !kind(column).is_integer())
+                })
+        }
+    }
+}
+
+fn mentions_only_first(count: usize, condition: &Condition) -> bool {
+    (0..=u8::MAX).skip(count).all(|column| !condition.mentions(ColumnId(column)))
+}
+
+fn is_column_list(columns: &[ColumnId]) -> bool {
+    !columns.is_empty() && are_distinct(columns.iter())
+}
+
+fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}
+
+fn is_name(name: &str) -> bool {
+    is_text(name) && name.len() <= Catalogue::NAME_BYTES_MAX
+}
+
+/// The names that SQL makes up for indexes and constraints may be longer than any that can be written.
+fn is_text(name: &str) -> bool {
+    !name.is_empty() && !name.contains('\0')
+}

@@ -1,0 +1,170 @@
+//! New tables, new columns and dropped indexes.
+
+use crate::*;
+use troth_model::{
+    Change, Column, ColumnId, Condition, Governance, KeyPart, Rule, RuleKind, SchemaChange, SchemaEdit, Statement,
+    Table, TableId, Term, Type, wire,
+};
+
+const GRANTS: &str = "
+    CREATE TYPE stage AS ENUM ('asked', 'paid');
+    CREATE TABLE grants (
+        id BIGINT PRIMARY KEY, note BIGINT REFERENCES notes, parent BIGINT REFERENCES grants, code VARCHAR(9) UNIQUE,
+        stage stage NOT NULL DEFAULT 'asked', at TIMESTAMPTZ, amount BIGINT CHECK (amount <> 0),
+        FOR EACH (note) CHECK (sum(amount) >= 0));
+    CREATE INDEX grants_by_month ON grants (month(at), interleave(magnitude(amount), at));";
+
+fn schema_change(network: &Network, sql: &str) -> SchemaChange {
+    let statements = network.chain.statements(&format!("PROPOSE 't' AS $$ {sql} $$"));
+    let [Statement::Govern(Governance::Propose { changes, .. })] = &statements[..] else { panic!("{statements:?}") };
+    changes[0].schema().unwrap().clone()
+}
+
+#[test]
+fn a_new_table_has_its_indexes_and_constraints_and_was_empty_in_the_past() {
+    let mut network = Network::new();
+    assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1)"), COMMITTED);
+    network.pass(&format!("{GRANTS} {}", add(40)));
+    for (values, ending) in [
+        ("1, 1, NULL, 'a', 'paid', '2026-03-01', 5", COMMITTED),
+        ("2, 9, NULL, 'b', 'paid', '2026-03-01', 5", "missing_parent"),
+        ("2, 1, 7, 'b', 'paid', '2026-03-01', 5", "missing_parent"),
+        ("2, 1, 1, 'a', 'paid', '2026-03-01', 5", "unique_violation"),
+        ("2, 1, 1, 'b', 'paid', '2026-03-01', 0", "check_violation"),
+        ("2, 1, 1, 'b', 'paid', '2026-03-01', -6", "group_violation"),
+    ] {
+        assert_eq!(network.run(40, &format!("INSERT INTO grants VALUES ({values})")), ending, "{values}");
+    }
+    assert_eq!(network.run(1, "DELETE FROM notes"), "still_referenced");
+    assert_eq!(network.rows("SELECT code, stage FROM grants WHERE at >= '2026-03-01'"), ["a paid"]);
+    assert_eq!(network.rows("SELECT count(*) FROM grants AS OF HEIGHT 1"), ["0"]);
+}
+
+#[test]
+fn a_signed_insert_and_a_paged_answer_straddle_a_new_column_and_a_dropped_index() {
+    let mut network = Network::new();
+    let rows = Vec::from_iter((0..2000).map(|id| format!("({id}, 1, 'old')")));
+    assert_eq!(network.run(1, &format!("INSERT INTO notes VALUES {}", rows.join(", "))), COMMITTED);
+    let [same_block, later] =
+        [5000, 5001].map(|id| network.sign(1, &format!("INSERT INTO notes VALUES ({id}, 1, 'late')")));
+    network.chain.budget.nodes = 400;
+    let mut answer = network.chain.answer("SELECT * FROM notes WHERE owner = 1", Default::default());
+    answer.accept(network.chain.ask(answer.next_query().unwrap())).unwrap();
+    assert!(answer.next_query().is_some());
+
+    let id = network.approved("ALTER TABLE notes ADD COLUMN size INT, ADD tag TEXT NULL; DROP INDEX notes_by_owner");
+    let block = [network.sign(0, &format!("ENACT '{id}'")), same_block];
+    assert_eq!(network.chain.commit(&block), []);
+    assert_eq!(code(&network.include(later)), COMMITTED);
+    assert_eq!(network.run(1, "UPDATE notes SET size = id WHERE owner = 1 AND id >= 1999"), COMMITTED);
+    assert_eq!(
+        network.rows("SELECT id, memo, size, tag IS NULL FROM notes WHERE owner = 1 AND id > 1997 ORDER BY id"),
+        ["1998 old  true", "1999 old 1999 true", "5000 late 5000 true", "5001 late 5001 true"]
+    );
+
+    while let Some(query) = answer.next_query() {
+        answer.accept(network.chain.ask(query)).unwrap();
+    }
+    let rows = answer.take_rows();
+    assert!(rows.len() == 2000 && rows.iter().all(|row| row.len() == 3));
+}
+
+#[test]
+fn a_change_of_the_schema_voids_the_others_and_can_be_replayed() {
+    let mut network = Network::new();
+    let first = network.chain.catalogue().clone();
+    let mut enacted = vec![schema_change(&network, GRANTS)];
+    let ids = [GRANTS, "ALTER TABLE notes ADD n INT; DROP MEMBER 39", RAISE].map(|changes| network.approved(changes));
+    let block = ids.map(|id| network.sign(0, &format!("ENACT '{id}'")));
+    assert_eq!(network.chain.commit(&block), []);
+    let endings = block.map(|one| code(&network.chain.receipt(one.id()).unwrap()));
+    assert_eq!(endings, [COMMITTED, "schema_has_changed", COMMITTED]);
+    assert_eq!(network.enact(ids[1]), "schema_has_changed");
+    assert_eq!(network.rows("SELECT count(*) FROM troth_members"), ["40"]);
+
+    enacted.insert(0, schema_change(&network, "DROP INDEX grants_by_month"));
+    network.pass("DROP INDEX grants_by_month");
+    assert_eq!(first.after(&enacted).as_ref(), Ok(network.chain.catalogue()));
+}
+
+#[test]
+fn what_cannot_be_done_is_refused_when_it_is_proposed() {
+    let mut network = Network::new();
+    network.pass(GRANTS);
+    for (changes, words) in [
+        ("CREATE INDEX ON notes (memo)", "an index cannot be given to a table that exists"),
+        ("ALTER TABLE notes ADD CHECK (id > 0)", "cannot be given to a table that exists"),
+        ("ALTER TABLE notes ADD n INT NOT NULL", "neither a default nor a constraint"),
+        ("ALTER TABLE notes ADD n INT DEFAULT 1", "neither a default nor a constraint"),
+        ("ALTER TABLE notes ADD memo INT", "exists already"),
+        ("ALTER TABLE notes DROP COLUMN memo", "dropped or renamed"),
+        ("ALTER TABLE troth_keys ADD n INT", "the network's own"),
+        ("CREATE TYPE stage AS ENUM ('x')", "exists already"),
+        ("CREATE TABLE notes (id INT PRIMARY KEY)", "exists already"),
+        ("DROP TABLE notes", "cannot do this"),
+        ("DROP INDEX notes_pkey", "needs it"),
+        ("DROP INDEX grants_code_idx", "needs it"),
+        ("DROP INDEX grants_note_idx", "needs it"),
+        ("DROP INDEX troth_keys_by_member", "the network's own"),
+        ("DROP INDEX nothing", "there is no index"),
+    ] {
+        let sql = format!("PROPOSE 't' AS $$ {changes} $$");
+        let error = troth_sql::parse(&sql, &[], network.chain.catalogue()).unwrap_err();
+        assert!(error.to_string().contains(words), "{changes}: {error}");
+    }
+}
+
+#[test]
+fn a_table_that_sql_could_not_have_declared_is_rejected() {
+    let mut network = Network::new();
+    let honest = schema_change(&network, GRANTS);
+    let SchemaEdit::CreateTable { id, table } = &honest.edits[0] else { panic!("{honest:?}") };
+    fn rule(table: &mut Table, kind: RuleKind) {
+        table.rules.push(Rule { name: "r".into(), kind });
+    }
+    let tamperings: [fn(&mut Table); 10] = [
+        |table| table.name = "troth_servers".into(),
+        |table| table.primary_key.clear(),
+        |table| table.indexes.swap(0, 1),
+        |table| table.columns[8].kind = Type::Bytes,
+        |table| table.columns[8].nullable = false,
+        |table| table.columns.push(Column::optional("id", Type::Integer)),
+        |table| table.add_index("i", &[KeyPart::One(Term::Column(ColumnId(4)))], &[]),
+        |table| rule(table, RuleKind::System),
+        |table| rule(table, RuleKind::Check(Condition::IsNull(ColumnId(99)))),
+        |table| {
+            let columns = vec![ColumnId(2)];
+            rule(table, RuleKind::References { parent_columns: columns.clone(), parent: TableId(99), columns });
+        },
+    ];
+    for (n, tamper) in tamperings.into_iter().enumerate() {
+        let mut table = table.clone();
+        tamper(&mut table);
+        let change = SchemaChange { edits: vec![SchemaEdit::CreateTable { id: *id, table }], ..honest };
+        let statement =
+            Statement::Govern(Governance::Propose { title: "t".into(), changes: vec![Change::Schema(change)] });
+        let transaction = network.chain.sign(&key(0), vec![statement]);
+        assert_eq!(code(&network.include(transaction)), "invalid_schema_edit", "tampering {n}");
+    }
+}
+
+#[test]
+fn no_altered_byte_of_a_change_makes_a_server_panic() {
+    let network = Network::new();
+    let bytes = wire::encode(&schema_change(
+        &network,
+        &format!("{GRANTS} ALTER TABLE notes ADD n stage; DROP INDEX notes_by_owner"),
+    ));
+    let mut accepted = 0;
+    for (place, flipped) in (0..bytes.len()).flat_map(|place| [1, 2, 3, 4, 8, 128].map(|bits| (place, bits))) {
+        let mut bytes = bytes.clone();
+        bytes[place] ^= flipped;
+        if let Ok(change) = wire::decode::<SchemaChange>(&bytes, usize::MAX, "change")
+            && let Ok(catalogue) = change.apply(network.chain.catalogue())
+        {
+            network.chain.state().with_catalogue(catalogue).unwrap();
+            accepted += 1;
+        }
+    }
+    assert!(accepted > 100, "many alterations only change a name");
+}

@@ -1,0 +1,35 @@
+// It has a cluster of its own, since the liars of the shared one know only the first schema.
+
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { connect, importKey, memoryStorage, sql } from "troth";
+import { expect, onTestFinished, test } from "vitest";
+import { freePorts, startTroth, troth } from "../../testing/troth.js";
+import { folder } from "./phones.js";
+
+test("phones that know only the first schema follow a change of it", async () => {
+  const dir = folder();
+  const shape = ["--servers", "4", "--port", `${await freePorts()}`];
+  const cluster = await startTroth(["cluster", "up", join(dir, "net"), ...shape], /ready:/);
+  onTestFinished(async () => void (await cluster.stop()));
+  const network = join(dir, "net/network.json");
+  const keyFile = (member: number) => join(dir, `net/keys/charity-${member}.key`);
+  const key = (member: number) => importKey(readFileSync(keyFile(member), "utf8"));
+  const phone = () => connect(readFileSync(network, "utf8"), { storage: memoryStorage() });
+  const mine = await phone();
+  const own = await key(0);
+  await mine.write(own, sql`INSERT INTO funds VALUES (1, 0, 'Wells')`);
+
+  const refused = mine.write(own, sql`PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$`);
+  await expect(refused).rejects.toThrow("troth sql");
+  const options = ["--network", network, "--home", join(dir, "home"), "--key", keyFile(0), "--format", "json"];
+  const line = await troth("sql", ...options, "-c", "PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$");
+  const id: string = JSON.parse(line).proposal;
+  const approve = async (member: number) => mine.write(await key(member), sql`APPROVE ${id}`);
+  await Promise.all(Array.from({ length: 27 }, (_, member) => approve(member)));
+  expect((await mine.write(own, sql`ENACT ${id}`)).status).toBe("committed");
+
+  expect((await (await phone()).write(own, sql`UPDATE funds SET goal = 50`)).status).toBe("committed");
+  const { rows } = await (await phone()).query(sql`SELECT * FROM funds`);
+  expect(rows).toEqual([{ id: 1n, charity: 0n, name: "Wells", budget: 0n, goal: 50n }]);
+});
