@@ -7,7 +7,8 @@ export type Parameter = Value | number | Sql;
 /** As the core and `troth verify` read it. Bare text takes the type of what it meets, as a quoted literal does. */
 type Spelt = null | string | [type: "integer" | "boolean" | "time" | "bytes", text: string];
 
-const QUOTES_AND_COMMENTS = /\b[eE]'(?:\\[\s\S]|''|[^'\\])*'|'[^']*'|"[^"]*"|--.*|\/\*[\s\S]*?\*\//g;
+const QUOTES_AND_COMMENTS =
+  /\b[eE]'(?:\\[\s\S]|''|[^'\\])*'|'[^']*'|"[^"]*"|\B(\$(?:[A-Za-z_]\w*)?\$)[\s\S]*?\1|--.*|\/\*[\s\S]*?\*\//g;
 
 /** A statement, or a part of one, with its values kept apart from its text. */
 export class Sql {

@@ -44,3 +44,8 @@ test("a value inside an escaped string is refused, and one after it is not", () 
   expect(() => JSON.stringify(sql`SELECT E'\' ${1} \''`)).toThrow("inside quotes");
   expect(JSON.stringify(sql`SELECT E'\'', ${1}, 'a'`)).toContain("$1");
 });
+
+test("dollar quotes may hold text, but no value", () => {
+  expect(Sql.spell(sql`PROPOSE ${"t"} AS $x$ ' $$ $x$`).text).toBe("PROPOSE $1 AS $x$ ' $$ $x$");
+  expect(() => Sql.spell(sql`PROPOSE 't' AS $$ DROP MEMBER ${1} $$`)).toThrow("inside quotes");
+});
