@@ -26,3 +26,8 @@ A newcomer's key gives no proof of possession, as in `REPLACE KEY`. Over two thi
 
 Servers find the three tables by name, and a test appends them to a catalogue of version 1. The upgrade must also fill `troth_members`.
 Execution takes an empty table for damage, since a count of no members would let one approval pass.
+
+## An independent review
+
+Reading the code found no way to enact with too few approvals, or to bring one of the new statements into a block of version 1. The runs on real servers, and the faults that were found, are in
+[the entry on schema changes](2027-01-08-schema-changes.md).

@@ -33,3 +33,21 @@ The proxy must describe a query's columns before it runs it. So it does ask firs
 ## For the upgrade of a released network
 
 `PastCatalogue` and the mirror's request for blocks go by the network's first catalogue. An upgrade that changes the catalogue without a proposal must teach both of that step.
+
+## An independent review
+
+It found three faults, and each now has a test.
+
+| Fault | Cure |
+|---|---|
+| Padding was free. An insert of 100,000 rows of one value into a table of 126 columns made 12.8 million cells, or about 300 MB (computed), before anything was charged | Each missing cell costs one work unit, charged first. Only checking that the work was affordable would have left it unpaid when the first row fails |
+| A `CHECK` that was made by hand could be shown as another. A boolean that had to differ from 2 read as `flag <> true`, and forbade nothing | Servers reject a condition that compares unlike types |
+| `CHECK (amount::smallint >= 0)` was shown as `amount + 0 >= 0`, though it rejects 40,000 | A cast to a narrower type is shown, also by `\d` and the proxy |
+
+On four servers and a mirror, one proposal added a table and a column, dropped an index, admitted member 65,535 and dropped another. Across it, a killed import resumed with no row lost or doubled,
+an open transaction of the proxy committed, and saved answers verified. All five gave the same answer after `SIGKILL`, one of them from an empty disk, and again after 16 tables with 32 indexes each.
+
+A liar cannot prove from a dropped index by leaving the catalogue out of its reply, since every proof's root includes the hash of the catalogue that reads it.
+
+Two things were left. A row within 10 bytes of the limit cannot be updated after a new column unless it shrinks. And a proposal that was made by hand can name an enumeration like a built-in type,
+which later proposals then get in its place. The members are shown its labels both times.

@@ -1,13 +1,15 @@
 //! A table's rules as SQL again. The catalogue keeps them only as servers run them.
 
-use troth_model::{Balance, ColumnId, Condition, Datum, Expression, Figure, Measure, Operator, Table, Type, Value};
+use troth_model::{
+    Balance, ColumnId, Condition, Datum, Expression, Figure, Measure, Operator, Table, Type, Value, Width,
+};
 
 pub fn names(table: &Table, columns: &[ColumnId]) -> String {
     columns.iter().map(|&column| name(table, column)).collect::<Vec<_>>().join(", ")
 }
 
 pub fn balance(table: &Table, Balance { group_by, figures, claim }: &Balance) -> String {
-    let side = |side| expression(side, &|n| figure(table, &figures[n.index()]));
+    let side = |side| expression(side, &|n| (figure(table, &figures[n.index()]), Width::Bits64));
     let (left, sign, right) = (side(&claim.left), claim.comparison, side(&claim.right));
     format!("FOR EACH ({}) CHECK ({left} {sign} {right})", names(table, group_by))
 }
@@ -36,7 +38,12 @@ pub fn condition(table: &Table, written: &Condition) -> String {
         Condition::IsNull(column) => format!("{} IS NULL", name(*column)),
         Condition::Like(column, pattern) => format!("{} LIKE {}", name(*column), quoted(pattern)),
         Condition::Formula(left, how, right) => {
-            format!("{} {} {}", expression(left, &name), how, expression(right, &name))
+            let column = |id: ColumnId| match table.columns[id.index()].kind {
+                Type::Integer16 => (name(id), Width::Bits16),
+                Type::Integer32 => (name(id), Width::Bits32),
+                _ => (name(id), Width::Bits64),
+            };
+            format!("{} {} {}", expression(left, &column), how, expression(right, &column))
         }
     }
 }
@@ -60,13 +67,14 @@ fn figure(table: &Table, Figure { condition: filter, measure }: &Figure) -> Stri
     if *filter == Condition::TRUE { call } else { format!("{call} FILTER (WHERE {})", condition(table, filter)) }
 }
 
-fn expression(written: &Expression, column: &impl Fn(ColumnId) -> String) -> String {
+/// `column` gives the text and the width of each column.
+fn expression(written: &Expression, column: &impl Fn(ColumnId) -> (String, Width)) -> String {
     let operand = |operand: &Expression| match operand {
         Expression::Arithmetic(..) | Expression::Bounded(..) => format!("({})", expression(operand, column)),
         _ => expression(operand, column),
     };
     match written {
-        Expression::Column(id) => column(*id),
+        Expression::Column(id) => column(*id).0,
         Expression::Value(value @ Value::Bytes(_)) => constant(&Type::Bytes, value),
         Expression::Value(value) => constant(&Type::Integer, value),
         Expression::StartOf(period, time) => {
@@ -80,9 +88,27 @@ fn expression(written: &Expression, column: &impl Fn(ColumnId) -> String) -> Str
                 Operator::Divide => '/',
                 Operator::Remainder => '%',
             };
-            format!("{} {sign} {}", operand(left), operand(right))
+            let text = format!("{} {sign} {}", operand(left), operand(right));
+            // A cast to a narrower type rejects the rows for which it overflows, so it must be shown.
+            let is_narrowed = greatest(written, column) < greatest(left, column).max(greatest(right, column));
+            match written {
+                Expression::Bounded(Width::Bits16, ..) if is_narrowed => format!("({text})::smallint"),
+                Expression::Bounded(Width::Bits32, ..) if is_narrowed => format!("({text})::integer"),
+                _ => text,
+            }
         }
     }
+}
+
+/// The greatest value of the expression's integer type.
+fn greatest(written: &Expression, column: &impl Fn(ColumnId) -> (String, Width)) -> i128 {
+    let width = match written {
+        Expression::Column(id) => column(*id).1,
+        Expression::Value(value) if Type::Integer32.admits(value.cell()) => Width::Bits32,
+        Expression::Bounded(width, ..) => *width,
+        _ => Width::Bits64,
+    };
+    *width.range().end()
 }
 
 fn name(table: &Table, column: ColumnId) -> String {

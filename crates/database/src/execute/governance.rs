@@ -15,7 +15,7 @@ use troth_model::{
 
 /// A change of the schema copies, encodes and decodes the whole catalogue.
 const CATALOGUE_BYTES_PER_WORK: usize = 4;
-/// Each condition of a new table is searched for every column that the table lacks.
+/// Each constraint of a new table is compared with the indexes of that table, or the constraints of its parent.
 const WORK_PER_EDIT_BYTE: usize = 2;
 
 /// Returns the id of the proposal that the statement has made, if it has made one.

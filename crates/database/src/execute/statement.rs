@@ -55,6 +55,11 @@ impl<'a> Run<'_, 'a> {
             Statement::Insert { table: id, rows } => {
                 let table = self.writable(*id)?;
                 let rules = self.tables.schema().catalogue.rules();
+                if rules.pads_inserted_rows {
+                    // A cell that is left out takes none of the transaction's bytes, but as much memory as any other.
+                    let missing = rows.iter().map(|values| table.declared().len().saturating_sub(values.len()));
+                    self.tables.work.charge(missing.sum::<usize>() as u64)?;
+                }
                 let new =
                     rows.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
                 self.replace(*id, &[], &new.map_err(Failure::Rejected)?)

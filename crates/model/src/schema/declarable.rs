@@ -4,7 +4,8 @@
 //! who approve a new table are not shown those details. So a proposer who made them up could stop every server.
 
 use crate::{
-    Catalogue, Column, ColumnId, Condition, Era, Index, KeyPart, Measure, RuleKind, Table, Term, Type, system,
+    Catalogue, Column, ColumnId, Condition, Era, Expression, Index, KeyPart, Measure, RuleKind, Table, Term, Type,
+    Value, system,
 };
 use std::collections::BTreeSet;
 
@@ -70,7 +71,7 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
     match rule {
         RuleKind::System => false,
         RuleKind::OwnedBy(column) => kind(column).is_integer(),
-        RuleKind::Check(condition) => mentions_only_first(table.columns.len(), condition),
+        RuleKind::Check(condition) => is_well_typed(condition, &table.columns),
         RuleKind::Unique(columns) => {
             is_column_list(columns) && table.indexes.iter().any(|index| index.serves(table, columns, &[]))
         }
@@ -87,18 +88,61 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
                 Condition::Formula(balance.claim.left.clone(), balance.claim.comparison, balance.claim.right.clone());
             let (leading, summarised) = balance.index_columns(table);
             is_column_list(&balance.group_by)
-                && mentions_only_first(balance.figures.len(), &claim)
+                && is_well_typed(&claim, &vec![Column::required("", Type::Integer); balance.figures.len()])
                 && table.indexes.iter().any(|index| index.serves(table, &leading, &summarised))
                 && balance.figures.iter().all(|figure| {
-                    mentions_only_first(table.columns.len(), &figure.condition)
+                    is_well_typed(&figure.condition, &table.columns)
                         && !matches!(&figure.measure, Some(Measure::Sum(column)) if !kind(column).is_integer())
                 })
         }
     }
 }
 
-fn mentions_only_first(count: usize, condition: &Condition) -> bool {
-    (0..=u8::MAX).skip(count).all(|column| !condition.mentions(ColumnId(column)))
+/// Whether it mentions only `columns`, and compares only like with like. Any other condition would mislead those who approve
+/// it: a boolean that must differ from 2 would be shown as one that must differ from true.
+fn is_well_typed(condition: &Condition, columns: &[Column]) -> bool {
+    let kind = |column: &ColumnId| columns.get(column.index()).map(|column| &column.kind);
+    match condition {
+        Condition::And(parts) | Condition::Or(parts) => parts.iter().all(|part| is_well_typed(part, columns)),
+        Condition::Not(inner) => is_well_typed(inner, columns),
+        Condition::Compare(column, _, value) => kind(column).is_some_and(|kind| is_comparable(kind, value)),
+        Condition::In(column, values) => {
+            kind(column).is_some_and(|kind| values.iter().all(|value| is_comparable(kind, value)))
+        }
+        Condition::IsNull(column) => kind(column).is_some(),
+        Condition::Like(column, _) => kind(column).is_some_and(Type::holds_bytes),
+        Condition::Formula(left, _, right) => {
+            is_number(left, columns) && is_number(right, columns) || is_bytes(left, columns) && is_bytes(right, columns)
+        }
+    }
+}
+
+/// A constant may be longer or larger than the column that it is compared with.
+fn is_comparable(kind: &Type, value: &Value) -> bool {
+    match kind {
+        Type::Text { .. } => Type::Text { chars_max: None }.admits(value.cell()),
+        _ if kind.is_integer() || kind.is_time() => Type::Integer.admits(value.cell()),
+        _ => kind.admits(value.cell()),
+    }
+}
+
+fn is_number(expression: &Expression, columns: &[Column]) -> bool {
+    match expression {
+        Expression::Column(column) => columns.get(column.index()).is_some_and(|column| !column.kind.holds_bytes()),
+        Expression::Value(value) => Type::Integer.admits(value.cell()),
+        Expression::Arithmetic(_, left, right) | Expression::Bounded(.., left, right) => {
+            is_number(left, columns) && is_number(right, columns)
+        }
+        Expression::StartOf(_, time) => is_number(time, columns),
+    }
+}
+
+fn is_bytes(expression: &Expression, columns: &[Column]) -> bool {
+    match expression {
+        Expression::Column(column) => columns.get(column.index()).is_some_and(|column| column.kind.holds_bytes()),
+        Expression::Value(value) => Type::Bytes.admits(value.cell()),
+        _ => false,
+    }
 }
 
 fn is_column_list(columns: &[ColumnId]) -> bool {

@@ -168,3 +168,89 @@ fn no_altered_byte_of_a_change_makes_a_server_panic() {
     }
     assert!(accepted > 100, "many alterations only change a name");
 }
+
+const TYPED: &str = "CREATE TYPE stage AS ENUM ('asked', 'paid');
+    CREATE TABLE typed (id BIGINT PRIMARY KEY, flag BOOLEAN, code VARCHAR(2), stage stage, small SMALLINT, at TIMESTAMPTZ, raw BYTEA);";
+
+#[test]
+fn a_constraint_that_would_be_shown_as_another_is_rejected() {
+    use troth_model::{Comparison::NotEqual, Expression, Value};
+    let network = Network::new();
+    let [id, flag, code, stage] = [2, 3, 4, 5].map(ColumnId);
+    for condition in [
+        Condition::Compare(flag, NotEqual, Value::Int(2)),
+        Condition::among(flag, vec![Value::Int(0), Value::Int(2)]),
+        Condition::Compare(code, NotEqual, Value::Bytes(vec![0xff])),
+        Condition::Compare(stage, NotEqual, "paid".into()),
+        Condition::Not(Condition::Like(id, "1%".into()).into()),
+        Condition::Formula(Expression::Column(id), NotEqual, Expression::Column(code)),
+    ] {
+        let mut change = schema_change(&network, TYPED);
+        let SchemaEdit::CreateTable { table, .. } = &mut change.edits[0] else { panic!("{change:?}") };
+        table.rules.push(Rule { name: "r".into(), kind: RuleKind::Check(condition.clone()) });
+        let refusal = change.apply(network.chain.catalogue()).err();
+        assert_eq!(refusal, Some(Reason::InvalidSchemaEdit { number: 1 }), "{condition:?}");
+    }
+}
+
+#[test]
+fn a_proposal_takes_the_checks_that_a_schema_file_takes() {
+    let network = Network::new();
+    for check in [
+        "flag AND NOT flag AND flag <> false AND flag = (NOT flag) AND flag IN (true, NULL)",
+        "code <> 'too long' AND code LIKE 'a%' AND code = code AND code IN ('abc', 'é')",
+        "stage > 'asked' AND stage IN ('paid') AND stage = stage AND stage IS NOT NULL",
+        "small < 10000000000 AND small > 7.5 AND small * 2 < id AND small <> NULL",
+        "at > '2026-01-01' AND month(at) = '2026-03-01' AND day(at) = at AND at + 60 > at",
+        r"raw <> '\xff00' AND raw = raw",
+    ] {
+        let sql = format!("{TYPED} ALTER TABLE typed ADD CHECK ({check});");
+        let mut file = troth_sql::Schema::new();
+        file.read(&sql).unwrap();
+        let proposed = schema_change(&network, &sql).apply(network.chain.catalogue()).unwrap();
+        assert_eq!(proposed.tables().last(), file.finish().tables().last());
+    }
+}
+
+#[test]
+fn a_cast_that_limits_a_column_is_shown() {
+    let network = Network::new();
+    for (check, shown) in [
+        ("id::smallint >= 0", "(id + 0)::smallint >= 0"),
+        ("(id + small)::int > 0", "((id + small) + 0)::integer > 0"),
+        ("small + small < small + 1", "small + small < small + 1"),
+    ] {
+        let change = schema_change(&network, &format!("{TYPED} ALTER TABLE typed ADD CHECK ({check});"));
+        let SchemaEdit::CreateTable { table, .. } = &change.edits[0] else { panic!("{change:?}") };
+        let RuleKind::Check(condition) = &table.rules[0].kind else { panic!("{table:?}") };
+        assert_eq!(troth_sql::spell::condition(table, condition), shown);
+    }
+}
+
+#[test]
+fn short_rows_pay_for_their_padding_before_it_is_made() {
+    let mut network = Network::new();
+    let columns: String = (1..Table::COLUMNS_MAX).map(|n| format!(", c{n} INT")).collect();
+    network.pass(&format!("CREATE TABLE wide (id INT PRIMARY KEY{columns})"));
+    let (table, _) = network.chain.catalogue().find("wide").unwrap();
+    for (count, ending) in [(100_000, "too_much_work"), (2, "unique_violation"), (1, COMMITTED)] {
+        let insert = network.chain.sign(&key(1), vec![Statement::Insert { table, rows: vec![vec![0.into()]; count] }]);
+        assert_eq!(code(&network.include(insert)), ending);
+    }
+}
+
+/// Otherwise a server could prove from the empty tries of a dropped index that no row exists.
+#[test]
+fn no_proof_under_a_header_after_a_drop_passes_by_the_catalogue_from_before() {
+    let mut network = Network::new();
+    let before = network.chain.catalogue().clone();
+    network.pass("DROP INDEX notes_by_owner");
+    let answer = network.chain.answer("SELECT * FROM notes WHERE owner = 1", Default::default());
+    let query = answer.next_query().unwrap();
+    let bytes = network.chain.reply(query).unwrap();
+    let reply = troth_model::Reply::decode(&bytes).unwrap();
+    let header = network.chain.trust.certify(reply.header, reply.certificate).unwrap();
+    let rejection_by = |catalogue| troth_verify::verify(query, &header, catalogue, reply.proofs).err();
+    assert_eq!(rejection_by(network.chain.catalogue()), None);
+    assert_eq!(rejection_by(&before), Some(troth_verify::Rejection::WrongRoot));
+}
