@@ -47,6 +47,7 @@ use crate::{
     block::{Block, Chain, Head},
     clock_check::ClockCheck,
     ordering::Orderer,
+    p2p::Routes,
     runtime::{Dilation, WallClock},
     settings::millis,
 };
@@ -90,6 +91,7 @@ pub struct ConsensusContext {
     pub chain: Chain,
     pub vote_tracker: VoteTracker,
     pub clock_check: ClockCheck,
+    pub routes: Routes,
     scheme: Scheme,
     pub faults: usize,
     takeover_key: TakeoverKey,
@@ -128,6 +130,7 @@ impl ConsensusContext {
             has_fetched_first_state: false,
             vote_tracker: VoteTracker::default(),
             clock_check: ClockCheck::new(&founding.committee),
+            routes: Routes::new(number, chain.servers.len(), founding.committee.faults()),
             first_block: Block::new(Head::first(founding), Vec::new(), chain.servers[0].clone()),
             // The committee cannot change yet, so the first epoch never ends.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),

@@ -51,7 +51,7 @@ pub use committee::{PeerKey, peer_keys};
 pub use error::{BadSetting, DiskError, Error};
 pub use intake::Intake;
 pub use last_vote::{Step, VoteRecord};
-pub use p2p::{Channel, Links, PerChannel, message_bytes_max};
+pub use p2p::{Channel, Envelope, Links, PerChannel, message_bytes_max};
 pub use refusal::Refusal;
 pub use relay::whole_proposal;
 pub use runtime::{Context, Engine, LogFailure, Machine, Runtime, now};

@@ -50,6 +50,7 @@ const ANCHOR_DEPTH_MAX: usize = 256;
 
 pub struct Server {
     seat: ConsensusContext,
+    identity: p2p::Identity,
     /// The header of `saved`.
     header: Header,
     timing: Timing,
@@ -101,6 +102,7 @@ impl Server {
             NoteExchange::new(founding, seat.number, key, mempool.clone(), service.intake.backlog_notes().clone());
         let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
         Ok(Self {
+            identity: p2p::Identity::new(founding, seat.number, key)?,
             seat,
             header,
             timing,
@@ -161,6 +163,7 @@ impl Server {
     ) -> Result<Infallible, Error> {
         let Self {
             seat,
+            identity,
             header,
             timing,
             limits,
@@ -174,10 +177,16 @@ impl Server {
             mut certifier,
         } = self;
         let Inbox { news, wishes, mut failures } = inbox;
-        let Links { channels, peers, blocker } = links;
-        let (mut channels, drain) = p2p::bounded(channels, &seat.chain, &seat.key, limits.peer_queue_bytes);
-        // Its end closes the receivers, and so ends the parts that read them.
-        runtime.child("inbound").spawn(|_| drain);
+        let Links { channels, peers, mut blocker } = links;
+        let config = p2p::Config {
+            identity,
+            chain: &seat.chain,
+            routes: seat.routes.clone(),
+            status: service.status.clone(),
+            bans: blocker.blocked(),
+            peer_queue_bytes: limits.peer_queue_bytes,
+        };
+        let mut channels = p2p::start(runtime.child("p2p"), channels, config);
         let started = runtime.current();
         let clock_check = seat.clock_check.clone();
 

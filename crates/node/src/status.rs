@@ -32,6 +32,7 @@ pub struct Status {
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
     was_link_full: AtomicBool,
+    missing_links: Mutex<Vec<u16>>,
 }
 
 /// How far a replay has come.
@@ -88,6 +89,11 @@ impl Status {
         self.cannot_stamp.load(Ordering::Relaxed)
     }
 
+    /// The validators from which this one has heard nothing directly for two seconds.
+    pub fn missing_links(&self) -> Vec<u16> {
+        self.missing_links.lock().clone()
+    }
+
     pub(crate) fn silent_through(&self) -> u64 {
         self.silent_through.load(Ordering::Relaxed)
     }
@@ -127,6 +133,10 @@ impl Status {
 
     pub(crate) fn note_full_link(&self) {
         self.was_link_full.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_missing_links(&self, peers: Vec<u16>) {
+        *self.missing_links.lock() = peers;
     }
 
     pub(crate) fn note_clock_error(&self, ahead_ms: Option<i64>) {

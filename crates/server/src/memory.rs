@@ -35,8 +35,8 @@ const WRITE_SOCKET_BYTES: u64 = 40_000;
 /// The queues of all faulty validators together may take one part in so many, if each still has room for a block.
 const FAULTY_PEERS_PARTS: u64 = 16;
 const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
-/// A peer has a queue on each of three channels for large messages, two more for what is sent to it on each, and two for
-/// its state sync.
+/// A peer has a queue in each direction on each of four channels for large messages, one more for the old blocks that are
+/// sent to it, and two for its state sync.
 const QUEUES_PER_PEER: u64 = 11;
 /// The block log's index may take one part in so many. Its blocks then last for about 50 times as long as a state sync of
 /// the largest state that fits.

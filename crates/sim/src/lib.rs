@@ -206,6 +206,12 @@ impl Simulation {
         self.set_links(|from, to| from == server || to == server, None).await;
     }
 
+    /// Cuts every link between a server of one group and a server of the other.
+    pub async fn cut_between(&self, some: &[usize], others: &[usize]) {
+        let joins = |a, b| some.contains(&a) && others.contains(&b);
+        self.set_links(|from, to| joins(from, to) || joins(to, from), None).await;
+    }
+
     /// It is still heard.
     pub async fn deafen(&self, server: usize) {
         self.set_links(|_, to| to == server, None).await;
@@ -278,6 +284,11 @@ impl Simulation {
     /// What honest servers have sent so far of gossip and blocks, fetched ones included.
     pub fn bytes_relayed(&self) -> usize {
         *self.wires.shared.bytes_relayed.lock()
+    }
+
+    /// How many messages honest servers have sent so far to relays, or as relays, because links were missing.
+    pub fn envelopes_sent(&self) -> usize {
+        *self.wires.shared.envelopes_sent.lock()
     }
 
     /// From now on, nobody answers for this server when it is asked the time.

@@ -9,7 +9,7 @@ use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use troth_model::{Founding, Timestamp, wire};
-use troth_node::{Channel, Head, Links, PeerKey, PerChannel, now};
+use troth_node::{Channel, Envelope, Head, Links, PeerKey, PerChannel, now};
 
 use super::{
     uplinks::{LimitedReceiver, Uplinks},
@@ -63,6 +63,7 @@ pub struct Shared {
     pub route: Mutex<Option<Route>>,
     pub stamps_asked: Mutex<usize>,
     pub bytes_relayed: Mutex<usize>,
+    pub envelopes_sent: Mutex<usize>,
 }
 
 /// What a story may do to everybody's messages.
@@ -98,6 +99,8 @@ pub enum NetworkFault {
     NoHeadersFrom(usize),
     /// So are its votes to finalise, and its finalizations. If the quorum needs it, then it alone learns what is final.
     NoHeadersOrFinalityFrom(usize),
+    /// These servers offer to relay messages around missing links, and change each one that they relay.
+    RelaysTamper(&'static [usize]),
     /// These servers keep their blocks from the next leaders, and draw their own rounds and all fetches out.
     BlocksWithheld { by: &'static [usize], others_supply: bool },
 }
@@ -132,6 +135,7 @@ impl Wires {
             route: None.into(),
             stamps_asked: 0.into(),
             bytes_relayed: 0.into(),
+            envelopes_sent: 0.into(),
         };
         Self { oracle, uplinks: Uplinks::default(), shared: Arc::new(shared) }
     }
@@ -203,7 +207,7 @@ impl Wires {
             let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
                 tap.pass(twin, channel, to, bytes.as_ref())
             });
-            if is_honest && matches!(channel, Channel::Votes | Channel::Rejoin) {
+            if is_honest && matches!(channel, Channel::Votes | Channel::Rejoin | Channel::Envelopes) {
                 let (shared, clock) = (self.shared.clone(), runtime.child("clock"));
                 let watch = move |(peer, bytes): &(PeerKey, IoBuf)| {
                     shared.arrive(server, peer, channel, bytes.as_ref(), now(&clock));
@@ -240,7 +244,14 @@ impl Wires {
 impl Shared {
     fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, bytes: &[u8], now: Timestamp) {
         let peer = self.addresses.position(peer).expect("it is a server's");
-        if channel == Channel::Votes {
+        if channel == Channel::Envelopes {
+            let is_changed =
+                matches!(*self.network_fault.lock(), Some(NetworkFault::RelaysTamper(liars)) if liars.contains(&peer));
+            // One that comes from its origin is only to be relayed.
+            if let Some(envelope) = Envelope::decode(bytes).filter(|envelope| envelope.origin() != peer && !is_changed) {
+                self.arrive(server, &self.addresses[envelope.origin()], envelope.channel, envelope.message, now);
+            }
+        } else if channel == Channel::Votes {
             self.watch.lock().saw_arrival(server, peer, bytes, now);
         } else if is_testimony(channel, bytes) {
             self.watch.lock().knowledge.answered(server, peer, &bytes[..NUMBER_BYTES]);
@@ -316,6 +327,7 @@ impl Tap {
                 };
                 *self.shared.bytes_relayed.lock() += copies * bytes.len();
             }
+            (None, Channel::Envelopes) => *self.shared.envelopes_sent.lock() += 1,
             (None, _) => {}
         }
         let passes = match network_fault {
@@ -325,7 +337,15 @@ impl Tap {
             Some(NetworkFault::BlocksWithheld { others_supply, .. }) => {
                 others_supply || !withholding::is_block(channel, bytes)
             }
-            None | Some(NetworkFault::TraitorsPassForWhole) => true,
+            Some(NetworkFault::RelaysTamper(liars))
+                if channel == Channel::Envelopes && liars.contains(&self.server) =>
+            {
+                let mut changed = bytes.to_vec();
+                *changed.last_mut().expect("an envelope has a label") ^= 1;
+                self.send(channel, to.clone(), changed);
+                false
+            }
+            None | Some(NetworkFault::TraitorsPassForWhole | NetworkFault::RelaysTamper(_)) => true,
             Some(NetworkFault::InquiriesOnly | NetworkFault::BlankInquiriesOnly) => channel == Channel::Rejoin,
             Some(NetworkFault::NoVotes) => channel != Channel::Votes,
             Some(NetworkFault::NoTakeovers) => !matches!(tag, Some(TAKEOVER_TAG | REMINDER_TAG)),

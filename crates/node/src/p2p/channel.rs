@@ -7,10 +7,11 @@ use commonware_consensus::{
 use commonware_cryptography::blake3::Digest;
 use commonware_runtime::Quota;
 use commonware_utils::NZU32;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU32};
 use strum::{EnumIter, IntoEnumIterator};
 use troth_model::BacklogNote;
 
+use super::routes;
 use crate::{
     HeaderMessage,
     block::{Block, Chain},
@@ -18,6 +19,9 @@ use crate::{
     gossip,
     relay::{ASK_BYTES_MAX, NAMES_BYTES_MAX},
 };
+
+/// The size of an envelope's label and signature.
+pub(super) const ENVELOPE_OVERHEAD_BYTES: usize = 30 + 64;
 
 /// The numbers are on the wire, so none may be changed or reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
@@ -37,7 +41,10 @@ pub enum Channel {
     BacklogNotes = 9,
     /// Requests for the transactions that a proposal only names.
     MissingTransactions = 10,
+    /// Also carries the notices of missing links.
     ClockProbes = 11,
+    /// Messages of the other channels, on their way through a relay.
+    Envelopes = 12,
 }
 
 /// One value for each channel, such as its two ends.
@@ -55,14 +62,21 @@ impl Channel {
 
     /// How many messages a peer may send on it.
     pub fn quota(self) -> Quota {
-        Quota::per_second(match self {
+        let quota = Quota::per_second(self.messages_per_s());
+        // The router hands out this quota by ticks, so no burst holds more than two ticks' worth.
+        if self == Self::Envelopes { quota.allow_burst(NZU32!(4096)) } else { quota }
+    }
+
+    pub(super) fn messages_per_s(self) -> NonZeroU32 {
+        match self {
+            Self::Envelopes => NZU32!(8192),
             Self::Stamps => NZU32!(512),
             Self::Votes | Self::Certificates | Self::MissingCertificates => NZU32!(256),
             Self::Gossip | Self::Rejoin | Self::HeaderSignatures => NZU32!(128),
             Self::MissingBlocks => NZU32!(64),
             Self::Proposals | Self::MissingTransactions | Self::ClockProbes => NZU32!(32),
             Self::BacklogNotes => NZU32!(8),
-        })
+        }
     }
 
     /// The longest message that an honest server sends on it.
@@ -77,10 +91,15 @@ impl Channel {
             Self::MissingBlocks => block,
             Self::Gossip => gossip::MESSAGE_BYTES_MAX,
             Self::Rejoin => 4 * certificate + FEW_FIELDS,
-            Self::Stamps | Self::ClockProbes => FEW_FIELDS,
+            Self::Stamps => FEW_FIELDS,
+            Self::ClockProbes => FEW_FIELDS.max(routes::notice_bytes_max(servers)),
             Self::HeaderSignatures => HeaderMessage::bytes_max(servers),
             Self::BacklogNotes => BacklogNote::BYTES_MAX,
             Self::MissingTransactions => ASK_BYTES_MAX,
+            Self::Envelopes => {
+                let others = Self::all().filter(|&other| other != self);
+                others.map(|other| other.message_bytes_max(chain)).fold(0, usize::max) + ENVELOPE_OVERHEAD_BYTES
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::PeerKey;
 
 /// The library's limit on their number is enough for a channel whose messages are no longer than this.
-const SMALL_MESSAGE_BYTES_MAX: usize = 32 << 10;
+pub(super) const SMALL_MESSAGE_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Clone)]
 pub enum BoundedSender<S> {
@@ -69,14 +69,11 @@ impl<S: LimitedSender<PublicKey = PeerKey>> LimitedSender for BoundedSender<S> {
             Self::Small(network) => return network.check(recipients).map(Checked::Small),
             Self::Large(senders) => senders,
         };
-        let is_recipient = |peer: &PeerKey| match &recipients {
-            Recipients::All => true,
-            Recipients::Some(some) => some.contains(peer),
-            Recipients::One(one) => one == peer,
-        };
         let mut allowed = Vec::new();
         let mut retry_at = None;
-        for PeerSender { peer, network, budget } in senders.iter_mut().filter(|sender| is_recipient(&sender.peer)) {
+        for PeerSender { peer, network, budget } in
+            senders.iter_mut().filter(|sender| is_among(&sender.peer, &recipients))
+        {
             match network.check(Recipients::One(peer.clone())) {
                 Ok(checked) => allowed.push((checked, &*budget)),
                 Err(time) => retry_at = retry_at.max(Some(time)),
@@ -108,13 +105,26 @@ impl<C: CheckedSender<PublicKey = PeerKey>> CheckedSender for Checked<'_, C> {
         let mut outcome = Unreliable::Rejected;
         for (network, budget) in peers {
             let Ok(charge) = budget.clone().try_acquire_many_owned(bytes.len() as u32) else { continue };
-            let sent = network.send(Bytes::from_owner(Charged { bytes: bytes.clone(), _charge: charge }), priority);
+            let sent = network.send(charged(bytes.clone(), charge), priority);
             if !outcome.accepted() {
                 outcome = sent;
             }
         }
         outcome
     }
+}
+
+pub(super) fn is_among(peer: &PeerKey, recipients: &Recipients<PeerKey>) -> bool {
+    match recipients {
+        Recipients::All => true,
+        Recipients::Some(some) => some.contains(peer),
+        Recipients::One(one) => one == peer,
+    }
+}
+
+/// The charge is returned when the network drops the result.
+pub(super) fn charged(bytes: IoBuf, charge: OwnedSemaphorePermit) -> Bytes {
+    Bytes::from_owner(Charged { bytes, _charge: charge })
 }
 
 impl AsRef<[u8]> for Charged {

@@ -19,6 +19,7 @@ enum Fault {
     Restart,
     Partition,
     CutOneWay,
+    LoseRoute,
     Delay,
     Loss,
     MendNetwork,
@@ -35,13 +36,14 @@ enum Fault {
 }
 
 /// Mending is likelier than any one fault, or the chain would seldom move.
-const WEIGHTS: [(Fault, usize); 19] = [
+const WEIGHTS: [(Fault, usize); 20] = [
     (Fault::Crash, 3),
     (Fault::CrashSome, 1),
     (Fault::CrashAll, 2),
     (Fault::Restart, 8),
     (Fault::Partition, 1),
     (Fault::CutOneWay, 1),
+    (Fault::LoseRoute, 2),
     (Fault::Delay, 1),
     (Fault::Loss, 1),
     (Fault::MendNetwork, 6),
@@ -79,6 +81,11 @@ impl Storm<'_> {
             Fault::Partition => self.simulation.set_links(crosses, None).await,
             Fault::CutOneWay => {
                 self.simulation.set_links(|from, to| crosses(from, to) && some.contains(&from), None).await;
+            }
+            Fault::LoseRoute => {
+                let sites = Vec::from_iter(all.iter().map(|_| self.draw(&['A', 'B', 'C'])));
+                let is_lost = |from: usize, to: usize| matches!([sites[from], sites[to]], ['A', 'B'] | ['B', 'A']);
+                self.simulation.set_links(is_lost, None).await;
             }
             Fault::Delay => {
                 let latency = Duration::from_millis(self.draw(&[1, 150, 400, 1200]));

@@ -15,6 +15,7 @@ mod rejoining;
 mod relay;
 mod replay;
 mod restores;
+mod routes;
 mod saving;
 mod slowness;
 mod storms;
