@@ -10,13 +10,14 @@
 //! who vouches, removes all of those.
 //!
 //! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
-//! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder. A second note is
-//! for all the copies of one folder, wherever they are, and so gives away one that was left behind on the same machine.
+//! A [`Note`] that the copy left outside the folder gives it away. A second note is for all the copies of one folder, wherever
+//! they are, and so gives away one that was left behind on the same machine. Without a note, the peers show the copy's takeover.
+//! A rename, `chmod` or `chown` loses no vote, and so causes no doubt.
 //!
 //! A third note names the last start of the server on this machine, and so stops a process that still runs from an older one.
 //!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
-//! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
+//! So is an operator's word that a second history may begin. Each replaces the other, and the note of a later copy ends both.
 //!
 //! A disk that is rolled back brings back an operator's word that has been used. So where that may happen, a word or a
 //! bound counts only together with its [`Token`].
@@ -31,8 +32,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    thread,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use troth_model::{Network, SecretKey};
 
@@ -52,6 +52,8 @@ const TAKEOVER: &str = "takeover-";
 /// A mark in the making.
 const DRAFT: &str = "draft";
 const INNER_FILE: &str = "identity";
+/// Release 0.1.0 kept the time of the folder's last rename in the names of marks and bounds.
+const UNUSED_FIELD: u64 = 0;
 
 /// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
 pub fn declare_restored(dir: &Path) -> Result<(), Error> {
@@ -108,42 +110,6 @@ pub fn begin(dir: &Path) -> Result<(), Error> {
     VoteRecordFolder::read(dir).and_then(begin).map_err(cannot("write in", dir))
 }
 
-/// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
-/// voted in its place. A rename also ends a bound on liars that was given before it. Any change to the folder's entries
-/// hides a rename, so this must come first.
-pub fn notice_move(dir: &Path) -> Result<(), Error> {
-    let notice = |voted: VoteRecordFolder| {
-        if let Some(bound) = voted.bound()
-            && is_moved(&voted.path, bound.last_move)?
-        {
-            voted.remove_bounds()?;
-        }
-        match voted.genuine() {
-            Some((path, mark)) if voted.is_succeeded(path, mark) || is_moved(&voted.path, mark.last_move)? => {
-                if mark.is_vouched {
-                    tracing::warn!(
-                        "the vouching for this server is ignored. Its folder has moved since, another copy has run, or the \
-                         command shared neither its home nor its {SHARED_MEMORY}"
-                    );
-                }
-                // A folder that had never run is no more in doubt than a copy of it.
-                if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
-            }
-            _ => Ok(()),
-        }
-    };
-    VoteRecordFolder::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
-}
-
-/// A folder's two times are not read at once, so a busy one can seem moved for a moment.
-fn is_moved(voted: &Path, since: u64) -> io::Result<bool> {
-    if last_move(voted)? <= since {
-        return Ok(false);
-    }
-    thread::sleep(Duration::from_millis(100));
-    Ok(last_move(voted)? > since)
-}
-
 pub struct VoteRecordFolder {
     path: PathBuf,
     entries: Vec<Entry>,
@@ -177,8 +143,7 @@ struct Entry {
 struct Bound {
     /// It is `None` in the word for a second history.
     liars_max: Option<usize>,
-    /// What [`last_move`] said when it was given.
-    last_move: u64,
+    given_at: SystemTime,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -186,8 +151,6 @@ struct Mark {
     vote: Step,
     /// An operator has vouched for the disk, and the server has not started since.
     is_vouched: bool,
-    /// What [`last_move`] said when this was written.
-    last_move: u64,
     /// An inode number and a birth time.
     identity: (u64, u64),
     /// A number that the first mark chose, and that each mark which replaces a copy of it takes over.
@@ -233,7 +196,11 @@ impl VoteRecordFolder {
             let record = voted.vote_record();
             Ok((voted, record))
         };
-        Self::read(dir).and_then(open).map_err(cannot("use", &dir.join(VOTED)))
+        Self::read(dir)
+            .and_then(Self::notice_successor)
+            .and_then(|()| Self::read(dir))
+            .and_then(open)
+            .map_err(cannot("use", &dir.join(VOTED)))
     }
 
     pub fn vote_record(&self) -> VoteRecord {
@@ -369,8 +336,7 @@ impl VoteRecordFolder {
     fn write_bound(&mut self, prefix: &str) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
-        let last_move = last_move(&self.path)?;
-        let path = self.path.join(format!("{prefix}{last_move}-{inode}-{birth}"));
+        let path = self.path.join(format!("{prefix}{UNUSED_FIELD}-{inode}-{birth}"));
         fs::rename(draft, &path)?;
         self.bound_token.give(&path);
         sync(&self.path)
@@ -425,6 +391,30 @@ impl VoteRecordFolder {
         })
     }
 
+    /// If a note shows that another folder has voted in this one's place, doubts the record and ends any older bound.
+    fn notice_successor(self) -> io::Result<()> {
+        if self.bound().is_some_and(|bound| self.has_successor_since(bound.given_at)) {
+            self.remove_bounds()?;
+        }
+        let Some((path, mark)) = self.genuine().filter(|&(path, mark)| self.is_succeeded(path, mark)) else {
+            return Ok(());
+        };
+        if mark.is_vouched {
+            tracing::warn!(
+                "the vouching for this server is ignored. Another copy has run since, or the command shared neither its \
+                 home nor its {SHARED_MEMORY}"
+            );
+        }
+        // A folder that had never run is no more in doubt than a copy of it.
+        if mark.vote == Step::default() { remove(path).and_then(|()| sync(&self.path)) } else { self.doubt() }
+    }
+
+    fn has_successor_since(&self, time: SystemTime) -> bool {
+        let identity = self.genuine().map(|(_, mark)| mark.identity).unwrap_or_default();
+        let mut notes = self.notes(self.family.unwrap_or_default());
+        notes.any(|note| note.names_other_than(identity) && note.is_written_after(time))
+    }
+
     /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But
     /// without its token, a copy may have started since the word was given.
     fn is_succeeded(&self, path: &Path, mark: Mark) -> bool {
@@ -468,7 +458,7 @@ impl VoteRecordFolder {
         if !is_routine {
             self.notes(family).for_each(|note| _ = note.write(identity));
         }
-        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family };
+        let mark = Mark { vote, is_vouched, identity, family };
         let path = self.path.join(mark.name());
         fs::rename(&old, &path)?;
         sync(&self.path)?;
@@ -507,17 +497,17 @@ impl VoteRecordFolder {
 
 impl Mark {
     fn name(self) -> String {
-        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth), family } = self;
-        format!("{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
+        let Self { vote: Step { view, is_second }, is_vouched, identity: (inode, birth), family } = self;
+        format!("{view}-{}-{}-{UNUSED_FIELD}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
     }
 
     fn parse(name: &str) -> Option<Self> {
         // An older mark names no family, and is the first of its own.
         let older =
             || numbers(name).map(|[a, b, c, d, inode, birth]| [a, b, c, d, inode, birth, family_of((inode, birth))]);
-        let [view, second, vouched, last_move, inode, birth, family] = numbers(name).or_else(older)?;
+        let [view, second, vouched, _, inode, birth, family] = numbers(name).or_else(older)?;
         let vote = Step { view, is_second: second > 0 };
-        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
+        Some(Self { vote, is_vouched: vouched > 0, identity: (inode, birth), family })
     }
 }
 
@@ -548,8 +538,9 @@ fn read_bound(path: &Path) -> Option<Bound> {
         Some((liars, rest)) => (Some(liars.parse().ok()?), rest),
         None => (None, name.strip_prefix(SECOND_HISTORY)?),
     };
-    let [last_move, inode, birth] = numbers(rest)?;
-    (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max, last_move })
+    let [_, inode, birth] = numbers(rest)?;
+    (identity(path).ok()? == (inode, birth))
+        .then_some(Bound { liars_max, given_at: UNIX_EPOCH + Duration::from_nanos(birth) })
 }
 
 fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
@@ -563,18 +554,6 @@ fn identity(mark: &Path) -> io::Result<(u64, u64)> {
     let birth = fs::symlink_metadata(mark)?.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
     let birth = birth.filter(|birth| !birth.is_zero());
     Ok((file.ino(), birth.map_or_else(|| change_time(&file), |birth| birth.as_nanos() as u64)))
-}
-
-/// When `voted` or a folder above it was last renamed, or 0. A rename sets a folder's change time and leaves its
-/// modification time, where a change to its entries sets both. A change of its owner, mode or times looks like a rename.
-fn last_move(voted: &Path) -> io::Result<u64> {
-    let folders = voted.ancestors().map(fs::metadata).collect::<io::Result<Vec<_>>>()?;
-    // The folders above a mount point may be made anew at each boot. The server's own folder counts even if it is one,
-    // since a container's host can rename it.
-    let below_mount = folders.windows(2).take_while(|pair| pair[0].dev() == pair[1].dev()).count();
-    let movable = folders.iter().take(below_mount.max(2));
-    let moved = movable.filter(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()));
-    Ok(moved.map(change_time).max().unwrap_or(0))
 }
 
 fn change_time(file: &Metadata) -> u64 {

@@ -248,7 +248,8 @@ impl Shared {
             let is_changed =
                 matches!(*self.network_fault.lock(), Some(NetworkFault::RelaysTamper(liars)) if liars.contains(&peer));
             // One that comes from its origin is only to be relayed.
-            if let Some(envelope) = Envelope::decode(bytes).filter(|envelope| envelope.origin() != peer && !is_changed) {
+            if let Some(envelope) = Envelope::decode(bytes).filter(|envelope| envelope.origin() != peer && !is_changed)
+            {
                 self.arrive(server, &self.addresses[envelope.origin()], envelope.channel, envelope.message, now);
             }
         } else if channel == Channel::Votes {

@@ -10,6 +10,7 @@ use std::{
     io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 use troth_model::SecretKey;
 
@@ -47,6 +48,10 @@ impl Note {
 
     pub fn names_other_than(&self, identity: (u64, u64)) -> bool {
         fs::read(&self.path).is_ok_and(|noted| noted != text(identity).as_bytes())
+    }
+
+    pub fn is_written_after(&self, time: SystemTime) -> bool {
+        fs::metadata(&self.path).and_then(|file| file.modified()).is_ok_and(|written| written > time)
     }
 
     /// Returns whether it could.
