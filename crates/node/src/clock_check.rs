@@ -18,7 +18,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use troth_model::{Committee, Coverage, Stamp, Timestamp, wire};
+use troth_model::{CLOCK_SKEW_MAX, Committee, Coverage, Stamp, Timestamp, wire};
 
 use crate::{
     PeerKey, Status,
@@ -87,6 +87,12 @@ impl ClockCheck {
         samples.agreed_time(now)
     }
 
+    /// Whether the agreed time is so far before the newest final block that this server can vote for no later one.
+    pub fn is_behind_chain(&self, clock: &impl WallClock) -> bool {
+        let (samples, now) = self.read(clock);
+        samples.agreed_time(now).is_some_and(|time| samples.blocks.newest().since(time) > CLOCK_SKEW_MAX)
+    }
+
     /// The date of the moment when `clock.current()` returned `moment`, even if the wall clock was or is wrong.
     pub fn date_of(&self, moment: SystemTime, clock: &impl WallClock) -> Option<Timestamp> {
         let (samples, now) = self.read(clock);
@@ -123,6 +129,12 @@ impl ClockCheck {
     pub fn longest_round_trip(&self, clock: &impl WallClock) -> Duration {
         let (samples, now) = self.read(clock);
         samples.longest_round_trip(now)
+    }
+
+    /// The longest round trip that f + 1 peers have shown lately. An honest peer's is at least as long.
+    pub fn honest_round_trip(&self, clock: &impl WallClock) -> Duration {
+        let (samples, now) = self.read(clock);
+        samples.honest_round_trip(now)
     }
 
     /// Call this before the block's header is signed.

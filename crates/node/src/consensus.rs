@@ -299,7 +299,7 @@ impl ConsensusContext {
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
-        let timeouts = Timeouts::new(runtime.child("timeouts"), self.dilation.clone(), timing, self.faults);
+        let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone());
         let (to_log, watch) = log::finalizations::Finalizations::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
         let config = simplex::Config {

@@ -154,6 +154,12 @@ impl Samples {
         self.fresh(now).map(|sample| sample.received.since(sample.sent)).max().unwrap_or_default()
     }
 
+    pub fn honest_round_trip(&self, now: Now) -> Duration {
+        let mut round_trips = Vec::from_iter(self.fresh(now).map(|sample| sample.received.since(sample.sent)));
+        round_trips.sort_unstable();
+        round_trips.into_iter().nth_back(self.faults).unwrap_or_default()
+    }
+
     /// The latest time that `count` clocks may have reached, if a quorum's clocks are known.
     fn reached_by(&self, count: usize, now: Now) -> Option<Timestamp> {
         let clocks = self.clocks(now);

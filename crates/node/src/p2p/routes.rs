@@ -66,6 +66,14 @@ impl Routes {
         Self(Arc::new(Table { own, faults, tick: 0, peers: vec![Peer::default(); servers] }.into()))
     }
 
+    /// Whether `peer` has not been heard lately, even through a relay. If that is so of more than f, none counts as absent,
+    /// since the network may merely be slow.
+    pub fn is_absent(&self, peer: usize) -> bool {
+        let table = self.0.lock();
+        let is_silent = |peer| !table.is_linked(peer) && !table.is_heard_through_relay(peer);
+        is_silent(peer) && table.others().filter(|&other| is_silent(other)).count() <= table.faults
+    }
+
     pub(super) fn missing_links(&self) -> Vec<u16> {
         self.0.lock().missing_links().map(|peer| peer as u16).collect()
     }

@@ -20,6 +20,7 @@ mod saving;
 mod slowness;
 mod storms;
 mod strict;
+mod timeouts;
 
 use std::time::Duration;
 use troth_model::{Ending, Header, Height, Receipt, SignedTransaction, Timestamp};

@@ -102,9 +102,8 @@ fn the_chain_moves_between_two_distant_servers() {
     write_between_two_sites(2);
 }
 
-/// A known issue. The median of three rounds is still short whenever the next round is long.
+/// The median of three rounds is short whenever the next round is long.
 #[test]
-#[should_panic(expected = "is late at a distance of")]
 fn it_keeps_its_pace_between_two_distant_pairs() {
     write_between_two_sites(4);
 }

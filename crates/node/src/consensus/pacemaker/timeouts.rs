@@ -9,12 +9,17 @@
 //! rounds each took twice as long as the median allows. A faulty leader cannot start it, since a quorum that is quick gives
 //! its round up on time. One quick round ends it.
 //!
+//! Between distant sites rounds are long and short in turn, which can hide the long ones from the median. So a round is also
+//! allowed twice the round trip that f + 1 peers have shown.
+//!
+//! Only slowness is met with more time. A round lengthens nothing while the clocks are behind the newest final block,
+//! and a leader that cannot be reached is waited for no longer than usual.
+//!
 //! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
 
 use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, Viewable, simplex::types::Activity};
 use commonware_cryptography::blake3::Digest;
-use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -22,9 +27,14 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::{Timing, consensus::Scheme, runtime::Dilation, settings::millis};
+use crate::{
+    consensus::{ConsensusContext, Scheme},
+    runtime::{Dilation, WallClock},
+    settings::millis,
+};
 
 const MEDIANS_PER_TIMEOUT: u32 = 2;
+const ROUND_TRIPS_PER_TIMEOUT: u32 = 2;
 /// A round that spans an outage counts as only this many timeouts.
 const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
 /// A leader that proposes late and withholds its block can draw its round out to a timeout and a quarter, but not to this many.
@@ -35,7 +45,9 @@ pub const PERCENT_MAX: u32 = 60_000;
 #[derive(Clone)]
 pub struct Timeouts {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
-    dilation: Dilation,
+    round_trip: Arc<dyn Fn() -> Duration + Send + Sync>,
+    is_behind_chain: Arc<dyn Fn() -> bool + Send + Sync>,
+    seat: Arc<ConsensusContext>,
     rounds: Arc<Mutex<Rounds>>,
 }
 
@@ -46,13 +58,54 @@ struct Rounds {
     view: u64,
     ended: SystemTime,
     lengths: VecDeque<Duration>,
+    round_trip: Duration,
 }
 
 impl Timeouts {
     /// `clock` must not be stretched.
-    pub fn new(clock: impl Clock, dilation: Dilation, timing: Timing, faults: usize) -> Self {
-        let rounds = Rounds::new(millis(timing.round_timeout_ms), faults, clock.current());
-        Self { clock: Arc::new(move || clock.current()), dilation, rounds: Arc::new(rounds.into()) }
+    pub fn new(clock: impl WallClock, seat: ConsensusContext) -> Self {
+        let rounds = Rounds::new(millis(seat.timing.round_timeout_ms), seat.faults, clock.current());
+        let clock = Arc::new(clock);
+        let round_trip = {
+            let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
+            move || clock_check.honest_round_trip(&*clock)
+        };
+        let is_behind_chain = {
+            let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
+            move || clock_check.is_behind_chain(&*clock)
+        };
+        Self {
+            clock: Arc::new(move || clock.current()),
+            round_trip: Arc::new(round_trip),
+            is_behind_chain: Arc::new(is_behind_chain),
+            seat: Arc::new(seat),
+            rounds: Arc::new(rounds.into()),
+        }
+    }
+
+    fn note_end(&self, view: u64) {
+        let ConsensusContext { dilation, routes, chain, timing, .. } = &*self.seat;
+        let mut rounds = self.rounds.lock();
+        if view <= rounds.view {
+            return;
+        }
+        rounds.round_trip = (self.round_trip)();
+        let now = (self.clock)();
+        if (self.is_behind_chain)() {
+            // No timeout could have saved this round, so it counts as having taken no time.
+            rounds.ended = now;
+        }
+        let old = dilation.percent();
+        let new = rounds.note_end(view, now, old);
+        dilation.set(new, &*self.clock);
+        if routes.is_absent(chain.leader_number(view + 1)) {
+            dilation.exempt(millis(timing.leader_timeout_ms));
+        }
+        let [old, new] = [old, new].map(|percent| (percent / Dilation::NONE).ilog2());
+        if new > old {
+            let timeout = dilation.lengthen(rounds.timeout);
+            tracing::warn!(?timeout, "rounds are slow, so timeouts grow: check the disks, links and processors");
+        }
     }
 }
 
@@ -60,14 +113,11 @@ impl Rounds {
     fn new(timeout: Duration, faults: usize, now: SystemTime) -> Self {
         // Between two distant servers every second round seems to take no time, and must not set the next one's timeout.
         let rounds = (2 * faults + 1).max(2);
-        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; rounds].into() }
+        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; rounds].into(), round_trip: Duration::ZERO }
     }
 
     /// Returns the percentage by which to stretch the timeouts, which have been stretched by `percent` so far.
     fn note_end(&mut self, view: u64, now: SystemTime, percent: u32) -> u32 {
-        if view <= self.view {
-            return percent;
-        }
         let length_max = self.timeout * percent / Dilation::NONE * TIMEOUTS_PER_ROUND_MAX;
         self.lengths.pop_front();
         self.lengths.push_back(now.duration_since(self.ended).unwrap_or_default().min(length_max));
@@ -83,7 +133,7 @@ impl Rounds {
         } else {
             by_median
         };
-        let wanted = timeout * Dilation::NONE;
+        let wanted = timeout.max(self.round_trip * ROUND_TRIPS_PER_TIMEOUT) * Dilation::NONE;
         (wanted.div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX)
     }
 }
@@ -94,14 +144,7 @@ impl Reporter for Timeouts {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         // The engine leaves a round on these. A notarised block may still keep it waiting, for as long as its leader chooses.
         if let Activity::Certification(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
-            let (mut rounds, old) = (self.rounds.lock(), self.dilation.percent());
-            let new = rounds.note_end(activity.view().get(), (self.clock)(), old);
-            self.dilation.set(new, &*self.clock);
-            let [old, new] = [old, new].map(|percent| (percent / Dilation::NONE).ilog2());
-            if new > old {
-                let timeout = self.dilation.lengthen(rounds.timeout);
-                tracing::warn!(?timeout, "rounds are slow, so timeouts grow: check the disks, links and processors");
-            }
+            self.note_end(activity.view().get());
         }
         Feedback::Ok
     }
@@ -110,7 +153,7 @@ impl Reporter for Timeouts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Limits, consensus::ConsensusContext, fixtures::founding};
+    use crate::{Limits, Timing, fixtures::founding};
     use commonware_consensus::{
         simplex::types::{Notarization, Notarize, Proposal},
         types::{Epoch, Round, View},
@@ -169,11 +212,13 @@ mod tests {
         assert_eq!(percentages[29..], [100; 19]);
     }
 
+    fn seat(seed: u8) -> ConsensusContext {
+        let key = SecretKey::from_seed([seed; 32]);
+        ConsensusContext::new(&founding(), &key, Timing::default(), Limits::default()).unwrap()
+    }
+
     fn notarization(view: u64) -> Notarization<Scheme, Digest> {
-        let seat = |seed| {
-            ConsensusContext::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default())
-        };
-        let schemes = [1, 2, 3].map(|seed| seat(seed).unwrap().scheme.open_above(0));
+        let schemes = [1, 2, 3].map(|seed| seat(seed).scheme.open_above(0));
         let proposal = Proposal::new(Round::new(Epoch::zero(), View::new(view)), View::zero(), Digest([0; 32]));
         let votes = schemes.each_ref().map(|scheme| Notarize::sign(scheme, proposal.clone()).unwrap());
         Notarization::from_notarizes(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential).unwrap()
@@ -183,9 +228,17 @@ mod tests {
     #[test]
     fn a_faulty_leader_cannot_pass_a_part_of_its_round_off_as_the_next_leaders() {
         let now = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
-        let (clock, dilation) = (now.clone(), Dilation::default());
+        let clock = now.clone();
+        let seat = Arc::new(seat(1));
+        let dilation = seat.dilation.clone();
         let rounds = Arc::new(Rounds::new(millis(1000), 3, *now.lock()).into());
-        let mut timeouts = Timeouts { clock: Arc::new(move || *clock.lock()), dilation: dilation.clone(), rounds };
+        let mut timeouts = Timeouts {
+            clock: Arc::new(move || *clock.lock()),
+            round_trip: Arc::new(Duration::default),
+            is_behind_chain: Arc::new(|| false),
+            seat,
+            rounds,
+        };
         for view in 1..=100 {
             let half_ms = if [0, 3, 6].contains(&(view % 10)) { dilation.percent() * 5 - 10 } else { 125 };
             for activity in [Activity::Notarization, Activity::Certification] {

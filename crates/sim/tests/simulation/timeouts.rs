@@ -1,0 +1,52 @@
+//! Timeouts that have grown must not outlast their cause.
+
+use crate::{SECOND, commit, height};
+use std::time::Duration;
+use troth_sim::Simulation;
+
+/// A healthy chain makes 40 blocks in 10 s.
+async fn assert_full_pace_after(wait: Duration, simulation: &Simulation) {
+    simulation.wait(wait).await;
+    let before = height(simulation, 0);
+    simulation.wait(10 * SECOND).await;
+    let blocks = height(simulation, 0) - before;
+    assert!(blocks >= 35, "{blocks} blocks were made in 10 s");
+    assert_eq!(simulation.violations(), []);
+}
+
+/// Every round is lost meanwhile, so the engine stops skipping the dead leaders.
+#[test]
+fn rounds_that_wait_for_the_clocks_do_not_lengthen_the_timeouts() {
+    for (servers, dead, seconds) in [(4, &[][..], 240), (7, &[1], 150), (12, &[4, 5], 120)] {
+        Simulation::run(95, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.crash(dead, 0.0).await;
+            (0..servers).for_each(|server| simulation.set_clock(server, -3_600_000));
+            let first_view = simulation.last_vote(0).view;
+            simulation.wait(seconds * SECOND).await;
+            let rounds = simulation.last_vote(0).view - first_view;
+            assert!(rounds >= u64::from(seconds) / 2, "{rounds} rounds took {seconds} s");
+            (0..servers).for_each(|server| simulation.set_clock(server, 0));
+            assert_full_pace_after(5 * SECOND, simulation).await;
+        });
+    }
+}
+
+/// The engine would wait a whole grown timeout for each of them, since it has heard them too lately to skip them.
+#[test]
+fn leaders_that_die_as_a_slow_spell_ends_are_not_waited_for_any_longer() {
+    for servers in [4, 12] {
+        Simulation::run(96, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.delay_links(4 * SECOND).await;
+            simulation.wait(120 * SECOND).await;
+            while !(simulation.last_vote(0).view as usize + 1).is_multiple_of(servers) {
+                simulation.wait(SECOND / 10).await;
+            }
+            simulation.crash(&Vec::from_iter(1..=(servers - 1) / 3), 0.0).await;
+            simulation.wait(4 * SECOND).await;
+            simulation.delay_links(Duration::from_millis(40)).await;
+            assert_full_pace_after(10 * SECOND, simulation).await;
+        });
+    }
+}
