@@ -93,6 +93,8 @@ pub struct Status {
     /// error is negative.
     #[schema(required)]
     pub clock_error_ms: Option<i64>,
+    /// The numbers of the validators from which this one has heard nothing directly for two seconds. A mirror names none.
+    pub missing_links: Vec<u16>,
     /// Set while a validator does not vote because its disk may have been restored. It is `certain` if the server knows
     /// that votes are lost, and otherwise `suspected`.
     #[schema(required, value_type = Option<String>, pattern = "^(certain|suspected)$")]
@@ -348,6 +350,7 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
         lag_ms: api.service.states.lag().map(|lag| lag.as_millis() as u64),
         stalled_ms: stall.map(|stall| stall.as_millis() as u64),
         clock_error_ms,
+        missing_links: api.service.status.missing_links(),
         restore,
         restore_stuck,
         advice: restore.map(|restore| restore.advice("FOLDER", restore_stuck)),

@@ -108,6 +108,9 @@ pub struct ServerStatus {
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]
     pub clock_error_ms: Option<i64>,
+    /// The validators to which it has no link. Release 0.1.0 does not say, and cannot route around such a link.
+    #[serde(default)]
+    pub missing_links: Option<Vec<u16>>,
     #[serde(default)]
     pub restore: Option<Restore>,
     /// Whether neither it nor the chain has advanced for some time of that wait.
