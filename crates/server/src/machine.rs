@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use super::peers::{Dials, PeerAddresses};
+use super::peers::{Dials, PeerAddresses, PeerNames};
 use crate::vote_record::VoteRecordFolder;
 use troth_node::{Context, LogFailure, Machine, Step, VoteRecord};
 
@@ -35,6 +35,7 @@ pub struct RealMachine {
     /// As in `voted`, whose lock is held while the disk syncs.
     takeover: Mutex<Option<u64>>,
     pub(super) peer_addresses: PeerAddresses,
+    pub(super) peer_names: PeerNames,
     pub(super) dials: Dials,
 }
 
@@ -54,6 +55,7 @@ pub fn context(
         record,
         takeover,
         peer_addresses: PeerAddresses::default(),
+        peer_names: PeerNames::default(),
         dials: Dials::default(),
     };
     Context::new(engine, machine, log_failure)

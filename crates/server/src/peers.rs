@@ -5,7 +5,7 @@ mod port;
 pub mod versions;
 
 pub(super) use dials::Dials;
-pub(super) use port::PeerAddresses;
+pub(super) use port::{PeerAddresses, PeerNames};
 
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::{AddressableManager, authenticated::lookup, utils::StaticProvider};

@@ -271,6 +271,8 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
 pub trait PeerSockets<E>: Machine {
     type Listener: Listener;
 
+    /// Must not wait, because the engine refuses a peer's calls for as long as it is looking up that peer's name.
+    fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error>;
     fn bind(&self, engine: &E, socket: SocketAddr) -> impl Future<Output = Result<Self::Listener, Error>> + Send;
     fn dial(
         &self,
@@ -305,9 +307,9 @@ impl<E: Engine, M: Machine> Metrics for Context<E, M> {
     }
 }
 
-impl<E: Engine + Resolver, M: Machine> Resolver for Context<E, M> {
+impl<E: Engine, M: PeerSockets<E>> Resolver for Context<E, M> {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.engine.resolve(host).await
+        self.machine.resolve(host)
     }
 }
 

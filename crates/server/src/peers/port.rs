@@ -4,8 +4,7 @@
 //! hosts in the setting `peers`. A validator that calls from any other address shares the other half with strangers.
 
 use commonware_runtime::{
-    Clock, Error, IoBufs, Listener, ListenerOf, Network, Resolver, SinkOf, Spawner, Stream, StreamOf, Supervisor,
-    tokio as engine,
+    Error, IoBufs, Listener, ListenerOf, Network, SinkOf, Spawner, Stream, StreamOf, Supervisor, tokio as engine,
 };
 use parking_lot::Mutex;
 use std::{
@@ -14,6 +13,7 @@ use std::{
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
+use tokio::{net::lookup_host, sync::Notify, time::timeout};
 
 use super::dials::Attempt;
 use crate::{
@@ -32,6 +32,17 @@ const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The IP addresses of each server's host, as they were last resolved.
 #[derive(Clone, Default)]
 pub struct PeerAddresses(pub(super) Arc<Mutex<Vec<Vec<IpAddr>>>>);
+
+/// The servers that the settings give by name. A task for each keeps its entry in [`PeerAddresses`] up to date.
+#[derive(Default)]
+pub struct PeerNames(Mutex<Vec<Name>>);
+
+struct Name {
+    host: String,
+    server: usize,
+    /// Has the task look the name up again now.
+    wanted: Arc<Notify>,
+}
 
 pub struct Port {
     listener: ListenerOf<engine::Context>,
@@ -67,12 +78,14 @@ impl PeerAddresses {
         for (server, peer) in peers.iter().enumerate() {
             let Some(host) = peer.host_name().map(String::from) else { continue };
             let addresses = addresses.clone();
-            runtime.child("resolver").spawn(move |runtime| async move {
+            let wanted = Arc::new(Notify::new());
+            runtime.machine().peer_names.0.lock().push(Name { host: host.clone(), server, wanted: wanted.clone() });
+            runtime.child("resolver").spawn(move |_| async move {
                 loop {
-                    if let Ok(resolved) = runtime.resolve(&host).await {
-                        addresses.0.lock()[server] = resolved.iter().map(IpAddr::to_canonical).collect();
+                    if let Ok(resolved) = lookup_host((host.as_str(), 0)).await {
+                        addresses.0.lock()[server] = resolved.map(|socket| socket.ip().to_canonical()).collect();
                     }
-                    runtime.sleep(RESOLVE_INTERVAL).await;
+                    let _ = timeout(RESOLVE_INTERVAL, wanted.notified()).await;
                 }
             });
         }
@@ -81,6 +94,15 @@ impl PeerAddresses {
 
 impl PeerSockets<engine::Context> for RealMachine {
     type Listener = Port;
+
+    /// Returns the addresses that were found last. The next dial gets those of the lookup that this starts.
+    fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        let names = self.peer_names.0.lock();
+        let named = || names.iter().filter(|name| name.host == host);
+        named().for_each(|name| name.wanted.notify_one());
+        let known = named().map(|name| self.peer_addresses.of(name.server)).find(|addresses| !addresses.is_empty());
+        known.ok_or_else(|| Error::ResolveFailed(host.into()))
+    }
 
     async fn bind(&self, engine: &engine::Context, socket: SocketAddr) -> Result<Port, Error> {
         let places = Places::new(self.peer_addresses.clone(), sockets::handshakes_max().get() as usize);
@@ -93,7 +115,7 @@ impl PeerSockets<engine::Context> for RealMachine {
         socket: SocketAddr,
     ) -> Result<(SinkOf<engine::Context>, PlacedStream), Error> {
         let attempt = self.dials.begin(socket, &self.peer_addresses.0.lock(), Instant::now())?;
-        let Ok(connected) = tokio::time::timeout(CONNECT_TIME_MAX, engine.dial(socket)).await else {
+        let Ok(connected) = timeout(CONNECT_TIME_MAX, engine.dial(socket)).await else {
             if let Some(attempt) = attempt {
                 attempt.wait_for_port(self.peer_addresses.clone());
             }
