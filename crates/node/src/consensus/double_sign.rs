@@ -1,5 +1,6 @@
 //! Double-sign protection: a validator whose disk was lost, restored or copied must not vote twice in one view.
 
+mod both_copies;
 pub mod fence;
 pub mod guard;
 pub mod lease;

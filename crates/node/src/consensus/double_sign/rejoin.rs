@@ -262,6 +262,6 @@ pub async fn keep_decision(
 ) -> Result<u64, metadata::Error> {
     let (kept, key) = (Metadata::init(runtime, metadata::Config { partition, codec_config: () }).await?, U64::new(0));
     let silent_through = silent_through.max(kept.get(&key).copied().filter(|_| !is_second_history).unwrap_or(0));
-    kept.put_sync(key, silent_through).await?;
+    super::both_copies::save(kept, &[(key.into(), silent_through)].into()).await?;
     Ok(silent_through)
 }

@@ -20,6 +20,7 @@ use std::{
 };
 use troth_model::{Founding, SecretKey};
 
+use super::both_copies;
 use crate::{Error, LogFailure, Runtime};
 
 const SAVE_EVERY: Duration = Duration::from_millis(100);
@@ -92,6 +93,10 @@ impl Takeovers {
             .await
             .map_err(|cause| Error::DamagedLog(format!("the takeovers cannot be read: {cause}")))?;
         let saved = (0..servers as u64).filter_map(|server| Some((server, *file.get(&U64::new(server))?))).collect();
+        // A crash, damage or release 0.1.0 may have left them in only one copy.
+        file = both_copies::save(file, &saved)
+            .await
+            .map_err(|cause| Error::DamagedLog(format!("the takeovers cannot be saved: {cause}")))?;
         let held = Arc::new(Mutex::new(Held { saved, unsaved: BTreeMap::new() }));
         let this = Self(held.clone());
         let keep = async move {
@@ -102,11 +107,7 @@ impl Takeovers {
                 }
                 let mut unsaved = std::mem::take(&mut held.lock().unsaved);
                 unsaved.retain(|&server, new| file.get(&U64::new(server)).is_none_or(|old| old.0 < new.0));
-                let Some((last, takeover)) = unsaved.last_key_value().map(|(&server, &new)| (server, new)) else {
-                    continue;
-                };
-                unsaved.iter().for_each(|(&server, &new)| _ = file.put(U64::new(server), new));
-                file = match file.put_sync(U64::new(last), takeover).await {
+                file = match both_copies::save(file, &unsaved).await {
                     Ok(file) => file,
                     Err(cause) => return log_failure.note_damage(format!("the takeovers cannot be saved: {cause}")),
                 };
