@@ -10,7 +10,7 @@ use std::{
     any::Any,
     fmt::Display,
     io::{self, ErrorKind},
-    panic::AssertUnwindSafe,
+    panic::{self, AssertUnwindSafe},
     path::Path,
     sync::Arc,
 };
@@ -27,7 +27,11 @@ pub struct LogFailure {
 enum Failure {
     Damaged(String),
     Disk(DiskError),
+    Bug(String),
 }
+
+/// The payload of a panic in this program's own code, which says nothing about the log.
+struct OwnPanic(String);
 
 impl LogFailure {
     /// `folder` is only named in errors.
@@ -38,6 +42,7 @@ impl LogFailure {
     pub fn get(&self) -> Option<Error> {
         Some(match self.first.borrow().as_ref()? {
             Failure::Damaged(problem) => Error::DamagedLog(problem.clone()),
+            Failure::Bug(problem) => Error::Failed(problem.clone()),
             Failure::Disk(cause) => Error::Disk { path: self.folder.to_path_buf(), cause: cause.clone() },
         })
     }
@@ -56,9 +61,18 @@ impl LogFailure {
     pub(crate) async fn catch_damage<T>(&self, reader: impl Future<Output = T>) -> T {
         match AssertUnwindSafe(reader).catch_unwind().await {
             Ok(output) => return output,
-            Err(panic) => self.note_damage(panic_message(&*panic)),
+            Err(panic) => match panic.downcast::<OwnPanic>() {
+                Ok(own) => self.note(Failure::Bug(own.0)),
+                Err(panic) => self.note_damage(panic_message(&*panic)),
+            },
         }
         future::pending().await
+    }
+
+    /// Runs code of our own that the engine calls from its task for the log. A panic in it stops the server, and leaves the log alone.
+    pub(crate) fn exempt<T>(own_code: impl FnOnce() -> T) -> T {
+        panic::catch_unwind(AssertUnwindSafe(own_code))
+            .unwrap_or_else(|cause| panic::resume_unwind(Box::new(OwnPanic(panic_message(&*cause).into()))))
     }
 
     pub(super) fn note_error(&self, error: EngineError) {
@@ -98,4 +112,16 @@ fn is_full(cause: &io::Error) -> bool {
 pub fn panic_message(panic: &(dyn Any + Send)) -> &str {
     let owned = panic.downcast_ref::<String>().map(String::as_str);
     owned.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("it gave no reason")
+}
+
+#[test]
+fn a_panic_in_the_logs_task_is_damage_only_if_it_is_the_engines() {
+    let failure_after = |task: fn()| {
+        let failure = LogFailure::new(Path::new("log"));
+        assert_eq!(failure.catch_damage(async { task() }).now_or_never(), None);
+        failure.get().unwrap()
+    };
+    assert!(matches!(failure_after(|| panic!("bad checksum")), Error::DamagedLog(_)));
+    let own = failure_after(|| LogFailure::exempt(|| panic!("a bug")));
+    assert!(matches!(own, Error::Failed(problem) if problem == "a bug"));
 }

@@ -13,7 +13,7 @@ use commonware_utils::{
 use std::{collections::VecDeque, num::NonZeroUsize};
 use tokio::sync::mpsc;
 
-use crate::{block::Block, consensus::UNSAVED_BLOCKS_MAX};
+use crate::{LogFailure, block::Block, consensus::UNSAVED_BLOCKS_MAX};
 
 /// So many are acknowledged together, which costs the log one sync.
 pub const UNACKNOWLEDGED_BLOCKS_MAX: NonZeroUsize = NZUsize!(4);
@@ -56,9 +56,11 @@ impl<R: Reporter<Activity = Update<Block>>> Reporter for Deliveries<R> {
     type Activity = Update<Block>;
 
     fn report(&mut self, update: Update<Block>) -> Feedback {
-        let Update::Block(block, acknowledgement) = update else { return self.follower.report(update) };
+        let Update::Block(block, acknowledgement) = update else {
+            return LogFailure::exempt(|| self.follower.report(update));
+        };
         let (own, saved) = Exact::handle();
         let _ = self.delivered.send((acknowledgement, saved)); // The server may be stopping.
-        self.follower.report(Update::Block(block, own))
+        LogFailure::exempt(|| self.follower.report(Update::Block(block, own)))
     }
 }
