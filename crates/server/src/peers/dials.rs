@@ -141,7 +141,7 @@ impl Attempt {
         self.was_refused = true;
     }
 
-    /// No connection came about in time. Further attempts would keep the peer's own calls out for as long again, so the pause
+    /// The connection was refused or timed out. Further attempts would keep the peer's own calls out, so the pause
     /// lasts until its port answers. Connections that the engine knows nothing of find that out.
     pub fn wait_for_port(self, addresses: PeerAddresses) {
         let (dials, server, port) = (self.dials.clone(), self.server, self.port);

@@ -115,14 +115,15 @@ impl PeerSockets<engine::Context> for RealMachine {
         socket: SocketAddr,
     ) -> Result<(SinkOf<engine::Context>, PlacedStream), Error> {
         let attempt = self.dials.begin(socket, &self.peer_addresses.0.lock(), Instant::now())?;
-        let Ok(connected) = timeout(CONNECT_TIME_MAX, engine.dial(socket)).await else {
-            if let Some(attempt) = attempt {
-                attempt.wait_for_port(self.peer_addresses.clone());
+        match timeout(CONNECT_TIME_MAX, engine.dial(socket)).await.unwrap_or(Err(Error::Timeout)) {
+            Ok((sink, stream)) => Ok((sink, PlacedStream { stream, _place: None, attempt })),
+            Err(cause) => {
+                if let Some(attempt) = attempt {
+                    attempt.wait_for_port(self.peer_addresses.clone());
+                }
+                Err(cause)
             }
-            return Err(Error::Timeout);
-        };
-        let (sink, stream) = connected?;
-        Ok((sink, PlacedStream { stream, _place: None, attempt }))
+        }
     }
 }
 
