@@ -16,6 +16,7 @@ mod knowledge;
 mod load;
 mod machine;
 mod network;
+mod rationing;
 mod speed;
 mod storm;
 mod uplinks;

@@ -8,10 +8,11 @@ use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
 use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use troth_model::{Founding, Timestamp, wire};
+use troth_model::{Founding, Height, Timestamp, wire};
 use troth_node::{Channel, Envelope, Head, Links, PeerKey, PerChannel, now};
 
 use super::{
+    rationing,
     uplinks::{LimitedReceiver, Uplinks},
     watch::{Watch, signed_header},
     withholding,
@@ -89,6 +90,8 @@ pub enum NetworkFault {
     NoAsks,
     /// This server supplies no block that a peer has missed.
     NoOldBlocksFrom(usize),
+    /// No server can fetch a block above this height.
+    NoOldBlocksAbove(Height),
     /// No signature of a header arrives, and no certificate.
     NoHeaders,
     /// This server gets no signature of a header, and no certificate.
@@ -355,6 +358,9 @@ impl Tap {
             Some(NetworkFault::FalseGrantsFrom(liar)) => self.server != liar || tag != Some(REMINDER_TAG),
             Some(NetworkFault::NoAsks) => channel != Channel::MissingTransactions,
             Some(NetworkFault::NoOldBlocksFrom(miser)) => self.server != miser || channel != Channel::MissingBlocks,
+            Some(NetworkFault::NoOldBlocksAbove(height)) => {
+                channel != Channel::MissingBlocks || rationing::height_fetched(bytes) <= Some(height)
+            }
             Some(NetworkFault::NoHeaders) => channel != Channel::HeaderSignatures,
             Some(NetworkFault::NoHeadersTo(deaf)) if channel == Channel::HeaderSignatures => {
                 return Some(self.only(|peer| peer != deaf, to));

@@ -164,10 +164,14 @@ fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() 
 }
 
 /// The state sync took as long as 450 blocks, and so would another. Old blocks then come at a quarter over the chain's pace,
-/// as over a slow link. Only server 2 has them here, so that they can be rationed.
+/// as over a slow link. Only server 2 has them.
 #[test]
 fn a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other() {
-    Simulation::run_unstarted(90, 4, async |simulation| {
+    (90..95).for_each(gain_on_the_chain_after_a_snapshot);
+}
+
+fn gain_on_the_chain_after_a_snapshot(seed: u64) {
+    Simulation::run_unstarted(seed, 4, async |simulation| {
         for (server, blocks_kept) in [Some(0), Some(0), None, None].into_iter().enumerate() {
             let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
             simulation.start_with(server, limits).await;
@@ -177,13 +181,17 @@ fn a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other() {
         simulation.wait(5 * SECOND).await;
         simulation.take_snapshot(3, 0);
         simulation.service(0).states.reached(Height(480)).await;
-        simulation.meddle(Some(NetworkFault::NoOldBlocksFrom(2)));
+        simulation.meddle(Some(NetworkFault::NoOldBlocksAbove(Height(64))));
         simulation.start(3).await;
-        let (began, first_view) = (simulation.now(), simulation.service(0).status.executed_view());
+        let began = simulation.now();
+        let first_height = crate::height(simulation, 0);
         while simulation.now().since(began) < 120 * SECOND {
-            let [chain, executed] = [0, 3].map(|server| simulation.service(server).status.executed_view());
-            let is_due = executed < 64 + (chain - first_view) * 5 / 4;
-            simulation.meddle((!is_due).then_some(NetworkFault::NoOldBlocksFrom(2)));
+            let chain = crate::height(simulation, 0);
+            let executed = simulation.service(3).status.executed_view();
+            let ration = 64 + (chain - first_height) * 5 / 4;
+            // Server 3 has lost every fourth round.
+            assert!(executed <= ration * 4 / 3 + 4, "it has got beyond its ration");
+            simulation.meddle(Some(NetworkFault::NoOldBlocksAbove(Height(ration))));
             simulation.wait(SECOND / 200).await;
             let failure = simulation.take_failure(3);
             assert!(failure.is_none(), "it has turned to another snapshot: {}", failure.unwrap());
