@@ -1,0 +1,64 @@
+"""Ordinary failures that must not stop the chain, or slow it for longer than they last."""
+
+import itertools
+from typing import TYPE_CHECKING
+
+from cluster import SERVERS
+from scenarios import cut_power, scenario
+
+if TYPE_CHECKING:
+    from run import Run
+
+
+def blocks_within(run: "Run", seconds: int) -> int:
+    def height() -> int:
+        return max(int(status.get("height") or 0) for status in run.statuses(SERVERS).values())
+
+    before = height()
+    run.wait(seconds)
+    blocks = height() - before
+    run.say(f"{blocks} blocks in {seconds} s")
+    return blocks
+
+
+def lost_route(run: "Run") -> None:
+    """Two of three sites cannot reach each other, while both reach the third. The seats are dealt out in three ways."""
+    run.start()
+    for seats in (SERVERS, SERVERS[0::3] + SERVERS[1::3], run.rng.sample(SERVERS, 8)):
+        first, second = sorted(seats[:4]), sorted(seats[4:8])
+        with run.fault(f"there is no route between {first} and {second}", [], bearable=True):
+            run.cluster.links(cut=itertools.product(first, second))
+            blocks = blocks_within(run, 40)
+            run.record.probe(10, "the chain makes a block a second without that route", blocks >= 40, blocks)
+            missing = run.cluster[first[0]].status().get("missing_links")
+            run.record.probe(10, "a server reports the links that it lacks", missing == second, missing)
+            run.cluster.links()
+
+
+def grown_timeouts(run: "Run") -> None:
+    """Two servers are dead, and all clocks are set back for two minutes, in which every round is lost."""
+    run.start()
+    dead = run.pick(2)
+    with run.fault(f"all clocks are set back, and {dead} are dead", SERVERS, restarts=True):
+        run.cluster.kill(dead)
+        run.cluster.set_clocks(SERVERS, -3600)
+        run.wait(120)
+        run.cluster.set_clocks(SERVERS, 0)
+        run.wait(10)
+        blocks = blocks_within(run, 10)
+        run.record.probe(12, "the chain is at its full pace 10 s after the correction", blocks >= 30, blocks)
+        run.cluster.start(dead)
+
+
+def entry_point(run: "Run") -> None:
+    """As in a container, `chmod` and `chown` run before each start. Then all machines lose power."""
+    script = 'chmod 700 "$1" && chown -R 0:0 "$1" && shift && exec "$@"'
+    for server in SERVERS:
+        run.cluster[server].prefix = ["sh", "-c", script, "-", run.cluster[server].folder]
+    run.start()
+    cut_power(run, 12, 2)
+
+
+# `scenario` has no annotations, so as a decorator it would erase those of these functions.
+for function in (lost_route, grown_timeouts, entry_point):
+    scenario("further")(function)
