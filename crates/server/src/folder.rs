@@ -30,7 +30,7 @@ use std::{
 };
 use troth_model::{Network, SecretKey};
 
-use crate::Error;
+use crate::{Error, vote_record};
 
 const DYING_TIME_MAX: Duration = Duration::from_secs(3);
 pub const SETTINGS: &str = "settings.toml";
@@ -68,6 +68,7 @@ impl Claim {
             Err(TryLockError::WouldBlock) => return Err(Error::AlreadyRunning(dir.into())),
             Err(TryLockError::Error(cause)) => return Err(cannot("lock", dir)(cause)),
         }
+        vote_record::notice_move(dir)?;
         let pid = dir.join(PID);
         fs::write(&pid, format!("{}\n", std::process::id())).map_err(cannot("write", &pid))?;
         Ok(Self { _lock: lock, pid })

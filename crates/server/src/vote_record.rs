@@ -10,29 +10,30 @@
 //! who vouches, removes all of those.
 //!
 //! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
-//! A [`Note`] that the copy left outside the folder gives it away. A second note is for all the copies of one folder, wherever
-//! they are, and so gives away one that was left behind on the same machine. Without a note, the peers show the copy's takeover.
-//! A rename, `chmod` or `chown` loses no vote, and so causes no doubt.
+//! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder. A second note is
+//! for all the copies of one folder, wherever they are, and so gives away one that was left behind on the same machine.
+//! A `chmod` or `chown` leaves much the same trace as a rename, and [`moves`] says when that is harmless.
 //!
 //! A third note names the last start of the server on this machine, and so stops a process that still runs from an older one.
 //!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
-//! So is an operator's word that a second history may begin. Each replaces the other, and the note of a later copy ends both.
+//! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
 //!
 //! A disk that is rolled back brings back an operator's word that has been used. So where that may happen, a word or a
 //! bound counts only together with its [`Token`].
 //!
 //! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
 
+mod moves;
 mod note;
 mod token;
 
 use std::{
-    fs::{self, File, Metadata},
+    fs::{self, File},
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 use troth_model::{Network, SecretKey};
 
@@ -41,6 +42,7 @@ use super::{
     settings::Folder,
 };
 use crate::Error;
+use moves::{change_time, is_moved, last_move};
 use note::Note;
 use token::{SHARED_MEMORY, Token};
 use troth_node::{Step, VoteRecord};
@@ -52,8 +54,6 @@ const TAKEOVER: &str = "takeover-";
 /// A mark in the making.
 const DRAFT: &str = "draft";
 const INNER_FILE: &str = "identity";
-/// Release 0.1.0 kept the time of the folder's last rename in the names of marks and bounds.
-const UNUSED_FIELD: u64 = 0;
 
 /// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
 pub fn declare_restored(dir: &Path) -> Result<(), Error> {
@@ -110,6 +110,38 @@ pub fn begin(dir: &Path) -> Result<(), Error> {
     VoteRecordFolder::read(dir).and_then(begin).map_err(cannot("write in", dir))
 }
 
+/// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
+/// voted in its place. A rename also ends a bound on liars that was given before it. Any change to the folder's entries
+/// hides a rename, so this must come first.
+pub fn notice_move(dir: &Path) -> Result<(), Error> {
+    let notice = |voted: VoteRecordFolder| {
+        for entry in &voted.entries {
+            if let Some(bound) = entry.bound
+                && voted.is_moved(bound.last_move, voted.bound_token.names(&entry.path))?
+            {
+                voted.remove_bounds()?;
+            }
+        }
+        match voted.genuine() {
+            Some((path, mark))
+                if voted.is_succeeded(path, mark)
+                    || voted.is_moved(mark.last_move, voted.vouch_token.names(path))? =>
+            {
+                if mark.is_vouched {
+                    tracing::warn!(
+                        "the vouching for this server is ignored. Its folder has moved since, another copy has run, or the \
+                         command shared neither its home nor its {SHARED_MEMORY}"
+                    );
+                }
+                // A folder that had never run is no more in doubt than a copy of it.
+                if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
+            }
+            _ => Ok(()),
+        }
+    };
+    VoteRecordFolder::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
+}
+
 pub struct VoteRecordFolder {
     path: PathBuf,
     entries: Vec<Entry>,
@@ -143,7 +175,8 @@ struct Entry {
 struct Bound {
     /// It is `None` in the word for a second history.
     liars_max: Option<usize>,
-    given_at: SystemTime,
+    /// What [`last_move`] said when it was given.
+    last_move: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -151,6 +184,8 @@ struct Mark {
     vote: Step,
     /// An operator has vouched for the disk, and the server has not started since.
     is_vouched: bool,
+    /// What [`last_move`] said when this was written.
+    last_move: u64,
     /// An inode number and a birth time.
     identity: (u64, u64),
     /// A number that the first mark chose, and that each mark which replaces a copy of it takes over.
@@ -196,11 +231,7 @@ impl VoteRecordFolder {
             let record = voted.vote_record();
             Ok((voted, record))
         };
-        Self::read(dir)
-            .and_then(Self::notice_successor)
-            .and_then(|()| Self::read(dir))
-            .and_then(open)
-            .map_err(cannot("use", &dir.join(VOTED)))
+        Self::read(dir).and_then(open).map_err(cannot("use", &dir.join(VOTED)))
     }
 
     pub fn vote_record(&self) -> VoteRecord {
@@ -336,7 +367,8 @@ impl VoteRecordFolder {
     fn write_bound(&mut self, prefix: &str) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
-        let path = self.path.join(format!("{prefix}{UNUSED_FIELD}-{inode}-{birth}"));
+        let last_move = last_move(&self.path)?;
+        let path = self.path.join(format!("{prefix}{last_move}-{inode}-{birth}"));
         fs::rename(draft, &path)?;
         self.bound_token.give(&path);
         sync(&self.path)
@@ -391,28 +423,12 @@ impl VoteRecordFolder {
         })
     }
 
-    /// If a note shows that another folder has voted in this one's place, doubts the record and ends any older bound.
-    fn notice_successor(self) -> io::Result<()> {
-        if self.bound().is_some_and(|bound| self.has_successor_since(bound.given_at)) {
-            self.remove_bounds()?;
-        }
-        let Some((path, mark)) = self.genuine().filter(|&(path, mark)| self.is_succeeded(path, mark)) else {
-            return Ok(());
-        };
-        if mark.is_vouched {
-            tracing::warn!(
-                "the vouching for this server is ignored. Another copy has run since, or the command shared neither its \
-                 home nor its {SHARED_MEMORY}"
-            );
-        }
-        // A folder that had never run is no more in doubt than a copy of it.
-        if mark.vote == Step::default() { remove(path).and_then(|()| sync(&self.path)) } else { self.doubt() }
-    }
-
-    fn has_successor_since(&self, time: SystemTime) -> bool {
-        let identity = self.genuine().map(|(_, mark)| mark.identity).unwrap_or_default();
-        let mut notes = self.notes(self.family.unwrap_or_default());
-        notes.any(|note| note.names_other_than(identity) && note.is_written_after(time))
+    /// A copy that had run in this folder's place would have used up its token, and replaced its note. That says nothing
+    /// of a folder that holds the note, since the note moves with it.
+    fn is_moved(&self, since: u64, has_token: bool) -> io::Result<bool> {
+        let is_own = |note: &&Note| self.genuine().is_some_and(|(_, mark)| note.names(mark.identity));
+        let own_note = self.note.as_ref().filter(is_own);
+        is_moved(&self.path, since, |folder| has_token || own_note.is_some_and(|note| note.is_outside(folder)))
     }
 
     /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But
@@ -458,7 +474,7 @@ impl VoteRecordFolder {
         if !is_routine {
             self.notes(family).for_each(|note| _ = note.write(identity));
         }
-        let mark = Mark { vote, is_vouched, identity, family };
+        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family };
         let path = self.path.join(mark.name());
         fs::rename(&old, &path)?;
         sync(&self.path)?;
@@ -497,17 +513,17 @@ impl VoteRecordFolder {
 
 impl Mark {
     fn name(self) -> String {
-        let Self { vote: Step { view, is_second }, is_vouched, identity: (inode, birth), family } = self;
-        format!("{view}-{}-{}-{UNUSED_FIELD}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
+        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth), family } = self;
+        format!("{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
     }
 
     fn parse(name: &str) -> Option<Self> {
         // An older mark names no family, and is the first of its own.
         let older =
             || numbers(name).map(|[a, b, c, d, inode, birth]| [a, b, c, d, inode, birth, family_of((inode, birth))]);
-        let [view, second, vouched, _, inode, birth, family] = numbers(name).or_else(older)?;
+        let [view, second, vouched, last_move, inode, birth, family] = numbers(name).or_else(older)?;
         let vote = Step { view, is_second: second > 0 };
-        Some(Self { vote, is_vouched: vouched > 0, identity: (inode, birth), family })
+        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
     }
 }
 
@@ -538,9 +554,8 @@ fn read_bound(path: &Path) -> Option<Bound> {
         Some((liars, rest)) => (Some(liars.parse().ok()?), rest),
         None => (None, name.strip_prefix(SECOND_HISTORY)?),
     };
-    let [_, inode, birth] = numbers(rest)?;
-    (identity(path).ok()? == (inode, birth))
-        .then_some(Bound { liars_max, given_at: UNIX_EPOCH + Duration::from_nanos(birth) })
+    let [last_move, inode, birth] = numbers(rest)?;
+    (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max, last_move })
 }
 
 fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
@@ -554,10 +569,6 @@ fn identity(mark: &Path) -> io::Result<(u64, u64)> {
     let birth = fs::symlink_metadata(mark)?.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
     let birth = birth.filter(|birth| !birth.is_zero());
     Ok((file.ino(), birth.map_or_else(|| change_time(&file), |birth| birth.as_nanos() as u64)))
-}
-
-fn change_time(file: &Metadata) -> u64 {
-    (file.ctime() as u64).wrapping_mul(1_000_000_000).wrapping_add(file.ctime_nsec() as u64)
 }
 
 fn sync(folder: &Path) -> io::Result<()> {

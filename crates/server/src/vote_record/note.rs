@@ -1,7 +1,7 @@
 //! Which mark has last taken over at one path of this machine, or among the copies of one folder. It is kept in the user's home, which does not move with
 //! the server's folder.
 //!
-//! A note can only add a doubt. So a server whose user has no home, or cannot write there, does without one.
+//! A server whose user has no home, or cannot write there, does without one. It then takes a `chmod` of its folder for a move.
 
 use commonware_cryptography::{Blake3, Hasher};
 use std::{
@@ -10,7 +10,6 @@ use std::{
     io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    time::SystemTime,
 };
 use troth_model::SecretKey;
 
@@ -46,12 +45,16 @@ impl Note {
         self.path.exists()
     }
 
-    pub fn names_other_than(&self, identity: (u64, u64)) -> bool {
-        fs::read(&self.path).is_ok_and(|noted| noted != text(identity).as_bytes())
+    pub fn is_outside(&self, folder: &Path) -> bool {
+        self.path.canonicalize().is_ok_and(|path| !path.starts_with(folder))
     }
 
-    pub fn is_written_after(&self, time: SystemTime) -> bool {
-        fs::metadata(&self.path).and_then(|file| file.modified()).is_ok_and(|written| written > time)
+    pub fn names(&self, identity: (u64, u64)) -> bool {
+        fs::read(&self.path).is_ok_and(|noted| noted == text(identity).as_bytes())
+    }
+
+    pub fn names_other_than(&self, identity: (u64, u64)) -> bool {
+        fs::read(&self.path).is_ok_and(|noted| noted != text(identity).as_bytes())
     }
 
     /// Returns whether it could.

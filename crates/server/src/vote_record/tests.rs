@@ -1,4 +1,4 @@
-use std::{process::Command, thread};
+use std::{process::Command, thread, time::Duration};
 use tempfile::TempDir;
 
 use super::*;
@@ -121,34 +121,76 @@ fn the_record_outlasts_its_data_and_ordinary_work_around_it() {
 }
 
 /// The entry points of containers run such commands before every start.
+const ENTRY_POINTS: [&str; 4] =
+    ["chmod 700 net/server", "chmod -R go-rwx net", "chown -R $(id -u) net", "find net -exec touch -d 2001-01-01 {} +"];
+
+/// As in a container whose home does not last.
+fn lose_notes(root: &TempDir) {
+    let voted = VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
+    voted.notes(voted.family.unwrap()).for_each(|note| note.remove());
+}
+
 #[test]
-fn no_change_of_mode_owner_times_or_name_casts_doubt_or_ends_an_operators_word() {
-    let scripts = [
-        "chmod 700 net/server",
-        "chmod -R go-rwx net",
-        "chown -R $(id -u) net",
-        "find net -exec touch -d 2001-01-01 {} +",
-        "mv net old; mv old net",
-    ];
-    for script in scripts {
+fn no_change_of_mode_owner_or_times_before_each_start_casts_doubt_or_ends_an_operators_word() {
+    for script in ENTRY_POINTS {
         let root = founded();
         let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
         let start_after_script = |views: &[u64]| {
             shell(&root, script);
             start(&root, views)
         };
-        assert_eq!(start_after_script(&[1, 2]), VoteRecord::Last(Step::default()), "{script}");
+        assert_eq!(start_after_script(&[1, 2]), VoteRecord::Missing, "{script}");
+        assert_eq!(start_after_script(&[]), VoteRecord::Last(vote(2)), "{script}");
         assert_eq!(start_after_script(&[3]), VoteRecord::Last(vote(2)), "{script}");
 
         shell(&root, "mv net/server original; cp -a original net/server");
         read().bound_liars(0).unwrap();
         assert_eq!((start_after_script(&[]), read().liars_max()), (VoteRecord::Doubtful, Some(0)), "{script}");
         read().vouch(false).unwrap();
+        lose_notes(&root);
         assert_eq!(start_after_script(&[4]), VoteRecord::Last(vote(3)), "{script}");
 
         shell(&root, "rm -r net/server; mv original net/server");
         assert_eq!(start_after_script(&[]), VoteRecord::Doubtful, "{script}");
     }
+}
+
+#[test]
+fn a_folder_that_is_put_back_where_no_note_lasts_is_in_doubt_and_loses_its_bound() {
+    for script in ENTRY_POINTS.into_iter().chain(["true"]) {
+        let root = founded();
+        let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
+        start(&root, &[1, 2]);
+        read().bound_liars(0).unwrap();
+        shell(&root, "mv net/server old; cp -a old net/server");
+        start(&root, &[3]);
+        lose_notes(&root);
+        shell(&root, "rm -r net/server; mv old net/server");
+        shell(&root, script);
+        assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, None), "{script}");
+    }
+}
+
+/// The copy that ran meanwhile may have had another home.
+#[test]
+fn a_folders_own_note_excuses_no_rename_that_its_parent_bears_out() {
+    for folder in ["net", "net/server", "net/server/voted"] {
+        let root = founded();
+        shell(&root, "chmod 700 net/server");
+        start(&root, &[1, 2]);
+        shell(&root, &format!("mv {folder} old; mv old {folder}"));
+        assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "{folder}");
+    }
+}
+
+#[test]
+fn a_note_is_no_witness_for_a_folder_that_holds_it() {
+    let root = founded();
+    shell(&root, "chmod 700 net/server");
+    start(&root, &[1]);
+    let note = VoteRecordFolder::read(&root.path().join("net/server")).unwrap().note.unwrap();
+    assert!(note.is_outside(root.path()));
+    assert!(!note.is_outside(&std::env::temp_dir().canonicalize().unwrap()));
 }
 
 #[test]
@@ -166,8 +208,8 @@ fn a_known_takeover_outlasts_votes_and_the_data_and_is_no_ground_for_doubt() {
 }
 
 #[test]
-fn a_folder_that_is_copied_before_its_first_start_has_no_record() {
-    for script in ["mv net/server old; cp -a old net/server", "rm -r net/server/voted"] {
+fn a_folder_that_is_copied_or_renamed_before_its_first_start_has_no_record() {
+    for script in ["mv net/server old; cp -a old net/server", "mv net old; mv old net", "rm -r net/server/voted"] {
         let root = founded();
         shell(&root, script);
         assert_eq!(start(&root, &[]), VoteRecord::Missing, "{script}");
@@ -222,9 +264,7 @@ fn so_does_the_word_for_a_second_history() {
     assert_eq!((start(&root, &[]), allows_second_history(&dir)), (VoteRecord::Doubtful, false));
 
     give();
-    shell(&root, "mv net/server aside; cp -a aside net/server");
-    start(&root, &[4]);
-    shell(&root, "rm -r net/server; mv aside net/server");
+    shell(&root, "mv net/server aside; mv aside net/server");
     start(&root, &[]);
     assert!(!allows_second_history(&dir));
 }
