@@ -181,14 +181,14 @@ fn gain_on_the_chain_after_a_snapshot(seed: u64) {
         simulation.wait(5 * SECOND).await;
         simulation.take_snapshot(3, 0);
         simulation.service(0).states.reached(Height(480)).await;
-        simulation.meddle(Some(NetworkFault::NoOldBlocksAbove(Height(64))));
+        simulation.meddle(Some(NetworkFault::NoOldBlocksAbove(Height(48))));
         simulation.start(3).await;
         let began = simulation.now();
         let first_height = crate::height(simulation, 0);
         while simulation.now().since(began) < 120 * SECOND {
             let chain = crate::height(simulation, 0);
             let executed = simulation.service(3).status.executed_view();
-            let ration = 64 + (chain - first_height) * 5 / 4;
+            let ration = 48 + (chain - first_height) * 5 / 4;
             // Server 3 has lost every fourth round.
             assert!(executed <= ration * 4 / 3 + 4, "it has got beyond its ration");
             simulation.meddle(Some(NetworkFault::NoOldBlocksAbove(Height(ration))));
