@@ -29,3 +29,12 @@ A port that resets connections now gets the same pause as one that drops them. A
 **A test that was wrong.** `a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other` failed with the router, which sends no envelope in that story but does draw random numbers. Without the router it failed on 5 of the seeds 90 to 101.
 It switched the supply of old blocks on and off by the executed height. By our reading, blocks that came out of order let the validator jump ahead, and the test then gave it nothing for over 30 s, when it is meant to give up.
 The test now rations blocks by their heights at the same pace, checks that the ration holds, and runs five seeds.
+
+**An independent review** found that a Byzantine validator could fill the links between honest ones, in a network without any lost route. It need only fall silent towards a peer, which makes that link count as missing.
+Lanes limited the number of envelopes and the bytes in the queue, but not the bytes a second. So among twelve it could have a relay send 22 MB a second ahead of all the relay's own proposals, or fetch 8 MB of old blocks a second that went out through four relays at once (both computed).
+Each lane now carries 1 MiB a second in large envelopes and as much in small ones, after a burst of 8 MiB, and only envelopes of up to 4 KiB keep their priority. A message is charged before it is hashed and signed.
+
+Forged, reflected and misdirected envelopes and false nonces did no harm. A relay can hold a message back over its origin's restart, but the engine's request ids begin at a random number, so a late request cannot get its answerer banned.
+An origin that sends both directly and through relays gets each channel's quota twice, within one budget of memory.
+Four real validators of release 0.1.0 were upgraded one at a time under load. With three upgraded and the link between two of those cut, they made 20 blocks in 5 s, and the old one kept its links.
+In the simulator, 24 MB of writes crossed a missing link of a bare quorum in 25 s. The review also lowered the first ration of the replaced test from 64 blocks to 48, which is what the old test's 64 views held.

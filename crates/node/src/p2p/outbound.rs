@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::PeerKey;
 
 /// The library's limit on their number is enough for a channel whose messages are no longer than this.
-pub(super) const SMALL_MESSAGE_BYTES_MAX: usize = 32 << 10;
+const SMALL_MESSAGE_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Clone)]
 pub enum BoundedSender<S> {

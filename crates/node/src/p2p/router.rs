@@ -21,7 +21,7 @@ use super::{
     Channel,
     channel::ENVELOPE_OVERHEAD_BYTES,
     envelope::{Envelope, Label, Session},
-    outbound::{SMALL_MESSAGE_BYTES_MAX, charged},
+    outbound::charged,
     routes::{Routes, TICKS_PER_SECOND},
 };
 use crate::{Error, PeerKey, consensus::signer, peer_keys};
@@ -31,6 +31,13 @@ const DISTRUST_TICKS: u32 = 10 * TICKS_PER_SECOND;
 /// The network library queues 1,024 messages for each link, and liars must not be able to fill that queue.
 const QUEUED_ENVELOPES_PER_LANE_MAX: usize = 64;
 const OVERFLOWING_ENVELOPES_MAX: usize = 128;
+/// Only an envelope of up to this size keeps its priority. Votes, certificates and stamps are smaller.
+const SMALL_ENVELOPE_BYTES_MAX: usize = 4 << 10;
+/// A lane carries this much in small envelopes, and as much again in large ones, so that blocks never keep votes out.
+/// A liar can make its own links go missing at will, and could otherwise fill the links between honest validators.
+const LANE_BYTES_PER_SECOND: usize = 1 << 20;
+/// How much of that rate a lane can save up for a burst.
+const LANE_BURST_BYTES: usize = 8 * LANE_BYTES_PER_SECOND;
 
 /// What a validator signs its envelopes with, and checks its peers' envelopes against.
 pub struct Identity {
@@ -64,6 +71,9 @@ pub(super) struct Router {
 /// One validator's share of a link.
 struct Lane {
     sent_this_tick: u32,
+    /// The bytes that were sent lately in small and in large envelopes. Each drains at [`LANE_BYTES_PER_SECOND`].
+    small_bytes: usize,
+    large_bytes: usize,
     queue: Arc<Semaphore>,
 }
 
@@ -109,7 +119,7 @@ impl Router {
     pub fn tick(&mut self) -> Vec<(usize, Vec<u8>)> {
         self.sent.drain();
         self.received.drain();
-        self.lanes.values_mut().for_each(|lane| lane.sent_this_tick = 0);
+        self.lanes.values_mut().for_each(Lane::tick);
         self.distrusted.retain(|_, ticks_left| {
             *ticks_left -= 1;
             *ticks_left > 0
@@ -127,6 +137,8 @@ impl Router {
         // Honest relays pass on the same nonce, so one signature usually serves all of them.
         let mut by_nonce = BTreeMap::new();
         let through_relays = self.routes.relays_to(recipient).into_iter().filter_map(|offer| {
+            // The charge comes first, so that a message which is dropped is neither hashed nor copied.
+            let charge = self.charge(offer.relay, recipient, ENVELOPE_OVERHEAD_BYTES + message.len())?;
             let Identity { own, key, namespace, .. } = &self.identity;
             let label = Label {
                 origin: *own as u16,
@@ -139,7 +151,7 @@ impl Router {
             };
             let seal = || IoBuf::from(Envelope::seal(label, message, namespace, key));
             let envelope = by_nonce.entry(offer.nonce).or_insert_with(seal).clone();
-            self.enqueue(offer.relay, recipient, envelope, priority)
+            Some(Effect::send(offer.relay, envelope, priority, charge))
         });
         through_relays.collect()
     }
@@ -157,7 +169,8 @@ impl Router {
             };
             self.accept(peer, &envelope, random).then(deliver)
         } else if origin == peer && self.routes.relays_between(origin, recipient) {
-            self.enqueue(recipient, origin, bytes.clone(), envelope.label.priority)
+            let charge = self.charge(recipient, origin, bytes.len())?;
+            Some(Effect::send(recipient, bytes.clone(), envelope.label.priority, charge))
         } else {
             None
         }
@@ -193,26 +206,42 @@ impl Router {
         true
     }
 
-    /// Charges an envelope for the link to `to` against the lane of `party`, or drops it if there is no room.
-    fn enqueue(&mut self, to: usize, party: usize, envelope: IoBuf, priority: bool) -> Option<Effect> {
-        let charge = self.charge(to, party, envelope.len())?;
-        // A liar's large envelopes must not get ahead of this validator's own votes.
-        let priority = priority && envelope.len() <= SMALL_MESSAGE_BYTES_MAX;
-        Some(Effect::Send { to, envelope: charged(envelope, charge).into(), priority })
-    }
-
+    /// Charges an envelope for the link to `to` against the lane of `party`. Returns `None` if there is no room for it.
     fn charge(&mut self, to: usize, party: usize, bytes: usize) -> Option<OwnedSemaphorePermit> {
         let per_tick = Channel::Envelopes.messages_per_s().get() / TICKS_PER_SECOND / self.sessions.len() as u32;
-        let new_lane = || Lane { sent_this_tick: 0, queue: Arc::new(Semaphore::new(self.lane_bytes)) };
-        let lane = self.lanes.entry((to, party)).or_insert_with(new_lane);
-        if lane.sent_this_tick >= per_tick {
+        let lane = self.lanes.entry((to, party)).or_insert_with(|| Lane::new(self.lane_bytes));
+        let sent_bytes = if bytes <= SMALL_ENVELOPE_BYTES_MAX { &mut lane.small_bytes } else { &mut lane.large_bytes };
+        if lane.sent_this_tick >= per_tick || *sent_bytes >= LANE_BURST_BYTES {
             return None;
         }
         lane.sent_this_tick += 1;
         let take =
             |queue: &Arc<Semaphore>, least: usize| queue.clone().try_acquire_many_owned(bytes.max(least) as u32).ok();
-        take(&lane.queue, self.lane_bytes / QUEUED_ENVELOPES_PER_LANE_MAX)
-            .or_else(|| take(&self.overflow[to], self.overflow_bytes / OVERFLOWING_ENVELOPES_MAX))
+        let charge = take(&lane.queue, self.lane_bytes / QUEUED_ENVELOPES_PER_LANE_MAX)
+            .or_else(|| take(&self.overflow[to], self.overflow_bytes / OVERFLOWING_ENVELOPES_MAX))?;
+        *sent_bytes += bytes;
+        Some(charge)
+    }
+}
+
+impl Effect {
+    fn send(to: usize, envelope: IoBuf, priority: bool, charge: OwnedSemaphorePermit) -> Self {
+        // A liar's large envelopes must not get ahead of this validator's own votes and proposals.
+        let priority = priority && envelope.len() <= SMALL_ENVELOPE_BYTES_MAX;
+        Self::Send { to, envelope: charged(envelope, charge).into(), priority }
+    }
+}
+
+impl Lane {
+    fn new(queue_bytes: usize) -> Self {
+        Self { sent_this_tick: 0, small_bytes: 0, large_bytes: 0, queue: Arc::new(Semaphore::new(queue_bytes)) }
+    }
+
+    fn tick(&mut self) {
+        self.sent_this_tick = 0;
+        for bytes in [&mut self.small_bytes, &mut self.large_bytes] {
+            *bytes = bytes.saturating_sub(LANE_BYTES_PER_SECOND / TICKS_PER_SECOND as usize);
+        }
     }
 }
 

@@ -84,6 +84,31 @@ fn a_server_that_missed_many_large_blocks_executes_them_all() {
     });
 }
 
+/// They take three times what a relay carries in one burst, and the quorum needs both ends of the missing link.
+#[test]
+fn large_blocks_get_around_a_missing_link() {
+    Simulation::run(48, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.cut_between(&[0], &[1]).await;
+        simulation.kill(3).await;
+        commit(simulation, 0, 2).await;
+        let began = simulation.now();
+        for salt in 0..24_u128 {
+            let large =
+                |n: u128| padded(simulation, 2 * salt + n, 500_000).sign(simulation.network().id, &hostile_key());
+            let pair = [0, 1].map(large);
+            pair.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
+            for one in pair {
+                simulation.service(0).intake.settled(one.id()).await.unwrap();
+            }
+        }
+        let took = simulation.now().since(began);
+        assert!(took < Duration::from_secs(48), "24 MB took {took:?}");
+        let last = commit(simulation, 1, 3).await;
+        assert_kept(simulation, 0..3, &[last]).await;
+    });
+}
+
 /// A transaction of member 1 that holds `bytes` and lives for most of an hour.
 fn padded(simulation: &Simulation, salt: u128, bytes: usize) -> Transaction {
     let padding = Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; bytes])]] };

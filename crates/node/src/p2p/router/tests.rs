@@ -30,8 +30,12 @@ impl Network {
 
     /// Returns how many notices were sent.
     fn pass_seconds(&mut self, seconds: u32) -> usize {
+        self.pass_ticks(seconds * TICKS_PER_SECOND)
+    }
+
+    fn pass_ticks(&mut self, ticks: u32) -> usize {
         let mut count = 0;
-        for from in (0..seconds * TICKS_PER_SECOND).flat_map(|_| 0..4) {
+        for from in (0..ticks).flat_map(|_| 0..4) {
             let is_up = |to| !(from == 1 && self.cut.contains(&to) || to == 1 && self.cut.contains(&from));
             (0..4).filter(|&to| is_up(to)).for_each(|to| self.routers[to].routes.note_heard_directly(from));
             for (to, notice) in self.routers[from].tick().into_iter().filter(|&(to, _)| is_up(to)) {
@@ -162,4 +166,68 @@ fn a_liar_escapes_neither_its_quota_nor_a_ban_through_a_relay() {
     network.pass_seconds(1);
     network.routers[1].routes.set_banned(0, true);
     assert_eq!(flood(&mut network), 0);
+}
+
+/// How many bytes a second `send` gets on to a link that is never busy, once any burst is over.
+fn steady_bytes_per_second(network: &mut Network, mut send: impl FnMut(&mut Network) -> Option<Effect>) -> usize {
+    let mut bytes_within = |seconds: u32| {
+        let mut bytes = 0;
+        for _ in 0..seconds * TICKS_PER_SECOND {
+            network.pass_ticks(1);
+            for _ in 0..200 {
+                let Some(Effect::Send { envelope, .. }) = send(network) else { break };
+                bytes += envelope.len();
+            }
+        }
+        bytes
+    };
+    bytes_within(8);
+    bytes_within(8) / 8
+}
+
+#[test]
+fn a_liar_that_hides_from_a_peer_cannot_fill_the_link_from_a_relay_to_that_peer() {
+    for bytes in [4000, 32_000, 1 << 20] {
+        let mut network = Network::new(&[0, 3]);
+        let junk = network.envelope(3, &vec![0; bytes]);
+        let rate = steady_bytes_per_second(&mut network, |network| network.receive(2, 3, &junk));
+        assert!((900_000..1_200_000).contains(&rate), "{rate} bytes a second in envelopes of {bytes}");
+        let honest = network.envelope(0, &vec![0; bytes]);
+        assert!(network.receive(2, 0, &honest).is_some());
+    }
+}
+
+#[test]
+fn replies_to_a_hidden_peer_neither_fill_the_link_to_a_relay_nor_keep_votes_out() {
+    let mut network = Network::new(&[0]);
+    let block = vec![0; 500_000];
+    let reply = |network: &mut Network| network.routers[0].send(1, Channel::MissingBlocks, &block, false).pop();
+    let rate = steady_bytes_per_second(&mut network, reply);
+    assert!((900_000..1_200_000).contains(&rate), "{rate} bytes a second");
+    assert_eq!(network.routers[0].send(1, Channel::Votes, b"vote", true).len(), 2);
+}
+
+#[test]
+fn an_envelope_that_is_reflected_or_sent_to_another_validator_is_not_delivered() {
+    let mut network = Network::new(&[0, 3]);
+    let envelope = network.envelope(0, b"vote");
+    for at in [0, 3] {
+        assert!(network.receive(at, 2, &envelope).is_none());
+    }
+    assert!(network.is_delivered(2, &envelope));
+}
+
+#[test]
+fn a_notice_that_names_no_validator_or_a_false_nonce_keeps_no_message_out() {
+    let mut network = Network::new(&[0]);
+    let lies = BTreeMap::from([(1_u16, 7_u64), (u16::MAX, 7)]);
+    let notice = troth_model::wire::encode(&(u8::MAX, &lies, &lies));
+    assert!(network.routers[0].routes.take_notice(2, &notice));
+    network.routers[0].tick();
+    let sent = network.routers[0].send(1, Channel::Votes, b"vote", true);
+    let delivered = sent.into_iter().map(|effect| match effect {
+        Effect::Send { to, envelope, .. } => (to, network.is_delivered(to, &envelope)),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(delivered), [(2, false), (3, true)]);
 }
