@@ -36,13 +36,14 @@ The proxy must describe a query's columns before it runs it. So it does ask firs
 
 ## An independent review
 
-It found three faults, and each now has a test.
+It found four faults, and each now has a test.
 
 | Fault | Cure |
 |---|---|
 | Padding was free. An insert of 100,000 rows of one value into a table of 126 columns made 12.8 million cells, or about 300 MB (computed), before anything was charged | Each missing cell costs one work unit, charged first. Only checking that the work was affordable would have left it unpaid when the first row fails |
 | A `CHECK` that was made by hand could be shown as another. A boolean that had to differ from 2 read as `flag <> true`, and forbade nothing | Servers reject a condition that compares unlike types |
 | `CHECK (amount::smallint >= 0)` was shown as `amount + 0 >= 0`, though it rejects 40,000 | A cast to a narrower type is shown, also by `\d` and the proxy |
+| A table could not get its primary key from `ALTER TABLE`, as `pg_dump` writes it | Proposals gather primary keys as schema files do |
 
 On four servers and a mirror, one proposal added a table and a column, dropped an index, admitted member 65,535 and dropped another. Across it, a killed import resumed with no row lost or doubled,
 an open transaction of the proxy committed, and saved answers verified. All five gave the same answer after `SIGKILL`, one of them from an empty disk, and again after 16 tables with 32 indexes each.

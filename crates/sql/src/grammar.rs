@@ -8,6 +8,7 @@ mod definition;
 mod expression;
 mod governance;
 mod keyword;
+mod primary_keys;
 mod statement;
 mod token;
 
@@ -23,6 +24,7 @@ use self::token::{Kind, Token};
 use crate::error::{Checked, Mistake, Span, excerpt};
 use crate::syntax::{Definition, Expr, Form, Item, Name, Statement};
 use crate::{Dialect, TEXT_BYTES_MAX};
+pub use primary_keys::gather_primary_keys;
 
 const NAME_BYTES_MAX: usize = troth_model::Catalogue::NAME_BYTES_MAX;
 

@@ -54,7 +54,7 @@ impl Schema {
     fn with(mut self, text: &str) -> Checked<Schema> {
         let dialect = if self.rules.reserves_transaction_words { Dialect::V2 } else { Dialect::V1 };
         let mut definitions = grammar::definitions(dialect, text)?;
-        table::gather_primary_keys(&mut definitions);
+        grammar::gather_primary_keys(&mut definitions);
         definitions.iter().try_for_each(|definition| self.define(definition))?;
         Ok(self)
     }

@@ -36,6 +36,9 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     let mut schema = SchemaStatements::default();
     let members = whole(input.state.dialect, body, |input| script(input, |input| change(input, &mut schema), CHANGES));
     let members = members.map_err(|mistake| mistake.shifted(start))?;
+    if CAN_PROPOSE_SCHEMA {
+        super::gather_primary_keys(&mut schema.definitions);
+    }
     Ok((members.into_iter().flatten().collect(), schema))
 }
 

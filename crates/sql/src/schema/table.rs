@@ -1,13 +1,11 @@
 //! CREATE TABLE.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use troth_model::{Catalogue, Column, Table, TableId};
 
 use super::{Schema, refuse_system_name, taken};
 use crate::bind::{find_column, find_columns, find_table};
 use crate::error::Checked;
-use crate::syntax::{AlterTable, Constraint, CreateTable, Definition, Name, Rule};
+use crate::syntax::{Constraint, CreateTable, Name, Rule};
 
 const TABLES_MAX: usize = Catalogue::TABLES_MAX;
 
@@ -57,28 +55,6 @@ pub fn check_room_for_column(table: &Table, column: &Name) -> Checked<()> {
             .mistake(format!("a table has at most {} columns", Table::COLUMNS_MAX), "split it in two"));
     }
     Ok(())
-}
-
-/// `pg_dump` adds primary keys by ALTER TABLE, but a table cannot be made without one. So they move to its CREATE.
-pub fn gather_primary_keys(definitions: &mut [Definition]) {
-    let mut keys = BTreeMap::<String, Vec<Constraint>>::new();
-    let created: BTreeSet<_> =
-        definitions.iter_mut().filter_map(as_table).map(|table| table.name.text.clone()).collect();
-    for definition in definitions.iter_mut() {
-        if let Definition::Alter(AlterTable { name, constraints }) = definition
-            && created.contains(&name.text)
-        {
-            let is_key = |constraint: &mut Constraint| matches!(constraint.rule, Rule::PrimaryKey { .. });
-            keys.entry(name.text.clone()).or_default().extend(constraints.extract_if(.., is_key));
-        }
-    }
-    for table in definitions.iter_mut().filter_map(as_table) {
-        table.constraints.extend(keys.remove(&table.name.text).unwrap_or_default());
-    }
-}
-
-fn as_table(definition: &mut Definition) -> Option<&mut CreateTable> {
-    if let Definition::Table(table) = definition { Some(table) } else { None }
 }
 
 fn set_primary_key(table: &mut Table, written: &CreateTable) -> Checked<()> {

@@ -254,3 +254,10 @@ fn no_proof_under_a_header_after_a_drop_passes_by_the_catalogue_from_before() {
     assert_eq!(rejection_by(network.chain.catalogue()), None);
     assert_eq!(rejection_by(&before), Some(troth_verify::Rejection::WrongRoot));
 }
+
+#[test]
+fn a_new_table_may_get_its_primary_key_as_pg_dump_writes_it() {
+    let network = Network::new();
+    let dumped = "CREATE TABLE t (id INT NOT NULL); ALTER TABLE ONLY t ADD CONSTRAINT t_pkey PRIMARY KEY (id);";
+    assert_eq!(schema_change(&network, dumped), schema_change(&network, "CREATE TABLE t (id INT PRIMARY KEY)"));
+}

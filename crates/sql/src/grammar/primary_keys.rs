@@ -1,0 +1,27 @@
+//! Moves each primary key to the statement that creates its table.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::syntax::{AlterTable, Constraint, CreateTable, Definition, Rule};
+
+/// `pg_dump` adds primary keys by ALTER TABLE, but a table cannot be made without one. So they move to its CREATE.
+pub fn gather_primary_keys(definitions: &mut [Definition]) {
+    let mut keys = BTreeMap::<String, Vec<Constraint>>::new();
+    let created: BTreeSet<_> =
+        definitions.iter_mut().filter_map(as_table).map(|table| table.name.text.clone()).collect();
+    for definition in definitions.iter_mut() {
+        if let Definition::Alter(AlterTable { name, constraints }) = definition
+            && created.contains(&name.text)
+        {
+            let is_key = |constraint: &mut Constraint| matches!(constraint.rule, Rule::PrimaryKey { .. });
+            keys.entry(name.text.clone()).or_default().extend(constraints.extract_if(.., is_key));
+        }
+    }
+    for table in definitions.iter_mut().filter_map(as_table) {
+        table.constraints.extend(keys.remove(&table.name.text).unwrap_or_default());
+    }
+}
+
+fn as_table(definition: &mut Definition) -> Option<&mut CreateTable> {
+    if let Definition::Table(table) = definition { Some(table) } else { None }
+}
