@@ -47,7 +47,7 @@ use crate::{
     block::{Block, Chain, Head},
     clock_check::ClockCheck,
     ordering::Orderer,
-    p2p::Routes,
+    routes::Routes,
     runtime::{Dilation, WallClock},
     settings::millis,
 };

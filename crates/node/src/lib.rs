@@ -34,6 +34,7 @@ pub mod ordering;
 mod p2p;
 mod refusal;
 pub mod relay;
+mod routes;
 pub mod runtime;
 pub mod scheduling;
 pub mod server;

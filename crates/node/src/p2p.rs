@@ -6,7 +6,6 @@ mod inbound;
 mod outbound;
 mod routed_sender;
 mod router;
-mod routes;
 
 use commonware_p2p::{BlockedSubscription, Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
@@ -16,7 +15,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::mpsc;
 use troth_model::Founding;
 
-use crate::{Error, PeerKey, Runtime, Status, block::Chain};
+use crate::{
+    Error, PeerKey, Runtime, Status,
+    block::Chain,
+    routes::{self, Routes},
+};
 pub use channel::{Channel, PerChannel};
 pub use envelope::Envelope;
 use inbound::{BoundedReceiver, Inlet};
@@ -24,7 +27,6 @@ use outbound::BoundedSender;
 use routed_sender::{Outgoing, RoutedSender, RouterHandle};
 pub use router::Identity;
 use router::{Effect, Router};
-pub use routes::Routes;
 
 /// How many of this validator's own messages may wait for the router to sign them.
 const OUTGOING_MESSAGES_MAX: usize = 1024;

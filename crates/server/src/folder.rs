@@ -21,22 +21,19 @@
 
 use std::{
     fmt::Display,
-    fs::{self, File, OpenOptions, TryLockError},
+    fs::{self, OpenOptions},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
-    thread,
-    time::{Duration, Instant},
+    path::Path,
 };
 use troth_model::{Network, SecretKey};
 
-use crate::{Error, vote_record};
+use crate::Error;
 
-const DYING_TIME_MAX: Duration = Duration::from_secs(3);
 pub const SETTINGS: &str = "settings.toml";
 pub const KEY: &str = "key";
 pub const NETWORK: &str = "network.json";
-const PID: &str = "pid";
+pub const PID: &str = "pid";
 pub const VOTED: &str = "voted";
 pub const EXECUTED: &str = "executed";
 pub const DATA: &str = "data";
@@ -48,39 +45,6 @@ pub const KEPT: &str = "data/kept-";
 pub const SNAPSHOT: &str = "data/snapshot";
 pub const SHORTCUT: &str = "data/shortcut";
 pub const REBUILDING: &str = "rebuilding";
-
-/// Held by the one process that runs a folder's server. The system releases it however that process ends.
-pub struct Claim {
-    _lock: File,
-    pid: PathBuf,
-}
-
-impl Claim {
-    pub fn take(dir: &Path) -> Result<Self, Error> {
-        let lock = File::open(dir).map_err(cannot("open", dir))?;
-        // A server that was just killed keeps its lock and its ports until the system has freed its memory.
-        let began = Instant::now();
-        while matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < DYING_TIME_MAX {
-            thread::sleep(Duration::from_millis(20));
-        }
-        match lock.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(Error::AlreadyRunning(dir.into())),
-            Err(TryLockError::Error(cause)) => return Err(cannot("lock", dir)(cause)),
-        }
-        vote_record::notice_move(dir)?;
-        let pid = dir.join(PID);
-        fs::write(&pid, format!("{}\n", std::process::id())).map_err(cannot("write", &pid))?;
-        Ok(Self { _lock: lock, pid })
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        // A stale file does no harm: it is the lock that says whether a server is running.
-        drop(fs::remove_file(&self.pid));
-    }
-}
 
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), Error> {
     create(path, &(key.to_hex() + "\n"), 0o600)

@@ -1,4 +1,7 @@
-//! The real clocks and the real disk.
+//! The real clocks, the real disk and the real sockets to peers.
+
+pub mod dials;
+pub mod port;
 
 use commonware_runtime::{Supervisor, tokio as engine};
 use nix::time::{ClockId, clock_gettime};
@@ -9,8 +12,9 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use super::peers::{Dials, PeerAddresses, PeerNames};
 use crate::vote_record::VoteRecordFolder;
+use dials::Dials;
+use port::{PeerAddresses, PeerNames};
 use troth_node::{Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that

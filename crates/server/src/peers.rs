@@ -1,11 +1,6 @@
 //! Encrypted TCP connections to the committee, on which each server is known by its key.
 
-mod dials;
-mod port;
 pub mod versions;
-
-pub(super) use dials::Dials;
-pub(super) use port::{PeerAddresses, PeerNames};
 
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::{AddressableManager, authenticated::lookup, utils::StaticProvider};
@@ -15,7 +10,15 @@ use commonware_utils::{NZU32, NZUsize};
 use std::{collections::BTreeSet, time::Duration};
 use troth_model::PEER_VERSION;
 
-use super::{address::Address, machine::RealContext, settings::Folder, sockets};
+use super::{
+    address::Address,
+    machine::{
+        RealContext, dials,
+        port::{self, PeerAddresses},
+    },
+    settings::Folder,
+    sockets,
+};
 use crate::Error;
 use troth_node::{Links, PeerKey, PerChannel, consensus, message_bytes_max, peer_keys};
 
@@ -24,7 +27,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A handshake's timestamp is not checked, so a server with a wrong clock still reaches its peers and learns from them
 /// that it is wrong. The timestamp would only limit the replay of a first message, and a replay cannot complete the
 /// handshake, which needs the secret of a fresh key exchange.
-const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
+pub const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
 
 type Oracle = lookup::Oracle<PeerKey>;
 type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, StaticProvider<PeerKey>, Oracle>;

@@ -24,6 +24,7 @@
 //!
 //! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
 
+mod claim;
 mod moves;
 mod note;
 mod token;
@@ -38,10 +39,11 @@ use std::{
 use troth_model::{Network, SecretKey};
 
 use super::{
-    folder::{Claim, KEY, NETWORK, VOTED, cannot, parse},
+    folder::{KEY, NETWORK, VOTED, cannot, parse},
     settings::Folder,
 };
 use crate::Error;
+pub use claim::Claim;
 use moves::{change_time, is_moved, last_move};
 use note::Note;
 use token::{SHARED_MEMORY, Token};

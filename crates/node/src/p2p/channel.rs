@@ -11,13 +11,13 @@ use std::{collections::BTreeMap, num::NonZeroU32};
 use strum::{EnumIter, IntoEnumIterator};
 use troth_model::BacklogNote;
 
-use super::routes;
 use crate::{
     HeaderMessage,
     block::{Block, Chain},
     consensus::Scheme,
     gossip,
     relay::{ASK_BYTES_MAX, NAMES_BYTES_MAX},
+    routes,
 };
 
 /// The size of an envelope's label and signature.

@@ -22,9 +22,13 @@ use super::{
     channel::ENVELOPE_OVERHEAD_BYTES,
     envelope::{Envelope, Label, Session},
     outbound::charged,
+};
+use crate::{
+    Error, PeerKey,
+    consensus::signer,
+    peer_keys,
     routes::{Routes, TICKS_PER_SECOND},
 };
-use crate::{Error, PeerKey, consensus::signer, peer_keys};
 
 /// After a bad signature, envelopes from that relay in that origin's name are ignored for this long. Either may have lied.
 const DISTRUST_TICKS: u32 = 10 * TICKS_PER_SECOND;

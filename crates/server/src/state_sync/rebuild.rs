@@ -19,10 +19,11 @@ use troth_verify::{Piece, Validators};
 use super::{exists, genesis_state, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
     Error, diagnosis, fit_to_memory,
-    folder::{Claim, DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
+    folder::{DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
     genesis::{copy_tree, sync_tree},
     settings::Folder,
     state_sync::ownership,
+    vote_record::Claim,
 };
 use troth_node::{
     Anchor, Error as NodeError, Limits, block::Block, consensus::ConsensusContext, execution::Replica,

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::wire;
 
-pub(super) const TICKS_PER_SECOND: u32 = 4;
-pub(super) const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
+pub(crate) const TICKS_PER_SECOND: u32 = 4;
+pub(crate) const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
 /// A link that has been silent for this long is missing, and a notice that has not been repeated for this long is void.
 const SILENT_TICKS_MAX: u64 = 2 * TICKS_PER_SECOND as u64;
 /// Notices share a channel with clock probes, none of which begins with this byte. Release 0.1.0 ignores them there, but
@@ -51,13 +51,13 @@ struct Notice {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Offer {
+pub(crate) struct Offer {
     pub relay: usize,
     pub nonce: u64,
 }
 
 /// A notice names each validator at most once.
-pub(super) fn notice_bytes_max(servers: usize) -> usize {
+pub(crate) fn notice_bytes_max(servers: usize) -> usize {
     1 + 2 * size_of::<u32>() + servers * (size_of::<u16>() + size_of::<u64>())
 }
 
@@ -74,31 +74,31 @@ impl Routes {
         is_silent(peer) && table.others().filter(|&other| is_silent(other)).count() <= table.faults
     }
 
-    pub(super) fn missing_links(&self) -> Vec<u16> {
+    pub(crate) fn missing_links(&self) -> Vec<u16> {
         self.0.lock().missing_links().map(|peer| peer as u16).collect()
     }
 
-    pub(super) fn note_heard_directly(&self, peer: usize) {
+    pub(crate) fn note_heard_directly(&self, peer: usize) {
         let table = &mut *self.0.lock();
         table.peers[peer].heard_directly_at = table.tick;
     }
 
-    pub(super) fn note_heard_through_relay(&self, peer: usize) {
+    pub(crate) fn note_heard_through_relay(&self, peer: usize) {
         let table = &mut *self.0.lock();
         table.peers[peer].heard_through_relay_at = Some(table.tick);
     }
 
     /// A ban closes a link on purpose, so no relay may replace that link.
-    pub(super) fn set_banned(&self, peer: usize, is_banned: bool) {
+    pub(crate) fn set_banned(&self, peer: usize, is_banned: bool) {
         self.0.lock().peers[peer].is_banned = is_banned;
     }
 
-    pub(super) fn is_banned(&self, peer: usize) -> bool {
+    pub(crate) fn is_banned(&self, peer: usize) -> bool {
         self.0.lock().peers[peer].is_banned
     }
 
     /// Returns whether this message from the channel of clock probes was a notice.
-    pub(super) fn take_notice(&self, peer: usize, message: &[u8]) -> bool {
+    pub(crate) fn take_notice(&self, peer: usize, message: &[u8]) -> bool {
         let Some(bytes) = message.strip_prefix(&[NOTICE_TAG]) else { return false };
         let table = &mut *self.0.lock();
         if let Ok(notice) = wire::decode(bytes, notice_bytes_max(table.peers.len()), "notice of missing links") {
@@ -110,7 +110,7 @@ impl Routes {
 
     /// Advances the time by one [`TICK`], and returns the notices to send. They go over missing links too, which is how
     /// both ends learn that such a link is back.
-    pub(super) fn tick(&self, nonce_for: impl Fn(usize) -> u64) -> Vec<(usize, Vec<u8>)> {
+    pub(crate) fn tick(&self, nonce_for: impl Fn(usize) -> u64) -> Vec<(usize, Vec<u8>)> {
         let table = &mut *self.0.lock();
         table.tick += 1;
         let wanted = table.missing_links().filter(|&peer| !table.peers[peer].is_banned);
@@ -124,24 +124,24 @@ impl Routes {
     }
 
     /// Whether this validator is to relay the messages of `origin` to `recipient`.
-    pub(super) fn relays_between(&self, origin: usize, recipient: usize) -> bool {
+    pub(crate) fn relays_between(&self, origin: usize, recipient: usize) -> bool {
         self.0.lock().nonce_if_wanted(origin, recipient).is_some()
     }
 
     /// The peers whose messages must go through relays.
-    pub(super) fn relayed_peers(&self) -> Vec<usize> {
+    pub(crate) fn relayed_peers(&self) -> Vec<usize> {
         let table = self.0.lock();
         table.missing_links().filter(|&peer| table.offers(peer).next().is_some()).collect()
     }
 
     /// Whether `peer` itself has shown that it misses the link. An offer alone may be a lie, meant to divert the messages
     /// of a link that is only slow.
-    pub(super) fn is_heard_through_relay(&self, peer: usize) -> bool {
+    pub(crate) fn is_heard_through_relay(&self, peer: usize) -> bool {
         self.0.lock().is_heard_through_relay(peer)
     }
 
     /// The relays through which to send each message for `recipient`.
-    pub(super) fn relays_to(&self, recipient: usize) -> Vec<Offer> {
+    pub(crate) fn relays_to(&self, recipient: usize) -> Vec<Offer> {
         let table = self.0.lock();
         table.offers(recipient).take(table.faults + 1).collect()
     }

@@ -31,7 +31,7 @@ const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The IP addresses of each server's host, as they were last resolved.
 #[derive(Clone, Default)]
-pub struct PeerAddresses(pub(super) Arc<Mutex<Vec<Vec<IpAddr>>>>);
+pub struct PeerAddresses(pub(crate) Arc<Mutex<Vec<Vec<IpAddr>>>>);
 
 /// The servers that the settings give by name. A task for each keeps its entry in [`PeerAddresses`] up to date.
 #[derive(Default)]
@@ -67,7 +67,7 @@ struct Pool {
 }
 
 impl PeerAddresses {
-    pub(super) fn of(&self, server: usize) -> Vec<IpAddr> {
+    pub(crate) fn of(&self, server: usize) -> Vec<IpAddr> {
         self.0.lock().get(server).cloned().unwrap_or_default()
     }
 
