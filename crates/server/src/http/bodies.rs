@@ -122,12 +122,13 @@ impl Receiver<'_> {
     /// Consumes a piece of the chunked coding that is not data.
     async fn parse<T>(&mut self, parser: fn(&[u8]) -> Parsed<T>) -> io::Result<T> {
         loop {
-            match parser(self.stream.received()) {
-                Some(httparse::Status::Complete((bytes, value))) => {
+            let received = self.stream.received();
+            match parser(received) {
+                Some(httparse::Status::Complete((bytes, value))) if !has_bare_line_feed(&received[..bytes]) => {
                     self.stream.consume(bytes);
                     return Ok(value);
                 }
-                Some(httparse::Status::Partial) if self.stream.received().len() < UNCHARGED_BYTES_MAX => {}
+                Some(httparse::Status::Partial) if received.len() < UNCHARGED_BYTES_MAX => {}
                 _ => return Err(io::Error::new(io::ErrorKind::InvalidInput, "a chunk is malformed")),
             }
             self.receive_more().await?;
@@ -146,6 +147,12 @@ impl Receiver<'_> {
 
 /// It is `None` for malformed input. A complete piece comes with its length.
 type Parsed<T> = Option<httparse::Status<(usize, T)>>;
+
+/// `httparse` allows a line feed without a carriage return in a chunk's extension and in trailers. A reverse proxy may
+/// disagree on whether that ends the line, and so on where the next request begins.
+fn has_bare_line_feed(piece: &[u8]) -> bool {
+    piece.split_inclusive(|&byte| byte == b'\n').any(|line| line.ends_with(b"\n") && !line.ends_with(b"\r\n"))
+}
 
 fn chunk_size(received: &[u8]) -> Parsed<u64> {
     // The library would read a size without digits as zero.

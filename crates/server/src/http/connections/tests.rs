@@ -244,7 +244,18 @@ fn a_chunked_body_and_the_request_after_it_are_read_however_they_are_cut() {
 #[test]
 fn nothing_after_a_malformed_chunk_is_served() {
     let server = Server::start(Limits::default());
-    for chunks in ["x\r\n", "\r\n\r\n", "1\r\nab\r\n0\r\n\r\n", "1\na\r\n0\r\n\r\n", "11111111111111111\r\n", "0\r\n"] {
+    for chunks in [
+        "x\r\n",
+        "\r\n\r\n",
+        "1\r\nab\r\n0\r\n\r\n",
+        "1\na\r\n0\r\n\r\n",
+        "11111111111111111\r\n",
+        "0\r\n",
+        "1;a\nb\r\nc\r\n0\r\n\r\n",
+        "0\r\n\n",
+        "0\r\na: b\n\r\n",
+        "0\r\na: b\r\n\n",
+    ] {
         let mut client = server.connect_from(1);
         client.write_all(&[CHUNKED.as_bytes(), chunks.as_bytes(), &request("/?smuggled")].concat()).unwrap();
         assert_eq!(reply(&client).unwrap().0[0], "HTTP/1.1 400 Bad Request", "{chunks:?}");
