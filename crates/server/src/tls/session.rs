@@ -82,7 +82,8 @@ impl Session {
                 // Early data is never offered, so the other states all mean that the client has closed the session.
                 Ok(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(error) => {
-                    if self.connection.wants_write()
+                    // The alert may wait behind the first records of the handshake.
+                    while self.connection.wants_write()
                         && let Ok(ConnectionState::EncodeTlsData(alert)) =
                             self.connection.process_tls_records(&mut self.undecrypted).state
                     {

@@ -1,4 +1,4 @@
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{AlertDescription, ClientConfig, RootCertStore};
 use std::{fs, io, sync::Arc};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -50,6 +50,15 @@ async fn a_client_whose_hello_is_malformed_gets_an_alert() {
     client.write_all(&[22, 3, 1, 0, 5, 1, 0, 0, 1, 0]).await.unwrap();
     assert_eq!(stream.handshake(&acceptor).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
     assert_eq!(client.read_u8().await.unwrap(), 21);
+}
+
+#[tokio::test]
+async fn a_client_that_offers_only_another_protocol_is_told_so() {
+    let ((client, connector), (mut stream, acceptor)) = connection(None).await;
+    let connect = connector.with_alpn(vec![b"h2".into()]).connect("localhost".try_into().unwrap(), client);
+    let refuse = async move { stream.handshake(&acceptor).await.unwrap_err() };
+    let error = tokio::join!(connect, refuse).0.unwrap_err().downcast::<rustls::Error>().unwrap();
+    assert_eq!(error, rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol));
 }
 
 #[tokio::test]
