@@ -2,6 +2,7 @@
 //!
 //! Up to f servers may fail in any way, so that many failures say nothing about the others, and the request goes straight
 //! on. Once more than f have failed in a way that all servers can share, an honest one has, and haste would only add load.
+//! Refusals for load slow a request down sooner than that, from the third on.
 
 use crate::Fault;
 
@@ -12,7 +13,7 @@ pub(crate) enum Cause {
     Nobody,
     /// This server is dead, lagging or lying. An overload causes none of that.
     Server,
-    /// The server refused at once for lack of room, which cost it almost nothing.
+    /// The server refused at once for lack of room. That costs it little, but a crowd's attempts add up.
     Load,
     /// The server has no recent header. Finding that out cost it a handshake.
     Chain,
@@ -26,8 +27,6 @@ pub(crate) enum Reaction {
     CallNow,
     /// At once if the budget has a hedge left, and otherwise when the schedule says.
     Hedge,
-    /// After a random pause, which grows with each call.
-    BackOff,
     KeepSchedule,
 }
 
@@ -37,6 +36,8 @@ pub(crate) struct Situation {
     /// Whether more than f servers have lately failed for the same cause.
     pub is_widespread: bool,
     pub was_hedge: bool,
+    /// Whether the request may still follow a refusal with a call at once.
+    pub has_quick_call: bool,
     /// Whether the request is too rare or too short of time for waiting to be of any use.
     pub is_hurried: bool,
     /// Whether the call had the link to itself.
@@ -55,9 +56,9 @@ impl Cause {
     }
 
     pub(crate) fn reaction(self, situation: Situation) -> Reaction {
-        let Situation { is_widespread, was_hedge, is_hurried, was_alone } = situation;
+        let Situation { is_widespread, was_hedge, has_quick_call, is_hurried, was_alone } = situation;
         match self {
-            Self::Load if is_widespread => Reaction::BackOff,
+            Self::Load if is_widespread || !has_quick_call => Reaction::KeepSchedule,
             Self::Load if was_hedge => Reaction::Hedge,
             Self::Chain if is_widespread && !is_hurried => Reaction::KeepSchedule,
             Self::Silence if !was_alone && !is_hurried => Reaction::Hedge,

@@ -361,9 +361,14 @@ impl<Q: Question> RequestTask<Q> {
         let tries = |server| self.tries(server, now);
         let is_hedge = self.schedule.is_hedge(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
-        let was_busy = |server| {
-            let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
-            self.attempts.iter().any(|attempt| attempt.server == server && is_busy(attempt))
+        // Once many are busy, those that were not are the better hope, unless a call is owed on an open connection.
+        let is_overloaded = client.selector.is_overloaded(now.steady);
+        let goes_first = |server| {
+            let is_promising = |attempt: &Attempt| {
+                let was_busy = attempt.fault.as_ref().is_some_and(Fault::is_busy);
+                if is_overloaded && attempt.tries > 0 { !was_busy } else { was_busy }
+            };
+            self.attempts.iter().any(|attempt| attempt.server == server && is_promising(attempt))
         };
         // One that was cut off may be a liar, so all others have their turns before its next. But if it sent the last page,
         // pages have only grown too large.
@@ -372,20 +377,9 @@ impl<Q: Question> RequestTask<Q> {
             let is_slow = |attempt: &Attempt| attempt.was_cut_off() && !(sent_last_page && attempt.page_halvings > 0);
             self.attempts.iter().any(|attempt| attempt.server == server && is_slow(attempt))
         };
-        // An overloaded server serves open connections first, and a refusal leaves the connection open. So the first
-        // server gets its second call before any other gets a handshake.
-        let is_overloaded = client.selector.is_overloaded(now.steady);
-        let is_still_open = |server| {
-            let was_refused_once = |attempt: &Attempt| {
-                attempt.tries == 1 && matches!(attempt.fault, Some(Fault::Refused { status: 429, .. }))
-            };
-            is_overloaded
-                && self.first_server == Some(server)
-                && self.attempts.iter().any(|attempt| attempt.server == server && was_refused_once(attempt))
-        };
         let place = |server| {
-            let round = 2 * (tries(server)? - u32::from(is_still_open(server))) + u32::from(was_slow(server));
-            Some((round, 2 * self.turn_of(server).rank(is_hedge)? + u32::from(!was_busy(server))))
+            let round = 2 * tries(server)? + u32::from(was_slow(server));
+            Some((round, 2 * self.turn_of(server).rank(is_hedge)? + u32::from(!goes_first(server))))
         };
         let Some(server) = client.selector.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
@@ -560,10 +554,17 @@ impl<Q: Question> RequestTask<Q> {
         attempt.fault = Some(fault.clone());
         // One that was cut off has yet to be asked for a page that it has time to send.
         let was_cut_off = attempt.was_cut_off();
-        if is_passed_over || attempt.is_first && (was_cut_off || matches!(fault, Fault::WasIdle | Fault::Lapsed)) {
+        // A refusal leaves the connection open, and a server puts a repeated query ahead of others. That costs far less
+        // than a handshake with another server.
+        let stays = self.schedule.expected == Expected::Short
+            && attempt.is_first
+            && matches!(fault, Fault::Refused { status: 429, .. })
+            && client.selector.forgive_refusal(server, now.steady);
+        let must_be_repeated = stays || was_cut_off || matches!(fault, Fault::WasIdle | Fault::Lapsed);
+        if is_passed_over || attempt.is_first && must_be_repeated {
             attempt.tries = 0;
         }
-        attempt.state = if fault.is_blameless() || self.is_backlogged {
+        attempt.state = if stays || fault.is_blameless() || self.is_backlogged {
             State::Paused { until: now.steady }
         } else {
             client.selector.failed(server, &fault, now.steady);
@@ -575,6 +576,9 @@ impl<Q: Question> RequestTask<Q> {
             self.routes[server].may_probe = fault.is_blameless() || is_passed_over;
             self.failed_probes += usize::from(!self.routes[server].may_probe);
             return;
+        }
+        if stays {
+            return self.schedule.repeat_call(now.steady);
         }
 
         if fault == Fault::TooSlow {
@@ -595,14 +599,7 @@ impl<Q: Question> RequestTask<Q> {
             return;
         }
         let unasked = self.unasked(client);
-        self.schedule.failed(&mut client.selector, &fault, self.attempts[place].is_hedge, unasked, now.steady);
-        let is_busy = |attempt: &&Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
-        let busy = self.attempts.iter().filter(is_busy).count();
-        // Up to f may be dead or lying instead, but those f alone must never suffice.
-        let are_all_busy = unasked == 0 && busy + client.selector.faults >= client.selector.servers();
-        if are_all_busy && busy > client.selector.faults {
-            self.schedule.refused_by_all();
-        }
+        self.schedule.failed(&client.selector, &fault, self.attempts[place].is_hedge, unasked, now.steady);
         if self.is_backlogged {
             self.schedule.rest(Some(now.steady + BACKLOG_PAUSE));
         }

@@ -120,11 +120,6 @@ impl ServerSelector {
         self.budget.has_hedge(now) && !self.is_overloaded(now) && !self.is_widespread(Cause::Chain, now)
     }
 
-    /// Returns `pause`, give or take a quarter, so that clients that were refused together do not come back together.
-    pub fn jitter(&mut self, pause: Duration) -> Duration {
-        pause * self.random.u32(750..1250) / 1000
-    }
-
     /// An answer was late, but not late enough for a hedge to win, since that had to connect first. So the next query
     /// hedges almost at once, and the budget is refilled for that.
     ///
@@ -186,6 +181,13 @@ impl ServerSelector {
         let was_idle = self.is_open(server, now) && took <= self.patience(Some(server), least_patience, now);
         self.standings[server].open_until = Duration::ZERO;
         was_idle
+    }
+
+    /// Notes that `server` refused a query for its load, and returns whether the client stays with it all the same.
+    /// It does so only on an open connection, and once in [`FAILURE_LIFE`], or else a liar could delay every query.
+    pub fn forgive_refusal(&mut self, server: usize, now: Duration) -> bool {
+        let earlier = self.standings[server].failure.replace((Cause::Load, now + FAILURE_LIFE));
+        self.is_open(server, now) && earlier.is_none_or(|(_, until)| until <= now)
     }
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {

@@ -31,10 +31,8 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 const FIRST_ROUND: Duration = Duration::from_secs(20);
 /// A query keeps time for so many further calls. They go to servers that were busy, or else to those asked first.
 const SECOND_CALLS: u32 = 2;
-/// A request that is refused everywhere makes so many calls, unless it has more servers to ask, in so much of its first
-/// round. The crowd that an overload leaves behind is then gone within 10 s.
-const REFUSED_CALLS: u32 = 12;
-const REFUSED_ROUND_PERCENT: u32 = 40;
+/// So many refusals each bring the next call at once, less one for each hedge. Any more leave the schedule as it is.
+const QUICK_CALLS: u32 = 2;
 /// The time between further calls, once every server has been asked. The least is about one block.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -61,6 +59,8 @@ pub(super) struct CallSchedule {
     calls: u32,
     /// How many of [`SECOND_CALLS`] are still to come.
     second_calls: u32,
+    /// How many of [`QUICK_CALLS`] are left.
+    quick_calls: u32,
     has_asked_all: bool,
     faults: u32,
     /// Whether it fetches a state, or a later page of an answer. Few requests do, and they meet every bad server in turn.
@@ -97,6 +97,7 @@ impl CallSchedule {
             is_arriving: false,
             calls: 0,
             second_calls: if expected == Expected::Held { 0 } else { SECOND_CALLS },
+            quick_calls: QUICK_CALLS,
             has_asked_all: false,
             faults: selector.faults as u32,
             is_bulk: limits.undated,
@@ -155,6 +156,7 @@ impl CallSchedule {
     pub fn called(&mut self, selector: &mut ServerSelector, patience: Duration, unasked: usize, now: Duration) {
         if self.is_hedge(now) {
             selector.budget.spend(now);
+            self.quick_calls = self.quick_calls.saturating_sub(1);
             // This call too may fall into a time when the client's link is down.
             self.second_calls += u32::from(!self.is_bulk);
         }
@@ -167,9 +169,7 @@ impl CallSchedule {
         self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
         self.patience = patience;
         self.bytes_heard = 0;
-        let has_made_all_calls = unasked == 0 && self.calls >= REFUSED_CALLS && selector.is_overloaded(now);
-        let turn = if has_made_all_calls { self.backoff(selector, unasked, now) } else { self.turn(unasked, now) };
-        self.owed_at = now + turn;
+        self.owed_at = now + self.turn(unasked, now);
         if self.expected == Expected::Held && self.calls == 2 && self.may_double {
             self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
         }
@@ -219,29 +219,7 @@ impl CallSchedule {
         }
     }
 
-    /// The pause after a refusal in an overload. Each is half as long again as the last, so most calls come from
-    /// requests that have just begun, whose users are still there.
-    fn backoff(&self, selector: &mut ServerSelector, unasked: usize, now: Duration) -> Duration {
-        let to_come = REFUSED_CALLS.saturating_sub(self.calls).max(unasked as u32);
-        let round = (self.turns_end - self.began).min(FIRST_ROUND) * REFUSED_ROUND_PERCENT / 100;
-        let left = (self.began + round).saturating_sub(now).max(round / 8);
-        if to_come == 0 {
-            return QUERY_TURN.min((self.deadline - self.began) / 4);
-        }
-        // These are in hundredths of the next pause. The last call keeps a quarter of a pause for its reply.
-        let (all, last) =
-            (0..to_come.min(REFUSED_CALLS)).fold((0, 100), |(all, pause), _| (all + pause, pause * 3 / 2));
-        selector.jitter(left * 100 / (all + last / 4))
-    }
-
-    pub fn failed(
-        &mut self,
-        selector: &mut ServerSelector,
-        fault: &Fault,
-        was_hedge: bool,
-        unasked: usize,
-        now: Duration,
-    ) {
+    pub fn failed(&mut self, selector: &ServerSelector, fault: &Fault, was_hedge: bool, unasked: usize, now: Duration) {
         let cause = Cause::of(fault);
         match fault {
             Fault::WasIdle => self.calls = self.calls.saturating_sub(1),
@@ -252,27 +230,21 @@ impl CallSchedule {
         let reaction = cause.reaction(Situation {
             is_widespread: selector.is_widespread(cause, now),
             was_hedge,
+            has_quick_call: self.quick_calls > 0,
             is_hurried: self.is_bulk || self.turns_end - self.began < QUERY_TURN,
             was_alone: self.calls <= 1 || !self.upload.is_zero(),
         });
-        self.owed_at = match reaction {
-            Reaction::BackOff if unasked == 0 => now + self.backoff(selector, unasked, now),
-            // No refusal may put off the turn of a server that has yet to be asked.
-            Reaction::BackOff => self.owed_at.min(now + self.backoff(selector, unasked, now)),
-            Reaction::CallNow if unasked > 0 || cause == Cause::Nobody => self.owed_at.min(now),
-            Reaction::CallNow | Reaction::Hedge | Reaction::KeepSchedule => {
-                self.owed_at.min(now + self.turn(unasked, now))
-            }
-        };
+        self.quick_calls = self.quick_calls.saturating_sub(u32::from(cause == Cause::Load));
+        let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
+        self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
         self.late_at = if reaction == Reaction::Hedge && unasked > 0 { now } else { self.owed_at };
     }
 
-    /// Once a query that is refused everywhere has made all its calls, it makes no more in its first round.
-    /// A server cannot tell an old query's connection from a new one's, so those calls would keep the overload going.
-    pub fn refused_by_all(&mut self) {
-        if self.calls >= REFUSED_CALLS && self.expected != Expected::Held && !self.is_bulk {
-            self.rest(Some(self.began + FIRST_ROUND));
-        }
+    /// Makes one of the [`SECOND_CALLS`] at once, in place of the call that has just failed.
+    pub fn repeat_call(&mut self, now: Duration) {
+        self.second_calls = self.second_calls.saturating_sub(1);
+        self.calls = self.calls.saturating_sub(1);
+        self.owed_at = self.owed_at.min(now);
     }
 
     /// There is nobody to call before `until`, or at all.

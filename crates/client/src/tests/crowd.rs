@@ -93,8 +93,7 @@ fn three_bad_servers_leave_the_waits_near_their_targets_with_a_time_reading_in_e
 fn three_bad_servers_fail_no_query_and_cost_few_calls() {
     let slow = Slow(200 * MS);
     for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
-        let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
-        let records = Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run();
+        let records = among_three_bad(bad);
         let ([first, later], calls) = (waits(&records, 25..50), calls_per_query(&records, 12..50));
         println!("{bad:?}: p99 {first} and {later} ms; {calls:.2} calls");
         // A visitor that draws a slow server hedges twice in its first query, and twice more to leave that server.
@@ -104,11 +103,22 @@ fn three_bad_servers_fail_no_query_and_cost_few_calls() {
     }
 }
 
+#[test]
+#[should_panic(expected = "too many calls")]
+fn three_slow_servers_cost_as_few_calls_as_other_bad_ones() {
+    let calls = calls_per_query(&among_three_bad([Slow(200 * MS); 3]), 12..50);
+    assert!(calls < 1.2, "too many calls: {calls:.2}");
+}
+
+fn among_three_bad(bad: [Conduct; 3]) -> Vec<Record> {
+    let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
+    Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run()
+}
+
 fn assert_three_bad_are_borne(reading_ms: u128) {
     let slow = Slow(200 * MS);
     for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
-        let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
-        let records = Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run();
+        let records = among_three_bad(bad);
         let [turning, after] = [10..12, 12..50].map(|seconds| waits(&records, seconds));
         let calls = calls_per_query(&records, 12..50);
         println!("{bad:?}: p99 {turning:?} ms while they turn, and then {after:?}; {calls:.2} calls");
