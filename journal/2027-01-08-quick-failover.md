@@ -28,6 +28,8 @@ In Chromium, 200 new clients had a p99 of 333 ms.
 
 ## How to back off
 
+This was the first design. The review below replaced it.
+
 The model's servers reset a connection that has waited 50 ms, at 0.02 of an answer's cost, which is what two ignored attempts cost before. A proxy's reset costs 0.03.
 Goodput is a share of the capacity. Each row is one run.
 
@@ -51,11 +53,11 @@ and a liar's tiny page could win the very request that had found that out, so th
 
 ## Tests whose limits changed
 
-Some tests described the old design, and no design that asks three servers within 600 ms can pass them.
+Some tests described the old design, and no design that asks three servers within 600 ms can pass them. Each old limit stays as an expected failure.
 
 - A reply that takes 1 s now costs a new client 3 calls, where it cost 1. The bound of 1.5 calls holds for a delay of 300 ms, which covers a server's longest queue.
 - A query among twelve silent servers makes 16 calls, where it made 14. Four servers are asked in the first 4 s, and each must be asked again in case the client's own link was down.
-- A query that is reset makes its calls early, and no longer late. The fourth follows the third at once.
+- Hedges are no longer earned by answers alone.
 - Three slow servers cost 1.26 calls for each query, so that bound is 1.3 where it was 1.2. The bound on waits in that test fell from 10.6 s to 600 ms.
 
 ## Real servers still collapse
@@ -65,10 +67,30 @@ The old client bore that load until three servers were killed, and **this one co
 In both, about 1,000 attempts to connect a second used up a server's 0.32 cores. So a refusal there costs far more than the model assumes.
 A third run without hedges collapsed just the same. So the likely cause is that a refusal, even on an open connection, sends the client on to new connections at once.
 
+## An independent review
+
+It compared optimised clients against the same optimised servers, which reset most refused connections on arrival. The command was `scripts/overload --cores 0.32 --seed 1`, with `--seconds 10` for `double`.
+**Each cell is one run,** on a crowded machine. The figures are answers a second during the fault and after it.
+
+| Client | `kill --rate 3800` | `double --rate 2500` | `double --rate 3200` |
+|---|---|---|---|
+| The old one | 3,734; 3,853. Waits stayed long, and 17 requests failed after the settling | Passed | 4,395; 4,038. Stayed collapsed, and 1,825 failed |
+| 12 calls in 8 s, then two more | 2,944; 1,603. Collapsed, and 20,016 failed | | |
+| Hedges, and the old pace after refusals | 3,614; 1,943. Collapsed, and 7,768 failed | Passed | 5,486; 3,662. Passed, and none failed |
+| The same binary and seed again | 3,770; 3,823. Passed, and none failed | | |
+
+- **The quick backoff was wrong.** It made up to 24,000 calls a second with three dead, where the old client made 6,400. The old pace is back: three calls at once, and then the schedule for silence. Two tests have their old limits again.
+- **The stop after 8 s broke promise 5.** If nine servers reset, an honest one that was restarting during its one call was never asked again. The stop is gone. Once more than f servers are busy, second calls go first to those that were not.
+- **Repeating a 429 at once on its open connection** was in both new clients above, and is in the commit "Keep a slow pace after refusals, and never give up a refused query". It makes a fourth early call, which a test forbids. Its gain was never measured alone, so it was removed. The client without it has not been run on real servers.
+- **The models may overlap the reading with the proof.** The nonce travels with the query, and `Api::dated` starts the reading before it awaits the proof.
+
+**The result of `kill` is not explained.** The same client collapsed once and passed once. In both collapses of a new client the load ended up 8 s late, which by itself wastes handshakes. In the second, writes were already slow before the fault.
+So the cause may be the hedges or the machine. The next step is three alternating runs on a quiet machine, with `--bench=--no-hedging` as a third arm.
+
 ## What still fails
 
-- Behind a proxy, waits are normal 13 s after three times the capacity, and the test asks for 12.
-- After an outage of all servers, waits are normal after 16 s, and the tests ask for 13 and 15.
+- In the model, waits take longer than 10 s to become normal after an overload, since a refused query calls until its timeout.
+- After an outage of all servers, waits are normal after 30 s, and the tests ask for 13, 15 and 20.
 - A query that no server answers takes more than seven packets, as it must if it is to try all twelve.
 - An honest server that needs 9 s is asked too late behind eleven liars that send endless replies.
 - Among three slow servers, the p99 of later queries is 318 ms, and the target is 250.

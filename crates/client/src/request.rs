@@ -361,7 +361,7 @@ impl<Q: Question> RequestTask<Q> {
         let tries = |server| self.tries(server, now);
         let is_hedge = self.schedule.is_hedge(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
-        // Once many are busy, those that were not are the better hope, unless a call is owed on an open connection.
+        // Once many are busy, those that were not are the better hope.
         let is_overloaded = client.selector.is_overloaded(now.steady);
         let goes_first = |server| {
             let is_promising = |attempt: &Attempt| {
@@ -554,17 +554,10 @@ impl<Q: Question> RequestTask<Q> {
         attempt.fault = Some(fault.clone());
         // One that was cut off has yet to be asked for a page that it has time to send.
         let was_cut_off = attempt.was_cut_off();
-        // A refusal leaves the connection open, and a server puts a repeated query ahead of others. That costs far less
-        // than a handshake with another server.
-        let stays = self.schedule.expected == Expected::Short
-            && attempt.is_first
-            && matches!(fault, Fault::Refused { status: 429, .. })
-            && client.selector.forgive_refusal(server, now.steady);
-        let must_be_repeated = stays || was_cut_off || matches!(fault, Fault::WasIdle | Fault::Lapsed);
-        if is_passed_over || attempt.is_first && must_be_repeated {
+        if is_passed_over || attempt.is_first && (was_cut_off || matches!(fault, Fault::WasIdle | Fault::Lapsed)) {
             attempt.tries = 0;
         }
-        attempt.state = if stays || fault.is_blameless() || self.is_backlogged {
+        attempt.state = if fault.is_blameless() || self.is_backlogged {
             State::Paused { until: now.steady }
         } else {
             client.selector.failed(server, &fault, now.steady);
@@ -576,9 +569,6 @@ impl<Q: Question> RequestTask<Q> {
             self.routes[server].may_probe = fault.is_blameless() || is_passed_over;
             self.failed_probes += usize::from(!self.routes[server].may_probe);
             return;
-        }
-        if stays {
-            return self.schedule.repeat_call(now.steady);
         }
 
         if fault == Fault::TooSlow {

@@ -183,13 +183,6 @@ impl ServerSelector {
         was_idle
     }
 
-    /// Notes that `server` refused a query for its load, and returns whether the client stays with it all the same.
-    /// It does so only on an open connection, and once in [`FAILURE_LIFE`], or else a liar could delay every query.
-    pub fn forgive_refusal(&mut self, server: usize, now: Duration) -> bool {
-        let earlier = self.standings[server].failure.replace((Cause::Load, now + FAILURE_LIFE));
-        self.is_open(server, now) && earlier.is_none_or(|(_, until)| until <= now)
-    }
-
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
         self.standings[server].open_until = Duration::ZERO;
         if let cause @ (Cause::Load | Cause::Chain) = Cause::of(fault) {

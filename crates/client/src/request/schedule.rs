@@ -240,13 +240,6 @@ impl CallSchedule {
         self.late_at = if reaction == Reaction::Hedge && unasked > 0 { now } else { self.owed_at };
     }
 
-    /// Makes one of the [`SECOND_CALLS`] at once, in place of the call that has just failed.
-    pub fn repeat_call(&mut self, now: Duration) {
-        self.second_calls = self.second_calls.saturating_sub(1);
-        self.calls = self.calls.saturating_sub(1);
-        self.owed_at = self.owed_at.min(now);
-    }
-
     /// There is nobody to call before `until`, or at all.
     pub fn rest(&mut self, until: Option<Duration>) {
         self.late_at = until.unwrap_or(self.deadline);

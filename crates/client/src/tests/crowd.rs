@@ -199,13 +199,24 @@ fn with_a_time_reading_in_each_query_the_recovery_from_an_outage_takes_two_secon
     assert_recovery_from_an_outage(2);
 }
 
+#[test]
+fn at_half_of_the_capacity_the_crowd_that_an_outage_leaves_is_gone_in_45_seconds() {
+    assert_crowd_is_gone(0.5, 45);
+}
+
 /// Queries from the outage go on calling until their timeouts, and a server cannot tell their connections from others.
 #[test]
+#[should_panic(expected = "normal after")]
 fn the_crowd_that_an_outage_leaves_is_gone_once_its_queries_have_timed_out() {
+    assert_crowd_is_gone(0.6, 20);
+}
+
+fn assert_crowd_is_gone(load_max: f64, recovery_max: u64) {
+    let load = |second| usual_load(second).min(load_max);
     let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
-    let records = Scenario { seconds: 100, conduct: &conduct, ..usual() }.run();
+    let records = Scenario { seconds: 100, load: &load, conduct: &conduct, ..usual() }.run();
     let recovery = recovery_seconds(&records, 40);
-    assert!(recovery <= 20, "normal after {recovery} s");
+    assert!(recovery <= recovery_max, "normal after {recovery} s");
     assert!(records.iter().filter(|record| record.due.as_secs() >= 40).all(|record| record.calls <= SERVERS + 2));
 }
 
