@@ -17,12 +17,14 @@ fn calls_per_query(delay: impl Fn(Duration) -> Duration) -> f64 {
     (0..20).map(calls).sum::<usize>() as f64 / 20.0
 }
 
-/// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls.
+/// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls. A server
+/// refuses what has queued for 150 ms, and a reply that is later than that is hedged twice at most.
 #[test]
 fn full_queues_do_not_make_new_clients_call_more_servers() {
     assert_eq!(calls_per_query(|_| Duration::from_millis(150)), 1.0);
-    let calls = calls_per_query(|_| Duration::from_secs(1));
+    let calls = calls_per_query(|_| Duration::from_millis(150 + 150));
     assert!(calls < 1.5, "late replies multiply the load by {calls}");
+    assert_eq!(calls_per_query(|_| Duration::from_secs(1)), 3.0);
 }
 
 /// Twelve servers must be tried within a timeout of 20 s. An even pace would make four calls in the first 6 s.

@@ -80,13 +80,6 @@ impl Stage {
         Client::new(self.certifier().into(), servers, Limits::default(), secret(seed))
     }
 
-    /// It knows nothing of the servers, but has earned two spare calls.
-    pub fn hedging_client(&self) -> Client {
-        let mut client = self.client(SERVERS, 0);
-        client.selector.earn_spare_calls();
-        client
-    }
-
     /// It has a time reading, and asks server 0 first.
     pub fn awake_client(&self) -> Client {
         let mut client = self.client(SERVERS, 0);

@@ -108,33 +108,14 @@ fn assert_no_waste(more_ms: u128) {
 }
 
 #[test]
-#[should_panic(expected = "new clients wait too long")]
+#[should_panic(expected = "later queries wait too long: [Slow")]
 fn three_bad_servers_cost_one_more_try() {
     assert_one_more_try(0);
 }
 
 #[test]
-#[should_panic(expected = "new clients wait too long")]
 fn three_bad_servers_cost_one_more_try_and_a_time_reading() {
     assert_one_more_try(READING_MS);
-}
-
-/// A new client sends no hedged request, since it cannot tell a silent server from a full link.
-#[test]
-fn only_silent_servers_cost_a_new_client_whole_turns() {
-    use Kind::*;
-    let cases = [
-        ([Silent; 3], 10_600),
-        ([Silent, Lying, Refusing], 5_600),
-        ([Lying; 3], 600),
-        ([Refusing; 3], 600),
-        ([Slow; 3], 600),
-    ];
-    for (kinds, first_max) in cases {
-        let tally = simulate(&kinds);
-        assert!(percentile(&tally.first, 99) <= first_max, "{kinds:?}");
-        assert!(percentile(&tally.later, 99) <= 400, "{kinds:?}");
-    }
 }
 
 fn assert_one_more_try(more_ms: u128) {

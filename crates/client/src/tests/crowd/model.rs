@@ -15,8 +15,6 @@ use troth_model::{Query, Request};
 
 pub const MS: Duration = Duration::from_millis(1);
 const READING: Duration = Duration::from_millis(90);
-/// When a kernel repeats an attempt to connect.
-const SYN_REPEAT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(5);
 const BLOCK_MS: u64 = 250;
 const THINKING: Duration = Duration::from_secs(2);
@@ -90,7 +88,7 @@ struct Sent {
 /// Calls and queries go by their numbers.
 enum Happening {
     Wake { query: usize },
-    Connect { call: usize, is_repeat: bool },
+    Connect { call: usize },
     Request { call: usize },
     Return { call: usize, result: Result<Vec<u8>, Fault> },
 }
@@ -173,6 +171,7 @@ impl World<'_> {
                 match how {
                     Served::Handshake => self.schedule(self.scenario.round_trip, Happening::Request { call }),
                     Served::Request => self.answer(call),
+                    Served::Refused => self.fail(self.scenario.round_trip / 2, call, Fault::refusal(429, "busy")),
                     Served::Closed => self.fail(self.scenario.round_trip / 2, call, Fault::Dropped),
                 }
             }
@@ -193,16 +192,16 @@ impl World<'_> {
                     self.step(query, Event::Wake);
                 }
             }
-            Happening::Connect { call, is_repeat } => {
+            Happening::Connect { call } => {
                 let Sent { query, call: Call { server, .. }, .. } = self.calls[call];
-                if self.asking[query].is_some() && !self.servers[server].connect(call, self.now) {
-                    match is_repeat {
-                        false => self.schedule(SYN_REPEAT, Happening::Connect { call, is_repeat: true }),
-                        true => self.fail(Call::CONNECT_TIME_MAX - SYN_REPEAT, call, Fault::Silent),
-                    }
+                if self.asking[query].is_some() {
+                    self.servers[server].connect(call, self.now);
                 }
             }
-            Happening::Request { call } => self.servers[self.calls[call].call.server].request(call),
+            Happening::Request { call } => {
+                let Call { server, target, .. } = &self.calls[call].call;
+                self.servers[*server].request(call, target.ends_with("hedge"), self.now);
+            }
             Happening::Return { call, result } => {
                 let Sent { query, call, has_ended } = &mut self.calls[call];
                 let Some(asking) = self.asking[*query].as_ref().filter(|_| !std::mem::replace(has_ended, true)) else {
@@ -255,7 +254,7 @@ impl World<'_> {
             Conduct::Dead => self.fail(self.scenario.round_trip, call, Fault::Unreachable("connection refused".into())),
             Conduct::Silent => {}
             _ if is_open => self.schedule(self.scenario.round_trip / 2, Happening::Request { call }),
-            _ => self.schedule(self.scenario.round_trip * 3 / 2, Happening::Connect { call, is_repeat: false }),
+            _ => self.schedule(self.scenario.round_trip * 3 / 2, Happening::Connect { call }),
         }
     }
 
