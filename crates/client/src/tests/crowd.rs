@@ -67,23 +67,13 @@ fn meets_targets_within(more_ms: u128, [first, later]: [u128; 2]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "later queries wait too long")]
 fn healthy_servers_cause_no_hedges() {
-    assert_no_hedges(0);
-}
-
-#[test]
-fn healthy_servers_cause_no_hedges_and_only_the_wait_for_a_time_reading() {
-    assert_no_hedges(READING_MS);
-}
-
-fn assert_no_hedges(more_ms: u128) {
     let records = usual().run();
     let [first, later] = waits(&records, 10..40);
     let calls = calls_per_query(&records, 10..40);
     println!("p99 {first} and {later} ms; {calls:.3} calls");
     assert!(first <= 300 && calls < 1.01);
-    assert!(later <= 150 + more_ms, "later queries wait too long");
+    assert!(later <= 150, "later queries wait too long");
 }
 
 /// They turn bad in the middle of the run. Two misses are known, and are held to what they are today. A visitor whose

@@ -20,7 +20,7 @@ use troth_verify::Verified;
 
 pub const START: Timestamp = Timestamp(1_800_000_000_000);
 pub const SERVERS: usize = 12;
-/// How long a time reading takes in the models of waiting. The targets for a phone's later queries do not allow for one.
+/// How long a time reading takes in the models of waiting. The targets for later queries among bad servers do not allow for one.
 /// That is a known issue, so the tests that hold them to those targets are expected to fail, and each has a twin that does.
 pub const READING_MS: u128 = 90;
 

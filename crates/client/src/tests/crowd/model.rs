@@ -1,7 +1,8 @@
 //! Visitors who run the real client against twelve model servers, in simulated time.
 //!
 //! The load is open: each query is asked when it is due. One in five comes from a new visitor, and so does any for which
-//! no earlier visitor is ready. Connecting takes two round trips, and a time reading 90 ms.
+//! no earlier visitor is ready. Connecting takes two round trips, and a time reading 90 ms, during which
+//! the server makes its proof.
 
 use super::server::{Served, Server, Shedding};
 use crate::{Call, Certifier, Client, Event, Fault, Limits, RequestTask, Step, tests::stage::*};
@@ -275,7 +276,7 @@ impl World<'_> {
         // One query in 200 has to wait for the disk.
         let work_ms = self.random.u32(..15) + 100 * u32::from(self.random.u32(..200) == 0);
         let reading = if request.freshness.nonce().is_some() { READING } else { Duration::ZERO };
-        let honest = (self.scenario.round_trip / 2 + reading + work_ms * MS, Ok(reply));
+        let honest = (self.scenario.round_trip / 2 + reading.max(work_ms * MS), Ok(reply));
         let (delay, result) = match conduct {
             Conduct::Slow(delay) => (honest.0 + delay, honest.1),
             Conduct::Uneven if self.random.u32(..10) < 3 => (honest.0 + self.random.u32(..400) * MS, honest.1),
