@@ -3,7 +3,7 @@
 
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use troth_model::{Catalogue, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
@@ -96,10 +96,7 @@ impl Client {
         now: Now,
     ) -> Result<(Verified<Q::Answer>, Duration), Fault> {
         let header = self.certifier.certify(reply.header, reply.certificate)?;
-        let catalogue = match reply.catalogue {
-            [] => self.memory.catalogue.clone(),
-            bytes => troth_verify::catalogue(&header, bytes)?.into(),
-        };
+        let catalogue = self.catalogue_of(&header, reply.catalogue)?;
         self.check_history(&header, terms, &catalogue, reply.lineage)?;
         let answer = question.check(&header, &catalogue, reply.proofs)?;
         // An answer of many pages shows the height of its first, so it may end after a newer header anyway. If its pages
@@ -146,6 +143,11 @@ impl Client {
         }
         self.clock.fix = fix;
         Ok((answer, age))
+    }
+
+    /// A reply carries no catalogue if the client's own is the right one.
+    pub(super) fn catalogue_of(&self, header: &CertifiedHeader, sent: &[u8]) -> Result<Arc<Catalogue>, Rejection> {
+        Ok(if sent.is_empty() { self.memory.catalogue.clone() } else { troth_verify::catalogue(header, sent)?.into() })
     }
 
     fn check_history(
