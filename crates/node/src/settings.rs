@@ -105,9 +105,9 @@ pub struct Limits {
     /// The log is trimmed a file at a time. Only a test changes this: a log cannot be read with another size.
     #[serde(skip)]
     pub blocks_per_file: NonZeroU64,
-    /// Clients' connections, as far as the limit on open files allows. One more evicts the one that has been idle longest.
+    /// Clients' connections, as far as the limit on open files allows. One more evicts an idle one.
     pub connections: usize,
-    /// The memory of those connections: 16 KiB for an idle one, and 64 KiB for one with a request.
+    /// The memory of those connections. `docs/overload.md` says what each is charged.
     pub connection_bytes: usize,
     /// All the large requests and replies that are on their way. One more evicts the slowest.
     pub large_message_bytes: usize,

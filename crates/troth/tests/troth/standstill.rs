@@ -20,7 +20,10 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use troth_model::{Freshness, Header, Height, Moment, Request, system::headers};
+use troth_model::{
+    Condition, Freshness, Header, Height, Moment, Request,
+    system::{headers, proposals},
+};
 use troth_trie::DiskStore;
 
 /// Its log, with all its votes, is whole.
@@ -321,8 +324,19 @@ fn assert_it_goes_on_from_its_own_data(site: &Site) {
 
 #[test]
 fn a_liar_that_alone_offers_a_state_and_withholds_its_rows_does_not_keep_a_server_from_its_own_data() {
-    let site = with_a_withheld_state(false, |exchange| request_for_a_piece(exchange).is_some());
+    // The plan reads the enacted proposals, to find the state's catalogue. This liar lets the plan be made.
+    let is_enacted = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
+    let site = with_a_withheld_state(false, move |exchange| {
+        request_for_a_piece(exchange).is_some_and(|request| request.query.scans[0].condition != is_enacted)
+    });
     until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
+    assert_it_goes_on_from_its_own_data(&site);
+}
+
+#[test]
+fn nor_does_one_that_withholds_the_catalogue_of_that_state_too() {
+    let site = with_a_withheld_state(false, |exchange| request_for_a_piece(exchange).is_some());
+    until("server 0 waits", || site.read("said-0").contains("needs a state from its peers"));
     assert_it_goes_on_from_its_own_data(&site);
 }
 
