@@ -48,3 +48,13 @@ Four more runs were stopped within their first minute, unjudged, because their b
 | 333642e | `twins` | 699142 | 7 | 63,921 | 7,012 |
 
 The other scenarios were not run. Nothing here saturated a serving thread on purpose, filled the connection table or enacted a proposal.
+
+## What the last checks found
+
+A further independent review read the tests that the quick refusals replaced. Three things are no longer tested: that `Listener::regulate` steps the throttle, that the throttle
+refuses a real connection, and that open connections work while the link is full. Nor does a test show that idle connections are evicted before a waiting write.
+
+`the_snapshot_is_given_up_if_the_chain_stops_for_want_of_this_server` failed in one of four whole checks: the server did not run again after its pause, and its log was not kept.
+That did not recur in 20 further runs. Twelve more were void, because the shell that had started them woke the paused server early.
+Reading the code showed one way for it to happen. An abandoned download's tasks can still create files while its folder is removed, and a failed removal ended the server.
+It no longer does. That this was the cause is *not confirmed*, and no test provokes the race.

@@ -88,7 +88,24 @@ It compared optimised clients against the same optimised servers, which reset mo
 - **The models may overlap the reading with the proof.** The nonce travels with the query, and `Api::dated` starts the reading before it awaits the proof.
 
 **The result of `kill` is not explained.** The same client collapsed once and passed once. In both collapses of a new client the load ended up 8 s late, which by itself wastes handshakes. In the second, writes were already slow before the fault.
-So the cause may be the hedges or the machine. The next step is three alternating runs on a quiet machine, with `--bench=--no-hedging` as a third arm.
+So the cause may be the hedges or the machine.
+
+## Three alternating runs
+
+The old client (00cb746) and the new one (e7e10f7) then ran in turn, each with its own servers, on an AMD EPYC virtual machine with 32 cores. Each scenario had 8 cores, a new seed and `--cores 0.32`.
+The figures are answers a second before, during and after the fault. The host disturbed two runs, as the time for which the cores waited shows. None of 14,894 compared answers was wrong.
+
+| Client | Cores waited, s | `kill --rate 3800` | `kill --rate 5000` | `double --rate 3800 --seconds 10` |
+|---|--:|---|---|---|
+| Old | 8.0 | 3,806; 3,803; 3,803. Passed | 4,997; 4,349; 1,640. Collapsed | 3,797; 3,126; 751. Collapsed |
+| New | 175.8 | 3,832; 3,551; 1,649. Collapsed | 4,258; 1,551; 903. Collapsed | 3,846; 1,338; 178. Collapsed |
+| Old | 55.3 | 3,754; 3,796; 3,814. Too slow, but recovered | 4,214; 1,992; 1,604. Collapsed | 3,780; 1,988; 510. Collapsed |
+| New | 0.5 | 3,761; 3,796; 3,808. Passed | 4,997; 4,987; 5,014. Passed | 3,737; 4,953; 5,104. Recovered, but 185 requests failed |
+| Old | 7.1 | 3,819; 3,803; 3,812. Passed | 4,935; 4,792; 4,398. 61 requests failed | 3,815; 4,095; 947. Collapsed |
+| New | 2.6 | 3,812; 3,782; 3,793. Passed | 4,996; 4,625; 3,044. Collapsed | 3,811; 4,576; 2,427. Collapsed |
+
+This does not decide between the clients, and neither ends an overload reliably. In every deep collapse the load generator also fell seconds behind, which wastes handshakes by itself.
+The next comparison should give the load more cores, and have `--bench=--no-hedging` as a third arm.
 
 ## What still fails
 

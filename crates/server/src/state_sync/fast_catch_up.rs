@@ -104,7 +104,12 @@ pub async fn take(
         Err(fork @ Error::Node(NodeError::Fork { .. })) => remove(&work).and(Err(fork)),
         Err(failure) => {
             tracing::warn!("{failure}; replaying after all");
-            remove(&work)
+            // A task of the abandoned download may still be creating a file there. That must not stop the server,
+            // and the monitor removes whatever is left once the server runs again.
+            if let Err(leftover) = remove(&work) {
+                tracing::warn!("{leftover}");
+            }
+            Ok(())
         }
     }
 }
