@@ -65,6 +65,10 @@ impl Lease {
     /// Holds `amount` from now on, and evicts others to make room for it. One that is alone may exceed the capacity.
     pub fn renew(&mut self, amount: usize, waiting_for: WaitingFor) {
         let mut ledger = self.pool.ledger.lock();
+        // An evicted holder is about to close, so it must not evict another in turn.
+        if self.entry.is_some_and(|entry| !ledger.holds(entry)) {
+            return;
+        }
         self.entry.inspect(|&entry| ledger.remove(entry));
         while ledger.total() + amount > self.pool.capacity
             && let Some(victim) = ledger.take_victim()
@@ -96,6 +100,10 @@ impl Ledger {
         holders.total += holder.amount;
         holders.by_renewal.insert(self.renewals, holder);
         (waiting_for, self.renewals)
+    }
+
+    fn holds(&self, (waiting_for, renewal): (WaitingFor, u64)) -> bool {
+        self.kinds[waiting_for as usize].by_renewal.contains_key(&renewal)
     }
 
     /// It may have been evicted already.
@@ -161,7 +169,10 @@ mod tests {
         let mut handshakes = 0;
         for query in 0..11_000 {
             let visitor = &mut visitors[query % 1100];
-            handshakes += usize::from(is_evicted(visitor));
+            if is_evicted(visitor) {
+                handshakes += 1;
+                *visitor = pool.lease(&Arc::default());
+            }
             visitor.renew(1, NextRequest);
         }
         assert!((1000..2500).contains(&handshakes), "{handshakes}");
@@ -176,5 +187,15 @@ mod tests {
             assert!(!is_evicted(&victim));
             assert_eq!(flood.iter().filter(|lease| !is_evicted(lease)).count(), 9);
         }
+    }
+
+    #[test]
+    fn an_evicted_holder_that_renews_evicts_nobody() {
+        let pool = Pool::new(1);
+        let [mut first, mut second] = [(); 2].map(|()| pool.lease(&Arc::default()));
+        first.renew(1, WaitingFor::Client);
+        second.renew(1, WaitingFor::Client);
+        first.renew(1, WaitingFor::Server);
+        assert!(pool.ledger.lock().holds(second.entry.unwrap()));
     }
 }
