@@ -3,7 +3,7 @@
 //! Saving lags some seconds behind, so that a segment which every block changes reaches the disk once. Nothing is at risk
 //! meanwhile: the block log is durable first, and a restart executes its newest blocks again.
 
-use crate::{Allowance, Executed, State, execute, saved};
+use crate::{Allowance, Executed, State, Transition, execute, saved};
 use std::sync::{Arc, Mutex, MutexGuard};
 use troth_model::{Header, Height, Rules, SignedTransaction, Timestamp};
 use troth_trie::{MemoryBudget, Store, StoreError, Usage};
@@ -95,7 +95,20 @@ impl Database {
         candidates: &[SignedTransaction],
         allowance: &Allowance,
     ) -> Result<Executed, StoreError> {
-        execute::block(parent, parent_header, time, candidates, allowance)
+        self.execute_with(None, parent, parent_header, time, candidates, allowance)
+    }
+
+    /// The same for any block of a chain, which may be at the edge of an epoch.
+    pub fn execute_with(
+        &self,
+        transition: Option<Transition>,
+        parent: &State,
+        parent_header: &Header,
+        time: Timestamp,
+        candidates: &[SignedTransaction],
+        allowance: &Allowance,
+    ) -> Result<Executed, StoreError> {
+        execute::block(parent, parent_header, time, candidates, allowance, transition)
     }
 
     /// Records that `state` is final. Its parent was the last to be. The header is saved with it, since no log has that.

@@ -5,6 +5,7 @@ mod ahead;
 mod claims;
 mod conflict;
 mod effort;
+mod epochs;
 mod governance;
 mod junk;
 mod keys;
@@ -13,11 +14,13 @@ pub(crate) mod quota;
 mod rehearsal;
 pub(crate) mod rules;
 mod search;
+mod servers;
 mod statement;
 pub(crate) mod tables;
 pub mod work;
 
 pub use admit::{Inadmissible, Signer};
+pub use epochs::Transition;
 pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
@@ -31,8 +34,8 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, Header, Height, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Timestamp, Transaction,
-    Version,
+    Cell, Ending, EpochConfig, Header, Height, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Timestamp,
+    Transaction, Version,
     system::{headers, receipts},
     wire,
 };
@@ -56,6 +59,8 @@ pub struct Executed {
     pub in_vain: InVain,
     /// The keys that the block has revoked.
     pub revoked: BTreeSet<PublicKey>,
+    /// Set if the block is the last of its epoch.
+    pub next_epoch: Option<EpochConfig>,
 }
 
 impl Executed {
@@ -77,7 +82,10 @@ pub fn block(
     time: Timestamp,
     candidates: &[SignedTransaction],
     allowance: &Allowance,
+    transition: Option<Transition>,
 ) -> Result<Executed, StoreError> {
+    let evolved = transition.map(|transition| transition.evolve(parent, parent_header)).transpose()?.flatten();
+    let parent = evolved.as_ref().unwrap_or(parent);
     let height = parent.height().next();
     let mut bytes = 0;
     let fits = |candidate: &&SignedTransaction| {
@@ -105,7 +113,9 @@ pub fn block(
     };
     tables.network = parent_header.network;
     tables.time = time;
+    tables.epoch = parent_header.epoch + u64::from(matches!(transition, Some(Transition::Open(_))));
     tables.balances = balances;
+    transition.into_iter().try_for_each(|transition| transition.apply(&mut tables, height, parent_header))?;
     let left_out = run_in_turn(&mut tables, &mut run, height, time, candidates, decoded, signers)?;
     let Run { spending, mut ledger, included_bytes, revoked } = run;
     let in_vain = junk::charge(parent, &mut ledger, time, candidates, &left_out, &may_start)?;
@@ -115,6 +125,7 @@ pub fn block(
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
     tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
+    let next_epoch = tables.next_epoch.take();
     let state = match tables.next_catalogue.take() {
         Some(catalogue) => tables.seal()?.with_catalogue(catalogue)?,
         None => tables.seal()?,
@@ -127,6 +138,7 @@ pub fn block(
         included_bytes,
         in_vain,
         revoked,
+        next_epoch,
     })
 }
 

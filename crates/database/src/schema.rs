@@ -3,7 +3,7 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, RuleKind, Table, TableId, TrieId,
-    system::{approvals, members, proposals, quotas},
+    system::{approvals, epochs, members, proposals, quotas, servers},
 };
 use troth_trie::{Shape, StoreError};
 
@@ -17,6 +17,14 @@ pub struct Schema {
     pub quotas: Option<TableId>,
     /// `None` if the network takes no proposals.
     pub governance: Option<GovernanceTables>,
+    /// `None` under rules 1.
+    pub epochs: Option<EpochTables>,
+}
+
+#[derive(Clone, Copy)]
+pub struct EpochTables {
+    pub epochs: TableId,
+    pub servers: TableId,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +56,8 @@ impl Schema {
         }
         let quotas = catalogue.find(quotas::NAME).map(|(id, _)| id);
         let governance = GovernanceTables::of(&catalogue).filter(|_| quotas.is_some());
-        Ok(Self { constraints: constraints_of(&catalogue), quotas, governance, shapes, live_tries, catalogue })
+        let epochs = EpochTables::of(&catalogue);
+        Ok(Self { constraints: constraints_of(&catalogue), quotas, governance, epochs, shapes, live_tries, catalogue })
     }
 
     /// The table must exist.
@@ -73,9 +82,20 @@ impl Schema {
     }
 }
 
+fn governance_table(catalogue: &Catalogue, name: &str) -> Option<TableId> {
+    catalogue.find(name).map(|(id, _)| id).filter(|_| catalogue.rules().has_governance)
+}
+
+impl EpochTables {
+    fn of(catalogue: &Catalogue) -> Option<Self> {
+        let find = |name| governance_table(catalogue, name);
+        Some(Self { epochs: find(epochs::NAME)?, servers: find(servers::NAME)? })
+    }
+}
+
 impl GovernanceTables {
     fn of(catalogue: &Catalogue) -> Option<Self> {
-        let find = |name| catalogue.find(name).map(|(id, _)| id).filter(|_| catalogue.rules().has_governance);
+        let find = |name| governance_table(catalogue, name);
         Some(Self {
             members: find(members::NAME)?,
             proposals: find(proposals::NAME)?,

@@ -2,6 +2,7 @@
 
 pub mod backlog;
 pub mod certificate;
+pub mod epoch;
 pub mod freshness;
 pub mod header;
 pub mod network;

@@ -26,6 +26,7 @@ pub mod wire;
 pub use chain::{
     backlog::{BacklogNote, BacklogProof},
     certificate::{HeaderDomain, HeaderId},
+    epoch::{EpochConfig, EpochProof},
     freshness::{CLOCK_SKEW_MAX, Coverage, Freshness, Nonce, Stamp, StampDomain, TimeReading},
     header::Header,
     network::{Committee, Founding, Network, ServerAddress},
@@ -76,6 +77,7 @@ pub use transaction::{
     read_set::{Range, Reads},
     reason,
     receipt::{Ending, Receipt},
+    servers::{Announcement, EpochChange, ServerRecord},
     signer::Signer,
 };
 pub use wire::Malformed;

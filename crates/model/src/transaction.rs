@@ -9,6 +9,7 @@ pub(crate) mod quota;
 pub(crate) mod read_set;
 pub mod reason;
 pub(crate) mod receipt;
+pub(crate) mod servers;
 pub(crate) mod signer;
 
 use crate::{

@@ -10,7 +10,7 @@ use commonware_cryptography::{blake3::Digest, certificate::Verifier};
 use commonware_parallel::Sequential;
 use troth_model::{Founding, Header};
 
-use crate::peer_keys;
+use crate::{Epoch, peer_keys};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Anchor {
@@ -27,9 +27,10 @@ impl Anchor {
     }
 
     /// Whether the finalization is genuine, and is of the block that the header names. It says nothing of the header.
-    pub fn is_final(&self, founding: &Founding) -> bool {
-        let Ok(servers) = peer_keys(&founding.committee) else { return false };
-        let scheme = Scheme::verifier(&founding.namespace(), servers);
+    /// `epoch` is the header's own.
+    pub fn is_final(&self, epoch: &Epoch) -> bool {
+        let Ok(servers) = peer_keys(epoch.committee()) else { return false };
+        let scheme = Scheme::verifier(&epoch.namespace(), servers);
         Finalization::<Scheme, Digest>::decode_cfg(self.finalization.clone(), &scheme.certificate_codec_config())
             .is_ok_and(|finalization| {
                 finalization.proposal.payload == Digest(self.header.block.0)

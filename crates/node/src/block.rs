@@ -10,9 +10,11 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{Digested, Digestible, blake3::Digest};
 use commonware_utils::ordered::Set;
-use std::sync::Arc;
+use std::{io, sync::Arc};
 use troth_database::Allowance;
-use troth_model::{Domain, Founding, Hash, Height, Rules, SignedTransaction, Timestamp, digest, wire};
+use troth_model::{
+    Domain, EpochProof, Founding, Hash, Header, Height, Rules, SignedTransaction, Timestamp, digest, wire,
+};
 
 use crate::{Error, PeerKey, peer_keys};
 
@@ -20,18 +22,21 @@ use crate::{Error, PeerKey, peer_keys};
 pub const BODY_BYTES_MAX: usize = 4 << 20;
 /// How many members a block's allowance may name.
 pub const ALLOWANCE_MEMBERS_MAX: usize = 256;
-const HEAD_BYTES_MAX: usize = 256 + ALLOWANCE_MEMBERS_MAX * size_of::<(i64, u64)>();
+const HEAD_BYTES_MAX: usize = 256 + ALLOWANCE_MEMBERS_MAX * size_of::<(i64, u64)>() + EpochProof::CERTIFICATE_BYTES_MAX;
 /// A block ends with the values that travel beside the transactions which name their hashes. Nothing makes any yet.
 const VALUES_BYTES_MAX: usize = 0;
 
 /// A block's place in consensus: its round, its leader and its parent.
 pub type Slot = Context<Digest, PeerKey>;
 
-/// What it takes to read one network's blocks.
+/// What it takes to read the blocks of one epoch of one network.
 #[derive(Clone)]
 pub struct Chain {
     pub network: Hash,
     pub servers: Arc<Set<PeerKey>>,
+    pub epoch: u64,
+    /// The height of the last block before the epoch, which the engine knows as 0.
+    pub base: Height,
 }
 
 /// All of a block but its transactions. Its hash is the block's digest.
@@ -51,6 +56,19 @@ pub struct Head {
     /// The heights of the last two blocks before this one that held transactions, the older first. 0 stands for none.
     pub last_filled: [Height; 2],
     pub allowance: Allowance,
+    /// `None` takes no bytes, as in the heads of Troth 0.1.0. So that release cannot decode a closing block.
+    #[borsh(serialize_with = "write_boundary", deserialize_with = "read_boundary")]
+    pub boundary: Option<Boundary>,
+}
+
+/// Marks a block at the edge of an epoch. A block that ends an epoch by enacting a proposal has no mark, since only execution
+/// shows that.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Boundary {
+    /// It is empty, and ends epoch 0 of a network of rules 1.
+    Closing,
+    /// It is the first of a later epoch, and carries the certificate of the last header before it.
+    Opening(Vec<u8>),
 }
 
 /// A head, with the transactions that its `body` names. Whether they are any good is not known yet.
@@ -59,23 +77,35 @@ pub struct Block {
     head: Head,
     transactions: Vec<SignedTransaction>,
     leader: PeerKey,
+    /// See [`Chain::base`].
+    base: Height,
 }
 
 impl Head {
     /// Of the block at height 0, which is never executed.
     pub fn first(founding: &Founding) -> Self {
+        Self::root(0, Height(0), founding.time, founding.id())
+    }
+
+    /// Of the block from which the engine begins in the epoch after `last`. It is never executed.
+    pub fn after(last: &Header) -> Self {
+        Self::root(last.epoch + 1, last.height, last.time, last.hash())
+    }
+
+    fn root(epoch: u64, height: Height, time: Timestamp, parent: Hash) -> Self {
         Self {
-            epoch: 0,
+            epoch,
             view: 0,
             parent_view: 0,
             leader: 0,
-            height: Height(0),
-            time: founding.time,
-            parent: founding.id(),
+            height,
+            time,
+            parent,
             body: SignedTransaction::body_hash(&[]),
             last_filled: [Height(0); 2],
             // Every chain descends from this block's digest, so it must not follow the limits of newer rules.
             allowance: Allowance { block: Rules::V1.block_work_max, ..Allowance::WHOLE },
+            boundary: None,
         }
     }
 
@@ -88,9 +118,31 @@ impl Head {
     }
 }
 
+fn write_boundary(boundary: &Option<Boundary>, out: &mut impl io::Write) -> io::Result<()> {
+    boundary.iter().try_for_each(|boundary| boundary.serialize(out))
+}
+
+/// A head always travels behind its length, so its end is the end of `bytes`.
+fn read_boundary(bytes: &mut impl io::Read) -> io::Result<Option<Boundary>> {
+    let mut rest = Vec::new();
+    bytes.read_to_end(&mut rest)?;
+    (!rest.is_empty()).then(|| Boundary::try_from_slice(&rest)).transpose()
+}
+
 impl Chain {
+    /// For epoch 0. [`crate::Epoch::chain`] gives that of any epoch.
     pub fn new(founding: &Founding) -> Result<Self, Error> {
-        Ok(Self { network: founding.id(), servers: Arc::new(peer_keys(&founding.committee)?) })
+        let servers = Arc::new(peer_keys(&founding.committee)?);
+        Ok(Self { network: founding.id(), servers, epoch: 0, base: Height(0) })
+    }
+
+    /// The number by which the engine and its log know the block at `height`. Earlier epochs' blocks have none.
+    pub fn engine_height(&self, height: Height) -> Option<types::Height> {
+        height.0.checked_sub(self.base.0).map(types::Height::new)
+    }
+
+    pub fn height_of(&self, engine_height: types::Height) -> Height {
+        Height(self.base.0 + engine_height.get())
     }
 
     pub fn leader(&self, view: u64) -> &PeerKey {
@@ -103,14 +155,22 @@ impl Chain {
 }
 
 impl Block {
-    /// For a block made here, whose head is known to name these transactions and this leader.
+    /// For a block of epoch 0 that was made here, whose head is known to name these transactions and this leader.
     pub fn new(head: Head, transactions: Vec<SignedTransaction>, leader: PeerKey) -> Digested<Self> {
-        Self { head, transactions, leader }.digested()
+        Self { head, transactions, leader, base: Height(0) }.digested()
+    }
+
+    /// The same for a block of this one's epoch.
+    pub fn child(&self, head: Head, transactions: Vec<SignedTransaction>, leader: PeerKey) -> Digested<Self> {
+        Self { head, transactions, leader, base: self.base }.digested()
     }
 
     /// For a block from anywhere else, whether it came whole or was put together here.
     pub fn checked(chain: &Chain, head: Head, transactions: Vec<SignedTransaction>) -> Result<Self, &'static str> {
         let leader = chain.servers.get(head.leader.into()).ok_or("no such leader")?.clone();
+        if head.epoch != chain.epoch || head.height < chain.base {
+            return Err("it is of another epoch");
+        }
         // The log could save such a block, but never read it again.
         if transactions.iter().map(encoded_len).sum::<usize>() > BODY_BYTES_MAX {
             return Err("the body is too long");
@@ -119,7 +179,7 @@ impl Block {
         if head.body != SignedTransaction::body_hash(&transactions) {
             return Err("the body is not the head's");
         }
-        Ok(Self { head, transactions, leader })
+        Ok(Self { head, transactions, leader, base: chain.base })
     }
 
     pub fn digested(self) -> Digested<Self> {
@@ -212,7 +272,7 @@ impl Digestible for Block {
 
 impl Heightable for Block {
     fn height(&self) -> types::Height {
-        types::Height::new(self.head.height.0)
+        types::Height::new(self.head.height.0 - self.base.0)
     }
 }
 
@@ -226,9 +286,9 @@ impl CertifiableBlock for Block {
     type Context = Slot;
 
     fn context(&self) -> Slot {
-        let Head { epoch, view, parent_view, parent, .. } = self.head;
+        let Head { view, parent_view, parent, .. } = self.head;
         Slot {
-            round: Round::new(Epoch::new(epoch), View::new(view)),
+            round: Round::new(Epoch::zero(), View::new(view)),
             leader: self.leader.clone(),
             parent: (View::new(parent_view), Digest(parent.0)),
         }

@@ -2,7 +2,7 @@
 
 use commonware_runtime::Error as EngineError;
 use std::{io, path::PathBuf, sync::Arc};
-use troth_model::{Hash, Header, Height, PublicKey};
+use troth_model::{Hash, Header, Height, PublicKey, UnknownRules};
 use troth_trie::StoreError;
 
 use crate::history::FinalBlock;
@@ -15,6 +15,10 @@ pub enum Error {
     BadCommittee,
     #[error("the key {0} is not in this network's committee; use the key that was made for this server")]
     Outsider(PublicKey),
+    #[error("this server is no validator in epoch {0}, and has saved the last state of the epoch before")]
+    Retired(u64),
+    #[error(transparent)]
+    UnknownRules(#[from] UnknownRules),
     #[error("no peer has supplied the block after {0}, which they may have trimmed")]
     FarBehind(Height),
     #[error(

@@ -197,7 +197,7 @@ impl Orderer {
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
         transactions.retain(|transaction| transaction.id().expiry >= time);
         let head = Head {
-            epoch: slot.round.epoch().get(),
+            epoch: parent.head().epoch,
             view: slot.round.view().get(),
             parent_view: slot.parent.0.get(),
             leader: self.0.server,
@@ -207,8 +207,9 @@ impl Orderer {
             body: SignedTransaction::body_hash(&transactions),
             last_filled: parent.last_filled_for_child(),
             allowance: if transactions.is_empty() { Allowance::WHOLE } else { allowance },
+            boundary: None,
         };
-        Block::new(head, transactions, slot.leader)
+        parent.child(head, transactions, slot.leader)
     }
 
     fn is_behind(&self, parent: &Block) -> bool {

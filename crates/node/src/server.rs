@@ -49,6 +49,7 @@ const REASON_WAIT: Duration = Duration::from_secs(5);
 const ANCHOR_DEPTH_MAX: usize = 256;
 
 pub struct Server {
+    founding: Founding,
     seat: ConsensusContext,
     identity: p2p::Identity,
     /// The header of `saved`.
@@ -102,6 +103,7 @@ impl Server {
             NoteExchange::new(founding, seat.number, key, mempool.clone(), service.intake.backlog_notes().clone());
         let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
         Ok(Self {
+            founding: founding.clone(),
             identity: p2p::Identity::new(founding, seat.number, key)?,
             seat,
             header,
@@ -162,6 +164,7 @@ impl Server {
         >,
     ) -> Result<Infallible, Error> {
         let Self {
+            founding,
             seat,
             identity,
             header,
@@ -273,7 +276,7 @@ impl Server {
             final_height: header.height,
             acknowledged,
             is_after_snapshot: database.anchor().is_some_and(|(anchor, _)| anchor == header),
-            replica: Replica::new(database, header, saved),
+            replica: Replica::new(&founding, database, header, saved)?,
             orderer,
             mempool,
             log,

@@ -12,13 +12,15 @@ use troth_database::{Budget, ProveError, State};
 use troth_model::{Header, Height, Moment, Reply, Request, Timestamp};
 use troth_trie::StoreError;
 
-use crate::{Anchor, Refusal, Status};
+use crate::{Anchor, Epochs, Refusal, Status};
 use proof_cache::ProofCache;
 
 /// A server whose [`States::lag`] is greater is behind.
 pub const LAG_MAX: Duration = Duration::from_secs(1);
 
 pub struct States {
+    /// A proof is added before the header that it holds, or any later one, is published.
+    pub epochs: Epochs,
     newest: ArcSwapOption<Newest>,
     /// Until there is a `newest`, the newest certified state, however old. Only validators are served from it.
     stale: ArcSwapOption<Newest>,
@@ -49,6 +51,7 @@ impl States {
     /// The first failure of the store is sent to `failures`, whose receiver must stop the server.
     pub(crate) fn new(status: Arc<Status>, proofs: ProofCache, failures: mpsc::Sender<StoreError>) -> Self {
         Self {
+            epochs: Epochs::default(),
             newest: None.into(),
             stale: None.into(),
             executed: None.into(),

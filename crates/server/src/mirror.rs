@@ -158,7 +158,15 @@ impl Mirror {
             puller_after(&last).run(runs, |run, _, _| run).await
         };
         phones.spawn(attempts.record.clone().sync_periodically());
-        let follower = Follower { database, service, record: attempts.record.clone(), started, timing, limits };
+        let follower = Follower {
+            founding: self.network.founding.clone(),
+            database,
+            service,
+            record: attempts.record.clone(),
+            started,
+            timing,
+            limits,
+        };
         thread::scope(|scope| {
             let follower = scope.spawn(|| follower.run(header, saved, pulled));
             // On this thread, so that no crowd of clients delays a block. Each side ends when the other does.

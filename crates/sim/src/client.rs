@@ -49,7 +49,7 @@ impl Simulation {
     /// The same under another header, which makes every later header that the server computes a wrong one.
     pub fn take_altered_snapshot(&mut self, server: usize, peer: usize, alter: impl FnOnce(Header) -> Header) {
         let anchor = self.service(peer).states.anchor_for_validator().expect("the peer answers");
-        assert!(anchor.is_final(&self.network().founding));
+        assert!(anchor.is_final(&troth_node::Epoch::first(&self.network().founding)));
         let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
         let mut genesis =
             StateBuilder::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");

@@ -82,7 +82,12 @@ impl TrustAnchor {
 
 impl Validators {
     pub fn first(founding: &Founding) -> Self {
-        Self { epoch: 0, committee: founding.committee.clone(), domain: HeaderDomain::new(founding) }
+        Self::of(founding, 0, founding.committee.clone())
+    }
+
+    /// The caller vouches that this is the committee of `epoch`.
+    pub fn of(founding: &Founding, epoch: u64, committee: Committee) -> Self {
+        Self { epoch, committee, domain: HeaderDomain::new(founding) }
     }
 
     pub fn committee(&self) -> &Committee {

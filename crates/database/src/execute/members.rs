@@ -2,7 +2,7 @@
 
 use super::{Failure, keys, tables::Tables};
 use crate::{State, schema::GovernanceTables};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use troth_model::{Cell, Change, ColumnId, Condition, Era, Hash, Malformed, Reason, Version, row, system};
 use troth_trie::StoreError;
 
@@ -44,6 +44,20 @@ pub fn count(tables: &mut Tables) -> Result<u64, Failure> {
 fn count_founders(tables: &mut Tables) -> Result<u64, Failure> {
     let mut count = |era| tables.count(system::keys::TABLE, era, Condition::equal(ColumnId::SINCE, 0.into()));
     Ok(count(Era::Live)? + count(Era::History)?)
+}
+
+/// Fills the table of members of a network that was founded without one. Each member has one key of its own.
+pub fn add_founders(tables: &mut Tables) -> Result<(), Failure> {
+    let Some(ids) = tables.schema().governance else { return Ok(()) };
+    let mut members = BTreeSet::new();
+    for bytes in tables.select(system::keys::TABLE, &Condition::IsNull(system::keys::STAFF), usize::MAX)? {
+        members
+            .extend(row::cell(&row::decode(tables.table(system::keys::TABLE)?, &bytes)?, system::keys::MEMBER).int());
+    }
+    let since = Cell::Int(tables.version().0);
+    members
+        .into_iter()
+        .try_for_each(|member| tables.add(ids.members, &[since, Cell::Null, Cell::Int(member), Cell::Null]))
 }
 
 /// Whether `changes`, which were `proposed` at that version, can all be made now.

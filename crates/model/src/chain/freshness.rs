@@ -154,9 +154,16 @@ impl TimeReading {
 }
 
 impl StampDomain {
+    /// For epoch 0.
     pub fn new(founding: &Founding) -> Self {
+        Self::of_epoch(founding, 0)
+    }
+
+    /// A stamp counts only in the epoch in which it was made. Saved answers hold stamps of epoch 0, which name none.
+    pub fn of_epoch(founding: &Founding, epoch: u64) -> Self {
+        let epoch = if epoch == 0 { Vec::new() } else { epoch.to_le_bytes().into() };
         let mut prefix = Vec::new();
-        wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_TIME".as_slice()].concat());
+        wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_TIME".as_slice(), &epoch].concat());
         Self(prefix)
     }
 

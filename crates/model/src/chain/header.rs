@@ -25,7 +25,7 @@ pub struct Header {
     pub block: Hash,
     /// The root of the state after the block.
     pub state: Hash,
-    /// The committee of the next epoch.
+    /// The hash of an [`crate::EpochConfig`]: the next epoch's if this header is the last of its own, and otherwise its own.
     pub next_committee: Hash,
 }
 

@@ -86,6 +86,13 @@ impl Catalogue {
         if catalogue.rules.has_governance { catalogue.with_tables(&system::governance_tables()) } else { catalogue }
     }
 
+    /// The catalogue after the closing block, by which a network of rules 1 comes to rules 2. `None` if it has newer rules
+    /// already, or no room for [`system::governance_tables`].
+    pub fn upgraded(&self) -> Option<Self> {
+        let tables = || [self.tables.as_slice(), &system::governance_tables()].concat();
+        if self.rules.has_governance { None } else { self.evolve(Rules::V2, tables()).ok() }
+    }
+
     fn with_tables(mut self, added: &[Table]) -> Self {
         let tables = [&self.tables, added].concat();
         self.creation_order.extend(added_indexes(&self.tables, &tables));

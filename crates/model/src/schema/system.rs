@@ -96,11 +96,37 @@ pub mod approvals {
     pub const KEY: ColumnId = ColumnId(4);
 }
 
-/// The tables of [`members`], [`proposals`] and [`approvals`].
+/// One row for each validator, and for each candidate that a proposal has named. See [`crate::ServerRecord`].
+pub mod servers {
+    use crate::ColumnId;
+    pub const NAME: &str = "troth_servers";
+    pub const KEY: ColumnId = ColumnId(2);
+    pub const IS_VALIDATOR: ColumnId = ColumnId(3);
+    pub const URL: ColumnId = ColumnId(4);
+    pub const PEER_ADDRESS: ColumnId = ColumnId(5);
+    pub const RULES: ColumnId = ColumnId(6);
+    pub const ANNOUNCED_AT: ColumnId = ColumnId(7);
+    pub const ANNOUNCEMENTS_LEFT: ColumnId = ColumnId(8);
+}
+
+/// One row for each epoch. The last block of the epoch before writes it.
+pub mod epochs {
+    use crate::ColumnId;
+    pub const NAME: &str = "troth_epochs";
+    pub const NUMBER: ColumnId = ColumnId(2);
+    pub const RULES: ColumnId = ColumnId(3);
+    pub const FIRST_HEIGHT: ColumnId = ColumnId(4);
+    /// The validators' keys, one after another.
+    pub const COMMITTEE: ColumnId = ColumnId(5);
+    /// The whole [`crate::EpochProof`]. The epoch's first block adds it, and epoch 0 has none.
+    pub const PROOF: ColumnId = ColumnId(6);
+}
+
+/// The tables of [`members`], [`proposals`], [`approvals`], [`servers`] and [`epochs`].
 ///
 /// Servers find them by their names, so an upgrade can append them to any catalogue that has [`quotas`]. It must also add a
 /// row for each member.
-pub fn governance_tables() -> [Table; 3] {
+pub fn governance_tables() -> [Table; 5] {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);
     let time = |name| Column::required(name, Type::Time);
@@ -130,7 +156,34 @@ pub fn governance_tables() -> [Table; 3] {
     let member = approvals.column("member").expect("it is declared above");
     approvals.set_primary_key(&[approvals::PROPOSAL, member], &[]);
 
-    [members, proposals, approvals]
+    let text = |name| Column::optional(name, Type::Text { chars_max: None });
+    let mut servers = table(
+        "servers",
+        [
+            bytes("key"),
+            Column::required("is_validator", Type::Boolean),
+            text("url"),
+            text("peer_address"),
+            integer("rules"),
+            Column::optional("announced_at", Type::Time),
+            integer("announcements_left"),
+        ],
+    );
+    servers.set_primary_key(&[servers::KEY], &[]);
+
+    let mut epochs = table(
+        "epochs",
+        [
+            integer("number"),
+            integer("rules"),
+            integer("first_height"),
+            bytes("committee"),
+            Column::optional("proof", Type::Bytes),
+        ],
+    );
+    epochs.set_primary_key(&[epochs::NUMBER], &[]);
+
+    [members, proposals, approvals, servers, epochs]
 }
 
 pub fn tables() -> Vec<Table> {

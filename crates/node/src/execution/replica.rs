@@ -1,15 +1,20 @@
 //! From a final block to a state and its header. Validators and mirrors share this, so they cannot disagree.
 
-use troth_database::{Database, Executed, State};
-use troth_model::{Header, Height, TransactionId};
+use troth_database::{Database, Executed, State, Transition};
+use troth_model::{Committee, EpochConfig, Founding, Header, Height, Rules, TransactionId};
 
-use crate::{Error, block::Block};
+use crate::{
+    Error,
+    block::{Block, Boundary, Head},
+};
 
 /// The state after the last block that was executed.
 pub struct Replica {
     database: Database,
     header: Header,
     state: State,
+    founders: Committee,
+    next_epoch: Option<EpochConfig>,
 }
 
 pub struct Outcome {
@@ -20,8 +25,14 @@ pub struct Outcome {
 
 impl Replica {
     /// `state` is the last one that `database` saved, and `header` is its header.
-    pub fn new(database: Database, header: Header, state: State) -> Self {
-        Self { database, header, state }
+    pub fn new(founding: &Founding, database: Database, header: Header, state: State) -> Result<Self, Error> {
+        let next_epoch = state.epoch_config(header.epoch + 1)?;
+        Ok(Self { database, header, state, founders: founding.committee.clone(), next_epoch })
+    }
+
+    /// Set if the newest header is the last of its epoch. The next block must then be the first of that epoch.
+    pub fn next_epoch(&self) -> Option<&EpochConfig> {
+        self.next_epoch.as_ref()
     }
 
     pub fn header(&self) -> &Header {
@@ -36,11 +47,10 @@ impl Replica {
     pub fn execute(&mut self, block: &Block) -> Result<Outcome, Error> {
         let head = block.head();
         let parent = &self.header;
-        // The first header names no block.
-        if head.height != parent.height.next() || parent.height > Height(0) && head.parent != parent.block {
-            return Err(Error::Mismatched(parent.height));
-        }
-        let executed = self.database.propose(&self.state, parent, head.time, block.transactions(), &head.allowance)?;
+        let transition = self.transition_to(head)?;
+        let (time, transactions) = (head.time, block.transactions());
+        let executed =
+            self.database.execute_with(transition, &self.state, parent, time, transactions, &head.allowance)?;
         self.header = Header {
             network: parent.network,
             epoch: head.epoch,
@@ -51,13 +61,32 @@ impl Replica {
             parent: parent.hash(),
             block: head.hash(),
             state: executed.state.root(),
-            next_committee: parent.next_committee,
+            next_committee: executed.next_epoch.as_ref().map_or(parent.next_committee, EpochConfig::hash),
         };
+        self.next_epoch.clone_from(&executed.next_epoch);
         self.state = executed.state.clone();
         let is_included =
             |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |&(place, _)| place).is_err();
         let included = block.transactions().iter().enumerate().filter(is_included).map(|(_, one)| one.id()).collect();
         Ok(Outcome { executed, included })
+    }
+
+    /// Fails unless `head` follows the newest header.
+    fn transition_to<'a>(&'a self, head: &'a Head) -> Result<Option<Transition<'a>>, Error> {
+        let parent = &self.header;
+        let (parent_block, transition) = match (&self.next_epoch, &head.boundary) {
+            (Some(next), Some(Boundary::Opening(certificate))) => {
+                Rules::of_version(next.rules)?;
+                (Head::after(parent).hash(), Some(Transition::Open(certificate)))
+            }
+            (None, Some(Boundary::Closing)) => (parent.block, Some(Transition::Close(&self.founders))),
+            (None, None) => (parent.block, (parent.height == Height(0)).then_some(Transition::Found(&self.founders))),
+            (Some(_), _) | (None, Some(Boundary::Opening(_))) => return Err(Error::Mismatched(parent.height)),
+        };
+        // The first header names no block.
+        let follows =
+            head.height == parent.height.next() && (parent.height == Height(0) || head.parent == parent_block);
+        if follows { Ok(transition) } else { Err(Error::Mismatched(parent.height)) }
     }
 
     /// Lets the next save write the newest state. It must be called once after each block.

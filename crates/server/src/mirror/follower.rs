@@ -18,6 +18,7 @@ use troth_node::{
 use crate::Error;
 
 pub struct Follower {
+    pub founding: troth_model::Founding,
     pub database: Database,
     pub service: Service,
     pub record: ExecutedRecord,
@@ -30,6 +31,7 @@ impl Follower {
     /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
     pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
         self.note_executed(&header);
+        let replica = Replica::new(&self.founding, self.database.clone(), header, saved)?;
         // It holds nothing, so a save can be asked for only once the last has ended.
         let (saves, wanted) = sync::sync_channel(0);
         thread::scope(|scope| {
@@ -38,7 +40,7 @@ impl Follower {
                 self.database.save().map(drop)
             };
             let saver = scope.spawn(move || wanted.into_iter().try_for_each(save));
-            let followed = self.follow(Replica::new(self.database.clone(), header, saved), runs, saves);
+            let followed = self.follow(replica, runs, saves);
             saver.join().expect("the saver does not panic")?;
             followed
         })

@@ -98,7 +98,7 @@ async fn named(peers: &Servers, server: usize) -> Option<Anchor> {
 
 async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Offer> {
     let anchor = named(peers, server).await?;
-    if anchor.header.height < least || !anchor.is_final(founding) {
+    if anchor.header.height < least || !anchor.is_final(&troth_node::Epoch::first(founding)) {
         return None;
     }
     // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked first.

@@ -96,7 +96,7 @@ fn rebuild(
     if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
         return Err(Error::Foreign(backup_height));
     }
-    let mut replica = Replica::new(database.clone(), header, state);
+    let mut replica = Replica::new(founding, database.clone(), header, state)?;
     let (anchor, block) = with_log(&old_log, seat, async |log| {
         let last = last_anchor(&log, &mut replica, &database, founding, limits).await?;
         last.or_else(|| (backup_height == Height(0)).then(|| (Anchor::first(founding), None)))
@@ -164,7 +164,7 @@ async fn last_anchor(
             continue;
         };
         let anchor = Anchor { header, finalization };
-        if block.head().hash() == anchor.header.block && anchor.is_final(founding) {
+        if block.head().hash() == anchor.header.block && anchor.is_final(&troth_node::Epoch::first(founding)) {
             return Ok(Some((anchor, Some(block))));
         }
     }

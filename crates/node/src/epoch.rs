@@ -1,0 +1,164 @@
+//! Each epoch runs an engine and a block log of its own, which know of no other.
+//!
+//! To the engine it is always epoch zero, and heights count from the last header of the epoch before. The signing namespace
+//! keeps the epochs apart. So the arguments about restores and leases, which assume one epoch, apply to each as they stand.
+
+use std::sync::Arc;
+use tokio::sync::watch;
+use troth_database::State;
+use troth_model::{Committee, EpochProof, Founding, Header, Malformed, Rules, UnknownRules};
+use troth_trie::StoreError;
+use troth_verify::Validators;
+
+use crate::{
+    Error,
+    block::{Chain, Head},
+    peer_keys,
+};
+
+/// One epoch of one network. Cloning it is cheap.
+#[derive(Clone, Debug)]
+pub struct Epoch {
+    founding: Arc<Founding>,
+    /// The proof by which it began, and the committee that signed that. Epoch 0 has neither.
+    start: Option<Arc<(EpochProof, Committee)>>,
+}
+
+/// The proofs of the epochs that a validator or a mirror has reached, which it has verified. Its clones share them.
+#[derive(Clone, Default)]
+pub struct Epochs(watch::Sender<Vec<Arc<EpochProof>>>);
+
+impl Epoch {
+    pub fn first(founding: &Founding) -> Self {
+        Self { founding: founding.clone().into(), start: None }
+    }
+
+    /// The epoch that follows this one. `proof` must have been verified.
+    #[must_use]
+    pub fn next(&self, proof: EpochProof) -> Self {
+        assert!(proof.is_consistent() && proof.header.epoch == self.number(), "the proof ends this epoch");
+        Self { founding: self.founding.clone(), start: Some((proof, self.committee().clone()).into()) }
+    }
+
+    pub fn founding(&self) -> &Founding {
+        &self.founding
+    }
+
+    /// The proof by which it began.
+    pub fn proof(&self) -> Option<&EpochProof> {
+        self.start.as_deref().map(|(proof, _)| proof)
+    }
+
+    pub fn number(&self) -> u64 {
+        self.proof().map_or(0, |proof| proof.next.number)
+    }
+
+    pub fn committee(&self) -> &Committee {
+        self.proof().map_or(&self.founding.committee, |proof| &proof.next.committee)
+    }
+
+    /// `None` for epoch 0, whose rules are those of the founding's catalogue.
+    pub fn rules(&self) -> Result<Option<&'static Rules>, UnknownRules> {
+        self.proof().map(|proof| Rules::of_version(proof.next.rules)).transpose()
+    }
+
+    /// The header on which its first block builds: the last of the epoch before, or the network's first.
+    pub fn base(&self) -> Header {
+        self.proof().map_or_else(|| self.founding.header(), |proof| proof.header.clone())
+    }
+
+    /// Whether `header` is the last of this epoch.
+    pub fn is_ended_by(&self, header: &Header) -> bool {
+        header.epoch == self.number() && header.next_committee != self.base().next_committee
+    }
+
+    /// What the engine puts before all that it signs, so that no vote counts in another epoch or on another network.
+    pub fn namespace(&self) -> Vec<u8> {
+        let mut namespace = self.founding.namespace();
+        namespace.extend(self.proof().iter().flat_map(|proof| proof.header.hash().0));
+        namespace
+    }
+
+    /// Of the block from which the engine begins. It is never executed.
+    pub fn first_head(&self) -> Head {
+        self.proof().map_or_else(|| Head::first(&self.founding), |proof| Head::after(&proof.header))
+    }
+
+    pub fn chain(&self) -> Result<Chain, Error> {
+        let servers = Arc::new(peer_keys(self.committee())?);
+        Ok(Chain { network: self.founding.id(), servers, epoch: self.number(), base: self.base().height })
+    }
+
+    /// The signers of its headers.
+    pub fn validators(&self) -> Validators {
+        Validators::of(&self.founding, self.number(), self.committee().clone())
+    }
+
+    /// Whether `certificate` is a quorum's for the last header of the epoch before. Not all servers hold the same one.
+    pub fn is_opened_by(&self, certificate: &[u8]) -> bool {
+        self.start.as_deref().is_some_and(|(EpochProof { header, .. }, signers)| {
+            let signers = Validators::of(&self.founding, header.epoch, signers.clone());
+            signers.check_certificate(&header.id(), certificate).is_ok()
+        })
+    }
+}
+
+impl Epochs {
+    /// Takes the proofs that a saved state holds. If its `header` is the last of an epoch, and the `certificate` that was
+    /// saved with it is of that header, then the next epoch has begun too.
+    pub fn recall(
+        &self,
+        founding: &Founding,
+        header: &Header,
+        state: &State,
+        certificate: &[u8],
+    ) -> Result<(), StoreError> {
+        for number in self.newest_number() + 1..=header.epoch {
+            self.push(state.epoch_proof(number)?.ok_or(Malformed("table of epochs: it lacks a proof"))?);
+        }
+        let own = self.get(founding, header.epoch).expect("its proof was just taken");
+        if let Some(next) = state.epoch_config(header.epoch + 1)?
+            && own.validators().check_certificate(&header.id(), certificate).is_ok()
+        {
+            self.push(EpochProof { header: header.clone(), certificate: certificate.into(), next });
+        }
+        Ok(())
+    }
+
+    /// Takes a verified proof, if it ends the newest epoch.
+    pub fn push(&self, proof: EpochProof) {
+        self.0.send_if_modified(|proofs| {
+            let is_next = proof.header.epoch == proofs.len() as u64;
+            proofs.extend(is_next.then(|| proof.into()));
+            is_next
+        });
+    }
+
+    pub fn newest_number(&self) -> u64 {
+        self.0.borrow().len() as u64
+    }
+
+    pub fn newest(&self, founding: &Founding) -> Epoch {
+        self.get(founding, self.newest_number()).expect("no proof is ever removed")
+    }
+
+    pub fn get(&self, founding: &Founding, number: u64) -> Option<Epoch> {
+        let proofs = self.0.borrow();
+        let start = match proofs.get(..usize::try_from(number).ok()?)? {
+            [] => None,
+            [proof] => Some((EpochProof::clone(proof), founding.committee.clone())),
+            [.., before, proof] => Some((EpochProof::clone(proof), before.next.committee.clone())),
+        };
+        Some(Epoch { founding: founding.clone().into(), start: start.map(Arc::new) })
+    }
+
+    /// What someone who knows only of `epoch` lacks, the oldest first.
+    pub fn proofs_after(&self, epoch: u64) -> Vec<Arc<EpochProof>> {
+        self.0.borrow().get(usize::try_from(epoch).unwrap_or(usize::MAX)..).unwrap_or_default().into()
+    }
+
+    /// Waits until a later epoch has begun.
+    pub async fn ended(&self, epoch: u64) {
+        drop(self.0.subscribe().wait_for(|proofs| proofs.len() as u64 > epoch).await);
+    }
+}
