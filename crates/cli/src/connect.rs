@@ -57,7 +57,8 @@ impl Args {
     /// `usual` has the limits that these options do not set.
     pub fn light_client(&self, usual: Limits) -> Result<LightClient> {
         let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
-        let limits = Limits { timeout, max_age, max_answer_age: self.max_answer_age, cached: self.cached, ..usual };
+        let (max_answer_age, learns_addresses) = (self.max_answer_age, self.servers.is_empty());
+        let limits = Limits { timeout, max_age, max_answer_age, cached: self.cached, learns_addresses, ..usual };
         Ok(LightClient::new(&Servers::new(&self.network()?)?, limits).with_home(&self.home()?)?)
     }
 }

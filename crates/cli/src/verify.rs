@@ -20,10 +20,10 @@ use std::{
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, LightClient, Limits, PagedQuery, Servers, Warrant};
-use troth_model::{Catalogue, Datum, Moment, Network, Query, Reply, ServerAddress, Timestamp};
+use troth_client::{Accepted, Certifier, LightClient, Limits, PagedQuery, Servers, Warrant};
+use troth_model::{Catalogue, Datum, EpochProof, Moment, Network, Query, Reply, ServerAddress, Timestamp};
 use troth_sql::{Command, Dialect, Plan, Splitter};
-use troth_verify::{Fork, ScanResults, TrustAnchor, Verified};
+use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
 
 #[derive(clap::Args)]
 #[command(after_help = "The exit code is 0 if all that the file claims is proven, and 5 if anything is refused.")]
@@ -53,7 +53,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let trust = TrustAnchor::new(&files::network(&args.network)?)?;
+    let trust = Certifier::new(&files::network(&args.network)?)?;
     let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
     let mut expected = Splitter::new();
     expected.push(args.expect.as_deref().unwrap_or_default());
@@ -73,13 +73,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
-fn check(lines: &mut Lines, trust: &TrustAnchor, args: &Args, expected: Option<&str>) -> Result<Report> {
+fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&str>) -> Result<Report> {
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at, dialect) = match lines.next()? {
         Some(Line::Query { sql, parameters, pinned_at, planner }) => {
             (sql, parameters, pinned_at, Dialect::of_planner(planner))
         }
-        Some(Line::Fork(evidence)) if expected.is_none() => return Ok(Report::Fork(Fork::decode(&evidence, trust)?)),
+        Some(Line::Fork(evidence)) if expected.is_none() => {
+            return Ok(Report::Fork(Fork::decode(&evidence, &trust.trust())?));
+        }
         _ => bail!("a query should start here"),
     };
     let mut reply = lines.next_reply()?;
@@ -160,14 +162,16 @@ fn named_time(command: &Command) -> Option<Timestamp> {
 /// counts as older than `most` only once f + 1 have said so, or the others have failed.
 fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Duration> {
     let network = files::network(&args.network)?;
+    let faults = Certifier::new(&network)?.trust().committee().faults();
+    let limits = Limits { learns_addresses: false, ..Limits::default() };
     let alone = |server: &ServerAddress| Servers::new(&Network { servers: vec![server.clone()], ..network.clone() });
     let servers = network.servers.iter().map(alone).collect::<Result<Vec<_>, _>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let ask = async |server| LightClient::new(server, Limits::default()).age_of(date).await;
+        let ask = async |server| LightClient::new(server, limits).age_of(date).await;
         let mut replies = FuturesUnordered::from_iter(servers.iter().map(ask));
         let (mut ages, mut failure) = (Vec::new(), None);
-        while ages.len() <= network.founding.committee.faults()
+        while ages.len() <= faults
             && let Some(reply) = replies.next().await
         {
             match reply {
@@ -185,7 +189,7 @@ fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Du
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.
-fn date(answer: &Warrant, lines: &mut Lines, trust: &TrustAnchor) -> Result<Timestamp> {
+fn date(answer: &Warrant, lines: &mut Lines, trust: &Certifier) -> Result<Timestamp> {
     if answer.as_of == answer.header.header().height {
         return Ok(answer.header.header().time);
     }
@@ -193,14 +197,14 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &TrustAnchor) -> Result<Time
         bail!("the rows are as of the earlier height {}, and the proof of its date is missing", answer.as_of)
     };
     let reply = Reply::decode_saved(&bytes)?;
-    let header = trust.certify(reply.header.clone(), reply.certificate)?;
+    let header = certify(&reply, trust)?;
     let past = troth_verify::past_header(answer.as_of, &header, &catalogue(&reply, trust)?, reply.proofs)?;
     Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
 
-fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<Verified<ScanResults>>> {
+fn page(query: &Query, bytes: Vec<u8>, trust: &Certifier) -> Result<Accepted<Verified<ScanResults>>> {
     let reply = Reply::decode_saved(&bytes)?;
-    let header = trust.certify(reply.header.clone(), reply.certificate)?;
+    let header = certify(&reply, trust)?;
     let catalogue = catalogue(&reply, trust)?;
     let value = troth_verify::verify(query, &header, &catalogue, reply.proofs)?;
     let (as_of, wire_bytes) = (value.as_of, bytes.len() as u64);
@@ -226,10 +230,21 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &TrustAnchor) -> Result<Accepted<V
     })
 }
 
-fn catalogue(reply: &Reply, trust: &TrustAnchor) -> Result<Catalogue> {
+/// Each reply carries the proofs of epochs from the founding on. They must agree with those of `network.json` and of the
+/// file's other replies, and the certificate is checked even if its header is known.
+fn certify(reply: &Reply, certifier: &Certifier) -> Result<CertifiedHeader> {
+    let proofs = EpochProof::decode_all(reply.epochs)?;
+    if let Some(rival) = certifier.trust().rival(&proofs, 0)? {
+        bail!("it rests on another end of epoch {} than the one that is known", rival.header().epoch);
+    }
+    certifier.follow(&proofs)?;
+    Ok(certifier.trust().certify(reply.header.clone(), reply.certificate)?)
+}
+
+fn catalogue(reply: &Reply, trust: &Certifier) -> Result<Catalogue> {
     Ok(if reply.catalogue.is_empty() {
         Catalogue::clone(trust.catalogue())
     } else {
-        troth_verify::catalogue(&trust.certify(reply.header.clone(), reply.certificate)?, reply.catalogue)?
+        troth_verify::catalogue(&certify(reply, trust)?, reply.catalogue)?
     })
 }

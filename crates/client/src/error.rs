@@ -143,6 +143,9 @@ pub enum Fault {
     /// Nor is this.
     #[error("had closed an idle connection")]
     WasIdle,
+    /// Nor is this. The next request starts from the epoch that the reply's proofs led to.
+    #[error("had more proofs of epochs to send than fit in one reply")]
+    ManyEpochs,
     #[error("proved that no block includes the transaction yet")]
     Pending,
     #[error("sent a header of another history")]
@@ -176,6 +179,10 @@ impl Fault {
 
     /// A [`Self::refusal`] whose body had a `backlog`. One that cannot be read is dropped.
     pub fn refusal_with_backlog(status: u16, detail: &str, proof_in_hex: &str) -> Self {
+        // That is how a server of release 0.1.0 refuses another version.
+        if detail == "malformed message: it is not in format 1" {
+            return Rejection::OtherVersion(OtherVersion(1)).into();
+        }
         let proof = Some(proof_in_hex).filter(|hex| hex.len() <= 2 * BACKLOG_PROOF_BYTES_MAX);
         Self::Refused {
             status,
@@ -187,7 +194,9 @@ impl Fault {
     /// Whether no honest server could have done this.
     pub fn is_lie(&self) -> bool {
         match self {
-            Self::Rejected(Rejection::NotYet(_) | Rejection::BeforeFounding) => false,
+            Self::Rejected(
+                Rejection::NotYet(_) | Rejection::BeforeFounding | Rejection::ReadingOfOtherEpoch { .. },
+            ) => false,
             Self::Rejected(_) | Self::Endless => !self.is_other_version(),
             _ => false,
         }
@@ -197,12 +206,7 @@ impl Fault {
     pub fn is_other_version(&self) -> bool {
         matches!(
             self,
-            Self::Rejected(
-                Rejection::OtherVersion(_)
-                    | Rejection::UnknownCatalogue
-                    | Rejection::UnknownRules(_)
-                    | Rejection::OtherEpoch(_)
-            )
+            Self::Rejected(Rejection::OtherVersion(_) | Rejection::UnknownCatalogue | Rejection::UnknownRules(_))
         )
     }
 
@@ -224,14 +228,16 @@ impl Fault {
 
     /// Whether the server did as it was asked, and may be asked again at once.
     pub(crate) fn is_blameless(&self) -> bool {
-        matches!(self, Self::Overtaken | Self::Unlinked(_) | Self::Lapsed | Self::WasIdle)
+        matches!(self, Self::Overtaken | Self::Unlinked(_) | Self::Lapsed | Self::WasIdle | Self::ManyEpochs)
     }
 
     /// Whether asking the same server again might end differently.
     pub(crate) fn may_pass(&self) -> bool {
         match self {
             Self::Refused { status, .. } => matches!(status, 408 | 429 | 500..),
-            Self::Rejected(rejection) => matches!(rejection, Rejection::NotYet(_)),
+            Self::Rejected(rejection) => {
+                matches!(rejection, Rejection::NotYet(_) | Rejection::ReadingOfOtherEpoch { .. })
+            }
             _ => !self.is_lie(),
         }
     }

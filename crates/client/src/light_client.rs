@@ -1,5 +1,6 @@
 //! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
+mod following;
 mod schema;
 mod writing;
 
@@ -8,7 +9,7 @@ use crate::{
     PagedQuery, Platform, Question, RequestTask, SharedClient, Step, Warrant, request::buffers::Buffers,
     trust::clock::TimeBound, trust::question::Reached,
 };
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join, select};
 use std::{
     future::poll_fn,
     mem,
@@ -227,9 +228,9 @@ impl<D: Platform> LightClientOn<D> {
         .await
     }
 
-    async fn carry<Q: Question>(
+    async fn exchange<Q: Question>(
         &self,
-        mut task: RequestTask<Q>,
+        task: &mut RequestTask<Q>,
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
         buffers: &Buffers,
@@ -256,12 +257,20 @@ impl<D: Platform> LightClientOn<D> {
             };
             if let Some(call) = call {
                 called.add(call.server);
-                calls.push(Box::pin(async {
-                    Event::Returned { server: call.server, result: self.call(call, heard, buffers).await }
+                calls.push(Box::pin(async move {
+                    let (server, url) = (call.server, self.client().learnt_url(call.server));
+                    let result = self.call(Call { url, ..call }, heard, buffers).await;
+                    if let Err(fault) = &result {
+                        self.client().note_failed_call(server, fault);
+                    }
+                    Event::Returned { server, result }
                 }));
             }
             let sleep = pin!(self.platform.sleep_until(until));
-            event = match select(first_to_finish(&mut calls), sleep).await {
+            let next = select(first_to_finish(&mut calls), sleep);
+            let (next, surveyed) = join(next, self.survey_after_sleep(deadline)).await;
+            surveyed?;
+            event = match next {
                 Either::Left((returned, _)) => returned,
                 Either::Right(_) => Event::Wake,
             };

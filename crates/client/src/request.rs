@@ -106,6 +106,8 @@ pub enum Step<T> {
 #[derive(Debug)]
 pub struct Call {
     pub server: usize,
+    /// The URL that the chain lists for this server's place, if that is to be tried. See [`Self::url_instead_of`].
+    pub url: Option<String>,
     /// What follows the server's URL.
     pub target: String,
     pub body: Vec<u8>,
@@ -170,10 +172,16 @@ impl Call {
             && (length as u64).saturating_mul(arriving_for) > arrived as u64 * arrival_max
     }
 
+    /// The URL to call in place of the `listed` one. It is never less private than that.
+    pub fn url_instead_of<'a>(&'a self, listed: &'a str) -> &'a str {
+        self.url.as_deref().filter(|url| url.starts_with("https:") || !listed.starts_with("https:")).unwrap_or(listed)
+    }
+
     /// A call whose reply may be as large as any.
     pub fn new(server: usize, target: String, body: Vec<u8>) -> Self {
         Self {
             server,
+            url: None,
             target,
             body,
             bytes_max: Reply::BYTES_MAX,
@@ -239,6 +247,12 @@ impl<Q: Question> RequestTask<Q> {
 
     fn turn_of(&self, server: usize) -> Turn {
         self.routes.get(server).map_or(Turn::USUAL, |route| route.turn)
+    }
+
+    /// Goes on after it has ended with an answer that must not be used. The calls that remained must have been dropped.
+    pub(crate) fn begin_again(&mut self, client: &Client, now: Now) {
+        self.needs_reading = true;
+        self.schedule.failed(&Fault::Overtaken, self.unasked(client), now.steady);
     }
 
     /// When it times out, by the monotonic clock.

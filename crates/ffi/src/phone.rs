@@ -95,7 +95,8 @@ impl Options {
         if ![timeout, max_age].iter().chain(&self.max_answer_age).all(|wait| WAITS.contains(wait)) {
             return Err(invalid("a timeout or an age must lie between a millisecond and a year"));
         }
-        Ok(Limits { timeout, max_age, max_answer_age: self.max_answer_age, strict: self.strict, ..usual })
+        let (max_answer_age, learns_addresses) = (self.max_answer_age, self.servers.is_none());
+        Ok(Limits { timeout, max_age, max_answer_age, strict: self.strict, learns_addresses, ..usual })
     }
 }
 

@@ -9,7 +9,7 @@ pub const PROGRAM_VERSION: &str = env!("CARGO_PKG_VERSION");
 ///
 /// A program speaks only one. Raise it if the last release would misread or refuse any of those bytes, including the blocks
 /// that mirrors pull. If a reply's layout changes, keep the old one in [`crate::Reply::decode_saved`].
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// The version of the messages between validators, which connect only if theirs are equal.
 ///

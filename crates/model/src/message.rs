@@ -1,10 +1,15 @@
 //! What passes between a client and a server. Each message starts with its [`WIRE_VERSION`].
 
 use crate::{
-    Freshness, Hash, Header, Height, Malformed, OtherVersion, Query, SignedTransaction, TimeReading, WIRE_VERSION,
+    EpochProof, Freshness, Hash, Header, Height, Malformed, OtherVersion, Query, SignedTransaction, TimeReading,
+    WIRE_VERSION,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The bits of a reply's second byte, which say what comes before its header.
+const HAS_READING: u8 = 1;
+const HAS_EPOCHS: u8 = 2;
 
 /// Why a message cannot be read. Only a malformed one is its sender's fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,6 +22,9 @@ pub enum MessageError {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
+    /// The newest epoch whose committee the client knows. If that has ended, the reply carries [`Reply::epochs`].
+    #[borsh(serialize_with = "wire::write_varint", deserialize_with = "wire::read_varint")]
+    pub epoch: u64,
     /// The newest height that the client has seen. It will accept nothing older.
     pub floor: Height,
     /// Whether the client holds the header at its floor, and wants [`Reply::lineage`].
@@ -43,6 +51,8 @@ pub struct Submission {
 pub struct Reply<'a> {
     /// Present if the request carried a nonce.
     pub reading: Option<TimeReading>,
+    /// The proofs that end the request's epoch and each later one, as [`EpochProof::encode_all`] writes them.
+    pub epochs: &'a [u8],
     pub header: Header,
     pub certificate: &'a [u8],
     /// A [`crate::Catalogue::with_proof`]. Empty unless it differs from the request's.
@@ -58,9 +68,9 @@ impl Request {
     pub const BYTES_MAX: usize = 256 << 10;
     pub const PAGE_HALVINGS_MAX: u8 = 8;
 
-    /// With no nonce, and asking for no lineage.
+    /// From a client in the first epoch, with no nonce, and asking for no lineage.
     pub fn new(floor: Height, catalogue: Hash, query: Query) -> Self {
-        Self { floor, catching_up: false, freshness: Freshness::Known, catalogue, query, page_halvings: 0 }
+        Self { epoch: 0, floor, catching_up: false, freshness: Freshness::Known, catalogue, query, page_halvings: 0 }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -97,25 +107,53 @@ impl<'a> Reply<'a> {
     /// An honest one takes under 4 KB at any height. It may have to be kept as evidence.
     pub const LINEAGE_BYTES_MAX: usize = 16 << 10;
 
-    /// With neither a reading nor a lineage.
+    /// A client that lacks more proofs of epochs than fit in this asks again.
+    pub const EPOCHS_BYTES_MAX: usize = 256 << 10;
+
+    /// With no reading, no proofs of epochs and no lineage.
     pub fn new(header: Header, certificate: &'a [u8], catalogue: &'a [u8], proofs: &'a [u8]) -> Self {
-        Self { reading: None, header, certificate, catalogue, lineage: &[], proofs }
+        Self { reading: None, epochs: &[], header, certificate, catalogue, lineage: &[], proofs }
     }
 
-    /// How every reply under one header starts, until it is given a reading.
+    /// How every reply under one header starts, until it is given proofs of epochs or a reading.
     pub fn head(header: &Header, certificate: &[u8]) -> Vec<u8> {
-        let mut bytes = wire::encode(&(WIRE_VERSION, None::<TimeReading>, header));
+        let mut bytes = wire::encode(&(WIRE_VERSION, 0u8, header));
         wire::put_bytes(&mut bytes, certificate);
         bytes
     }
 
+    /// As many of `proofs` as one reply may carry.
+    pub fn fit_epochs<'p>(proofs: impl IntoIterator<Item = &'p EpochProof>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for proof in proofs {
+            let proof = wire::encode(proof);
+            if bytes.len() + proof.len() > Self::EPOCHS_BYTES_MAX {
+                break;
+            }
+            bytes.extend(proof);
+        }
+        bytes
+    }
+
+    /// Puts [`Self::epochs`] into the bytes of a reply that has neither those nor a reading.
+    pub fn add_epochs(reply: &mut Vec<u8>, epochs: &[u8]) {
+        if !epochs.is_empty() {
+            let mut start = vec![HAS_EPOCHS];
+            wire::put_bytes(&mut start, epochs);
+            reply.splice(1..2, start);
+        }
+    }
+
     /// Puts a reading into the bytes of a reply that has none. So a server can prove a query while it waits for one.
     pub fn add_reading(reply: &mut Vec<u8>, reading: &TimeReading) {
-        reply.splice(1..2, wire::encode(&Some(reading)));
+        let start = wire::encode(&(reply[1] | HAS_READING, reading));
+        reply.splice(1..2, start);
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::encode(&(WIRE_VERSION, &self.reading, &self.header));
+        let mut bytes = wire::encode(&(WIRE_VERSION, 0u8, &self.header));
+        Self::add_epochs(&mut bytes, self.epochs);
+        self.reading.iter().for_each(|reading| Self::add_reading(&mut bytes, reading));
         [self.certificate, self.catalogue, self.lineage].into_iter().for_each(|part| wire::put_bytes(&mut bytes, part));
         bytes.extend_from_slice(self.proofs);
         bytes
@@ -131,7 +169,10 @@ impl<'a> Reply<'a> {
     /// When the layout changes, the versions before the change get an arm of their own here, which stays for good.
     pub fn decode_saved(bytes: &'a [u8]) -> Result<Self, MessageError> {
         match bytes {
-            [1..=WIRE_VERSION, body @ ..] => Ok(Self::decode_body(body)?),
+            // Version 1 differs only in its time readings, and no saved reply has one.
+            [1, body @ ..] if body.first() == Some(&0) => Ok(Self::decode_body(body)?),
+            [1, ..] => Err(Malformed("reply: it is not one that was saved").into()),
+            [WIRE_VERSION, body @ ..] => Ok(Self::decode_body(body)?),
             [] | [0, ..] => Err(Malformed("reply: it has no version").into()),
             [newer, ..] => Err(MessageError::OtherVersion(OtherVersion(*newer))),
         }
@@ -142,12 +183,18 @@ impl<'a> Reply<'a> {
             return Err(Malformed("reply: it is too long"));
         }
         let mut reader = Reader(body);
-        let (reading, header) = (reader.get("time reading")?, reader.get("header")?);
+        let parts = reader.byte()?;
+        let reading = (parts & HAS_READING != 0).then(|| reader.get("time reading")).transpose()?;
+        let epochs = if parts & HAS_EPOCHS != 0 { reader.bytes()? } else { &[] };
+        if parts & !HAS_READING != if epochs.is_empty() { 0 } else { HAS_EPOCHS } {
+            return Err(Malformed("reply: its list of parts"));
+        }
+        let header = reader.get("header")?;
         let (certificate, catalogue, lineage) = (reader.bytes()?, reader.bytes()?, reader.bytes()?);
         if lineage.len() > Self::LINEAGE_BYTES_MAX {
             return Err(Malformed("reply: its lineage is too long"));
         }
-        Ok(Self { reading, header, certificate, catalogue, lineage, proofs: reader.0 })
+        Ok(Self { reading, epochs, header, certificate, catalogue, lineage, proofs: reader.0 })
     }
 }
 

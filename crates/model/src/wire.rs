@@ -147,6 +147,33 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8], bytes_max: usize, what: &'stati
     borsh::from_slice(bytes).map_err(|_| Malformed(what))
 }
 
+/// For a Borsh field that is nearly always small.
+pub(crate) fn write_varint(n: &u64, writer: &mut impl io::Write) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    put_varint(&mut bytes, *n);
+    writer.write_all(&bytes)
+}
+
+/// Refuses all but the shortest encoding.
+pub(crate) fn read_varint(reader: &mut impl io::Read) -> io::Result<u64> {
+    let mut bytes = vec![u8::deserialize_reader(reader)?];
+    while bytes.len() < 10 && bytes[bytes.len() - 1] >= 0x80 {
+        bytes.push(u8::deserialize_reader(reader)?);
+    }
+    let is_shortest = !matches!(bytes[..], [_, .., 0]);
+    Reader(&bytes).varint().ok().filter(|_| is_shortest).ok_or_else(invalid)
+}
+
+/// For a Borsh field that is a list of a few items: its length is a varint.
+pub(crate) fn write_short_list<T: BorshSerialize>(items: &[T], writer: &mut impl io::Write) -> io::Result<()> {
+    write_varint(&(items.len() as u64), writer)?;
+    items.iter().try_for_each(|item| item.serialize(writer))
+}
+
+pub(crate) fn read_short_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    (0..read_varint(reader)?).map(|_| T::deserialize_reader(reader)).collect()
+}
+
 /// One level further into a nested Borsh value.
 pub(crate) fn deeper(depth: usize) -> io::Result<usize> {
     if depth < NESTING_MAX { Ok(depth + 1) } else { Err(invalid()) }

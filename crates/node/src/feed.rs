@@ -127,7 +127,7 @@ impl Run {
             return Err(Malformed("run of blocks: its proof is padded").into());
         }
         let newest = certifier.certify(proof.header, proof.certificate)?;
-        let catalogue = troth_verify::catalogue_unless_known(&newest, proof.catalogue, certifier.trust().catalogue())?;
+        let catalogue = troth_verify::catalogue_unless_known(&newest, proof.catalogue, certifier.catalogue())?;
 
         let mut blocks = Vec::<Block>::new();
         while !reader.0.is_empty() {

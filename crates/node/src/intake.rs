@@ -117,6 +117,7 @@ impl Intake {
     fn prove_backlog(&self, signer: Signer, key: PublicKey) -> Option<Vec<u8>> {
         let notes = self.backlog_notes.about(signer)?;
         let request = Request::new(Height(0), self.states.newest().ok()?.state.catalogue().hash(), Signer::query(key));
+        let request = Request { epoch: self.states.epochs.newest_number(), ..request };
         Some(wire::encode(&BacklogProof { notes, key_reply: self.states.answer(&request).ok()? }))
     }
 

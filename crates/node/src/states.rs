@@ -122,11 +122,19 @@ impl States {
             0 => proofs.write(&request.query, &mut reply, prove),
             _ => prove(&mut reply),
         }) {
-            Ok(()) => Ok(reply),
+            Ok(()) => {
+                Reply::add_epochs(&mut reply, &self.epochs_after(request.epoch));
+                Ok(reply)
+            }
             Err(ProveError::Unanswerable(why)) => Err(Refusal::Unanswerable(why)),
             Err(ProveError::NotYet(height)) => Err(Refusal::Behind(height)),
             Err(ProveError::Store(failure)) => Err(self.fail(failure)),
         }
+    }
+
+    /// The proofs that someone who knows the committee of `epoch` lacks, as many as one reply may carry.
+    pub fn epochs_after(&self, epoch: u64) -> Vec<u8> {
+        Reply::fit_epochs(self.epochs.proofs_after(epoch).iter().map(|proof| &**proof))
     }
 
     /// Waits until the newest header is at `height` or above.

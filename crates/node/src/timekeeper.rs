@@ -69,6 +69,7 @@ impl TimeMessage {
 pub struct Timekeeper {
     number: u16,
     key: SecretKey,
+    epoch: u64,
     domain: StampDomain,
     committee: Committee,
     servers: Vec<PeerKey>,
@@ -93,6 +94,7 @@ impl Timekeeper {
         let servers = Vec::from_iter(peer_keys(&committee)?);
         let peers = Peers::new(number, servers.len() as u16, committee.faults());
         Ok(Self {
+            epoch: 0,
             number,
             key: key.clone(),
             domain,
@@ -162,7 +164,7 @@ impl Timekeeper {
         clock: &impl WallClock,
         to_peers: &mut impl Sender<PublicKey = PeerKey>,
     ) {
-        let mut round = Round::new(batch, self.peers.plan(), now(clock), clock.current());
+        let mut round = Round::new(self.epoch, batch, self.peers.plan(), now(clock), clock.current());
         if let Some(stamp) = self.stamp(round.root(), clock) {
             round.add(stamp, &self.committee);
         }

@@ -90,6 +90,7 @@ pub fn found_with<E: From<Error>>(
         id: founding.id(),
         servers: https.iter().map(|address| ServerAddress { url: format!("http://{address}") }).collect(),
         tls_roots: Vec::new(),
+        epochs: Vec::new(),
         founding,
         catalogue: plan.catalogue.bytes().to_vec(),
     };

@@ -209,6 +209,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(submit))
         .routes(routes!(status))
         .routes(routes!(followers::blocks))
+        .routes(routes!(followers::epochs))
         .routes(routes!(followers::time))
         .routes(routes!(followers::anchor))
         .routes(routes!(repair))

@@ -54,6 +54,7 @@ impl Founded {
             id: founding.id(),
             servers: Vec::new(),
             tls_roots: Vec::new(),
+            epochs: Vec::new(),
             founding,
             catalogue: catalogue.bytes().into(),
         };

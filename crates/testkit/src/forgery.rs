@@ -71,8 +71,16 @@ impl<'a> Forgery<'a> {
             tries.iter().for_each(|trie| trie.write(&mut proofs));
         }
         let Self { reading, header, certificate, catalogue, lineage, .. } = self;
-        Reply { reading: reading.clone(), header: header.clone(), certificate, catalogue, lineage, proofs: &proofs }
-            .encode()
+        Reply {
+            reading: reading.clone(),
+            epochs: &[],
+            header: header.clone(),
+            certificate,
+            catalogue,
+            lineage,
+            proofs: &proofs,
+        }
+        .encode()
     }
 
     /// The live trie of the first piece, which is where most lies are told.

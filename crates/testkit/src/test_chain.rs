@@ -1,6 +1,7 @@
 //! One database, and a committee whose keys it holds: real blocks, certificates and proofs, with no consensus and no
 //! sockets. It is for tests and measurements, so it panics where a server would report.
 
+mod epochs;
 mod session;
 mod test_client;
 
@@ -119,6 +120,7 @@ impl TestChain {
             id: founding.id(),
             servers: Vec::new(),
             tls_roots: Vec::new(),
+            epochs: Vec::new(),
             founding,
             catalogue: catalogue.bytes().to_vec(),
         };
@@ -212,6 +214,7 @@ impl TestChain {
             parent: parent.hash(),
             block: SignedTransaction::body_hash(&included),
             state: executed.state.root(),
+            epoch: self.trust.epoch(),
             ..parent.clone()
         };
         self.database.finalize(&executed.state, &self.header);
@@ -259,6 +262,8 @@ impl TestChain {
     pub fn serve(&self, request: &Request, time: Timestamp) -> Result<Vec<u8>, ProveError> {
         let mut reply = Vec::new();
         self.state.prove_within(self.budget, request, &self.head, &mut reply)?;
+        let lacked = self.trust.proofs().iter().skip_while(|proof| proof.header.epoch < request.epoch);
+        Reply::add_epochs(&mut reply, &Reply::fit_epochs(lacked));
         if let Some(nonce) = request.freshness.nonce() {
             let is_strict = request.freshness == Freshness::Strict(nonce);
             let stamps = Vec::from_iter((0..if is_strict { 7 } else { 4 }).map(|server| (server, time)));
@@ -280,14 +285,14 @@ impl TestChain {
         coverage: impl Fn(u16) -> Coverage,
     ) -> TimeReading {
         let batch = Nonce::batch((0..16).map(|n| if n == 5 { nonce } else { Nonce([100 + n; 32]) }));
-        let domain = StampDomain::new(&self.network.founding);
+        let domain = StampDomain::of_epoch(&self.network.founding, self.trust.epoch());
         let stamp = |&(server, time): &(u16, Timestamp)| {
             let header_age_ms = time.since(self.header.time).as_millis().try_into().unwrap_or(u16::MAX);
             let coverage = coverage(server);
             let message = domain.message(batch.hash(), time, header_age_ms, coverage);
             Stamp { server, time, header_age_ms, coverage, signature: self.servers[usize::from(server)].sign(&message) }
         };
-        TimeReading::new(&batch, 5, times.iter().map(stamp).collect())
+        TimeReading::new(self.trust.epoch(), &batch, 5, times.iter().map(stamp).collect())
     }
 
     fn reply_within(&self, budget: Budget, query: &Query) -> Result<Vec<u8>, ProveError> {

@@ -1,22 +1,13 @@
-//! From what a client takes on trust to a header that it can rely on.
+//! Whether a quorum of one epoch's committee has signed a header.
 //!
 //! A certificate holds the signatures that a quorum made once each had executed the header's block. [`HeaderId`] has its bytes.
 
 use crate::Rejection;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Committee, Domain, Founding, Hash, Header, HeaderDomain, HeaderId, Malformed, Network, PublicKey,
-    Signature, StampDomain, digest, wire::Reader,
+    Committee, EpochProof, Founding, Hash, Header, HeaderDomain, HeaderId, Malformed, PublicKey, Signature,
+    wire::Reader,
 };
-
-/// A network's founding, checked for consistency. It is all that is believed without proof.
-#[derive(Clone, Debug)]
-pub struct TrustAnchor {
-    id: Hash,
-    validators: Validators,
-    catalogue: Arc<Catalogue>,
-    pub(crate) stamp_domain: StampDomain,
-}
 
 /// The committee of one epoch, as the signers of its headers. Servers check each other's signatures with this too, so
 /// no server can be made to serve a certificate that clients refuse.
@@ -37,47 +28,8 @@ struct Evidence {
     hash: Hash,
     certificate: Vec<u8>,
     signers: Vec<usize>,
-}
-
-impl TrustAnchor {
-    pub fn new(network: &Network) -> Result<Self, Rejection> {
-        let Network { id, founding, catalogue, .. } = network;
-        let keys = &founding.committee.0;
-        if *id != founding.id() {
-            return Err(Rejection::BadNetwork("its id is not that of its founding"));
-        }
-        if keys.is_empty() || !keys.is_sorted_by(|a, b| a < b) || keys.iter().any(PublicKey::is_weak) {
-            return Err(Rejection::BadNetwork("its committee's keys are not sound, distinct and sorted"));
-        }
-        if digest(Domain::Catalogue, catalogue) != founding.catalogue {
-            return Err(Rejection::BadNetwork("its catalogue is not the one it was founded with"));
-        }
-        let catalogue = Catalogue::decode(catalogue).map_err(Rejection::of_proven_catalogue)?;
-        let validators = Validators::first(founding);
-        Ok(Self { id: *id, validators, catalogue: catalogue.into(), stamp_domain: StampDomain::new(founding) })
-    }
-
-    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<CertifiedHeader, Rejection> {
-        if header.network != self.id {
-            return Err(Rejection::OtherNetwork(header.network));
-        }
-        let id = header.id();
-        let signers = self.validators.check_certificate(&id, certificate)?;
-        Ok(CertifiedHeader(Arc::new(Evidence { header, hash: id.hash, certificate: certificate.to_vec(), signers })))
-    }
-
-    pub fn id(&self) -> Hash {
-        self.id
-    }
-
-    pub fn committee(&self) -> &Committee {
-        self.validators.committee()
-    }
-
-    /// The first catalogue.
-    pub fn catalogue(&self) -> &Arc<Catalogue> {
-        &self.catalogue
-    }
+    ends_epoch: bool,
+    epoch_proofs: Arc<[EpochProof]>,
 }
 
 impl Validators {
@@ -135,6 +87,27 @@ impl Validators {
 }
 
 impl CertifiedHeader {
+    pub(crate) fn new(
+        header: Header,
+        certificate: &[u8],
+        signers: Vec<usize>,
+        ends_epoch: bool,
+        epoch_proofs: Arc<[EpochProof]>,
+    ) -> Self {
+        let (hash, certificate) = (header.hash(), certificate.to_vec());
+        Self(Arc::new(Evidence { header, hash, certificate, signers, ends_epoch, epoch_proofs }))
+    }
+
+    /// Whether it is the last header of its epoch.
+    pub fn ends_epoch(&self) -> bool {
+        self.0.ends_epoch
+    }
+
+    /// The proofs that lead from the founding to the committee that signed it.
+    pub fn epoch_proofs(&self) -> &[EpochProof] {
+        &self.0.epoch_proofs
+    }
+
     pub fn header(&self) -> &Header {
         &self.0.header
     }
@@ -147,7 +120,7 @@ impl CertifiedHeader {
         &self.0.certificate
     }
 
-    /// Server numbers, in order.
+    /// Server numbers in the committee of its epoch, in order.
     pub fn signers(&self) -> &[usize] {
         &self.0.signers
     }

@@ -6,7 +6,7 @@
 use crate::{CertifiedHeader, Rejection, TrustAnchor, past_header};
 use std::fmt;
 use troth_model::{
-    Catalogue, Malformed, Reply,
+    Catalogue, EpochProof, Header, Malformed, Reply,
     wire::{self, Reader},
 };
 
@@ -21,17 +21,30 @@ pub struct Fork {
 }
 
 impl Fork {
-    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Reply::LINEAGE_BYTES_MAX + (32 << 10);
+    pub const BYTES_MAX: usize =
+        Catalogue::BYTES_MAX + Reply::LINEAGE_BYTES_MAX + EpochProof::ALL_BYTES_MAX + (32 << 10);
 
-    /// What two headers show by themselves, which is nothing if there are heights between them.
+    /// What two headers show by themselves, which is nothing if there are heights between them, unless one ends an epoch.
     pub fn between(one: &CertifiedHeader, other: &CertifiedHeader) -> Option<Self> {
         let (earlier, later) = if one.header().height <= other.header().height { (one, other) } else { (other, one) };
+        let (first, second) = (earlier.header(), later.header());
+        // No header of an epoch is above its last, or dated as late.
+        let is_past_end = earlier.ends_epoch() || later.ends_epoch() && first.time >= second.time;
+        if first.epoch == second.epoch && first.height < second.height && is_past_end {
+            return Some(Self::new(earlier, later, &[], &[]));
+        }
         let rival = match later.header().height.0 - earlier.header().height.0 {
             0 => later.hash(),
             1 => later.header().parent,
             _ => return None,
         };
         (rival != earlier.hash()).then(|| Self::new(earlier, later, &[], &[]))
+    }
+
+    /// Compares a `header` that was believed before its epoch was known to have ended with the last header of that epoch.
+    pub fn at_epoch_end(header: &CertifiedHeader, trust: &TrustAnchor) -> Option<Self> {
+        let last = trust.proof(header.header().epoch).filter(|_| trust.check_place(header.header()).is_err())?;
+        Self::between(header, &trust.certify(last.header.clone(), &last.certificate).ok()?)
     }
 
     /// Checks a reply's [`Reply::lineage`]. `None` proves that `earlier` is in the history of `later`.
@@ -66,7 +79,11 @@ impl Fork {
         &self.later
     }
 
+    /// There are none if the two are of different epochs, whose numbers name different servers.
     pub fn signers_of_both(&self) -> Vec<usize> {
+        if self.earlier.header().epoch != self.later.header().epoch {
+            return Vec::new();
+        }
         self.earlier.signers().iter().copied().filter(|signer| self.later.signers().contains(signer)).collect()
     }
 
@@ -78,6 +95,8 @@ impl Fork {
         }
         wire::put_bytes(&mut bytes, &self.catalogue);
         wire::put_bytes(&mut bytes, &self.lineage);
+        let newer = if self.earlier.header().epoch > self.later.header().epoch { &self.earlier } else { &self.later };
+        bytes.extend(EpochProof::encode_all(newer.epoch_proofs()));
         bytes
     }
 
@@ -87,10 +106,13 @@ impl Fork {
             return Err(Malformed("evidence: it is too long").into());
         }
         let mut reader = Reader(bytes);
-        let mut certified = || trust.certify(reader.get("header")?, reader.bytes()?);
-        let (earlier, later) = (certified()?, certified()?);
+        let mut signed = || Ok::<(Header, _), Malformed>((reader.get("header")?, reader.bytes()?));
+        let (earlier, later) = (signed()?, signed()?);
         let (catalogue, lineage) = (reader.bytes()?, reader.bytes()?);
-        reader.finish()?;
+        // Each header is judged as by a client in its epoch, since one of them may be beyond that epoch's end.
+        let trust = trust.as_of(0).follow(&EpochProof::decode_all(reader.0)?)?;
+        let certify = |(header, certificate): (Header, _)| trust.as_of(header.epoch).certify(header, certificate);
+        let (earlier, later) = (certify(earlier)?, certify(later)?);
         let fork = match (catalogue, lineage) {
             ([], []) => Self::between(&earlier, &later),
             _ => Self::by_lineage(&earlier, &later, &crate::catalogue(&later, catalogue)?, lineage)?,

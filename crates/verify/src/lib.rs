@@ -1,7 +1,8 @@
 //! The verifier: everything that a client believes passes through here.
 //!
 //! Read it in this order.
-//! 1. [`TrustAnchor`] checks that a quorum signed a header, which makes it [`CertifiedHeader`].
+//! 1. [`TrustAnchor`] follows the proofs of epochs to the newest committee. It checks that a quorum signed a header, which
+//!    makes it a [`CertifiedHeader`].
 //! 2. [`verify`] checks a reply's proofs against that header, and finds what they show. If the reply brings a new
 //!    catalogue, [`catalogue()`] checks that first.
 //! 3. `piece` does so for one scan: it rebuilds a trie's root, and then holds every sealed subtree to the one rule,
@@ -12,6 +13,7 @@
 //!
 //! It knows hashes and summaries, never keys. It does no I/O, and no input makes it panic.
 
+mod anchor;
 mod answer;
 mod catalogue;
 mod certificate;
@@ -22,9 +24,10 @@ mod scan_results;
 mod time;
 mod verified;
 
+pub use anchor::TrustAnchor;
 pub use answer::{Answer, AnswerBudget, AnswerError, Handover, Unforeseen};
 pub use catalogue::{catalogue, catalogue_unless_known};
-pub use certificate::{CertifiedHeader, TrustAnchor, Validators};
+pub use certificate::{CertifiedHeader, Validators};
 pub use fork::Fork;
 pub use piece::{Cost, Piece};
 pub use rejection::Rejection;

@@ -19,8 +19,12 @@ pub enum Rejection {
 
     #[error("the header is of another network, {0}")]
     OtherNetwork(Hash),
-    #[error("the header is of epoch {0}, whose committee is unknown, so this program may need an update")]
+    #[error("the header is of epoch {0}, and no proof leads to that epoch")]
     OtherEpoch(u64),
+    #[error("the proof that epoch {0} has ended does not name a sound committee for the next")]
+    BadEpochProof(u64),
+    #[error("the header lies outside its epoch {0}, so its signers had no right to sign it")]
+    OutsideEpoch(u64),
     #[error("the certificate is for another header")]
     OtherHeader,
     #[error("the certificate has {got} signers, and a quorum is {quorum}")]
@@ -30,6 +34,9 @@ pub enum Rejection {
 
     #[error("the reply has no time reading, though the request carried a nonce")]
     NoReading,
+    /// Not a lie: an epoch may end while a reply is on its way.
+    #[error("the time reading is of epoch {got}, and the newest that is known is {newest}")]
+    ReadingOfOtherEpoch { got: u64, newest: u64 },
     #[error("the time reading is not stamped by exactly {needed} different servers")]
     TooFewStamps { needed: usize },
     #[error("the stamps of the time reading disagree about the time")]

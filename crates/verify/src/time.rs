@@ -6,6 +6,7 @@ use troth_model::{Hash, Malformed, Nonce, PublicKey, Stamp, TimeReading, Timesta
 /// The root of a batch of nonces, and f + 1 or 2f + 1 stamps on it that agree. Any nonce of that batch may rest on it.
 #[derive(Clone, Debug)]
 pub struct Stamped {
+    epoch: u64,
     root: Hash,
     stamps: Vec<Stamp>,
 }
@@ -21,8 +22,15 @@ impl TrustAnchor {
         reading.stamps.len() == TimeReading::shape(self.committee(), true).0
     }
 
+    /// Only the newest committee may tell the time. With f + 1 retired keys, anyone could date an old header today.
+    pub fn check_epoch_of(&self, reading: &TimeReading) -> Result<(), Rejection> {
+        let (got, newest) = (reading.epoch, self.epoch());
+        if got == newest { Ok(()) } else { Err(Rejection::ReadingOfOtherEpoch { got, newest }) }
+    }
+
     /// The same as [`Self::check_time`] for any leaf of a batch, such as the root of a mirror's.
     pub fn check_leaf(&self, leaf: Hash, reading: &TimeReading) -> Result<Stamped, Rejection> {
+        self.check_epoch_of(reading)?;
         let (root, stamps) = (root(leaf, reading)?, &reading.stamps);
         // With fewer they might all be liars', and date a week-old header today.
         let (needed, spread_max) = TimeReading::shape(self.committee(), self.is_strict(reading));
@@ -44,14 +52,14 @@ impl TrustAnchor {
         if let Some(bad) = PublicKey::first_bad_signature(&batch) {
             return Err(Rejection::BadStamp(stamps[bad].server));
         }
-        Ok(Stamped { root, stamps: stamps.clone() })
+        Ok(Stamped { epoch: reading.epoch, root, stamps: stamps.clone() })
     }
 }
 
 impl Stamped {
     /// Whether `reading` leads from `nonce` to these very stamps, whose signatures then need no second check.
     pub fn covers(&self, nonce: Nonce, reading: &TimeReading) -> bool {
-        reading.stamps == self.stamps && root(nonce.leaf(), reading) == Ok(self.root)
+        reading.epoch == self.epoch && reading.stamps == self.stamps && root(nonce.leaf(), reading) == Ok(self.root)
     }
 }
 

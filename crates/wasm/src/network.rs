@@ -3,7 +3,7 @@
 use crate::values::field;
 use hex::FromHex;
 use js_sys::Array;
-use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, Timestamp};
+use troth_model::{Catalogue, Committee, EpochProof, Founding, Hash, Network, PublicKey, Timestamp};
 use wasm_bindgen::prelude::*;
 
 /// Nothing read here is believed unless it hashes to the id. The addresses stay with the host.
@@ -17,7 +17,10 @@ pub fn read(file: &JsValue) -> Option<Network> {
         tries: Hash(bytes(&field(&founding, "tries"))?),
     };
     let catalogue = bytes(&field(file, "catalogue"))?;
+    let epochs = field(file, "epochs");
+    let epochs = if epochs.is_undefined() { Vec::new() } else { bytes(&epochs)? };
     Some(Network {
+        epochs,
         id: Hash(bytes(&field(file, "id"))?),
         servers: Vec::new(),
         tls_roots: Vec::new(),
@@ -27,6 +30,7 @@ pub fn read(file: &JsValue) -> Option<Network> {
 }
 
 fn bytes<T: FromHex>(hex: &JsValue) -> Option<T> {
-    let is_short = hex.dyn_ref::<js_sys::JsString>()?.length() as usize <= 2 * Catalogue::BYTES_MAX;
+    let is_short =
+        hex.dyn_ref::<js_sys::JsString>()?.length() as usize <= 2 * Catalogue::BYTES_MAX.max(EpochProof::ALL_BYTES_MAX);
     T::from_hex(is_short.then(|| hex.as_string())??).ok()
 }

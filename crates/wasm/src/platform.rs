@@ -32,7 +32,7 @@ extern "C" {
     #[wasm_bindgen(method)]
     fn sleep(this: &Host, ms: f64) -> Task;
     #[wasm_bindgen(method)]
-    fn call(this: &Host, server: usize, target: &str, body: Vec<u8>) -> Task;
+    fn call(this: &Host, server: usize, url: Option<&str>, target: &str, body: Vec<u8>) -> Task;
     #[wasm_bindgen(method)]
     fn update(this: &Host, change: &ScopedClosure<dyn FnMut(Option<Uint8Array>) -> Option<Vec<u8>>>) -> Task;
     #[wasm_bindgen(method, js_name = keepExperience)]
@@ -74,7 +74,7 @@ impl Platform for Script {
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         let time_max = call.time_max();
-        let exchange = Running(self.host.call(call.server, &call.target, call.body));
+        let exchange = Running(self.host.call(call.server, call.url.as_deref(), &call.target, call.body));
         let (reply, silence) =
             (receive(exchange, call.bytes_max, &call.promised, heard), self.sleep_until(self.now().steady + time_max));
         match select(pin!(reply), pin!(silence)).await {

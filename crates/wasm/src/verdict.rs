@@ -27,7 +27,7 @@ impl Core {
     fn judge(&self, kind: &str, mut asked: wire::Reader, given: &[u8], out: &Array) -> Result<(), Rejection> {
         let trust = self.certifier.trust();
         match kind {
-            "fork" => put(out, Fork::decode(given, trust)?.to_string()),
+            "fork" => put(out, Fork::decode(given, &trust)?.to_string()),
             "transaction" => {
                 let signed = SignedTransaction::decode(trust.id(), given)?;
                 put(out, SignedTransaction::body_hash(&[signed]).to_string());

@@ -13,6 +13,8 @@ import type { Column, Failure, Outcome, Warrant } from "./types.js";
 export interface Settings {
   file: object;
   servers: string[];
+  /** Whether the addresses of validators that have joined or moved may be used too. */
+  learnsAddresses: boolean;
   timeoutMs?: number;
   maxAgeMs?: number;
   maxAnswerAgeMs?: number;
@@ -59,10 +61,11 @@ export class LocalEngine {
   }
 
   /** It must be called first. Gives the network's id. */
-  async open({ file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict }: Settings): Promise<string> {
+  async open(settings: Settings): Promise<string> {
+    const { file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict, learnsAddresses } = settings;
     const { Core, trapListeners } = this.#instance;
     this.#host = new Host(servers, this.#storage, this.#fetch, trapListeners);
-    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs);
+    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs, learnsAddresses);
     this.#host.network = this.#core.network;
     await this.#core.recall(await inTime(this.#host.experience(), timeoutMs));
     return this.#host.network;

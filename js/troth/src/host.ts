@@ -51,13 +51,15 @@ export class Host {
   }
 
   /** Gives the reply's status, its promised length or 0, each piece of its body, and then `undefined`. */
-  call(server: number, target: string, body: Uint8Array<ArrayBuffer>): Task {
-    const [{ fetch }, url, ending] = [this, this.servers[server] + target, new AbortController()];
+  call(server: number, learnt: string | undefined, target: string, body: Uint8Array<ArrayBuffer>): Task {
+    // An address from the chain is never less private than the one whose place it takes.
+    const given = this.servers[server];
+    const base = learnt && (learnt.startsWith("https:") || !given?.startsWith("https:")) ? learnt : given;
+    const [{ fetch }, url, ending] = [this, base + target, new AbortController()];
     async function* exchange() {
       // With no header of its own, a request needs no preflight, and so stays at one round trip.
       const response = await fetch(url, {
-        method: "POST",
-        body,
+        ...(body.length > 0 ? { method: "POST", body } : { method: "GET" }),
         signal: ending.signal,
         credentials: "omit",
         referrerPolicy: "no-referrer",

@@ -24,7 +24,7 @@ impl<D: Platform> LightClientOn<D> {
 
     /// The hash of the catalogue that the network was founded with.
     pub fn first_catalogue(&self) -> Hash {
-        self.client().certifier.trust().catalogue().hash()
+        self.client().certifier.catalogue().hash()
     }
 
     /// Asks for a small answer about the present, which brings the newest catalogue. If no server answers within a few

@@ -242,7 +242,7 @@ impl Servers {
 
     /// The network's first catalogue.
     pub fn catalogue(&self) -> &Arc<Catalogue> {
-        self.certifier.trust().catalogue()
+        self.certifier.catalogue()
     }
 
     pub fn urls(&self) -> impl ExactSizeIterator<Item = &str> {
@@ -289,7 +289,8 @@ impl Servers {
 
     fn request(&self, call: Call) -> hyper::http::Result<Request<Full<Bytes>>> {
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let mut request = Request::builder().method(method).uri(self.servers[call.server].url.clone() + &call.target);
+        let url = call.url_instead_of(&self.servers[call.server].url);
+        let mut request = Request::builder().method(method).uri(url.to_owned() + &call.target);
         if let Some(credential) = self.credentials.as_ref().and_then(|credentials| credentials.0(call.server)) {
             request = request.header(AUTHORIZATION, credential);
         }

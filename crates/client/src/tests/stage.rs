@@ -66,6 +66,7 @@ impl Stage {
             id: founding.id(),
             servers: Vec::new(),
             tls_roots: Vec::new(),
+            epochs: Vec::new(),
             founding,
             catalogue: catalogue.bytes().into(),
         };
@@ -170,7 +171,7 @@ impl Stage {
             };
             let stamps =
                 (0..4).map(|server| Stamp { server, time, header_age_ms, coverage, signature: signature(server) });
-            Reply::add_reading(&mut reply, &TimeReading::new(&batch, 0, stamps.collect()));
+            Reply::add_reading(&mut reply, &TimeReading::new(0, &batch, 0, stamps.collect()));
         }
         reply
     }

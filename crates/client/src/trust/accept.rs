@@ -4,7 +4,7 @@
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
+use troth_model::{Catalogue, EpochProof, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 const DETOUR: Duration = Duration::from_millis(100);
@@ -22,6 +22,7 @@ pub(crate) struct Terms {
     pub sent: Now,
     pub freshness: Freshness,
     floor: Height,
+    epoch: u64,
     /// The newest header when the request was made. The reply must show that it descends from it.
     left_at: Option<CertifiedHeader>,
     /// The catalogue that the request named, which the reply need not carry. The client may have a newer one by then.
@@ -77,7 +78,8 @@ impl Client {
         };
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.clone());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
-        let request = Request { floor, catching_up, freshness, catalogue, query: question.query(), page_halvings: 0 };
+        let (epoch, query) = (self.certifier.trust().epoch(), question.query());
+        let request = Request { epoch, floor, catching_up, freshness, catalogue, query, page_halvings: 0 };
         let floor = unlinked.map_or(floor, |height| height.max(floor));
         let wakings = self.clock.wakings;
         let catalogue = self.memory.catalogue.clone();
@@ -87,6 +89,7 @@ impl Client {
                 sent: now,
                 freshness,
                 floor,
+                epoch,
                 left_at,
                 catalogue,
                 wakings,
@@ -114,7 +117,8 @@ impl Client {
         terms: &Terms,
         now: Now,
     ) -> Result<Judged<Q::Answer>, Fault> {
-        let header = self.certifier.certify(reply.header, reply.certificate)?;
+        self.follow(reply.epochs, terms.epoch)?;
+        let header = self.certify_current(&reply, terms)?;
         let catalogue = match reply.catalogue {
             [] => terms.catalogue.clone(),
             bytes => troth_verify::catalogue(&header, bytes)?.into(),
@@ -165,6 +169,33 @@ impl Client {
         }
         self.clock.fix = fix;
         Ok((answer, age, catalogue))
+    }
+
+    /// Takes in proofs of epochs, which were asked for from `epoch` on. They count even if the rest of their reply does not.
+    ///
+    /// A rival to a proof that was known before is ignored, or retired keys could stop every client with a fork.
+    pub(crate) fn follow(&mut self, epochs: &[u8], epoch: u64) -> Result<(), Fault> {
+        let proofs = EpochProof::decode_all(epochs).map_err(Rejection::from)?;
+        let (followed, trust) = (self.certifier.follow(&proofs), self.certifier.trust());
+        self.memory.epoch = trust.epoch();
+        let mut believed = trust.rival(&proofs, epoch)?.into_iter().chain(self.memory.newest.clone());
+        self.memory.fork =
+            self.memory.fork.take().or_else(|| believed.find_map(|one| Fork::at_epoch_end(&one, &trust)));
+        if self.memory.fork.is_some() { Err(Fault::Forked) } else { Ok(followed?) }
+    }
+
+    /// Refuses a header of an epoch that has ended, since its keys may have leaked since.
+    fn certify_current(&self, reply: &Reply, terms: &Terms) -> Result<CertifiedHeader, Fault> {
+        let trust = self.certifier.trust();
+        if reply.header.epoch > trust.epoch() && !reply.epochs.is_empty() && trust.epoch() > terms.epoch {
+            return Err(Fault::ManyEpochs);
+        }
+        let header = self.certifier.certify(reply.header.clone(), reply.certificate)?;
+        match trust.proofs().last().filter(|_| !trust.is_current(&reply.header)) {
+            None => Ok(header),
+            Some(_) if reply.header.epoch >= terms.epoch && reply.header.height >= terms.floor => Err(Fault::Overtaken),
+            Some(last) => Err(Fault::Stale { got: reply.header.height, seen: last.header.height.max(terms.floor) }),
+        }
     }
 
     fn check_history(
@@ -235,7 +266,11 @@ impl Client {
     /// Whether this client must stop, because of `header` or from before.
     pub(crate) fn finds_fork(&mut self, header: &CertifiedHeader) -> bool {
         let mut seen = self.memory.newest.clone().into_iter().chain(self.certifier.known_at(header.header().height));
-        self.memory.fork = self.memory.fork.take().or_else(|| seen.find_map(|seen| Fork::between(&seen, header)));
+        let mut find = || {
+            seen.find_map(|seen| Fork::between(&seen, header))
+                .or_else(|| Fork::at_epoch_end(header, &self.certifier.trust()))
+        };
+        self.memory.fork = self.memory.fork.take().or_else(&mut find);
         self.memory.fork.is_some()
     }
 }

@@ -1,6 +1,6 @@
 //! All that one phone knows. `accept` says which replies it accepts.
 
-use crate::{Certifier, Now, TrustedState, selector::ServerSelector, trust::clock::Clock};
+use crate::{Certifier, Now, TrustedState, addresses::Dialling, selector::ServerSelector, trust::clock::Clock};
 use std::{sync::Arc, time::Duration};
 use troth_model::{Timestamp, Transaction};
 
@@ -17,6 +17,7 @@ pub struct Client {
     pub(crate) clock: Clock,
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
+    pub(crate) dialling: Dialling,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +58,9 @@ pub struct Limits {
     /// Whether to send hedged requests. Without them, another server is asked only when the last one has failed or has
     /// had its whole turn. A benchmark switches them off to measure what they cost.
     pub hedging: bool,
+    /// Whether to use the addresses that the chain lists for validators that have joined or moved. Switch it off if the
+    /// client's addresses are not those of `network.json`, and it must call no others.
+    pub learns_addresses: bool,
     /// How long to wait for a receipt, which has to wait for a block.
     pub write_patience: Duration,
     /// How long after its signing a block may include a transaction. `None` fits that to the timeout.
@@ -74,6 +78,7 @@ impl Default for Limits {
             cached: false,
             patience: Duration::from_millis(200),
             hedging: true,
+            learns_addresses: true,
             write_patience: Duration::from_secs(2),
             life: None,
         }
@@ -99,7 +104,14 @@ impl Client {
         if limits.undated {
             selector.leave_the_crowd();
         }
-        Self { memory: TrustedState::blank(&certifier), certifier, clock, limits, selector }
+        Self {
+            memory: TrustedState::blank(&certifier),
+            certifier,
+            clock,
+            limits,
+            selector,
+            dialling: Dialling::default(),
+        }
     }
 
     pub fn memory(&self) -> &TrustedState {
@@ -110,6 +122,8 @@ impl Client {
     pub fn recall(&mut self, stored: TrustedState) {
         self.memory.fork = self.memory.fork.take().or(stored.fork);
         self.memory.turns.turn = stored.turns.turn;
+        self.memory.epoch = self.memory.epoch.max(stored.epoch);
+        self.memory.addresses.merge(stored.addresses);
         let Some(newest) = stored.newest else { return };
         if !self.finds_fork(&newest) && newest.header().height >= self.memory.floor() {
             (self.memory.newest, self.memory.catalogue) = (Some(newest), stored.catalogue);

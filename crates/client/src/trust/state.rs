@@ -2,11 +2,12 @@
 
 use crate::{
     Certifier,
+    addresses::AddressBook,
     turns::{Turn, Turns},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use troth_model::{Catalogue, Hash, Header, Height, Malformed, wire};
+use troth_model::{Catalogue, EpochProof, Hash, Header, Height, Malformed, wire};
 use troth_verify::{CertifiedHeader, Fork, Rejection};
 
 /// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
@@ -16,10 +17,14 @@ pub struct TrustedState {
     pub(crate) newest: Option<CertifiedHeader>,
     pub(crate) catalogue: Arc<Catalogue>,
     pub(crate) fork: Option<Fork>,
+    /// The newest epoch that it knows. Its [`Certifier`] holds the proofs.
+    pub(crate) epoch: u64,
+    pub(crate) addresses: AddressBook,
     /// Losing this costs only time. It is stored after the rest, if any request has the turn.
     pub(crate) turns: Turns,
 }
 
+/// From version 2 on, the proofs of all ended epochs and an [`AddressBook`] follow this. The turn is last.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
     version: u8,
@@ -42,19 +47,25 @@ pub enum StateError {
 impl TrustedState {
     /// The version of a client's home, which is the first byte of this record. It covers the outbox too, and is independent
     /// of the wire's version.
-    pub const VERSION: u8 = 1;
+    pub const VERSION: u8 = 2;
     /// No version will be higher, so that a file which was overwritten with text is not taken for a newer one.
     const VERSION_MAX: u8 = 31;
-    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + (64 << 10);
+    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + EpochProof::ALL_BYTES_MAX + (256 << 10);
 
     /// Of a client that has seen nothing.
     pub fn blank(certifier: &Certifier) -> Self {
-        Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None, turns: Turns::default() }
+        let (catalogue, epoch) = (certifier.catalogue().clone(), certifier.listed().epoch());
+        Self { newest: None, catalogue, fork: None, epoch, addresses: AddressBook::default(), turns: Turns::default() }
     }
 
     /// No answer from below this height is accepted.
     pub fn floor(&self) -> Height {
         self.newest.as_ref().map_or(Height(0), |newest| newest.header().height)
+    }
+
+    /// The newest epoch whose committee it knows.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
     }
 
     /// What stopped this client, if anything has.
@@ -69,13 +80,15 @@ impl TrustedState {
 
     pub fn encode(&self, certifier: &Certifier) -> Vec<u8> {
         let signed = |header: &CertifiedHeader| (header.header().clone(), header.certificate().to_vec());
-        let is_changed = self.catalogue.hash() != certifier.trust().catalogue().hash();
+        let is_changed = self.catalogue.hash() != certifier.catalogue().hash();
         let mut bytes = wire::encode(&Stored {
             version: Self::VERSION,
             newest: self.newest.as_ref().map(signed),
             catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
             fork: self.fork.as_ref().map(Fork::encode),
         });
+        wire::put_bytes(&mut bytes, &EpochProof::encode_all(&certifier.trust().proofs()[..self.epoch as usize]));
+        wire::put(&mut bytes, &self.addresses);
         bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
         bytes
     }
@@ -83,32 +96,48 @@ impl TrustedState {
     /// Headers are certified again, which refuses those that are damaged or of another network.
     pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, StateError> {
         match *bytes {
-            [Self::VERSION, ..] => Self::decode_current(bytes, certifier).map_err(StateError::Damaged),
-            [version @ Self::VERSION..=Self::VERSION_MAX, ..] => Err(StateError::Newer(version)),
+            [1..=Self::VERSION, ..] => Self::decode_known(bytes, certifier).map_err(StateError::Damaged),
+            [version @ 1..=Self::VERSION_MAX, ..] => Err(StateError::Newer(version)),
             _ => Err(StateError::Damaged(Malformed("record of what was seen: it is in no known version").into())),
         }
     }
 
-    fn decode_current(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
-        let what = "record of what was seen";
-        let (stored, turn) = match wire::decode::<Stored>(bytes, Self::BYTES_MAX, what) {
-            Ok(stored) => (stored, None),
-            Err(_) => wire::decode::<(Stored, Turn)>(bytes, Self::BYTES_MAX, what)
-                .map(|(stored, turn)| (stored, Some(turn)))?,
+    fn decode_known(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
+        let (what, mut reader) = ("record of what was seen", wire::Reader(bytes));
+        if bytes.len() > Self::BYTES_MAX {
+            return Err(Malformed("message: it is too long").into());
+        }
+        let stored: Stored = reader.get(what)?;
+        let (proofs, addresses) = match stored.version {
+            1 => Default::default(),
+            _ => (EpochProof::decode_all(reader.bytes()?)?, reader.get(what)?),
         };
-        let certify = |(header, certificate): Signed| certifier.certify(header, &certificate);
-        let mut memory = Self { newest: stored.newest.map(certify).transpose()?, ..Self::blank(certifier) };
+        let turn = (!reader.0.is_empty()).then(|| wire::decode::<Turn>(reader.0, Self::BYTES_MAX, what)).transpose()?;
+
+        // A newer network.json may contradict the home. That is a fork and not damage, and `Client::recall` will find it.
+        let (followed, trust) = (certifier.follow(&proofs), certifier.trust());
+        let certify = |(header, certificate): Signed| match certifier.certify(header.clone(), &certificate) {
+            Err(Rejection::OutsideEpoch(epoch)) => trust.as_of(epoch).certify(header, &certificate),
+            certified => certified,
+        };
+        let newest = match trust.rival(&proofs, 0)? {
+            Some(rival) => Some(rival),
+            None => followed.and_then(|()| stored.newest.map(certify).transpose())?,
+        };
+        let epoch = trust.epoch().min(proofs.len() as u64);
+        let mut memory = Self { newest, epoch, addresses, ..Self::blank(certifier) };
         memory.turns.turn = turn;
         if let Some(catalogue) = stored.catalogue {
             memory.catalogue = Catalogue::decode(&catalogue)?.into();
         }
-        memory.fork = stored.fork.map(|fork| Fork::decode(&fork, certifier.trust())).transpose()?;
+        memory.fork = stored.fork.map(|fork| Fork::decode(&fork, &trust)).transpose()?;
         Ok(memory)
     }
 
     /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
-    fn essence(&self) -> (Option<Hash>, bool, Option<Turn>) {
-        (self.newest.as_ref().map(CertifiedHeader::hash), self.fork.is_some(), self.turns.turn)
+    fn essence(&self) -> (Option<Hash>, bool, u64, &AddressBook, Option<Turn>) {
+        let newest = self.newest.as_ref().map(CertifiedHeader::hash);
+        (newest, self.fork.is_some(), self.epoch, &self.addresses, self.turns.turn)
     }
 }
 

@@ -4,7 +4,7 @@ use crate::Failure;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
-use troth_model::{Catalogue, Hash, Height, Reply};
+use troth_model::{Catalogue, EpochProof, Hash, Height, Reply};
 use troth_verify::{CertifiedHeader, Verified};
 
 /// What one acceptable reply showed.
@@ -31,7 +31,7 @@ pub struct WinningCall {
 
 impl<T> Accepted<Verified<T>> {
     /// The reply written anew, to be checked again by anyone who has the network's file. The server's own may lean on
-    /// a certificate or a catalogue that this phone held.
+    /// a certificate, a catalogue or proofs of epochs that this phone held.
     pub fn to_reply(&self, first_catalogue: Hash) -> Vec<u8> {
         let (header, certificate) = (self.warrant.header.header().clone(), self.warrant.header.certificate());
         let catalogue = if self.catalogue.hash() == first_catalogue {
@@ -39,7 +39,8 @@ impl<T> Accepted<Verified<T>> {
         } else {
             self.catalogue.with_proof(self.value.tries())
         };
-        Reply::new(header, certificate, &catalogue, &self.proofs).encode()
+        let epochs = EpochProof::encode_all(self.warrant.header.epoch_proofs());
+        Reply { epochs: &epochs, ..Reply::new(header, certificate, &catalogue, &self.proofs) }.encode()
     }
 }
 

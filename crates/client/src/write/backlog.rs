@@ -18,6 +18,7 @@ impl Client {
         let BacklogProof { notes, key_reply } = wire::decode(proof, proof.len(), "proof of a backlog").ok()?;
         let reply = Reply::decode(&key_reply).ok()?;
         let header = self.certifier.certify(reply.header, reply.certificate).ok()?;
+        self.certifier.trust().is_current(header.header()).then_some(())?;
         let signer = troth_verify::signer(key, &header, &self.memory.catalogue, reply.proofs).ok()?.into_inner()?;
 
         let holds = notes.len() == BacklogProof::notes_needed(self.certifier.trust().committee())

@@ -3,7 +3,7 @@
 //! Every header's `next_committee` is the hash of an [`EpochConfig`]. All but an epoch's last header name their own epoch's.
 //! The last names the next epoch's, so its certificate hands the chain over. No honest server signs a later header of that epoch.
 
-use crate::{Committee, Domain, Founding, Hash, Header, Rules, Signature, digest, wire};
+use crate::{Committee, Domain, Founding, Hash, Header, Malformed, Rules, Signature, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Who votes in an epoch, and under which rules.
@@ -41,6 +41,22 @@ impl EpochConfig {
 impl EpochProof {
     pub const CERTIFICATE_BYTES_MAX: usize = 64 + EpochConfig::SERVERS_MAX * (size_of::<Signature>() + 1);
     pub const BYTES_MAX: usize = 256 + Self::CERTIFICATE_BYTES_MAX + EpochConfig::SERVERS_MAX * 32;
+
+    /// For the proofs of all epochs in one file. With twelve servers it is room for over 3,000.
+    pub const ALL_BYTES_MAX: usize = 4 << 20;
+
+    /// One after another, with no count.
+    pub fn encode_all(proofs: &[Self]) -> Vec<u8> {
+        proofs.iter().flat_map(wire::encode).collect()
+    }
+
+    pub fn decode_all(bytes: &[u8]) -> Result<Vec<Self>, Malformed> {
+        if bytes.len() > Self::ALL_BYTES_MAX {
+            return Err(Malformed("proofs of epochs: they are too long"));
+        }
+        let mut reader = wire::Reader(bytes);
+        std::iter::from_fn(|| (!reader.0.is_empty()).then(|| reader.get("proof of an epoch"))).collect()
+    }
 
     /// Whether the header names `next` as the epoch after its own. It says nothing of the certificate.
     pub fn is_consistent(&self) -> bool {

@@ -28,8 +28,12 @@ pub struct Nonce(pub [u8; 32]);
 /// What the clocks of f + 1 voters said, some time after a nonce was drawn. A strict reading has 2f + 1 stamps.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TimeReading {
+    /// The epoch whose validators made the stamps, which sign it.
+    #[borsh(serialize_with = "wire::write_varint", deserialize_with = "wire::read_varint")]
+    pub epoch: u64,
     /// The nonce's place in its batch, and its path to the batch's root.
     pub position: u32,
+    #[borsh(serialize_with = "wire::write_short_list", deserialize_with = "wire::read_short_list")]
     pub path: Vec<Hash>,
     /// In the order of the servers' numbers.
     pub stamps: Vec<Stamp>,
@@ -108,14 +112,14 @@ impl TimeReading {
         Tree::new(Domain::Nonces, &Vec::from_iter(leaves))
     }
 
-    pub fn new(batch: &Tree, position: usize, stamps: Vec<Stamp>) -> Self {
-        Self { position: position as u32, path: batch.path(position).collect(), stamps }
+    pub fn new(epoch: u64, batch: &Tree, position: usize, stamps: Vec<Stamp>) -> Self {
+        Self { epoch, position: position as u32, path: batch.path(position).collect(), stamps }
     }
 
     /// From a reading of the root of `batch`, the reading of its leaf at `position`.
     #[must_use]
     pub fn below(&self, batch: &Tree, position: usize) -> Self {
-        let mut reading = Self::new(batch, position, self.stamps.clone());
+        let mut reading = Self::new(self.epoch, batch, position, self.stamps.clone());
         reading.position |= self.position << reading.path.len();
         reading.path.extend(&self.path);
         reading
@@ -159,7 +163,8 @@ impl StampDomain {
         Self::of_epoch(founding, 0)
     }
 
-    /// A stamp counts only in the epoch in which it was made. Saved answers hold stamps of epoch 0, which name none.
+    /// A stamp counts only in the epoch in which it was made. So a validator that stays on cannot date the last headers of
+    /// the old epoch for a client that has not heard of the change. The domain of epoch 0 has no number.
     pub fn of_epoch(founding: &Founding, epoch: u64) -> Self {
         let epoch = if epoch == 0 { Vec::new() } else { epoch.to_le_bytes().into() };
         let mut prefix = Vec::new();

@@ -80,6 +80,10 @@ pub struct Network {
     /// The first catalogue, so that even a phone's first query takes one round trip.
     #[serde(with = "hex")]
     pub catalogue: Vec<u8>,
+    /// The proofs of the epochs that had ended when the file was written, as [`crate::EpochProof::encode_all`] writes them.
+    /// `servers` starts with the validators of the epoch that they lead to, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
+    pub epochs: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

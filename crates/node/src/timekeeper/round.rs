@@ -20,6 +20,7 @@ pub struct StampRequest {
 }
 
 pub struct Round {
+    epoch: u64,
     /// The sum of the beats that have ended since it began. So neither a step of the clock nor a stall of this server
     /// counts against its peers.
     pub age: Duration,
@@ -40,7 +41,7 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(wishes: Vec<StampRequest>, plan: Plan, began: Timestamp, started: SystemTime) -> Self {
+    pub fn new(epoch: u64, wishes: Vec<StampRequest>, plan: Plan, began: Timestamp, started: SystemTime) -> Self {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         let Plan { mut first, patience, rest: mut unasked } = plan;
         if wishes.iter().any(|wish| wish.is_strict) {
@@ -49,7 +50,7 @@ impl Round {
         let wishes = wishes.into_iter().enumerate().collect();
         let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
         let (stamps, reserves) = Default::default();
-        Self { age: Duration::ZERO, started, awaited, unasked, patience, began, batch, wishes, stamps, reserves }
+        Self { epoch, age: Duration::ZERO, started, awaited, unasked, patience, began, batch, wishes, stamps, reserves }
     }
 
     pub fn root(&self) -> Hash {
@@ -106,7 +107,7 @@ impl Round {
             let Some(mut stamps) = self.stamps.windows(needed).find(agree).map(<[Stamp]>::to_vec) else { continue };
             stamps.sort_by_key(|stamp| stamp.server);
             for (position, wish) in self.wishes.extract_if(.., |(_, wish)| wish.is_strict == is_strict) {
-                drop(wish.reading.send(TimeReading::new(&self.batch, position, stamps.clone()))); // The client may have left.
+                drop(wish.reading.send(TimeReading::new(self.epoch, &self.batch, position, stamps.clone()))); // The client may have left.
             }
         }
     }

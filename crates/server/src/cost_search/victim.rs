@@ -116,7 +116,7 @@ impl Victim {
     }
 
     fn query(&self, freshness: Freshness, query: &[u8]) -> Vec<u8> {
-        let fields = wire::encode(&(WIRE_VERSION, Height(0), false, freshness, self.state.catalogue().hash()));
+        let fields = wire::encode(&(WIRE_VERSION, 0u8, Height(0), false, freshness, self.state.catalogue().hash()));
         post("/v1/query", &[&fields, query].concat())
     }
 

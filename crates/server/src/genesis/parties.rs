@@ -155,6 +155,7 @@ impl Parties {
             id: founding.id(),
             servers: servers.iter().zip(&self.https).map(url).collect(),
             tls_roots: tls_roots.clone(),
+            epochs: Vec::new(),
             founding,
             catalogue: catalogue.bytes().to_vec(),
         }

@@ -87,6 +87,24 @@ fn parse_query(query: &str) -> Option<(Height, Option<Hash>)> {
     Some((Height(from.strip_prefix("from=")?.parse().ok()?), catalogue))
 }
 
+/// Give the proofs that an epoch and each later one have ended
+///
+/// A server gives them even before it has caught up. The reply is empty if that epoch is the newest that it knows.
+#[utoipa::path(
+    get,
+    path = "/v1/epochs",
+    params(("after" = u64, Query, description = "The newest epoch whose committee the caller knows", format = "uint64")),
+    responses(
+        (status = OK, description = "`EpochProof`s, one after another: section 4 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refused
+    )
+)]
+pub async fn epochs(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Result<impl IntoResponse, Refused> {
+    let after = query.as_deref().and_then(|query| query.strip_prefix("after=")?.parse().ok());
+    let after = after.ok_or(Malformed("request: write /v1/epochs?after=EPOCH"))?;
+    Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], api.service.states.epochs_after(after)))
+}
+
 /// Have voters stamp a mirror's batch of nonces with the time
 ///
 /// A whole batch of a mirror's is one leaf in this server's, so it costs the voters what one phone's nonce does.

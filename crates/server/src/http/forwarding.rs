@@ -303,8 +303,8 @@ fn checked(
     body: &[u8],
 ) -> Option<(Vec<u8>, Option<Cut>)> {
     let reply = Reply::decode(body).ok()?;
-    let certified = certifier.certify(reply.header.clone(), reply.certificate).ok()?;
-    if reply.header.height < request.floor || reply.header.time < earliest {
+    let (certified, trust) = (certifier.certify_reply(&reply).ok()?, certifier.trust());
+    if !trust.is_current(&reply.header) || reply.header.height < request.floor || reply.header.time < earliest {
         return None;
     }
     let catalogue = match reply.catalogue {
@@ -329,7 +329,9 @@ fn checked(
         Err(_) => return None,
     };
     // The certificate in the reply was not read if the header was known.
-    Some((Reply { reading: None, certificate: certified.certificate(), lineage, ..reply }.encode(), cut))
+    let epochs = Reply::fit_epochs(trust.proofs().iter().skip_while(|proof| proof.header.epoch < request.epoch));
+    let certificate = certified.certificate();
+    Some((Reply { reading: None, epochs: &epochs, certificate, lineage, ..reply }.encode(), cut))
 }
 
 #[test]

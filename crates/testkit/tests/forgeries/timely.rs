@@ -59,6 +59,7 @@ fn no_14_history_rewritten_behind_a_lineage_that_is_missing_borrowed_or_of_anoth
 fn no_14_a_fork_made_of_one_true_history() {
     let (earlier, test_chain) = (later(0), later(5));
     let request = Request {
+        epoch: 0,
         catching_up: true,
         ..Request::new(earlier.header().height, Default::default(), specimen::query(&test_chain, AUDIT))
     };

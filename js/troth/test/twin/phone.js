@@ -26,7 +26,7 @@ export class Phone {
       steady: () => this.#steady,
       random: (bytes) => bytes.set(seed),
       sleep: (ms) => this.#sleep(ms),
-      call: (server, _target, body) => this.#call(server, body),
+      call: (server, _learnt, _target, body) => this.#call(server, body),
       update: (change) => ({ next: async () => this.#store(change(this.#stored)), cancel() {} }),
       keepExperience() {},
     };

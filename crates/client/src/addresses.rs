@@ -1,0 +1,129 @@
+//! The addresses that the chain lists for validators that have joined or moved.
+//!
+//! A client has a fixed number of *places*, one for each address that it was given, and the first belong to the validators of
+//! its `network.json` in order. A newcomer takes the place of a validator that has left. A validator that has stayed keeps its
+//! given address for as long as that answers, since it may be a proxy that the client is meant to use. Each failure switches a
+//! place between its two addresses. No answer depends on any of this.
+
+use crate::{Client, Fault};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
+use troth_model::{Committee, Condition, Height, PublicKey, Query, ServerRecord, Value, row, system::servers};
+use troth_verify::{ScanResults, Verified};
+
+/// A client reads the table of servers no more often than this.
+const REFRESH_PAUSE: Duration = Duration::from_secs(60);
+
+/// What `troth_servers` held when this client last read it. It is stored in the home.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AddressBook {
+    height: Height,
+    epoch: u64,
+    /// Whether there has since been a reason to think that validators have moved.
+    is_doubted: bool,
+    /// Every validator, in order, with its URL if it has announced one.
+    validators: Vec<(PublicKey, Option<String>)>,
+}
+
+/// How one run has fared with the addresses.
+#[derive(Debug, Default)]
+pub(crate) struct Dialling {
+    /// The places that are using the other of their two addresses.
+    switched: Vec<usize>,
+    unreachable: Vec<usize>,
+    refreshed_at: Option<Duration>,
+}
+
+impl AddressBook {
+    /// Keeps whichever knows more.
+    pub fn merge(&mut self, other: Self) {
+        if (other.height, other.is_doubted) > (self.height, self.is_doubted) {
+            *self = other;
+        }
+    }
+
+    pub fn doubt(&mut self) {
+        self.is_doubted = true;
+    }
+
+    /// The chain's URL for `place`, and whether the validator that is `listed` there has left.
+    fn url_for(&self, place: usize, Committee(listed): &Committee) -> Option<(&String, bool)> {
+        let find = |key: &PublicKey| self.validators.iter().find(|(validator, _)| validator == key);
+        if let Some((_, url)) = find(listed.get(place)?) {
+            return Some((url.as_ref()?, false));
+        }
+        let earlier_vacancies = listed[..place].iter().filter(|key| find(key).is_none()).count();
+        let newcomers = self.validators.iter().filter(|(key, _)| !listed.contains(key));
+        Some((newcomers.filter_map(|(_, url)| url.as_ref()).nth(earlier_vacancies)?, true))
+    }
+}
+
+impl Client {
+    /// The URL to call for `place`, if that is not the one which the client was given.
+    pub(crate) fn learnt_url(&self, place: usize) -> Option<String> {
+        let (book, listed) = (&self.memory.addresses, self.certifier.listed());
+        if !self.limits.learns_addresses || book.epoch < listed.epoch() {
+            return None;
+        }
+        let (url, has_left) = book.url_for(place, listed.committee())?;
+        (has_left != self.dialling.switched.contains(&place)).then(|| url.clone())
+    }
+
+    /// More than f unreachable places are more than faults explain.
+    pub(crate) fn note_failed_call(&mut self, place: usize, fault: &Fault) {
+        let Dialling { switched, unreachable, .. } = &mut self.dialling;
+        let is_gone = matches!(fault, Fault::Unreachable(_) | Fault::Silent | Fault::Refused { status: 404 | 502, .. });
+        if is_gone && switched.extract_if(.., |other| *other == place).count() == 0 {
+            switched.push(place);
+        }
+        if matches!(fault, Fault::Unreachable(_)) && !unreachable.contains(&place) {
+            unreachable.push(place);
+            if unreachable.len() == self.certifier.trust().committee().faults() + 1 {
+                self.memory.addresses.doubt();
+            }
+        }
+    }
+
+    /// The query for the validators' addresses, if it is time to make it.
+    pub(crate) fn address_query(&mut self, now: Duration) -> Option<Query> {
+        let (book, trust) = (&self.memory.addresses, self.certifier.trust());
+        let known_epoch = book.epoch.max(self.certifier.listed().epoch());
+        let has_changed =
+            self.memory.epoch > known_epoch && trust.committee_of(self.memory.epoch) != trust.committee_of(known_epoch);
+        let has_paused = self.dialling.refreshed_at.is_none_or(|at| now >= at + REFRESH_PAUSE);
+        if !(has_changed || book.is_doubted) || !has_paused || !self.limits.learns_addresses || self.limits.undated {
+            return None;
+        }
+        let mut query = ServerRecord::query(&self.memory.catalogue)?;
+        query.scans[0].condition = Condition::equal(servers::IS_VALIDATOR, Value::Int(1));
+        self.dialling.refreshed_at = Some(now);
+        Some(query)
+    }
+
+    /// Takes the answer to [`Self::address_query`].
+    pub(crate) fn learn_addresses(&mut self, found: &Verified<ScanResults>) {
+        let Some(piece) = found.pieces.first().filter(|piece| piece.end.is_none()) else { return };
+        let mut validators = Vec::<(PublicKey, _)>::new();
+        for record in piece.rows.iter().filter_map(|values| ServerRecord::from_row(&row::cells(values))) {
+            let url = record.announcement.url.map(|url| url.trim_end_matches('/').into());
+            validators.insert(validators.partition_point(|(key, _)| *key < record.key), (record.key, url));
+        }
+        let header = found.header();
+        let epoch = header.header().epoch + u64::from(header.ends_epoch());
+        self.memory.addresses = AddressBook { height: header.header().height, epoch, is_doubted: false, validators };
+        self.dialling = Dialling::default();
+    }
+}
+
+#[test]
+fn newcomers_take_the_places_of_those_that_left() {
+    let key = |n| PublicKey([n; 32]);
+    let validators = [(1, None), (2, Some("http://new-2")), (5, Some("http://moved-5")), (8, Some("http://new-8"))];
+    let validators = validators.map(|(n, url): (u8, Option<&str>)| (key(n), url.map(String::from))).into();
+    let (book, listed) =
+        (AddressBook { validators, ..AddressBook::default() }, Committee([1, 3, 5, 7].map(key).into()));
+    let urls = [0, 1, 2, 3, 4].map(|place| book.url_for(place, &listed).map(|(url, has_left)| (&**url, has_left)));
+    let expected =
+        [None, Some(("http://new-2", true)), Some(("http://moved-5", false)), Some(("http://new-8", true)), None];
+    assert_eq!(urls, expected);
+}
