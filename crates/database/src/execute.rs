@@ -161,7 +161,7 @@ fn run_in_turn(
     signers: Vec<Result<Signer, Inadmissible>>,
 ) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
     let (mut included, mut left_out) = (HashSet::with_capacity(candidates.len()), Vec::new());
-    let mut decoded = decoded.into_iter();
+    let (mut decoded, mut announced) = (decoded.into_iter(), BTreeSet::new());
     let rules = tables.schema().catalogue.rules();
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
         let decoded = decoded.next();
@@ -169,6 +169,9 @@ fn run_in_turn(
             (Err(why), _) => Err(why),
             _ if revoked.contains(&candidate.signer()) => Err(Inadmissible::UnknownKey),
             _ if included.contains(&candidate.id()) => Err(Inadmissible::AlreadyIncluded),
+            (Ok(signer), _) if rules.has_governance && signer.is_server() && !announced.insert(candidate.signer()) => {
+                Err(Inadmissible::AnnouncedTooOften)
+            }
             (Ok(signer), Ok(position)) if spending.has_room_for(signer.member) => {
                 ledger.admit(signer, candidate)?.map(|terms| (signer, Version::new(height, position), terms))
             }

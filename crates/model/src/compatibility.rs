@@ -14,7 +14,7 @@ pub const WIRE_VERSION: u8 = 2;
 /// The version of the messages between validators, which connect only if theirs are equal.
 ///
 /// Raising it makes the operators upgrade together. A new message that older validators ignore needs no new version.
-pub const PEER_VERSION: u8 = 1;
+pub const PEER_VERSION: u8 = 2;
 
 /// The other side claims this wire version, which is not [`WIRE_VERSION`]. Nothing proves the claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,11 +13,10 @@ use std::{
 };
 use tokio::sync::mpsc;
 use troth_database::State;
-use troth_model::{Founding, Header, HeaderDomain, HeaderId, Height, SecretKey, Signature, wire};
-use troth_verify::Validators;
+use troth_model::{EpochProof, Header, HeaderDomain, HeaderId, Height, SecretKey, Signature, wire};
 
 use crate::{
-    Anchor, Error, PeerKey, Runtime, Service,
+    Anchor, Epoch, Error, PeerKey, Runtime, Service,
     block::Chain,
     clock_check::ClockCheck,
     execution::{Savable, Uncertified},
@@ -55,7 +54,7 @@ pub struct Certifier {
     waiting: VecDeque<(HeaderId, Uncertified)>,
     /// The newest among the states that have left `waiting`.
     anchor: Option<Anchor>,
-    /// Of the certificate that was saved with the state, or 0. It is from before this start, whatever its date.
+    /// Of the certificate that was saved with the state, or that began the epoch. It is from before this start, whatever its date.
     recalled: Height,
     newest_signature: Option<(HeaderId, Signature)>,
     /// The peers that have been reported for signing another header.
@@ -66,11 +65,15 @@ impl HeaderMessage {
     pub fn bytes_max(servers: usize) -> usize {
         128 + servers * (size_of::<Signature>() + 1)
     }
+
+    pub(crate) fn is_signature(bytes: &[u8]) -> bool {
+        matches!(wire::decode(bytes, Self::bytes_max(1), "message about a header"), Ok(Self::Signature(..)))
+    }
 }
 
 impl Certifier {
     pub fn new(
-        founding: &Founding,
+        epoch: &Epoch,
         server: u16,
         key: &SecretKey,
         service: Service,
@@ -79,12 +82,12 @@ impl Certifier {
         Ok(Self {
             server: server.into(),
             key: SecretKey::from_seed(key.seed()),
-            domain: HeaderDomain::new(founding),
-            chain: Chain::new(founding)?,
+            domain: HeaderDomain::new(epoch.founding()),
+            chain: epoch.chain()?,
             service,
             clock_check,
             watermark: Watermark::default(),
-            tally: Tally::new(Validators::first(founding)),
+            tally: Tally::new(epoch.validators()),
             waiting: VecDeque::new(),
             anchor: None,
             recalled: Height(0),
@@ -97,7 +100,8 @@ impl Certifier {
     /// is of a later header, they are served once the blocks up to that have been executed.
     pub fn recall(&mut self, certificate: &[u8], anchor: Option<Anchor>) {
         self.tally.add_certificate(certificate.into());
-        self.recalled = self.tally.newest().map_or(Height(0), |(id, _)| id.height);
+        self.recalled = self.tally.newest().map_or(self.chain.base, |(id, _)| id.height);
+        self.watermark.raise(self.chain.base);
         self.anchor = anchor;
     }
 
@@ -106,6 +110,8 @@ impl Certifier {
     }
 
     /// Blocks its thread while it checks signatures and frees states. `started` is by the monotonic clock.
+    ///
+    /// It returns the epoch's last state once that is certified, saved and published, or `None` if the server is stopping.
     pub async fn run(
         mut self,
         runtime: impl Runtime,
@@ -114,7 +120,7 @@ impl Certifier {
         savable: Savable,
         back_pressure: BackPressure,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
-    ) -> Result<(), Error> {
+    ) -> Result<Option<State>, Error> {
         let mut send = |message: HeaderMessage| drop(to_peers.send(Recipients::All, wire::encode(&message), true));
         let mut next_resend = runtime.current() + RESEND_EVERY;
         let mut passed_on = Height(0);
@@ -129,11 +135,11 @@ impl Certifier {
             tokio::select! {
                 biased;
                 uncertified = executed.recv() => {
-                    let Some(uncertified) = uncertified else { return Ok(()) };
+                    let Some(uncertified) = uncertified else { return Ok(None) };
                     self.sign(uncertified).into_iter().for_each(&mut send);
                 }
                 received = from_peers.recv() => {
-                    let Ok((peer, bytes)) = received else { return Ok(()) };
+                    let Ok((peer, bytes)) = received else { return Ok(None) };
                     self.hear(&peer, bytes.as_ref(), &back_pressure, runtime.current());
                 }
                 () = runtime.sleep_until(next_resend) => {}
@@ -144,14 +150,29 @@ impl Certifier {
                 send(HeaderMessage::Certificate(certificate.into()));
             }
             self.compare()?;
+            if let Some((proof, last)) = self.ending() {
+                // No vote of the next epoch may leave before a restart would begin there too.
+                savable.save_last(&last.checkpoint, &proof.certificate, &runtime).await;
+                let state = last.state.clone();
+                self.service.states.epochs.push(proof);
+                self.publish(started, &runtime);
+                return Ok(Some(state));
+            }
             self.offer_to_save(&savable);
             self.publish(started, &runtime);
         }
     }
 
-    /// The first header needs no signature, since it is part of what everyone trusts.
+    /// The proof of the next epoch and the last state of this one, once a quorum has signed that state's header.
+    fn ending(&self) -> Option<(EpochProof, &Uncertified)> {
+        let (id, last) = self.waiting.back()?;
+        let (next, (_, certificate)) = (last.next_epoch.clone()?, self.tally.certificate(id.height)?);
+        Some((EpochProof { header: last.header.clone(), certificate: certificate.into(), next }, last))
+    }
+
+    /// The header on which the epoch builds needs no signature: the founding vouches for it, or the epoch before.
     fn sign(&mut self, uncertified: Uncertified) -> Option<HeaderMessage> {
-        let id = Some(uncertified.header.id()).filter(|id| id.height > Height(0))?;
+        let id = Some(uncertified.header.id()).filter(|id| id.height > self.chain.base)?;
         let signature = self.key.sign(&self.domain.message(&id));
         self.tally.add_own_signature(self.server, id, signature);
         self.newest_signature = Some((id, signature));

@@ -106,7 +106,7 @@ impl ClockCheck {
     /// be an old one, so after a start there is none until it has executed a block that is newer than all of those.
     pub fn time_to_sign(&self, executed_view: u64, clock: &impl WallClock) -> Option<(Timestamp, Coverage)> {
         let (samples, now) = self.read(clock);
-        let time = samples.time_to_sign(now).filter(|_| executed_view > samples.rejoined_at)?;
+        let time = samples.time_to_sign(now).filter(|_| samples.knows_all_signed(executed_view))?;
         Some((time, samples.counts.coverage(time, now)?))
     }
 
@@ -146,7 +146,15 @@ impl ClockCheck {
 
     /// A block of any later view is no older than the newest that was final when this server started.
     pub fn note_rejoined_at(&self, view: u64) {
-        self.0.lock().rejoined_at = view;
+        let mut samples = self.0.lock();
+        samples.rejoined_at = view;
+        samples.rejoined_earlier &= view < u64::MAX;
+    }
+
+    /// Keeps the samples of the servers that stay. Otherwise each new epoch would be like a restart of all servers.
+    /// `executed_view` is the view in which the epoch before ended.
+    pub fn begin_epoch(&self, committee: &Committee, executed_view: u64) {
+        self.0.lock().begin_epoch(committee, executed_view);
     }
 
     /// Probes the peers and answers their probes. It reports a wrong clock to the log and to `status`.
@@ -185,7 +193,7 @@ impl ClockCheck {
                         Ok(Message::Probe { sent }) => {
                             let (samples, now) = self.read(&clock);
                             // Until it has heard its peers, it may not know that it has lost blocks whose headers it signed.
-                            let is_whole = samples.rejoined_at < u64::MAX && status.restore().is_none();
+                            let is_whole = (samples.rejoined_earlier || samples.rejoined_at < u64::MAX) && status.restore().is_none();
                             let (wall_time, count) = (samples.steady(now).wall, samples.counts.own(now).filter(|_| is_whole));
                             let reply = Message::Reply { sent, wall_time, count };
                             drop(samples);

@@ -6,12 +6,12 @@ mod double_sign;
 mod log;
 mod pacemaker;
 
-pub use double_sign::{takeovers::takeover_at, vote_tracker::VoteTracker};
+pub use double_sign::{handover::Handover, takeovers::takeover_at, vote_tracker::VoteTracker};
 #[cfg(test)]
 pub use log::deliveries::Deliveries;
 pub use log::{
     Log, UNSAVED_BLOCKS_MAX,
-    archives::Archives,
+    archives::{Archives, BlockRequest},
     deliveries::{UNACKNOWLEDGED_BLOCKS_MAX, has_room_for_batch},
     proposal_buffer::{Own, ProposalBuffer},
 };
@@ -23,7 +23,7 @@ use commonware_consensus::{
     Reporters,
     marshal::standard::Deferred,
     simplex::{self, elector::RoundRobin},
-    types::{Epoch, FixedEpocher, ViewDelta},
+    types::{self, FixedEpocher, ViewDelta},
 };
 use commonware_cryptography::{Blake3, Digested, Digestible, certificate::Verifier, ed25519::PrivateKey};
 use commonware_p2p::{Blocker, Receiver, Sender};
@@ -39,12 +39,12 @@ use std::{
     time::Duration,
 };
 use tokio::sync::oneshot;
-use troth_model::{Founding, Malformed, SecretKey};
+use troth_model::{Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Context, Engine, Error, Limits, Machine, PeerKey, Status, Timing, VoteRecord,
-    block::{Block, Chain, Head},
+    Context, Engine, Epoch, Error, Limits, Machine, PeerKey, Status, Timing, VoteRecord,
+    block::{Block, Chain},
     clock_check::ClockCheck,
     ordering::Orderer,
     routes::Routes,
@@ -88,6 +88,12 @@ const EMPTY_VIEWS: u64 = 2;
 pub struct ConsensusContext {
     pub number: u16,
     pub key: PeerKey,
+    pub epoch: Epoch,
+    pub handover: Handover,
+    /// The takeover in this server's row of `troth_servers`, in the state that it starts from.
+    pub committed_takeover: Option<u64>,
+    /// Whether the epoch's start has used up an operator's word.
+    pub is_vouched_for: bool,
     pub chain: Chain,
     pub vote_tracker: VoteTracker,
     pub clock_check: ClockCheck,
@@ -114,25 +120,30 @@ pub fn signer(key: &SecretKey) -> PrivateKey {
 }
 
 impl ConsensusContext {
-    pub fn new(founding: &Founding, key: &SecretKey, timing: Timing, limits: Limits) -> Result<Self, Error> {
-        let chain = Chain::new(founding)?;
+    pub fn new(epoch: &Epoch, key: &SecretKey, timing: Timing, limits: Limits) -> Result<Self, Error> {
+        let (chain, committee) = (epoch.chain()?, epoch.committee());
         let outsider = || Error::Outsider(key.public());
-        let number = founding.committee.0.iter().position(|&member| member == key.public()).ok_or_else(outsider)?;
-        let keys =
-            simplex::scheme::ed25519::Scheme::signer(&founding.namespace(), (*chain.servers).clone(), signer(key));
+        let number = committee.0.iter().position(|&member| member == key.public()).ok_or_else(outsider)?;
+        let keys = simplex::scheme::ed25519::Scheme::signer(&epoch.namespace(), (*chain.servers).clone(), signer(key));
         Ok(Self {
             number: number as u16,
             key: chain.servers[number].clone(),
             scheme: Scheme::new(keys.ok_or_else(outsider)?),
-            faults: founding.committee.faults(),
-            takeover_key: TakeoverKey::new(founding, key),
+            epoch: epoch.clone(),
+            handover: Handover::default(),
+            committed_takeover: None,
+            is_vouched_for: false,
+            faults: committee.faults(),
+            takeover_key: TakeoverKey::new(epoch.founding(), key),
             anchor: None,
             has_fetched_first_state: false,
             vote_tracker: VoteTracker::default(),
-            clock_check: ClockCheck::new(&founding.committee),
-            routes: Routes::new(number, chain.servers.len(), founding.committee.faults()),
-            first_block: Block::new(Head::first(founding), Vec::new(), chain.servers[0].clone()),
-            // The committee cannot change yet, so the first epoch never ends.
+            clock_check: ClockCheck::new(committee),
+            routes: Routes::new(number, chain.servers.len(), committee.faults()),
+            first_block: Block::checked(&chain, epoch.first_head(), Vec::new())
+                .expect("it is the epoch's own")
+                .digested(),
+            // Execution ends an epoch, and the engine is never told.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),
             pages: CacheRef::new(page_size(4096), NZUsize!(2048)),
             chain,
@@ -162,7 +173,13 @@ impl ConsensusContext {
     ) -> Result<[Handle<()>; 3], Error> {
         let vote_tracker = self.vote_tracker.clone();
         vote_tracker.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
-        let record = match runtime.vote_record() {
+        let is_second_history = runtime.allows_second_history();
+        let is_shut = self.handover.is_fence_shut.clone();
+        let fence = Arc::new(Fence::new(runtime.child("recorder"), status.clone(), self.clock_check.clone(), is_shut));
+        if !self.is_vouched_for && !is_second_history {
+            self.enter_epoch(runtime, &fence)?;
+        }
+        let mut record = match runtime.vote_record() {
             // It would otherwise pass for a server that has never run.
             VoteRecord::Missing if self.has_fetched_first_state => VoteRecord::Doubtful,
             record => record,
@@ -172,17 +189,22 @@ impl ConsensusContext {
         let (seat, machine, mut to_peers) = (self.clone(), runtime.child("reminders"), inquiries.0.clone());
         let remind =
             move |held: &Takeovers| double_sign::rejoin::remind(&seat, machine.known_takeover(), held, &mut to_peers);
-        let (takeovers, saving) =
-            Takeovers::open(runtime.child("takeovers"), self.partition("takeovers"), servers, log_failure, remind)
-                .await?;
-        let is_second_history = runtime.allows_second_history();
+        let (takeovers, saving) = Takeovers::open(
+            runtime.child("takeovers"),
+            self.partition_of(self.epoch.committee_since(), "takeovers"),
+            servers,
+            log_failure,
+            remind,
+        )
+        .await?;
         // An operator's word covers the journal, which may be newer than the record. A takeover from before its last vote is
         // then this folder's own past. A failure to record that stops the server.
-        let is_vouched_for = runtime.take_vouching() && !is_second_history;
+        let is_vouched_for = self.is_vouched_for && !is_second_history;
         let vouched_vote =
             vote_tracker.last_votes_of(Participant::new(self.number.into())).3.filter(|_| is_vouched_for);
         if let Some(vote) = &vouched_vote {
-            runtime.record_takeover(takeover_at(vote.step().view, runtime.known_takeover()));
+            runtime
+                .record_takeover(takeover_at(self.epoch.views_before() + vote.step().view, runtime.known_takeover()));
         }
         let mut rejoin_check =
             RejoinCheck::new(self, &vote_tracker, record, runtime.known_takeover(), whole_peers, runtime.current());
@@ -191,6 +213,10 @@ impl ConsensusContext {
         }
         if is_second_history {
             rejoin_check.allow_second_history(runtime.current(), runtime.wall_time());
+        }
+        if self.committed_takeover.is_some_and(|committed| rejoin_check.read_takeover(committed)) {
+            runtime.record_doubt().then_some(()).ok_or_else(unrecorded)?;
+            record = VoteRecord::Doubtful;
         }
         if status.executed_view().max(orderer.logged_view()) > view_of(rejoin_check.finalized()) {
             rejoin_check.recall(log.newest_finalization().await);
@@ -217,7 +243,6 @@ impl ConsensusContext {
             status: status.clone(),
         };
 
-        let fence = Arc::new(Fence::new(runtime.child("recorder"), status.clone(), self.clock_check.clone()));
         let for_rejoin = fence.clone();
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
@@ -284,6 +309,23 @@ impl ConsensusContext {
         Ok([voting, rejoining, noting])
     }
 
+    /// Shuts the fence or doubts the record, if another folder of this server's may vote in this epoch. See [`Handover`].
+    fn enter_epoch<E: Engine, M: Machine>(&self, runtime: &Context<E, M>, fence: &Fence<E, M>) -> Result<(), Error> {
+        // A new start takes over in its turn. One that is running must not, or two copies would displace each other for ever.
+        if let Some(committed) = self.committed_takeover.filter(|_| self.handover.has_crossed) {
+            fence.hear_takeover(committed);
+        }
+        let (record, known) = (runtime.machine().vote_record(), runtime.known_takeover());
+        if self.handover.leaves_doubt(&self.epoch, record, known, self.committed_takeover) && fence.is_open() {
+            tracing::warn!(
+                "the epoch ended before the chain had noted this folder's takeover, so it sits some rounds out"
+            );
+            self.clock_check.note_rejoined_at(u64::MAX);
+            runtime.begin_epoch_in_doubt().then_some(()).ok_or_else(unrecorded)?;
+        }
+        Ok(())
+    }
+
     #[expect(clippy::too_many_arguments)]
     fn start_engine(
         &self,
@@ -316,7 +358,7 @@ impl ConsensusContext {
             strategy: Sequential,
             partition: self.partition(JOURNAL),
             mailbox_size: ENGINE_MAILBOX_SIZE,
-            epoch: Epoch::zero(),
+            epoch: types::Epoch::zero(),
             floor: self
                 .anchor
                 .clone()
@@ -342,6 +384,16 @@ impl ConsensusContext {
 
     /// Names a set of the engine's files.
     fn partition(&self, name: &str) -> String {
-        format!("server-{}-{name}", self.number)
+        self.partition_of(self.epoch.number(), name)
     }
+
+    /// The same for any epoch with this committee.
+    fn partition_of(&self, epoch: u64, name: &str) -> String {
+        if epoch == 0 { format!("server-{}-{name}", self.number) } else { format!("epoch-{epoch}-{name}") }
+    }
+}
+
+/// The failure of the disk is reported first, and says more.
+fn unrecorded() -> Error {
+    Error::Failed("a doubt could not be recorded".into())
 }

@@ -20,8 +20,17 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Epoch {
     founding: Arc<Founding>,
-    /// The proof by which it began, and the committee that signed that. Epoch 0 has neither.
-    start: Option<Arc<(EpochProof, Committee)>>,
+    /// Epoch 0 has none.
+    start: Option<Arc<Start>>,
+}
+
+#[derive(Debug)]
+struct Start {
+    proof: EpochProof,
+    /// The committee of the epoch before, which signed the proof.
+    signers: Committee,
+    views_before: u64,
+    committee_since: u64,
 }
 
 /// The proofs of the epochs that a validator or a mirror has reached, which it has verified. Its clones share them.
@@ -37,7 +46,17 @@ impl Epoch {
     #[must_use]
     pub fn next(&self, proof: EpochProof) -> Self {
         assert!(proof.is_consistent() && proof.header.epoch == self.number(), "the proof ends this epoch");
-        Self { founding: self.founding.clone(), start: Some((proof, self.committee().clone()).into()) }
+        let start = Start {
+            signers: self.committee().clone(),
+            views_before: self.views_before() + proof.header.view,
+            committee_since: if proof.next.committee == *self.committee() {
+                self.committee_since()
+            } else {
+                proof.next.number
+            },
+            proof,
+        };
+        Self { founding: self.founding.clone(), start: Some(start.into()) }
     }
 
     pub fn founding(&self) -> &Founding {
@@ -46,7 +65,7 @@ impl Epoch {
 
     /// The proof by which it began.
     pub fn proof(&self) -> Option<&EpochProof> {
-        self.start.as_deref().map(|(proof, _)| proof)
+        self.start.as_deref().map(|start| &start.proof)
     }
 
     pub fn number(&self) -> u64 {
@@ -55,6 +74,17 @@ impl Epoch {
 
     pub fn committee(&self) -> &Committee {
         self.proof().map_or(&self.founding.committee, |proof| &proof.next.committee)
+    }
+
+    /// The first epoch of the unbroken run that has had this committee.
+    pub fn committee_since(&self) -> u64 {
+        self.start.as_ref().map_or(0, |start| start.committee_since)
+    }
+
+    /// The sum of the views in which the earlier epochs ended. Each engine counts its views from 0, so this is added to
+    /// those that outlast an epoch: in the vote record and in takeovers.
+    pub fn views_before(&self) -> u64 {
+        self.start.as_ref().map_or(0, |start| start.views_before)
     }
 
     /// `None` for epoch 0, whose rules are those of the founding's catalogue.
@@ -96,7 +126,7 @@ impl Epoch {
 
     /// Whether `certificate` is a quorum's for the last header of the epoch before. Not all servers hold the same one.
     pub fn is_opened_by(&self, certificate: &[u8]) -> bool {
-        self.start.as_deref().is_some_and(|(EpochProof { header, .. }, signers)| {
+        self.start.as_deref().is_some_and(|Start { proof: EpochProof { header, .. }, signers, .. }| {
             let signers = Validators::of(&self.founding, header.epoch, signers.clone());
             signers.check_certificate(&header.id(), certificate).is_ok()
         })
@@ -144,17 +174,17 @@ impl Epochs {
 
     pub fn get(&self, founding: &Founding, number: u64) -> Option<Epoch> {
         let proofs = self.0.borrow();
-        let start = match proofs.get(..usize::try_from(number).ok()?)? {
-            [] => None,
-            [proof] => Some((EpochProof::clone(proof), founding.committee.clone())),
-            [.., before, proof] => Some((EpochProof::clone(proof), before.next.committee.clone())),
-        };
-        Some(Epoch { founding: founding.clone().into(), start: start.map(Arc::new) })
+        let earlier = proofs.get(..usize::try_from(number).ok()?)?;
+        Some(earlier.iter().fold(Epoch::first(founding), |epoch, proof| epoch.next(EpochProof::clone(proof))))
     }
 
     /// What someone who knows only of `epoch` lacks, the oldest first.
     pub fn proofs_after(&self, epoch: u64) -> Vec<Arc<EpochProof>> {
         self.0.borrow().get(usize::try_from(epoch).unwrap_or(usize::MAX)..).unwrap_or_default().into()
+    }
+
+    pub fn proof_ending(&self, epoch: u64) -> Option<Arc<EpochProof>> {
+        self.0.borrow().get(usize::try_from(epoch).ok()?).cloned()
     }
 
     /// Waits until a later epoch has begun.

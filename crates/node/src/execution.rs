@@ -19,7 +19,7 @@ use std::{
 };
 use tokio::sync::mpsc;
 use troth_database::{Checkpoint, Executed, Inadmissible, State};
-use troth_model::{Header, Height, PublicKey, Timestamp, TransactionId};
+use troth_model::{EpochConfig, Header, Height, PublicKey, Timestamp, TransactionId};
 
 use crate::{
     Error, Position, Runtime, Service,
@@ -49,10 +49,13 @@ pub struct Uncertified {
     pub included: Vec<TransactionId>,
     /// See [`crate::Anchor`].
     pub finalization: Option<Vec<u8>>,
+    /// Set if the header is the last of its epoch.
+    pub next_epoch: Option<EpochConfig>,
 }
 
 pub struct Executor {
     pub server: u16,
+    pub epoch: u64,
     pub replica: Replica,
     pub orderer: Orderer,
     pub mempool: Mempool,
@@ -86,6 +89,7 @@ impl Executor {
     pub async fn run(mut self, runtime: impl Runtime, mut log: mpsc::UnboundedReceiver<Delivery>) -> Result<(), Error> {
         // If all servers have restarted, no other signature may open the window.
         self.hand_over(Vec::new()).await;
+        self.note_end();
         self.replay_acknowledged(&runtime).await?;
         loop {
             let update = tokio::select! {
@@ -100,6 +104,7 @@ impl Executor {
             };
             let Some(update) = update else { return Ok(()) };
             match update {
+                Delivery::Tip(_) if self.has_ended() => {}
                 Delivery::Tip(height) => {
                     self.final_height = self.final_height.max(height);
                     self.check_not_stuck(&runtime).await?;
@@ -128,7 +133,7 @@ impl Executor {
 
     /// Brings the saved state up to the first block that the log will deliver.
     async fn replay_acknowledged(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
-        while self.replica.header().height < self.acknowledged {
+        while self.replica.header().height < self.acknowledged && !self.has_ended() {
             let height = self.replica.header().height;
             let block = self.log.block(height.next()).await.ok_or(Error::Mismatched(height))?;
             self.apply(block.inner(), true, runtime).await?;
@@ -146,6 +151,9 @@ impl Executor {
         if height <= self.replica.header().height {
             return Ok(()); // It was saved, but the server stopped before the log had noted that.
         }
+        if self.has_ended() {
+            return self.give_back(block);
+        }
         self.clock_check.note_final_block(block.head().time, runtime);
 
         let began = runtime.current();
@@ -159,6 +167,7 @@ impl Executor {
         let left_out = executed.left_out.len();
         tracing::debug!(%height, transactions = included.len(), left_out, work, took = ?elapsed(runtime, began), "executed");
         self.replica.finalize();
+        self.note_end();
 
         self.orderer.observe(block, &executed);
         // The mempool has heard only of the blocks that the log delivered.
@@ -179,6 +188,28 @@ impl Executor {
         self.evict(&executed, block.head().time)?;
         self.service.feed.push(block);
         self.hand_over(included).await;
+        Ok(())
+    }
+
+    /// Whether it has executed the last block of its epoch. The engine does not know that, and runs on so that every server
+    /// learns that the block is final.
+    fn has_ended(&self) -> bool {
+        self.replica.next_epoch().is_some_and(|next| next.number > self.epoch)
+    }
+
+    fn note_end(&mut self) {
+        if self.has_ended() {
+            self.final_height = self.replica.header().height;
+            self.orderer.end_at(self.final_height);
+        }
+    }
+
+    /// Returns the transactions of a void block to the mempool.
+    fn give_back(&self, block: &Block) -> Result<(), Error> {
+        for transaction in block.transactions() {
+            let signer = self.replica.state().admits(transaction, block.head().time)?.ok();
+            self.mempool.note_left_out(block.head().height, transaction, signer);
+        }
         Ok(())
     }
 
@@ -208,7 +239,8 @@ impl Executor {
         let header = self.replica.header().clone();
         let finalization = self.log.finalization(header.height).await;
         let (state, checkpoint) = (self.replica.state().clone(), self.saving.checkpoint());
-        let uncertified = Uncertified { header, state, checkpoint, included, finalization };
+        let next_epoch = self.replica.next_epoch().cloned();
+        let uncertified = Uncertified { header, state, checkpoint, included, finalization, next_epoch };
         let _ = self.certifier.send(uncertified).await; // A certifier that has failed is already stopping the server.
     }
 

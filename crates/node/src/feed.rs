@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use parking_lot::RwLock;
-use std::{collections::VecDeque, sync::OnceLock};
+use std::collections::VecDeque;
+use tokio::sync::{mpsc, oneshot};
 use troth_client::Certifier;
 use troth_model::{
     Hash, Header, Height, Malformed, Reply, Request,
@@ -18,7 +19,7 @@ use troth_verify::{CertifiedHeader, Rejection};
 use crate::{
     Refusal, States,
     block::{Block, Chain},
-    consensus::Log,
+    consensus::{BlockRequest, Log},
 };
 
 /// A run is closed once it reaches either of these.
@@ -32,8 +33,17 @@ const SIGNER_BYTES_MAX: usize = 128;
 pub struct Feed {
     recent: RwLock<Recent>,
     bytes_max: usize,
-    /// Where a voter has the older ones.
-    pub log: OnceLock<Log>,
+    /// Where a validator has the older ones.
+    logs: RwLock<Option<Logs>>,
+}
+
+/// The block logs of the present epoch and of the one before.
+#[derive(Clone)]
+pub(crate) struct Logs {
+    pub present: Log,
+    /// The height of the last block of the epoch before.
+    pub base: Height,
+    pub earlier: mpsc::Sender<BlockRequest>,
 }
 
 #[derive(Default)]
@@ -60,7 +70,27 @@ pub struct Run {
 
 impl Feed {
     pub fn new(bytes_max: usize) -> Self {
-        Self { recent: RwLock::default(), bytes_max, log: OnceLock::new() }
+        Self { recent: RwLock::default(), bytes_max, logs: RwLock::default() }
+    }
+
+    pub(crate) fn set_logs(&self, logs: Option<Logs>) {
+        *self.logs.write() = logs;
+    }
+
+    /// Reads an encoded block from a validator's disk. `height` must have been executed, since the log of an epoch that is
+    /// about to end has void blocks above its last.
+    pub async fn stored_block(&self, height: Height) -> Option<Bytes> {
+        let Logs { present, base, earlier } = self.logs.read().clone()?;
+        if height > base || base == Height(0) {
+            return Some(present.block(height).await?.inner().encode());
+        }
+        let (reply, block) = oneshot::channel();
+        earlier.send((height, reply)).await.ok()?;
+        block.await.ok()?
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.logs.read().is_some()
     }
 
     /// Takes the next final block. The newest is kept whatever its size.

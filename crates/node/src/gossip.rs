@@ -61,7 +61,7 @@ impl Gossip {
         self,
         clock: impl Clock,
         pace: Pace,
-        mut news: mpsc::Receiver<SignedTransaction>,
+        news: &mut mpsc::Receiver<SignedTransaction>,
         mut peers: impl Sender<PublicKey = PeerKey>,
     ) {
         let (mut outbox, bytes_per_s) = (Outbox::default(), waste::honest_bytes_per_s(self.mempool.lane_bytes_per_s()));

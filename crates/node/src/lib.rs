@@ -15,6 +15,7 @@
 //! and `troth-sim` simulated ones.
 
 mod anchor;
+pub mod announcer;
 pub mod block;
 pub mod certification;
 pub mod clock_check;
@@ -54,7 +55,7 @@ pub use epoch::{Epoch, Epochs};
 pub use error::{BadSetting, DiskError, Error};
 pub use intake::Intake;
 pub use last_vote::{Step, VoteRecord};
-pub use p2p::{Channel, Envelope, Links, PerChannel, message_bytes_max};
+pub use p2p::{Channel, EPOCH_TAG_BYTES, Envelope, Links, PerChannel, epoch_tag, message_bytes_max, split_epoch_tag};
 pub use refusal::Refusal;
 pub use relay::whole_proposal;
 pub use runtime::{Context, Engine, LogFailure, Machine, Runtime, now};

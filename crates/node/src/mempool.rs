@@ -344,6 +344,11 @@ impl Mempool {
         }
     }
 
+    /// Forgets the void blocks that an engine made final after the `last` of its epoch, so that their transactions can come again.
+    pub fn forget_blocks_after(&self, last: Height) {
+        self.0.lock().ordered.retain(|(height, _)| *height <= last);
+    }
+
     /// Takes out transactions that a mirror has finished passing on.
     pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
         self.0.lock().remove_together(transactions);

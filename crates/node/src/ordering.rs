@@ -7,11 +7,13 @@
 mod back_pressure;
 mod block_shares;
 mod suspensions;
+mod terms;
 pub(crate) mod validity;
 mod watermark;
 
 pub use back_pressure::BackPressure;
 pub use block_shares::BlockShares;
+pub use terms::Terms;
 pub use watermark::Watermark;
 
 use commonware_actor::Feedback;
@@ -34,11 +36,11 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use troth_database::{Allowance, Executed, GRACE_BLOCKS};
-use troth_model::{Hash, Height, Rules, SignedTransaction, Signer, Timestamp, TransactionId};
+use troth_model::{Announcement, Hash, Height, SignedTransaction, Signer, Timestamp, TransactionId};
 
 use crate::{
     Limits,
-    block::{Block, Head, Slot},
+    block::{Block, Boundary, Head, Slot},
     mempool::Mempool,
 };
 use suspensions::Suspensions;
@@ -90,8 +92,9 @@ impl Throttle {
 pub struct Orderer(Arc<Shared>);
 
 struct Shared {
-    /// A vote reads no state, so these hold for as long as the orderer runs.
-    rules: &'static Rules,
+    terms: Terms,
+    /// The height of the epoch's last block, once that has been executed. The engine goes on, but its later blocks are void.
+    last_height: AtomicU64,
     server: u16,
     block_bytes: usize,
     mempool: Mempool,
@@ -116,7 +119,7 @@ struct Shared {
 impl Orderer {
     /// `saved` is the height of the state that the server starts from. Also returns the executor's queue of final blocks.
     pub fn new(
-        rules: &'static Rules,
+        terms: impl Into<Terms>,
         server: u16,
         limits: &Limits,
         mempool: Mempool,
@@ -128,7 +131,8 @@ impl Orderer {
         let shares = BlockShares::new(limits.member_work).into();
         let block_bytes = limits.block_bytes;
         let shared = Shared {
-            rules,
+            terms: terms.into(),
+            last_height: u64::MAX.into(),
             server,
             block_bytes,
             mempool,
@@ -179,13 +183,17 @@ impl Orderer {
         excluded: Option<&BTreeSet<TransactionId>>,
     ) -> Digested<Block> {
         let time = now.max(parent.head().time.after(Duration::from_millis(1)));
+        let boundary = self.0.terms.boundary_after(parent);
+        let excluded =
+            excluded.filter(|_| boundary != Some(Boundary::Closing) && !self.is_void(parent.head().height.next()));
         let is_behind = self.is_behind(parent);
         let excluded = excluded.filter(|_| !is_behind && !self.0.suspensions.lock().is_suspended(self.0.server));
         let shares = self.0.shares.lock().clone();
         let allowance = shares.allowance(|allowance| self.0.back_pressure.restrict(allowance, time));
-        let estimate = |member, transaction: &_| shares.estimate(self.0.rules, member, transaction);
+        let estimate = |member, transaction: &_| shares.estimate(self.0.terms.rules, member, transaction);
         let (lane_bytes_max, throttles) = (self.lane_bytes_max(&slot), self.0.throttles.lock().clone());
         let lane_bytes = |signer: &Signer| match throttles.get(signer) {
+            _ if signer.is_server() => Announcement::TRANSACTION_BYTES_MAX,
             Some(throttle) if throttle.applies_in(slot.round.view().get()) => lane_bytes_max.min(Throttle::LANE_BYTES),
             _ => lane_bytes_max,
         };
@@ -193,7 +201,7 @@ impl Orderer {
         let choose =
             |excluded| self.0.mempool.candidates(block_bytes, lane_bytes, windows, &allowance, excluded, estimate);
         let mut transactions = excluded.map(choose).unwrap_or_default();
-        transactions.truncate(validity::count_affordable(self.0.rules, &transactions));
+        transactions.truncate(validity::count_affordable(self.0.terms.rules, &transactions));
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
         transactions.retain(|transaction| transaction.id().expiry >= time);
         let head = Head {
@@ -207,9 +215,18 @@ impl Orderer {
             body: SignedTransaction::body_hash(&transactions),
             last_filled: parent.last_filled_for_child(),
             allowance: if transactions.is_empty() { Allowance::WHOLE } else { allowance },
-            boundary: None,
+            boundary,
         };
         parent.child(head, transactions, slot.leader)
+    }
+
+    /// Call it once the epoch's last block has been executed.
+    pub fn end_at(&self, last: Height) {
+        self.0.last_height.store(last.0, Ordering::Relaxed);
+    }
+
+    fn is_void(&self, height: Height) -> bool {
+        height.0 > self.0.last_height.load(Ordering::Relaxed)
     }
 
     fn is_behind(&self, parent: &Block) -> bool {
@@ -246,7 +263,10 @@ impl Orderer {
     /// Blocks its thread while it checks signatures.
     pub fn is_valid(&self, block: &Block, parent: &Block, random: &mut impl CryptoRng) -> bool {
         let Head { leader, view, .. } = block.head();
-        let checked = validity::check(self.0.rules, block, parent, &self.0.mempool, random);
+        let Shared { terms, mempool, .. } = &*self.0;
+        let checked = terms
+            .check_boundary(block, parent)
+            .and_then(|()| validity::check(terms.rules, block, parent, mempool, random));
         checked.inspect_err(|flaw| tracing::warn!(leader, view, "refused a block: {flaw}")).is_ok()
     }
 
@@ -286,18 +306,21 @@ impl Reporter for Orderer {
     type Activity = Update<Block>;
 
     fn report(&mut self, update: Update<Block>) -> Feedback {
-        if let Update::Block(block, _) = &update {
+        let base = self.0.terms.base().0;
+        if let Update::Block(block, _) = &update
+            && !self.is_void(block.inner().head().height)
+        {
             let block = block.inner();
             self.0.mempool.note_final(block.head().height, block.transactions());
             self.0.mempool.expire(block.head().time);
             self.0.delivered.fetch_max(block.head().height.0, Ordering::Release);
         }
         if let Update::Tip(round, height, _) = &update {
-            self.0.logged_height.fetch_max(height.get(), Ordering::Relaxed);
+            self.0.logged_height.fetch_max(base + height.get(), Ordering::Relaxed);
             self.0.logged_view.fetch_max(round.view().get(), Ordering::Relaxed);
         }
         let delivery = match update {
-            Update::Tip(_, height, _) => Delivery::Tip(Height(height.get())),
+            Update::Tip(_, height, _) => Delivery::Tip(Height(base + height.get())),
             Update::Block(block, acknowledgement) => {
                 let transactions = block.inner().transactions().iter();
                 let bytes: usize = transactions.map(|one| one.bytes().len() + TRANSACTION_OVERHEAD_BYTES).sum();

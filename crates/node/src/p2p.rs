@@ -6,6 +6,7 @@ mod inbound;
 mod outbound;
 mod routed_sender;
 mod router;
+mod tagged;
 
 use commonware_p2p::{BlockedSubscription, Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
@@ -13,7 +14,7 @@ use futures::future;
 use rand::Rng;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::mpsc;
-use troth_model::Founding;
+use troth_model::{EpochProof, Founding};
 
 use crate::{
     Error, PeerKey, Runtime, Status,
@@ -27,14 +28,13 @@ use outbound::BoundedSender;
 use routed_sender::{Outgoing, RoutedSender, RouterHandle};
 pub use router::Identity;
 use router::{Effect, Router};
+pub use tagged::{Connections, EPOCH_TAG_BYTES, epoch_tag, split_epoch_tag};
 
 /// How many of this validator's own messages may wait for the router to sign them.
 const OUTGOING_MESSAGES_MAX: usize = 1024;
 
-pub struct Links<Sender, Receiver, Peers, Blocker> {
+pub struct Links<Sender, Receiver, Blocker> {
     pub channels: PerChannel<(Sender, Receiver)>,
-    /// Says who the peers are.
-    pub peers: Peers,
     /// Cuts off a peer that is caught lying.
     pub blocker: Blocker,
 }
@@ -178,8 +178,10 @@ impl<S: Sender<PublicKey = PeerKey>> RouterTask<S> {
     }
 }
 
-/// The longest message that the network must carry: a full block with its certificate, or with its names.
+/// The longest message that the network must carry: a full block with its certificate, or with its names. It leaves room
+/// for the certificates of any later committee.
 pub fn message_bytes_max(founding: &Founding) -> Result<u32, Error> {
     let chain = Chain::new(founding)?;
-    Ok(Channel::all().map(|channel| channel.message_bytes_max(&chain)).fold(0, usize::max) as u32)
+    let longest = Channel::all().map(|channel| channel.message_bytes_max(&chain)).fold(0, usize::max);
+    Ok((EPOCH_TAG_BYTES + longest + EpochProof::CERTIFICATE_BYTES_MAX) as u32)
 }

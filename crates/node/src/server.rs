@@ -1,30 +1,36 @@
-//! The parts of a server, started together and stopped together.
+//! The parts of a server, which start and stop together. They start afresh in each epoch, while its state, its mempool, its
+//! [`Service`] and its connections live on.
 
-use commonware_p2p::{Blocker, Provider, Receiver, Sender};
+use commonware_p2p::{Blocker, Receiver, Sender, utils::StaticProvider};
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future;
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::sync::mpsc;
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::sync::{Mutex, mpsc};
 use troth_database::{Database, State};
-use troth_model::{Founding, Header, Height, SecretKey};
+use troth_model::{EpochConfig, EpochProof, Founding, Header, Height, Rules, SecretKey, SignedTransaction};
 use troth_trie::Store;
 
 use crate::{
     Anchor, Channel, Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
+    announcer::{self, Advertised},
     certification::Certifier,
-    consensus::{ConsensusContext, Log, ProposalBuffer},
+    consensus::{Archives, BlockRequest, ConsensusContext, Handover, Log, ProposalBuffer},
     execution,
     execution::{Executor, Priority, Replica},
-    feed::Feed,
+    feed::{Feed, Logs},
     gossip::{Batches, Gossip, Pace, Unchecked},
     mempool::{Mempool, backlog_notes::NoteExchange},
-    ordering::{BackPressure, Orderer},
+    ordering::{BackPressure, Orderer, Terms},
     p2p,
     relay::{Assembly, Relay, SlowAsks, Stock},
     service::Inbox,
     settings::millis,
     states::proof_cache::ProofCache,
-    timekeeper::Timekeeper,
+    timekeeper::{StampRequest, Timekeeper},
 };
 
 const PARTS: [&str; 12] = [
@@ -49,21 +55,32 @@ const REASON_WAIT: Duration = Duration::from_secs(5);
 const ANCHOR_DEPTH_MAX: usize = 256;
 
 pub struct Server {
-    founding: Founding,
+    epoch: EpochRun,
+    inbox: Inbox,
+}
+
+/// All that the parts of one epoch start from.
+struct EpochRun {
     seat: ConsensusContext,
-    identity: p2p::Identity,
+    key: SecretKey,
+    advertised: Advertised,
+    rules: &'static Rules,
     /// The header of `saved`.
     header: Header,
+    /// What `saved` was saved with.
+    certificate: Vec<u8>,
     timing: Timing,
     limits: Limits,
     database: Database,
     saved: State,
     mempool: Mempool,
     service: Service,
-    inbox: Inbox,
-    timekeeper: Timekeeper,
-    note_exchange: NoteExchange,
-    certifier: Certifier,
+}
+
+/// The queues of a [`Service`], which one epoch after another reads.
+struct Queues {
+    news: Arc<Mutex<mpsc::Receiver<SignedTransaction>>>,
+    wishes: Arc<Mutex<mpsc::Receiver<StampRequest>>>,
 }
 
 impl Server {
@@ -77,7 +94,6 @@ impl Server {
     ) -> Result<Self, Error> {
         timing.check()?;
         limits.check()?;
-        let mut seat = ConsensusContext::new(founding, key, timing, limits)?;
         let (database, saved) = Database::open(store, limits.memory_budget())?;
         check_network(founding, &database, &saved)?;
         let mempool = Mempool::new(limits.pending_bytes, limits.member_bytes_per_s);
@@ -87,100 +103,153 @@ impl Server {
             Feed::new(limits.feed_bytes),
             ProofCache::new(limits.shared_proof_bytes),
         );
-        service.status.note_silent_through(u64::MAX);
-        service.status.note_yet_to_vote(true);
-        match database.anchor() {
-            Some((header, _)) if header.height == Height(0) => seat.has_fetched_first_state = true,
-            Some((_, finalization)) => seat.anchor_at(finalization)?,
-            None => {}
+        service.status.begin_epoch(0);
+        let (header, certificate) =
+            (database.header().unwrap_or_else(|| founding.header()), database.certificate().to_vec());
+        service.states.epochs.recall(founding, &header, &saved, &certificate)?;
+        let epoch = service.states.epochs.newest(founding);
+        let rules = epoch.rules()?.unwrap_or(saved.rules());
+        let mut seat = ConsensusContext::new(&epoch, key, timing, limits)?;
+        if !rules.has_governance {
+            // A save raises the store's format, so Troth 0.1.0 refuses the folder. It would take a closing block for damage.
+            database.save_checkpoint(database.checkpoint(), &certificate)?;
         }
-        let header = database.header().unwrap_or_else(|| founding.header());
-        if header.height == Height(0) && database.certificate().is_empty() {
+        match database.anchor() {
+            Some((anchor, _)) if anchor.height == seat.chain.base => seat.has_fetched_first_state = true,
+            Some((anchor, finalization)) if anchor.height > seat.chain.base => seat.anchor_at(finalization)?,
+            _ => {}
+        }
+        if header.height == Height(0) && certificate.is_empty() {
             service.states.offer_first(Anchor::first(founding), saved.clone());
         }
-        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.status.clone())?;
-        let note_exchange =
-            NoteExchange::new(founding, seat.number, key, mempool.clone(), service.intake.backlog_notes().clone());
-        let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
-        Ok(Self {
-            founding: founding.clone(),
-            identity: p2p::Identity::new(founding, seat.number, key)?,
+        if let Some(proof) = epoch.proof().filter(|proof| proof.header == header) {
+            service.states.note_certified(header.time);
+            service.states.publish_to_validators(header.clone(), &proof.certificate, saved.clone());
+        }
+        let (key, advertised) = (key.clone(), Advertised::default());
+        let epoch = EpochRun {
             seat,
+            key,
+            advertised,
+            rules,
             header,
+            certificate,
             timing,
             limits,
             database,
             saved,
             mempool,
             service,
-            inbox,
-            timekeeper,
-            note_exchange,
-            certifier,
-        })
+        };
+        Ok(Self { epoch, inbox })
     }
 
+    /// Has it announce these addresses, if the network knows it by others.
+    pub fn advertise(&mut self, advertised: Advertised) {
+        self.epoch.advertised = advertised;
+    }
+
+    /// Its number in the epoch in which it starts.
     pub fn number(&self) -> u16 {
-        self.seat.number
+        self.epoch.seat.number
     }
 
     /// The state that it starts from.
     pub fn saved(&self) -> (&Database, &State) {
-        (&self.database, &self.saved)
+        (&self.epoch.database, &self.epoch.saved)
     }
 
     /// It refuses everything until the server is running and has caught up.
     pub fn service(&self) -> Service {
-        self.service.clone()
+        self.epoch.service.clone()
     }
 
-    /// Runs until some part fails, and says why. Ending the task that runs this is as safe as a crash.
+    /// Runs one epoch after another until some part fails, or until it can take no part in the next, and says why. Ending the
+    /// task that runs this is as safe as a crash.
     pub async fn run(
         self,
         runtime: Context<impl Engine, impl Machine>,
         links: Links<
             impl Sender<PublicKey = PeerKey>,
             impl Receiver<PublicKey = PeerKey>,
-            impl Provider<PublicKey = PeerKey>,
             impl Blocker<PublicKey = PeerKey>,
         >,
     ) -> Result<Infallible, Error> {
-        let log_failure = runtime.log_failure().clone();
-        tokio::select! {
-            biased;
-            failure = log_failure.wait() => Err(failure),
-            ended = self.run_parts(runtime, links) => ended,
+        let Self { mut epoch, inbox: Inbox { news, wishes, mut failures } } = self;
+        let (news, wishes) = (Arc::new(Mutex::new(news)), Arc::new(Mutex::new(wishes)));
+        let (connections, started) = (p2p::Connections::new(links.channels), runtime.current());
+        epoch.seat.is_vouched_for = runtime.take_vouching();
+        loop {
+            let (context, tasks) = runtime.for_epoch(&epoch.seat.epoch);
+            let links =
+                Links { channels: connections.open(&epoch.service.states.epochs), blocker: links.blocker.clone() };
+            let queues = Queues { news: news.clone(), wishes: wishes.clone() };
+            // All the epoch's parts descend from this task, and end with it.
+            let parts = context.spawn(async move |runtime| {
+                let last = epoch.run_parts(runtime, started, links, queues).await?;
+                Ok::<_, Error>((epoch, last))
+            });
+            let (ended, last) = tokio::select! {
+                biased;
+                failure = runtime.log_failure().wait() => return Err(failure),
+                Some(failure) = failures.recv() => return Err(failure.into()),
+                ended = parts => ended.map_err(|cause| Error::Failed(format!("the epoch's task ended: {cause}")))??,
+            };
+            tasks.ended().await;
+            epoch = ended.next(last)?;
         }
     }
+}
 
+impl EpochRun {
+    /// `last` is the last state of this epoch, which has been saved.
+    fn next(self, last: State) -> Result<Self, Error> {
+        let Self { seat: old, service, mempool, timing, limits, .. } = &self;
+        let epoch = service.states.epochs.newest(old.epoch.founding());
+        let EpochProof { header, certificate, next } = epoch.proof().expect("an epoch has ended").clone();
+        tracing::info!(height = %header.height, epoch = next.number, validators = next.committee.0.len(), rules = next.rules, "an epoch has ended");
+        service.feed.set_logs(None);
+        if !next.committee.0.contains(&self.key.public()) {
+            return Err(Error::Retired(next.number));
+        }
+        let rules = Rules::of_version(next.rules)?;
+        mempool.forget_blocks_after(header.height);
+        old.clock_check.begin_epoch(&next.committee, header.view);
+        let mut seat = ConsensusContext::new(&epoch, &self.key, *timing, *limits)?;
+        seat.clock_check = old.clock_check.clone();
+        seat.handover = Handover {
+            has_crossed: true,
+            has_voted: service.status.has_voted(),
+            was_vouched_for: old.is_vouched_for && service.status.restore().is_none(),
+            ..old.handover.clone()
+        };
+        Ok(Self { seat, rules, header, certificate, saved: last, ..self })
+    }
+
+    /// Returns the epoch's last state.
     async fn run_parts(
-        self,
+        &mut self,
         runtime: Context<impl Engine, impl Machine>,
+        started: SystemTime,
         links: Links<
             impl Sender<PublicKey = PeerKey>,
             impl Receiver<PublicKey = PeerKey>,
-            impl Provider<PublicKey = PeerKey>,
             impl Blocker<PublicKey = PeerKey>,
         >,
-    ) -> Result<Infallible, Error> {
-        let Self {
-            founding,
-            seat,
-            identity,
-            header,
-            timing,
-            limits,
-            database,
-            saved,
-            mempool,
-            service,
-            inbox,
-            timekeeper,
-            note_exchange,
-            mut certifier,
-        } = self;
-        let Inbox { news, wishes, mut failures } = inbox;
-        let Links { channels, peers, mut blocker } = links;
+        Queues { news, wishes }: Queues,
+    ) -> Result<State, Error> {
+        self.seat.committed_takeover = self.saved.server(&self.key.public())?.and_then(|own| own.announcement.takeover);
+        let Self { seat, key, timing, limits, .. } = &*self;
+        let (timing, limits, epoch) = (*timing, *limits, &seat.epoch);
+        let (header, saved, database) = (self.header.clone(), self.saved.clone(), self.database.clone());
+        let (mempool, service) = (self.mempool.clone(), self.service.clone());
+        let identity = p2p::Identity::new(epoch, seat.number, key)?;
+        let timekeeper = Timekeeper::new(epoch, seat.number, key, seat.clock_check.clone(), service.status.clone())?;
+        let note_exchange =
+            NoteExchange::new(epoch, seat.number, key, mempool.clone(), service.intake.backlog_notes().clone());
+        let mut certifier = Certifier::new(epoch, seat.number, key, service.clone(), seat.clock_check.clone())?;
+        let Links { channels, mut blocker } = links;
+        let peers = StaticProvider::new(0, (*seat.chain.servers).clone());
         let config = p2p::Config {
             identity,
             chain: &seat.chain,
@@ -190,12 +259,11 @@ impl Server {
             peer_queue_bytes: limits.peer_queue_bytes,
         };
         let mut channels = p2p::start(runtime.child("p2p"), channels, config);
-        let started = runtime.current();
         let clock_check = seat.clock_check.clone();
 
         let back_pressure = BackPressure::new(seat.number, seat.chain.servers.len(), limits.work_per_s);
         let (orderer, final_blocks) = Orderer::new(
-            database.rules(),
+            self.terms(),
             seat.number,
             &limits,
             mempool.clone(),
@@ -206,7 +274,7 @@ impl Server {
         let (proposal_buffer, own) = ProposalBuffer::new(seat.key.clone());
         let (log, marshal) = Log::start(
             &runtime,
-            &seat,
+            seat,
             orderer.clone(),
             peers,
             blocker.clone(),
@@ -214,18 +282,22 @@ impl Server {
             channels.take(Channel::MissingBlocks),
         )
         .await?;
-        if header.state != saved.root() || !log_has(&log, &header, &database).await {
+        if header.state != saved.root() || !(header == epoch.base() || log_has(&log, &header, &database).await) {
             return Err(Error::Mismatched(saved.height()));
         }
         // The log has nothing at the height of a snapshot until it has fetched that block, but may have older ones.
         let snapshot = database.anchor().map(|(header, finalization)| Anchor { header, finalization });
-        let snapshot = snapshot.filter(|anchor| anchor.header.height > Height(0));
+        let snapshot = snapshot.filter(|anchor| anchor.header.height > seat.chain.base);
         let anchors = snapshot.into_iter().chain(last_anchor(&log, &header, &saved).await);
-        certifier.recall(database.certificate(), anchors.max_by_key(|anchor| anchor.header.height));
+        if let Some(proof) = epoch.proof() {
+            service.states.offer_anchor(Some(Anchor { header: proof.header.clone(), finalization: Vec::new() }));
+        }
+        certifier.recall(&self.certificate, anchors.max_by_key(|anchor| anchor.header.height));
         let acknowledged = log.acknowledged().await;
-        tracing::info!(server = seat.number, height = %header.height, "started");
+        tracing::info!(server = seat.number, epoch = epoch.number(), height = %header.height, "started");
         service.status.executed_blocks().note_replay_end(log.end_of_run_at_start(header.height.max(acknowledged)));
         service.states.note_executed(&header, &saved);
+        service.status.begin_epoch(if header.epoch == epoch.number() { header.view } else { 0 });
         // It may have signed the headers of blocks whose states it had not saved.
         clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)), &runtime);
         let check = clock_check.clone().run(
@@ -234,14 +306,19 @@ impl Server {
             channels.take(Channel::ClockProbes),
         );
         let checking = runtime.child("clock_check").spawn(|_| check);
-        service.feed.log.get_or_init(|| log.clone());
+        let earlier = self.serve_earlier_log(&runtime);
+        service.feed.set_logs(Some(Logs { present: log.clone(), base: seat.chain.base, earlier }));
         let voting = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates, Channel::Rejoin]
             .map(|channel| channels.take(channel));
         let [simplex, rejoin, noting] =
             seat.vote(&runtime, &log, orderer.clone(), service.status.clone(), blocker, voting).await?;
 
-        let (saving, savable, checkpointer) =
-            execution::checkpointer(database.clone(), millis(timing.save_interval_ms), limits);
+        let (saving, savable, checkpointer) = execution::checkpointer(
+            database.clone(),
+            !self.certificate.is_empty(),
+            millis(timing.save_interval_ms),
+            limits,
+        );
         let gossip = Gossip {
             intake: service.intake.clone(),
             mempool: mempool.clone(),
@@ -273,10 +350,11 @@ impl Server {
         let (to_certifier, executed) = mpsc::channel(1);
         let executor = Executor {
             server: seat.number,
+            epoch: epoch.number(),
             final_height: header.height,
             acknowledged,
             is_after_snapshot: database.anchor().is_some_and(|(anchor, _)| anchor == header),
-            replica: Replica::new(&founding, database, header, saved)?,
+            replica: Replica::new(epoch.founding(), database, header, saved)?,
             orderer,
             mempool,
             log,
@@ -295,7 +373,9 @@ impl Server {
         };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());
-        let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, pace, news, gossip_out));
+        let telling = runtime
+            .child("telling")
+            .spawn(async move |runtime| teller.tell(runtime, pace, &mut *news.lock().await, gossip_out).await);
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
         let backlog_notes = channels.take(Channel::BacklogNotes);
         let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
@@ -306,10 +386,12 @@ impl Server {
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
-        let leads_soon = leads_soon(&seat);
+        let leads_soon = leads_soon(seat);
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, leads_soon));
         let stamps = channels.take(Channel::Stamps);
-        let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
+        let stamping = thread("timekeeper")
+            .spawn(async move |runtime| timekeeper.run(runtime, &mut *wishes.lock().await, stamps).await);
+        self.announce(&runtime);
 
         // A failing executor or checkpointer drops its blocks' acknowledgements, which ends the log before it can say why.
         let ended = async {
@@ -323,12 +405,49 @@ impl Server {
         };
         tokio::select! {
             biased;
-            Some(failure) = failures.recv() => Err(failure.into()),
             Ok(Err(failure)) = checkpointer => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
-            Ok(Err(failure)) = certifier => Err(failure),
+            Some(ending) = async { certifier.await.ok()?.transpose() } => ending,
             failure = ended => Err(failure),
         }
+    }
+
+    fn terms(&self) -> Terms {
+        let epoch = &self.seat.epoch;
+        let is_upgradable =
+            || epoch.committee().0.len() <= EpochConfig::SERVERS_MAX && self.saved.catalogue().upgraded().is_some();
+        let can_close = !self.rules.has_governance && is_upgradable();
+        if !self.rules.has_governance && !can_close {
+            tracing::warn!(
+                "this network stays under rules 1, since its schema or its committee is too large to upgrade"
+            );
+        }
+        Terms { rules: self.rules, later_epoch: Some(epoch.clone()).filter(|epoch| epoch.number() > 0), can_close }
+    }
+
+    /// Lets followers read the blocks of the epoch before, if this server was a validator in it.
+    fn serve_earlier_log(&self, runtime: &Context<impl Engine, impl Machine>) -> mpsc::Sender<BlockRequest> {
+        let ((sender, requests), epoch) = (mpsc::channel(1), &self.seat.epoch);
+        let earlier =
+            epoch.number().checked_sub(1).and_then(|number| self.service.states.epochs.get(epoch.founding(), number));
+        if let Some(seat) =
+            earlier.and_then(|epoch| ConsensusContext::new(&epoch, &self.key, self.timing, self.limits).ok())
+        {
+            let last = self.seat.chain.base;
+            runtime.child("earlier_log").spawn(async move |runtime| match Archives::open(&runtime, &seat).await {
+                Ok(archives) => archives.serve(last, requests).await,
+                Err(failure) => tracing::warn!("the blocks of the epoch before cannot be served: {failure}"),
+            });
+        }
+        sender
+    }
+
+    fn announce(&self, runtime: &Context<impl Engine, impl Machine>) {
+        let (machine, status) = (runtime.child("takeover"), self.service.status.clone());
+        // Until it has voted, an earlier folder may not have heard of its takeover.
+        let takeover = move || machine.known_takeover().filter(|_| status.has_voted());
+        let (service, key, advertised) = (self.service.clone(), self.key.clone(), self.advertised.clone());
+        runtime.child("announcer").spawn(|clock| announcer::run(service, key, advertised, takeover, clock));
     }
 }
 
@@ -352,9 +471,8 @@ pub fn check_network(founding: &Founding, database: &Database, saved: &State) ->
 
 /// Whether the saved state, whose header this is, belongs with the block log.
 async fn log_has(log: &Log, header: &Header, database: &Database) -> bool {
-    // The first header names no block, and the log may not have fetched that of a snapshot yet.
-    let is_starting_point =
-        header.height == Height(0) || database.anchor().is_some_and(|(anchor, _)| anchor == *header);
+    // The log may not have fetched the block of a snapshot yet.
+    let is_starting_point = database.anchor().is_some_and(|(anchor, _)| anchor == *header);
     is_starting_point || log.block(header.height).await.is_some_and(|block| block.inner().head().hash() == header.block)
 }
 

@@ -107,6 +107,19 @@ impl Status {
         self.executed_blocks.clone()
     }
 
+    /// Whether this is a validator that has voted in the present epoch since it started, and has not been in doubt since.
+    pub(crate) fn has_voted(&self) -> bool {
+        !self.is_yet_to_vote.load(Ordering::Relaxed) && self.restore().is_none()
+    }
+
+    /// A new engine is about to start. `executed_view` is by its count.
+    pub(crate) fn begin_epoch(&self, executed_view: u64) {
+        self.executed_view.store(executed_view, Ordering::Relaxed);
+        self.note_silent_through(u64::MAX);
+        self.note_yet_to_vote(true);
+        self.peers_signed.lock().clear();
+    }
+
     pub(crate) fn note_signed(&self, peer: usize, time: Timestamp) {
         self.peers_signed.lock().insert(peer, time);
     }

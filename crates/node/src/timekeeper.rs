@@ -12,12 +12,10 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::{collections::VecDeque, iter, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
-use troth_model::{
-    Committee, Coverage, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire,
-};
+use troth_model::{Committee, Coverage, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire};
 
 use crate::{
-    Error, PeerKey, Status,
+    Epoch, Error, PeerKey, Status,
     clock_check::ClockCheck,
     peer_keys,
     runtime::{WallClock, elapsed, now},
@@ -84,17 +82,17 @@ pub struct Timekeeper {
 
 impl Timekeeper {
     pub fn new(
-        founding: &Founding,
+        epoch: &Epoch,
         number: u16,
         key: &SecretKey,
         clock_check: ClockCheck,
         status: Arc<Status>,
     ) -> Result<Self, Error> {
-        let (domain, committee) = (StampDomain::new(founding), founding.committee.clone());
+        let (domain, committee) = (StampDomain::of_epoch(epoch.founding(), epoch.number()), epoch.committee().clone());
         let servers = Vec::from_iter(peer_keys(&committee)?);
         let peers = Peers::new(number, servers.len() as u16, committee.faults());
         Ok(Self {
-            epoch: 0,
+            epoch: epoch.number(),
             number,
             key: key.clone(),
             domain,
@@ -112,7 +110,7 @@ impl Timekeeper {
     pub async fn run(
         mut self,
         clock: impl WallClock,
-        mut wishes: mpsc::Receiver<StampRequest>,
+        wishes: &mut mpsc::Receiver<StampRequest>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
         let (mut pause, mut beat, mut spare_batches) = (pin!(Fuse::terminated()), BEAT, 0);

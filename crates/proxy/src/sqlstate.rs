@@ -79,6 +79,11 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::NameTaken { .. } => "42710",
         Reason::IndexNeeded { .. } => "2BP01",
         Reason::InvalidApproval { .. } => "28000",
+        Reason::ServerNamedTwice { .. } | Reason::OlderRules { .. } => "22023",
+        Reason::UnknownServer { .. } => "42704",
+        Reason::TooManyDropped { .. } | Reason::TooManyServers { .. } => "54000",
+        Reason::ServerNotReady { .. } | Reason::TooFewServersReady { .. } | Reason::EpochHasEnded => "55000",
+        Reason::NotServerKey => "42501",
     }
 }
 

@@ -35,7 +35,6 @@ pub struct RealMachine {
     ahead: Duration,
     disk: engine::Context,
     voted: Arc<Mutex<VoteRecordFolder>>,
-    record: VoteRecord,
     /// As in `voted`, whose lock is held while the disk syncs.
     takeover: Mutex<Option<u64>>,
     pub(super) peer_addresses: PeerAddresses,
@@ -49,14 +48,12 @@ pub fn context(
     log_failure: LogFailure,
     voted: Arc<Mutex<VoteRecordFolder>>,
 ) -> RealContext {
-    let record = voted.lock().vote_record();
     let takeover = voted.lock().takeover().into();
     let machine = RealMachine {
         started: uptime(),
         ahead,
         disk: engine.child("disk"),
         voted,
-        record,
         takeover,
         peer_addresses: PeerAddresses::default(),
         peer_names: PeerNames::default(),
@@ -89,7 +86,7 @@ impl Machine for RealMachine {
     }
 
     fn vote_record(&self) -> VoteRecord {
-        self.record
+        self.voted.lock().vote_record()
     }
 
     fn named_vote(&self) -> Option<Step> {
@@ -118,6 +115,10 @@ impl Machine for RealMachine {
 
     fn record_doubt(&self) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record_doubt()).map_err(unrecorded)
+    }
+
+    fn begin_epoch_in_doubt(&self) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().begin_epoch_in_doubt()).map_err(unrecorded)
     }
 
     fn take_vouching(&self) -> bool {

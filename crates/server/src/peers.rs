@@ -3,7 +3,7 @@
 pub mod versions;
 
 use commonware_cryptography::ChaCha20Poly1305;
-use commonware_p2p::{AddressableManager, authenticated::lookup, utils::StaticProvider};
+use commonware_p2p::{AddressableManager, authenticated::lookup};
 use commonware_runtime::{Handle, Quota, Spawner, Supervisor};
 use commonware_stream::{cups, sake};
 use commonware_utils::{NZU32, NZUsize};
@@ -30,7 +30,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 pub const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
 
 type Oracle = lookup::Oracle<PeerKey>;
-type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, StaticProvider<PeerKey>, Oracle>;
+type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, Oracle>;
 
 pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Handle<()>), Error> {
     let Folder { settings, key, network } = folder;
@@ -71,7 +71,7 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     dials.among(settings.peers.iter().map(Address::port).collect(), own);
     let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
     // Pauses change only whom the engine dials, so the rest of the server is not told of them.
-    let (peers, blocker) = (StaticProvider::new(0, servers.clone()), oracle.clone());
+    let blocker = oracle.clone();
     let addressed = Vec::from_iter(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine)));
     let mut index = 0;
     let mut track = move |paused: &BTreeSet<usize>| {
@@ -81,5 +81,5 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     track(&BTreeSet::new());
     runtime.child("dials").spawn(|_| dials.watch(track));
     let channels = PerChannel::from_fn(|channel| connections.register(channel.number(), channel.quota()));
-    Ok((Links { channels, peers, blocker }, connections.start()))
+    Ok((Links { channels, blocker }, connections.start()))
 }

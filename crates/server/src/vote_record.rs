@@ -50,6 +50,8 @@ use token::{SHARED_MEMORY, Token};
 use troth_node::{Step, VoteRecord};
 
 const RESTORED: &str = "restored";
+/// Starts the name of a mark of any epoch but the first.
+const EPOCH: &str = "epoch-";
 const LIARS: &str = "liars-";
 const SECOND_HISTORY: &str = "second-history-";
 const TAKEOVER: &str = "takeover-";
@@ -297,6 +299,11 @@ impl VoteRecordFolder {
         Ok(())
     }
 
+    /// The same as an epoch begins, for a process that has not been replaced. Its votes so far were in other epochs.
+    pub fn begin_epoch_in_doubt(&mut self) -> io::Result<()> {
+        self.record_doubt().map(|()| self.has_voted = false)
+    }
+
     /// Whether this process began with an operator's word, and has not been asked that before.
     pub fn take_vouching(&mut self) -> bool {
         !std::mem::replace(&mut self.is_vouching_taken, true) && self.was_vouched_for
@@ -515,16 +522,22 @@ impl VoteRecordFolder {
 
 impl Mark {
     fn name(self) -> String {
-        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth), family } = self;
-        format!("{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
+        let Self { vote: Step { epoch, view, is_second }, is_vouched, last_move, identity: (inode, birth), family } =
+            self;
+        let epoch = if epoch == 0 { String::new() } else { format!("{EPOCH}{epoch}-") };
+        format!("{epoch}{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
     }
 
     fn parse(name: &str) -> Option<Self> {
+        let (epoch, name) = match name.strip_prefix(EPOCH).and_then(|rest| rest.split_once('-')) {
+            Some((epoch, rest)) => (epoch.parse().ok()?, rest),
+            None => (0, name),
+        };
         // An older mark names no family, and is the first of its own.
         let older =
             || numbers(name).map(|[a, b, c, d, inode, birth]| [a, b, c, d, inode, birth, family_of((inode, birth))]);
         let [view, second, vouched, last_move, inode, birth, family] = numbers(name).or_else(older)?;
-        let vote = Step { view, is_second: second > 0 };
+        let vote = Step { epoch, view, is_second: second > 0 };
         Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
     }
 }

@@ -57,6 +57,10 @@ impl Ballast {
         }
     }
 
+    pub fn member_keys() -> impl Iterator<Item = SecretKey> {
+        (1..=MEMBERS).map(key)
+    }
+
     pub fn new(founding: &Founding, catalogue: &Catalogue, first_state: &Arc<MemoryStore>) -> Self {
         let (table, _) = catalogue.find(TABLE_NAME).expect("the catalogue has the table");
         Self { network: founding.id(), table, founding: founding.clone(), first_state: first_state.clone() }

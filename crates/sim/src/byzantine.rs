@@ -11,7 +11,7 @@ use commonware_consensus::{
     },
     types::{Epoch, Round, View},
 };
-use commonware_cryptography::{blake3::Digest, ed25519::PrivateKey};
+use commonware_cryptography::blake3::Digest;
 use commonware_p2p::{Recipients, simulated::SplitOrigin};
 use std::time::Duration;
 use troth_database::Allowance;
@@ -54,7 +54,6 @@ pub enum Misbehaviour {
 pub struct ByzantineNode {
     misbehaviour: Misbehaviour,
     network: Hash,
-    keys: Scheme,
     header_key: SecretKey,
     header_domain: HeaderDomain,
 }
@@ -85,11 +84,19 @@ impl Misbehaviour {
 
 impl ByzantineNode {
     pub fn new(misbehaviour: Misbehaviour, founding: &Founding, key: &SecretKey) -> Self {
-        let servers = troth_node::peer_keys(&founding.committee).expect("the committee is sound");
-        let header_key = SecretKey::from_seed(key.seed());
-        let key = PrivateKey::decode(key.seed().to_vec()).expect("any 32 bytes are a key");
-        let keys = Scheme::signer(&founding.namespace(), servers, key).expect("it is a server's key");
-        Self { misbehaviour, network: founding.id(), keys, header_key, header_domain: HeaderDomain::new(founding) }
+        Self {
+            misbehaviour,
+            network: founding.id(),
+            header_key: key.clone(),
+            header_domain: HeaderDomain::new(founding),
+        }
+    }
+
+    fn voting_keys(&self, tap: &Tap) -> Scheme {
+        let epoch = tap.shared.epoch(tap.epoch);
+        let servers = troth_node::peer_keys(epoch.committee()).expect("the committee is sound");
+        Scheme::signer(&epoch.namespace(), servers, troth_node::consensus::signer(&self.header_key))
+            .expect("it is a validator's key")
     }
 
     pub fn has_twin(&self) -> bool {
@@ -110,7 +117,10 @@ impl ByzantineNode {
         bytes: &[u8],
     ) -> Option<Recipients<PeerKey>> {
         use Misbehaviour::*;
-        let leads = |vote: Vote| vote.view().get() as usize % tap.shared.addresses.len() == tap.server;
+        let leads = |vote: Vote| {
+            let validators = tap.shared.validators(tap.epoch);
+            validators[vote.view().get() as usize % validators.len()] == tap.server
+        };
         let is_own_vote = channel == Channel::Votes && Vote::decode(bytes.to_vec()).is_ok_and(leads);
         match (self.misbehaviour, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
@@ -161,10 +171,11 @@ impl ByzantineNode {
         tap.shared.watch.lock().saw_proposal(&head);
         tap.send(Channel::Proposals, to.clone(), forgery);
 
-        let (round, digest) = (Round::new(Epoch::new(head.epoch), View::new(head.view)), Digest(head.hash().0));
+        let (round, digest) = (Round::new(Epoch::zero(), View::new(head.view)), Digest(head.hash().0));
         let proposal = Proposal::new(round, View::new(head.parent_view), digest);
-        let first = Notarize::sign(&self.keys, proposal.clone()).map(Vote::Notarize);
-        for vote in first.into_iter().chain(Finalize::sign(&self.keys, proposal).map(Vote::Finalize)) {
+        let keys = self.voting_keys(tap);
+        let first = Notarize::sign(&keys, proposal.clone()).map(Vote::Notarize);
+        for vote in first.into_iter().chain(Finalize::sign(&keys, proposal).map(Vote::Finalize)) {
             tap.send(Channel::Votes, to.clone(), vote.encode().into());
         }
         digest
@@ -194,7 +205,7 @@ impl ByzantineNode {
     fn sign_falsely(&self, tap: &Tap, header: HeaderId) {
         let header = HeaderId { hash: Hash(header.hash.0.map(|byte| !byte)), ..header };
         let signature = self.header_key.sign(&self.header_domain.message(&header));
-        let servers = tap.shared.addresses.len();
+        let servers = tap.shared.validators(tap.epoch).len();
         let in_every_name = header.certificate(servers, &(0..servers).map(|server| (server, signature)).collect());
         for message in [HeaderMessage::Signature(header, signature), HeaderMessage::Certificate(in_every_name)] {
             tap.send(Channel::HeaderSignatures, Recipients::All, wire::encode(&message));

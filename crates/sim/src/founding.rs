@@ -4,14 +4,31 @@ use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 use troth_database::{Quota, StateBuilder};
 use troth_model::{
-    Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, SecretKey, SignedTransaction,
-    Statement, Table, TableId, Timestamp, Transaction, Type, system,
+    Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, Rules, SecretKey,
+    SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Type, system,
 };
 use troth_trie::MemoryStore;
 
 use super::ballast::Ballast;
 
 const NOTE_LIFE: Duration = Duration::from_secs(120);
+
+/// What kind of network to found.
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub servers: usize,
+    /// How many more machines have a key and the first state, but no vote. They get the highest numbers.
+    pub spares: usize,
+    pub quota: Option<Quota>,
+    /// If it is set, the network has all the system tables of those rules, and needs a quota.
+    pub rules: Option<&'static Rules>,
+}
+
+impl Setup {
+    pub fn plain(servers: usize) -> Self {
+        Self { servers, spares: 0, quota: None, rules: None }
+    }
+}
 
 pub struct Founded {
     pub network: Network,
@@ -24,16 +41,23 @@ pub struct Founded {
 }
 
 impl Founded {
-    pub fn new(servers: usize, quota: Option<Quota>, random: &mut impl rand::Rng) -> Self {
+    pub fn new(Setup { servers, spares, quota, rules }: Setup, random: &mut impl rand::Rng) -> Self {
         let member = SecretKey::from_seed(random.random());
-        let mut server_keys: Vec<_> = (0..servers).map(|_| SecretKey::from_seed(random.random())).collect();
+        let mut server_keys: Vec<_> = (0..servers + spares).map(|_| SecretKey::from_seed(random.random())).collect();
         server_keys.sort_by_key(SecretKey::public);
 
         let mut table = Table::new("notes");
         let id = table.add_column(Column::required("id", Type::Integer));
         table.set_primary_key(&[id], &[]);
-        let catalogue = Catalogue::new(system::tables().into_iter().chain([table, Ballast::table()]).collect());
-        let catalogue = if quota.is_some() { catalogue.with_quotas() } else { catalogue };
+        let catalogue = Catalogue::with_rules(
+            rules.unwrap_or(Rules::NEWEST),
+            system::tables().into_iter().chain([table, Ballast::table()]).collect(),
+        );
+        let catalogue = match (rules, quota) {
+            (Some(_), _) => catalogue.with_quotas_and_governance(),
+            (None, Some(_)) => catalogue.with_quotas(),
+            (None, None) => catalogue,
+        };
         let (notes, _) = catalogue.find("notes").expect("it was just added");
 
         let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
@@ -46,7 +70,7 @@ impl Founded {
         }
         let founding = Founding {
             time: Timestamp(0),
-            committee: Committee(server_keys.iter().map(SecretKey::public).collect()),
+            committee: Committee(server_keys[..servers].iter().map(SecretKey::public).collect()),
             catalogue: catalogue.hash(),
             tries: genesis.finish().expect("memory does not fail").tries(),
         };
@@ -71,7 +95,12 @@ impl Founded {
         self.sign(Statement::Delete { table: self.notes, condition }, now)
     }
 
-    fn sign(&self, statement: Statement, now: Timestamp) -> SignedTransaction {
+    /// Every member's own key.
+    pub fn member_keys(&self) -> impl Iterator<Item = SecretKey> {
+        [self.member.clone()].into_iter().chain(Ballast::member_keys())
+    }
+
+    pub fn sign(&self, statement: Statement, now: Timestamp) -> SignedTransaction {
         let (expiry, statements) = (now.after(NOTE_LIFE), vec![statement]);
         Transaction { signer: self.member.public(), salt: [0; 16], expiry, reads: None, statements }
             .sign(self.network.id, &self.member)

@@ -9,6 +9,7 @@ mod ballast;
 mod byzantine;
 mod client;
 mod disk;
+mod epochs;
 mod files;
 mod founding;
 mod hardware;
@@ -45,12 +46,12 @@ use std::{
 };
 use troth_database::Quota;
 use troth_model::{Coverage, Network, SecretKey, SignedTransaction, StampDomain, Timestamp, wire};
-use troth_node::{Channel, PeerKey, Service, Step, TimeMessage, VoteRecord, now};
+use troth_node::{Channel, PeerKey, Service, Step, TimeMessage, VoteRecord, epoch_tag, now};
 use troth_verify::TrustAnchor;
 
-use founding::Founded;
+use founding::{Founded, Setup};
 use machine::Machine;
-use network::{SHORT_LINK, USUAL_LINK, Wires};
+use network::{SHORT_LINK, USUAL_LINK, Wires, tagged, untagged};
 use watch::Watch;
 
 /// A story that has not ended after this much simulated time has hung.
@@ -84,43 +85,42 @@ impl Simulation {
 
     /// Like [`Self::run`], on a network that gives each member this quota.
     pub fn run_with_quota<T>(seed: u64, servers: usize, quota: Quota, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
-        Self::found_and_run(deterministic::Config::new().with_seed(seed), servers, Some(quota), async |simulation| {
-            for server in 0..servers {
-                simulation.start(server).await;
-            }
-            story(simulation).await
-        })
+        Self::found_and_run(
+            deterministic::Config::new().with_seed(seed),
+            Setup { quota: Some(quota), ..Setup::plain(servers) },
+            async |simulation| {
+                for server in 0..servers {
+                    simulation.start(server).await;
+                }
+                story(simulation).await
+            },
+        )
     }
 
     /// Like [`Self::run_unstarted`], for a story that may take longer.
-    fn run_for<T>(patience: Duration, seed: u64, servers: usize, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
+    fn run_for<T>(patience: Duration, seed: u64, setup: Setup, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
         let config = deterministic::Config::new().with_seed(seed).with_start_time(UNIX_EPOCH + START);
         deterministic::Runner::new(config.with_timeout(Some(patience)))
-            .start(async |runtime| story(&mut Self::new(runtime, servers, None).await).await)
+            .start(async |runtime| story(&mut Self::new(runtime, setup).await).await)
     }
 
     fn run_with<T>(config: deterministic::Config, servers: usize, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
-        Self::found_and_run(config, servers, None, story)
+        Self::found_and_run(config, Setup::plain(servers), story)
     }
 
-    fn found_and_run<T>(
-        config: deterministic::Config,
-        servers: usize,
-        quota: Option<Quota>,
-        story: impl AsyncFnOnce(&mut Self) -> T,
-    ) -> T {
+    fn found_and_run<T>(config: deterministic::Config, setup: Setup, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
         deterministic::Runner::new(config.with_start_time(UNIX_EPOCH + START).with_timeout(Some(PATIENCE)))
-            .start(async |runtime| story(&mut Self::new(runtime, servers, quota).await).await)
+            .start(async |runtime| story(&mut Self::new(runtime, setup).await).await)
     }
 
-    async fn new(mut runtime: Context, servers: usize, quota: Option<Quota>) -> Self {
-        let founded = Founded::new(servers, quota, &mut runtime);
-        let wires = Wires::new(&runtime, &founded.network.founding).await;
+    async fn new(mut runtime: Context, setup: Setup) -> Self {
+        let founded = Founded::new(setup, &mut runtime);
+        let wires = Wires::new(&runtime, &founded.network.founding, &founded.server_keys).await;
         let machine = |_| {
             let voted = Arc::new(disk::Voted::from(VoteRecord::Last(Step::default())).into());
             Machine::new(Disk { state: Arc::new(founded.first_state.after_power_loss(0)), log: Arc::default(), voted })
         };
-        let machines = (0..servers).map(machine).collect();
+        let machines = (0..founded.server_keys.len()).map(machine).collect();
         let trust = TrustAnchor::new(&founded.network).expect("the network is sound");
         let simulation = Self { runtime, founded, trust, wires, machines };
         simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
@@ -272,7 +272,7 @@ impl Simulation {
     }
 
     async fn send_gossip(&self, server: usize, to: Recipients<PeerKey>, transactions: &[SignedTransaction]) {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::from(epoch_tag(0));
         troth_node::write_transactions(transactions, &mut bytes);
         self.wires.open(server, Channel::Gossip).await.0.send(to, bytes, false);
     }
@@ -308,7 +308,7 @@ impl Simulation {
         let (mut to_peers, mut from_peers) = self.wires.open(server, Channel::Stamps).await;
         self.runtime.child("false_clock").spawn(async move |clock| {
             while let Ok((peer, bytes)) = from_peers.recv().await {
-                let Ok(TimeMessage::Ask { root }) = TimeMessage::decode(bytes.as_ref()) else { continue };
+                let Ok(TimeMessage::Ask { root }) = TimeMessage::decode(untagged(bytes.as_ref()).1) else { continue };
                 let time = Timestamp(now(&clock).0.saturating_add_signed(shift_ms));
                 let tell = TimeMessage::Tell {
                     root,
@@ -317,7 +317,7 @@ impl Simulation {
                     coverage,
                     signature: key.sign(&domain.message(root, time, 0, coverage)),
                 };
-                to_peers.send(Recipients::One(peer), wire::encode(&tell), true);
+                to_peers.send(Recipients::One(peer), tagged(0, &wire::encode(&tell)), true);
             }
         });
     }

@@ -70,6 +70,11 @@ impl Simulation {
 
         let speed = self.machines[server].speed.clone();
         let service = copies[0].0.service();
+        self.wires
+            .shared
+            .sources_of_epochs
+            .lock()
+            .extend(copies.iter().map(|copy| copy.0.service().states.epochs.clone()));
         self.watch().started(server, service.clone(), self.now());
         let task = self.runtime.child("server").with_attribute("number", server).spawn(async move |runtime| {
             let runs = copies.into_iter().enumerate().map(|(copy, (opened, links, skew, files, sync_time))| {
@@ -95,6 +100,7 @@ impl Simulation {
             let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), Limits::default());
             let (opened, links) = (opened.expect("the server opens"), links.remove(0));
             let (service, files) = (opened.service(), (disk.log.clone(), disk.voted.clone()));
+            simulation.wires.shared.sources_of_epochs.lock().push(service.states.epochs.clone());
             let sync_time = simulation.machines[server].sync_time.clone();
             let task = simulation.runtime.child("folder").spawn(async move |mut runtime| {
                 let hardware = Hardware::new(&mut runtime, Skew::default(), files, sync_time, SharedSpeed::default());

@@ -7,9 +7,9 @@ use commonware_p2p::{
 use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
 use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
-use troth_model::{Founding, Height, Timestamp, wire};
-use troth_node::{Channel, Envelope, Head, Links, PeerKey, PerChannel, now};
+use std::{ops::Deref, sync::Arc, time::Duration};
+use troth_model::{Committee, Founding, Height, SecretKey, Timestamp, wire};
+use troth_node::{Channel, Envelope, Epoch, Epochs, Head, Links, PeerKey, PerChannel, epoch_tag, now, split_epoch_tag};
 
 use super::{
     rationing,
@@ -41,7 +41,6 @@ const FINALITY_TAG: u8 = 2;
 type TappedLinks<Forwarder> = Links<
     SplitSender<PeerKey, Context, Forwarder>,
     LimitedReceiver<Receiver<PeerKey>>,
-    simulated::Manager<PeerKey, Context>,
     simulated::Control<PeerKey, Context>,
 >;
 
@@ -55,7 +54,12 @@ pub struct Wires {
 }
 
 pub struct Shared {
+    /// Of all machines. A server's number in a story is its place here, whichever epoch it is in.
     pub addresses: Set<PeerKey>,
+    /// The epochs that any server has reached, in order.
+    epochs: Mutex<Vec<Epoch>>,
+    /// Where each server that was started keeps its proofs of epochs.
+    pub sources_of_epochs: Mutex<Vec<Epochs>>,
     pub watch: Mutex<Watch>,
     pub network_fault: Mutex<Option<NetworkFault>>,
     /// A bit for each server. Byzantine nodes tell the two sides different things.
@@ -109,7 +113,7 @@ pub enum NetworkFault {
 }
 
 /// One server's end of the wires.
-pub struct Tap {
+pub struct End {
     pub server: usize,
     pub shared: Arc<Shared>,
     pub senders: Vec<Sender<PeerKey, Context>>,
@@ -117,9 +121,25 @@ pub struct Tap {
     pub true_clock: Context,
 }
 
+/// That end, as one message passes through it.
+pub struct Tap<'a> {
+    end: &'a End,
+    /// The message's.
+    pub epoch: u64,
+}
+
+impl Deref for Tap<'_> {
+    type Target = End;
+
+    fn deref(&self) -> &End {
+        self.end
+    }
+}
+
 impl Wires {
-    pub async fn new(runtime: &Context, founding: &Founding) -> Self {
-        let addresses = troth_node::peer_keys(&founding.committee).expect("the committee is sound");
+    pub async fn new(runtime: &Context, founding: &Founding, keys: &[SecretKey]) -> Self {
+        let all = Committee(keys.iter().map(SecretKey::public).collect());
+        let addresses = troth_node::peer_keys(&all).expect("the keys are sound");
         let config = simulated::Config {
             max_size: troth_node::message_bytes_max(founding).expect("the committee is sound"),
             max_peers_per_set: NZUsize!(addresses.len()),
@@ -132,6 +152,8 @@ impl Wires {
         let watch = Watch::new(&founding.committee).into();
         let shared = Shared {
             addresses,
+            epochs: vec![Epoch::first(founding)].into(),
+            sources_of_epochs: Mutex::default(),
             watch,
             network_fault: None.into(),
             sides: 0.into(),
@@ -196,7 +218,7 @@ impl Wires {
         }
         let (is_honest, has_twin) = (byzantine.is_none(), byzantine.as_ref().is_some_and(ByzantineNode::has_twin));
         let hears_gossip = byzantine.as_ref().is_none_or(ByzantineNode::hears_gossip);
-        let tap = Arc::new(Tap {
+        let tap = Arc::new(End {
             server,
             shared: self.shared.clone(),
             senders: senders.clone(),
@@ -208,12 +230,13 @@ impl Wires {
         for ((channel, sender), mut receiver) in Channel::all().zip(senders).zip(receivers) {
             let tap = tap.clone();
             let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
-                tap.pass(twin, channel, to, bytes.as_ref())
+                let (epoch, bytes) = untagged(bytes.as_ref());
+                Tap { end: &tap, epoch }.pass(twin, channel, to, bytes)
             });
             if is_honest && matches!(channel, Channel::Votes | Channel::Rejoin | Channel::Envelopes) {
                 let (shared, clock) = (self.shared.clone(), runtime.child("clock"));
                 let watch = move |(peer, bytes): &(PeerKey, IoBuf)| {
-                    shared.arrive(server, peer, channel, bytes.as_ref(), now(&clock));
+                    shared.arrive(server, peer, channel, untagged(bytes.as_ref()), now(&clock));
                     SplitTarget::Primary
                 };
                 (receiver, _) = receiver.split_with(runtime.child("arrivals"), watch);
@@ -237,30 +260,55 @@ impl Wires {
             }
             own.push((sender, self.uplinks.receiver(server, receiver)));
         }
-        let (peers, blocker) = (self.oracle.manager(), self.oracle.control(self.shared.addresses[server].clone()));
-        let links = |channels| Links { channels, peers: peers.clone(), blocker: blocker.clone() };
+        let blocker = self.oracle.control(self.shared.addresses[server].clone());
+        let links = |channels| Links { channels, blocker: blocker.clone() };
         let opened = [own, twins].into_iter().filter(|ends| !ends.is_empty());
         opened.map(|mut ends| links(PerChannel::from_fn(|_| ends.remove(0)))).collect()
     }
 }
 
 impl Shared {
-    fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, bytes: &[u8], now: Timestamp) {
+    /// Some server must have reached it.
+    pub fn epoch(&self, number: u64) -> Epoch {
+        let epochs = &mut *self.epochs.lock();
+        while let Some(last) = epochs.last().filter(|last| last.number() < number) {
+            let proof = self.sources_of_epochs.lock().iter().find_map(|source| source.proof_ending(last.number()));
+            epochs.push(last.next((*proof.expect("a server has reached the epoch")).clone()));
+        }
+        epochs[number as usize].clone()
+    }
+
+    /// The numbers in the story of an epoch's validators.
+    pub fn validators(&self, epoch: u64) -> Vec<usize> {
+        let number = |key: &troth_model::PublicKey| self.addresses.iter().position(|address| address.as_ref() == key.0);
+        self.epoch(epoch).committee().0.iter().map(|key| number(key).expect("it is a machine's")).collect()
+    }
+
+    fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, (epoch, bytes): (u64, &[u8]), now: Timestamp) {
         let peer = self.addresses.position(peer).expect("it is a server's");
         if channel == Channel::Envelopes {
             let is_changed =
                 matches!(*self.network_fault.lock(), Some(NetworkFault::RelaysTamper(liars)) if liars.contains(&peer));
             // One that comes from its origin is only to be relayed.
-            if let Some(envelope) = Envelope::decode(bytes).filter(|envelope| envelope.origin() != peer && !is_changed)
-            {
-                self.arrive(server, &self.addresses[envelope.origin()], envelope.channel, envelope.message, now);
+            let Some(envelope) = Envelope::decode(bytes) else { return };
+            let origin = self.validators(epoch)[envelope.origin()];
+            if origin != peer && !is_changed {
+                self.arrive(server, &self.addresses[origin], envelope.channel, (epoch, envelope.message), now);
             }
         } else if channel == Channel::Votes {
-            self.watch.lock().saw_arrival(server, peer, bytes, now);
+            self.watch.lock().saw_arrival(server, peer, epoch, bytes, now);
         } else if is_testimony(channel, bytes) {
             self.watch.lock().knowledge.answered(server, peer, &bytes[..NUMBER_BYTES]);
         }
     }
+}
+
+pub fn tagged(epoch: u64, message: &[u8]) -> Vec<u8> {
+    [&epoch_tag(epoch), message].concat()
+}
+
+pub fn untagged(message: &[u8]) -> (u64, &[u8]) {
+    split_epoch_tag(message).expect("every message names its epoch")
 }
 
 /// The head with which a proposed block begins on the wire, and the rest of its bytes.
@@ -278,7 +326,7 @@ fn is_testimony(channel: Channel, bytes: &[u8]) -> bool {
     channel == Channel::Rejoin && bytes[NUMBER_BYTES] == 1
 }
 
-impl Tap {
+impl Tap<'_> {
     /// Who is to get a message, if anybody.
     fn pass(
         &self,
@@ -311,8 +359,10 @@ impl Tap {
         }
         match (&self.byzantine, channel) {
             (Some(byzantine), _) => return byzantine.pass(self, twin, channel, to, bytes),
-            (None, Channel::Votes) => watch.lock().saw_vote(self.server, bytes),
-            (None, Channel::Certificates) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
+            (None, Channel::Votes) => watch.lock().saw_vote(self.server, self.epoch, bytes),
+            (None, Channel::Certificates) => {
+                watch.lock().saw_certificate(self.server, self.epoch, bytes, &self.shared.validators(self.epoch));
+            }
             (None, Channel::HeaderSignatures) => watch.lock().saw_header_message(self.server, bytes),
             (None, Channel::Rejoin) if bytes[NUMBER_BYTES] == 0 => {
                 watch.lock().knowledge.asked(self.server, &bytes[..NUMBER_BYTES]);
@@ -380,7 +430,7 @@ impl Tap {
     }
 
     pub fn send(&self, channel: Channel, to: Recipients<PeerKey>, bytes: Vec<u8>) {
-        self.senders[channel as usize].clone().send(to, bytes, true);
+        self.senders[channel as usize].clone().send(to, tagged(self.epoch, &bytes), true);
     }
 
     /// Those of `recipients` who are on one side.

@@ -17,7 +17,8 @@ use troth_node::{Error, Limits, Newest};
 use troth_trie::StoreError;
 
 use super::{
-    Disk, LastVote, Misbehaviour, NetworkFault, PATIENCE, Simulation, Speed, ballast::Weight, speed::SPELL_PERIOD,
+    Disk, LastVote, Misbehaviour, NetworkFault, PATIENCE, Setup, Simulation, Speed, ballast::Weight,
+    speed::SPELL_PERIOD,
 };
 use crate::network::USUAL_LINK;
 use clocks::Machines;
@@ -118,7 +119,7 @@ fn run(
     age: Option<Age>,
 ) -> (Counts, Hash) {
     let patience = if age == Some(Age::Old) { 5 * PATIENCE } else { PATIENCE };
-    Simulation::run_for(patience, seed, servers, async |simulation| {
+    Simulation::run_for(patience, seed, Setup::plain(servers), async |simulation| {
         simulation.meddle(network_fault);
         let conditions = (0..servers).map(|_| Condition::default()).collect();
         let mut storm = Storm {

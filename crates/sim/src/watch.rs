@@ -1,4 +1,6 @@
 //! Every vote, certificate and signature of a header that an honest server sends, whether or not it arrives.
+//!
+//! Each epoch's engine counts its views from 0. Here a view has the number of its epoch in its high bits.
 
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::{
@@ -43,6 +45,7 @@ pub struct Watch {
 }
 
 struct Sent {
+    step: Step,
     vote: Vote,
     /// A rollback lost it, and no peer that the server then heard could show it that.
     is_untraceable: bool,
@@ -105,12 +108,12 @@ impl Watch {
         }
     }
 
-    pub fn saw_vote(&mut self, server: usize, bytes: &[u8]) {
+    pub fn saw_vote(&mut self, server: usize, epoch: u64, bytes: &[u8]) {
         if let Some(service) = self.starting.remove(&server) {
-            self.saw_first_vote(server, service.status.executed_view());
+            self.saw_first_vote(server, in_epoch(epoch, service.status.executed_view()));
         }
         let vote = Vote::decode(bytes.to_vec()).expect("an honest vote is well formed");
-        let view = vote.view().get();
+        let view = in_epoch(epoch, vote.view().get());
         let earlier = self.votes.entry((server, view)).or_default();
         for contradicted in earlier.iter().filter(|earlier| conflict(&earlier.vote, &vote)) {
             match contradicted.is_untraceable {
@@ -124,11 +127,11 @@ impl Watch {
         if matches!(vote, Vote::Finalize(_)) {
             self.finalisers.entry(view).or_default().insert(server);
         }
-        earlier.push(Sent { vote, is_untraceable: false });
+        earlier.push(Sent { step: step(epoch, &vote), vote, is_untraceable: false });
     }
 
     pub fn saw_proposal(&mut self, head: &Head) {
-        self.proposals.entry((head.height, head.time)).or_insert(head.view);
+        self.proposals.entry((head.height, head.time)).or_insert(in_epoch(head.epoch, head.view));
     }
 
     pub fn proposals(&self) -> usize {
@@ -156,29 +159,30 @@ impl Watch {
         let Some(remembered) = self.doubts.remove(&server) else { return };
         let shown = self.knowledge.shown(server);
         for sent in self.votes.range_mut((server, remembered.view)..(server + 1, 0)).flat_map(|(_, votes)| votes) {
-            let is_lost = step(&sent.vote) > (remembered.view, remembered.is_final);
-            sent.is_untraceable |= is_lost && shown.0 <= remembered.view && shown < step(&sent.vote);
+            let is_lost = sent.step > (remembered.view, remembered.is_final);
+            sent.is_untraceable |= is_lost && shown.0 <= remembered.view && shown < sent.step;
         }
     }
 
     /// An engine need heed a vote only if it has come as far as that round.
-    pub fn saw_arrival(&mut self, holder: usize, signer: usize, bytes: &[u8], now: Timestamp) {
-        let step = step(&Vote::decode(bytes.to_vec()).expect("even a traitor's vote is well formed"));
+    pub fn saw_arrival(&mut self, holder: usize, signer: usize, epoch: u64, bytes: &[u8], now: Timestamp) {
+        let step = step(epoch, &Vote::decode(bytes.to_vec()).expect("even a traitor's vote is well formed"));
         if self.voting.contains(&holder) && step.0 <= self.last_vote(holder).view {
             self.knowledge.received(holder, signer, step, now);
         }
     }
 
-    pub fn saw_certificate(&mut self, holder: usize, bytes: &[u8], servers: usize) {
-        let certificate = Certificate::decode_cfg(bytes.to_vec(), &servers).expect("an honest one is well formed");
+    pub fn saw_certificate(&mut self, holder: usize, epoch: u64, bytes: &[u8], validators: &[usize]) {
+        let certificate =
+            Certificate::decode_cfg(bytes.to_vec(), &validators.len()).expect("an honest one is well formed");
         let signers = match &certificate {
             Certificate::Notarization(one) => &one.certificate.signers,
             Certificate::Nullification(one) => &one.certificate.signers,
             Certificate::Finalization(one) => &one.certificate.signers,
         };
-        let step = (certificate.view().get(), !matches!(certificate, Certificate::Notarization(_)));
+        let step = (in_epoch(epoch, certificate.view().get()), !matches!(certificate, Certificate::Notarization(_)));
         let is_final = matches!(certificate, Certificate::Finalization(_));
-        self.knowledge.passed_on(holder, signers.iter().map(usize::from), step, is_final);
+        self.knowledge.passed_on(holder, signers.iter().map(|signer| validators[usize::from(signer)]), step, is_final);
     }
 
     pub fn votes_sent(&self, server: usize) -> usize {
@@ -202,8 +206,12 @@ pub fn signed_header(message: &[u8]) -> Option<HeaderId> {
     }
 }
 
-fn step(vote: &Vote) -> Step {
-    (vote.view().get(), !matches!(vote, Vote::Notarize(_)))
+fn in_epoch(epoch: u64, view: u64) -> u64 {
+    epoch << u32::BITS | view
+}
+
+fn step(epoch: u64, vote: &Vote) -> Step {
+    (in_epoch(epoch, vote.view().get()), !matches!(vote, Vote::Notarize(_)))
 }
 
 fn conflict(one: &Vote, other: &Vote) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use troth_node::{Channel, PeerKey};
 
 use super::watch::{Vote, Watch};
-use crate::network::Tap;
+use crate::network::{Tap, tagged};
 
 /// Any longer message about a missing block is that block.
 const REQUEST_BYTES_MAX: usize = 128;
@@ -66,7 +66,7 @@ fn send_when(
     is_due: impl Fn(&Watch) -> bool + Send + Sync + 'static,
 ) {
     let (mut sender, shared) = (tap.senders[channel as usize].clone(), tap.shared.clone());
-    let (to, bytes) = (to.clone(), bytes.to_vec());
+    let (to, bytes) = (to.clone(), tagged(tap.epoch, bytes));
     tap.true_clock.child("withheld").spawn(async move |clock| {
         let is_due = move || is_due(&shared.watch.lock());
         while !is_due() {

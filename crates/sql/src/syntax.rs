@@ -30,7 +30,7 @@ pub enum Statement {
 
 #[derive(Debug)]
 pub enum Governance {
-    Propose { title: Expr, members: Vec<Change>, schema: SchemaStatements, span: Span },
+    Propose { title: Expr, others: Vec<Change>, schema: SchemaStatements, span: Span },
     Approve { proposal: Expr, relayed: Vec<Expr> },
     Enact { proposal: Expr },
 }

@@ -5,7 +5,9 @@ use anyhow::{Context, Result, bail};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::runtime::Runtime;
 use troth_client::{LightClient, Limits, Warrant};
-use troth_model::{Catalogue, Change, Datum, Hash, Moment, Proposal, PublicKey, row, supermajority, system, wire};
+use troth_model::{
+    Catalogue, Change, Datum, Hash, Height, Moment, Proposal, PublicKey, Version, row, supermajority, system, wire,
+};
 use troth_sql::{Command, Plan};
 
 const UNKNOWN_FORMAT: &str = "the network keeps its proposals in an unknown format; update Troth";
@@ -19,6 +21,8 @@ pub struct Reader {
     pub warrant: Warrant,
     /// The date of the height that is read, in seconds since 1970.
     now: i64,
+    /// The first height of the newest epoch.
+    epoch_start: Height,
     light_client: LightClient,
     runtime: Runtime,
 }
@@ -37,7 +41,7 @@ pub enum Status {
         at: i64,
     },
     Expired,
-    /// It was written for an earlier schema.
+    /// It was written for an earlier schema or epoch.
     Outdated,
 }
 
@@ -54,19 +58,29 @@ impl Reader {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let light_client = args.light_client(Limits::default())?;
         if light_client.catalogue().find(system::proposals::NAME).is_none() {
+            // The network may have been upgraded since.
+            runtime.block_on(light_client.refresh_catalogue());
+        }
+        if light_client.catalogue().find(system::proposals::NAME).is_none() {
             bail!("this network takes no proposals; they need version 2 of the rules");
         }
         let members =
             runtime.block_on(light_client.select(plan(&light_client, "SELECT member FROM troth_members", &[])?))?;
         let now = members.warrant.header.header().time.int() / 1000;
-        Ok(Self {
+        let mut reader = Self {
+            epoch_start: Height(0),
             catalogue: light_client.catalogue(),
             needed: supermajority(members.rows.len() as u64),
             warrant: members.warrant,
             now,
             light_client,
             runtime,
-        })
+        };
+        let start = reader.select("SELECT first_height FROM troth_epochs ORDER BY number DESC LIMIT 1", &[])?;
+        if let Some(&Datum::Integer(height)) = start.first().and_then(|row| row.first()) {
+            reader.epoch_start = Height(height as u64);
+        }
+        Ok(reader)
     }
 
     /// The open proposals, or `all` of them, oldest first.
@@ -91,16 +105,21 @@ impl Reader {
     /// `filter` is a condition on the proposals, which it calls `p`.
     fn entries(&mut self, filter: &str, parameters: &[Datum]) -> Result<Vec<Entry>> {
         let mut approvals = self.approvals(filter, parameters)?;
-        let sql = format!("SELECT encoded, enacted_at FROM troth_proposals p WHERE {filter} ORDER BY expires_at, id");
+        let sql =
+            format!("SELECT encoded, enacted_at, _since FROM troth_proposals p WHERE {filter} ORDER BY expires_at, id");
         let mut entries = Vec::new();
         for row in self.select(&sql, parameters)? {
-            let [Datum::Bytes(encoded), enacted_at] = &row[..] else { bail!(UNKNOWN_FORMAT) };
+            let [Datum::Bytes(encoded), enacted_at, Datum::Integer(since)] = &row[..] else { bail!(UNKNOWN_FORMAT) };
             let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal").context(UNKNOWN_FORMAT)?;
             let base = proposal.changes.iter().find_map(Change::schema).map(|change| change.base);
+            let is_of_earlier_epoch = Version(*since as i64).height() < self.epoch_start;
             let status = match *enacted_at {
                 Datum::Time(at) => Status::Enacted { at },
                 _ if self.now >= proposal.expires_at => Status::Expired,
                 _ if base.is_some_and(|base| base != self.catalogue.hash()) => Status::Outdated,
+                _ if is_of_earlier_epoch && proposal.changes.iter().any(|change| change.epoch().is_some()) => {
+                    Status::Outdated
+                }
                 _ => Status::Open,
             };
             let id = proposal.id(self.light_client.network());

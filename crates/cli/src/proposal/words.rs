@@ -6,8 +6,8 @@ use crate::{
     sql::describe,
 };
 use troth_model::{
-    Catalogue, Change, Column, ColumnId, Era, Hash, Proposal, Quota, RuleKind, SchemaChange, SchemaEdit, Table,
-    TableId, Type, Value, time,
+    Catalogue, Change, Column, ColumnId, EpochChange, Era, Hash, Proposal, Quota, RuleKind, SchemaChange, SchemaEdit,
+    Table, TableId, Type, Value, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -29,6 +29,7 @@ pub fn changes(proposal: &Proposal, catalogue: &Catalogue) -> Vec<String> {
 fn change(change: &Change, catalogue: &Catalogue) -> Vec<String> {
     vec![match change {
         Change::Schema(change) => return schema(change, catalogue),
+        Change::Epoch(change) => return epoch(change),
         Change::AddMember { member, key, quota: size } => {
             format!("Admit member {member}, which gets a vote. Its own key is {key}. Its quota is {}.", quota(size))
         }
@@ -37,6 +38,21 @@ fn change(change: &Change, catalogue: &Catalogue) -> Vec<String> {
         ),
         Change::SetQuota { member, quota: size } => format!("Set the quota of member {member} to {}.", quota(size)),
     }]
+}
+
+fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
+    let add = |key| {
+        format!(
+            "Add the server with the key {key} as a validator. It votes on every block, and signs what clients believe."
+        )
+    };
+    let drop = |key| format!("Drop the validator with the key {key}. That key can never be a server's again.");
+    let set = |version| {
+        format!(
+            "Run version {version} of the rules, for good. Servers and clients that lack it stop until they are updated."
+        )
+    };
+    added.iter().map(add).chain(dropped.iter().map(drop)).chain(rules.map(set)).collect()
 }
 
 fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
@@ -111,7 +127,9 @@ pub fn status(entry: &Entry, needed: u64) -> String {
     match entry.status {
         Status::Open => format!("It has {approvals} of the {needed} approvals that it needs, and expires at {expiry}."),
         Status::Enacted { at } => format!("It was enacted at {}.", time::format(at)),
-        Status::Outdated => "It can no longer be enacted, since the schema has changed.".into(),
+        Status::Outdated => {
+            "It can no longer be enacted, since the schema, the validators or the rules have changed.".into()
+        }
         Status::Expired => format!("It expired at {expiry}, and was never enacted."),
     }
 }

@@ -1,6 +1,6 @@
 //! Which transactions a block may include. One that may not leaves no receipt, so strangers cannot fill the state.
 
-use super::quota::Accounts;
+use super::{quota::Accounts, servers};
 use crate::State;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -30,6 +30,10 @@ pub enum Inadmissible {
     AlreadyIncluded,
     #[error("the block is full, or the member has had its share of it")]
     BlockFull,
+    #[error("a server's key can sign nothing but an announcement")]
+    NotAnnouncement,
+    #[error("the server has announced itself a moment ago, or as often as its proposer has paid for")]
+    AnnouncedTooOften,
     /// Even the member's account for rejections is used up.
     #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]
     OverQuota { member: i64, room_at: i64 },
@@ -81,7 +85,12 @@ impl State {
         Ok(match standing {
             Some((signer, Some(accounts))) => accounts.payer(*signer, transaction).map(|_| *signer),
             Some((signer, None)) => Ok(*signer),
-            None => Err(Inadmissible::UnknownKey),
+            None => match self.server(&transaction.signer())? {
+                None => Err(Inadmissible::UnknownKey),
+                Some(_) if !servers::is_announcement(transaction) => Err(Inadmissible::NotAnnouncement),
+                Some(server) if !server.may_announce(time.int() / 1000) => Err(Inadmissible::AnnouncedTooOften),
+                Some(server) => Ok(Signer::of_server(&server.key)),
+            },
         })
     }
 

@@ -3,7 +3,7 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, keys, members, tables::Tables};
+use super::{Failure, Signer, epochs, keys, members, servers, tables::Tables};
 use crate::{price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
@@ -25,25 +25,31 @@ pub fn run(
     transaction: &SignedTransaction,
     statement: &Governance,
 ) -> Result<Option<Hash>, Failure> {
-    let ids = tables.schema().governance.ok_or(Failure::Rejected(Reason::NoGovernance))?;
+    let ids = tables.schema().governance.ok_or(Failure::Rejected(Reason::NoGovernance));
     match statement {
+        Governance::Announce(_) if !signer.is_server() => Err(Failure::Rejected(Reason::NotServerKey)),
+        Governance::Announce(announcement) => {
+            servers::announce(tables, transaction.signer(), announcement).map(|()| None)
+        }
         Governance::Propose { title, changes } => {
+            let ids = ids?;
             Proposal::check(title, changes).map_err(Failure::Rejected)?;
             members::check(tables, ids, changes, tables.version())?;
             catalogue_after(tables, changes)?;
+            changes.iter().filter_map(Change::epoch).try_for_each(|change| servers::propose(tables, change))?;
             let proposal = Proposal {
                 transaction: transaction.id().hash,
                 member: signer.member,
-                expires_at: seconds(tables) + Proposal::LIFE.as_secs() as i64,
+                expires_at: tables.seconds() + Proposal::LIFE.as_secs() as i64,
                 title: title.clone(),
                 changes: changes.clone(),
             };
             store_proposal(tables, ids, &proposal).map(Some)
         }
         Governance::Approve { proposal, relayed } => {
-            approve(tables, ids, *proposal, transaction.signer(), relayed).map(|()| None)
+            approve(tables, ids?, *proposal, transaction.signer(), relayed).map(|()| None)
         }
-        Governance::Enact { proposal } => enact(tables, ids, *proposal).map(|()| None),
+        Governance::Enact { proposal } => enact(tables, ids?, *proposal).map(|()| None),
     }
 }
 
@@ -56,7 +62,7 @@ fn store_proposal(tables: &mut Tables, ids: GovernanceTables, proposal: &Proposa
         Cell::Bytes(&id.0),
         Cell::Bytes(proposal.title.as_bytes()),
         Cell::Int(proposal.member),
-        Cell::Int(seconds(tables)),
+        Cell::Int(tables.seconds()),
         Cell::Int(proposal.expires_at),
         Cell::Null,
         Cell::Bytes(&encoded),
@@ -100,7 +106,7 @@ fn store_approval(
         Cell::Bytes(&id.0),
         Cell::Int(member),
         Cell::Bytes(&key.0),
-        Cell::Int(seconds(tables)),
+        Cell::Int(tables.seconds()),
         signature.map_or(Cell::Null, |signature| Cell::Bytes(&signature.0)),
     ];
     if let Some(earlier) = tables.get(ids.approvals, &row)? {
@@ -133,15 +139,23 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
         return Err(Failure::Rejected(Reason::TooFewApprovals { found, needed }));
     }
 
+    let epoch_change = proposal.changes.iter().find_map(Change::epoch);
+    let proposed = members::since(&row)?;
+    let next_epoch = epoch_change.map(|change| servers::check_ready(tables, change, proposed)).transpose()?;
+
     // A member chooses its staff's keys, and so what it costs to remove them. That must not save it from being dropped.
     // The limits on keys and on changes bound the work.
     tables.work.lift_limit();
     proposal.changes.iter().try_for_each(|change| members::apply(tables, ids, id, change))?;
     tables.remove(ids.proposals, &bytes)?;
     row[ColumnId::SINCE.index()] = Cell::Int(tables.version().0);
-    row[proposals::ENACTED_AT.index()] = Cell::Int(seconds(tables));
+    row[proposals::ENACTED_AT.index()] = Cell::Int(tables.seconds());
     tables.add(ids.proposals, &row)?;
     // Nothing can reject the transaction from here on, so this needs no undoing.
+    if let Some((change, (ids, next))) = epoch_change.zip(next_epoch) {
+        servers::apply(tables, ids, change)?;
+        epochs::end(tables, ids, next)?;
+    }
     if catalogue.is_some() {
         tables.next_catalogue = catalogue;
     }
@@ -169,7 +183,7 @@ fn find_open(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Pr
     let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal")?;
     if row::cell(&row, proposals::ENACTED_AT) != Cell::Null {
         Err(Failure::Rejected(Reason::AlreadyEnacted { id }))
-    } else if seconds(tables) >= proposal.expires_at {
+    } else if tables.seconds() >= proposal.expires_at {
         Err(Failure::Rejected(Reason::ProposalExpired { id }))
     } else {
         Ok((proposal, bytes.clone()))
@@ -181,9 +195,4 @@ fn approver(tables: &Tables, ids: GovernanceTables, approval: &[u8]) -> Result<P
     let row = row::decode(tables.table(ids.approvals)?, approval)?;
     let key = row::cell(&row, approvals::KEY).bytes().and_then(|key| key.try_into().ok());
     Ok(PublicKey(key.ok_or(Malformed("approval"))?))
-}
-
-/// The block's date, in seconds since 1970.
-fn seconds(tables: &Tables) -> i64 {
-    tables.time.int() / 1000
 }

@@ -7,12 +7,13 @@
 use super::{
     Failure, Inadmissible, Signer, keys,
     quota::{GRACE_BLOCKS, Ledger},
+    servers,
     tables::Tables,
 };
 use crate::State;
 use std::collections::{BTreeMap, HashSet};
 use troth_model::{
-    Cell, ColumnId, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, Version, row,
+    Announcement, Cell, ColumnId, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, Version, row,
     system::{self, headers},
 };
 use troth_trie::StoreError;
@@ -34,8 +35,20 @@ pub(super) fn charge(
     may_start: &[bool],
 ) -> Result<InVain, StoreError> {
     let (mut in_vain, mut seen) = (InVain::default(), HashSet::new());
+    let mut announced_bytes = BTreeMap::new();
     for &(place, why) in left_out {
         let candidate = &candidates[place];
+        // A server has no quota to pay from. But a leader takes only so much from its queue, and cannot know that it is in vain.
+        if matches!(why, Inadmissible::AnnouncedTooOften | Inadmissible::BlockFull | Inadmissible::UnknownKey)
+            && servers::is_announcement(candidate)
+            && parent.has_been_server(&candidate.signer())?
+        {
+            let bytes: &mut usize = announced_bytes.entry(candidate.signer()).or_default();
+            *bytes += candidate.bytes().len();
+            if *bytes <= Announcement::TRANSACTION_BYTES_MAX {
+                continue;
+            }
+        }
         let debtor = match why {
             Inadmissible::BlockFull if may_start[place] => parent.signer(&candidate.signer())?,
             Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } => parent.owner(&candidate.signer(), time)?,
@@ -54,14 +67,14 @@ pub(super) fn charge(
 }
 
 impl State {
-    /// Whether `key` is a member's, or was until it was revoked.
+    /// Whether `key` is a member's or a server's, or was until it was revoked.
     pub fn has_granted(&self, key: &PublicKey) -> Result<bool, StoreError> {
         let mut tables = Tables::new(self);
         tables.begin(Version::default(), u64::MAX);
         match keys::find_revoked(&mut tables, key) {
             Ok(Some(_)) => Ok(true),
             Err(Failure::Store(error)) => Err(error),
-            _ => Ok(self.signer(key)?.is_some()),
+            _ => Ok(self.signer(key)?.is_some() || self.has_been_server(key)?),
         }
     }
 

@@ -134,6 +134,8 @@ fn recorded_name(why: Inadmissible) -> String {
         Inadmissible::UnknownKey => "unknown key".into(),
         Inadmissible::AlreadyIncluded => "already included".into(),
         Inadmissible::BlockFull => "block full".into(),
+        Inadmissible::NotAnnouncement => "not an announcement".into(),
+        Inadmissible::AnnouncedTooOften => "announced too often".into(),
         Inadmissible::OverQuota { member, room_at } => format!("member {member} is over its quota until {room_at}"),
     }
 }

@@ -107,6 +107,7 @@ pub mod servers {
     pub const RULES: ColumnId = ColumnId(6);
     pub const ANNOUNCED_AT: ColumnId = ColumnId(7);
     pub const ANNOUNCEMENTS_LEFT: ColumnId = ColumnId(8);
+    pub const TAKEOVER: ColumnId = ColumnId(9);
 }
 
 /// One row for each epoch. The last block of the epoch before writes it.
@@ -167,6 +168,7 @@ pub fn governance_tables() -> [Table; 5] {
             integer("rules"),
             Column::optional("announced_at", Type::Time),
             integer("announcements_left"),
+            Column::optional("takeover", Type::Integer),
         ],
     );
     servers.set_primary_key(&[servers::KEY], &[]);

@@ -4,7 +4,9 @@
 //! A proposal holds typed changes and never SQL, so every program shows and applies the same thing. Its id is a hash of the
 //! network and of the whole proposal, so an approval of the id is an approval of exactly those changes on that network.
 
-use crate::{Domain, Hash, PublicKey, Quota, Reason, SchemaChange, SecretKey, Signature, digest, wire};
+use crate::{
+    Announcement, Domain, EpochChange, Hash, PublicKey, Quota, Reason, SchemaChange, SecretKey, Signature, digest, wire,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
 
@@ -17,6 +19,8 @@ pub enum Governance {
     Approve { proposal: Hash, relayed: Vec<Approval> },
     /// Makes all of the proposal's changes, or none.
     Enact { proposal: Hash },
+    /// Updates the row of the server whose key signs it.
+    Announce(Announcement),
 }
 
 /// A variant's position is its tag, so new kinds of change are appended.
@@ -38,6 +42,8 @@ pub enum Change {
     },
     /// It takes effect at the end of its block.
     Schema(SchemaChange),
+    /// It makes its block the last of the epoch.
+    Epoch(EpochChange),
 }
 
 /// What the members approve, as the network stores it.
@@ -80,7 +86,7 @@ impl Proposal {
 
     /// The checks that need no state. Changes that pass them are independent of each other, so their order does not matter.
     pub fn check(title: &str, changes: &[Change]) -> Result<(), Reason> {
-        let sizes = changes.iter().map(|change| change.schema().map_or(1, |schema| schema.edits.len()));
+        let sizes = changes.iter().map(Change::statement_count);
         if !(1..=Self::TITLE_BYTES_MAX).contains(&title.len()) || title.contains('\0') {
             return Err(Reason::InvalidTitle { limit: Self::TITLE_BYTES_MAX as u32 });
         } else if sizes.clone().any(|size| size == 0) || !(1..=Self::CHANGES_MAX).contains(&sizes.sum()) {
@@ -90,7 +96,10 @@ impl Proposal {
         } else if changes.iter().filter_map(Change::schema).count() > 1 {
             // The first would move the base of the second.
             return Err(Reason::SchemaHasChanged);
+        } else if changes.iter().filter_map(Change::epoch).count() > 1 {
+            return Err(Reason::EpochHasEnded);
         }
+        changes.iter().filter_map(Change::epoch).try_for_each(EpochChange::check)?;
         for (n, change) in changes.iter().enumerate() {
             let Some(member) = change.member() else { continue };
             if changes[..n].iter().any(|earlier| earlier.member() == Some(member)) {
@@ -112,20 +121,32 @@ impl Change {
         if let Self::Schema(change) = self { Some(change) } else { None }
     }
 
+    pub fn epoch(&self) -> Option<&EpochChange> {
+        if let Self::Epoch(change) = self { Some(change) } else { None }
+    }
+
+    fn statement_count(&self) -> usize {
+        match self {
+            Self::AddMember { .. } | Self::DropMember { .. } | Self::SetQuota { .. } => 1,
+            Self::Schema(change) => change.edits.len(),
+            Self::Epoch(change) => change.added.len() + change.dropped.len() + usize::from(change.rules.is_some()),
+        }
+    }
+
     /// The member that it changes, if it changes one.
     pub fn member(&self) -> Option<i64> {
         match self {
             Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. } => {
                 Some((*member).into())
             }
-            Self::Schema(_) => None,
+            Self::Schema(_) | Self::Epoch(_) => None,
         }
     }
 
     fn quota(&self) -> Option<Quota> {
         match self {
             Self::AddMember { quota, .. } | Self::SetQuota { quota, .. } => Some(*quota),
-            Self::DropMember { .. } | Self::Schema(_) => None,
+            Self::DropMember { .. } | Self::Schema(_) | Self::Epoch(_) => None,
         }
     }
 

@@ -161,6 +161,27 @@ pub enum Reason {
     IndexNeeded { index: Name },
     #[error("the schema would have too many tables, or be too large to send to a phone")]
     SchemaTooLarge,
+
+    #[error("the proposal names the server {key} twice")]
+    ServerNamedTwice { key: PublicKey },
+    #[error("{key} is not a validator's key")]
+    UnknownServer { key: PublicKey },
+    #[error("the proposal drops too many validators: one epoch can end with at most {limit} fewer")]
+    TooManyDropped { limit: u32 },
+    #[error("a network has at most {limit} validators")]
+    TooManyServers { limit: u32 },
+    #[error(
+        "the server {key} has not caught up and announced its addresses within the last hour; start it, and try again"
+    )]
+    ServerNotReady { key: PublicKey },
+    #[error("the network runs version {current} of the rules, and cannot go back to an earlier one")]
+    OlderRules { current: u16 },
+    #[error("{found} validators have announced that they can run version {rules} of the rules, and it takes {needed}")]
+    TooFewServersReady { rules: u16, found: u32, needed: u32 },
+    #[error("the validators or the rules have changed since this was proposed; propose it again")]
+    EpochHasEnded,
+    #[error("only a server's own key can announce it")]
+    NotServerKey,
 }
 
 impl Reason {

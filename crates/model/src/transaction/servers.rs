@@ -3,8 +3,8 @@
 //! The members decide who votes. Each server says for itself where it is and which rules it can run, so a move needs no vote.
 
 use crate::{
-    Catalogue, Cell, Condition, Moment, Order, PublicKey, Query, Rows, Scan, row,
-    system::servers::{self, ANNOUNCED_AT, ANNOUNCEMENTS_LEFT, IS_VALIDATOR, KEY, PEER_ADDRESS, RULES, URL},
+    Catalogue, Cell, Condition, Moment, Order, PublicKey, Query, Reason, Rows, Scan, row,
+    system::servers::{self, ANNOUNCED_AT, ANNOUNCEMENTS_LEFT, IS_VALIDATOR, KEY, PEER_ADDRESS, RULES, TAKEOVER, URL},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -26,6 +26,8 @@ pub struct Announcement {
     pub peer_address: Option<String>,
     /// The newest version of the rules that it can run.
     pub rules: u16,
+    /// The highest number by which a folder of this server's has taken over from another. Earlier folders then stop voting.
+    pub takeover: Option<u64>,
 }
 
 /// A row of `troth_servers`.
@@ -42,9 +44,11 @@ pub struct ServerRecord {
 }
 
 impl EpochChange {
-    /// How many statements it stands for.
-    pub fn statement_count(&self) -> usize {
-        self.added.len() + self.dropped.len() + usize::from(self.rules.is_some())
+    /// The checks that need no state.
+    pub(crate) fn check(&self) -> Result<(), Reason> {
+        let keys = [self.added.as_slice(), &self.dropped].concat();
+        let repeated = keys.iter().enumerate().find(|(n, key)| keys[..*n].contains(key));
+        repeated.map_or(Ok(()), |(_, &key)| Err(Reason::ServerNamedTwice { key }))
     }
 }
 
@@ -85,13 +89,14 @@ impl ServerRecord {
                 url: text(URL),
                 peer_address: text(PEER_ADDRESS),
                 rules: row::cell(cells, RULES).int()?.try_into().ok()?,
+                takeover: row::cell(cells, TAKEOVER).int().map(i64::cast_unsigned),
             },
             announced_at: row::cell(cells, ANNOUNCED_AT).int(),
             announcements_left: row::cell(cells, ANNOUNCEMENTS_LEFT).int()?,
         })
     }
 
-    pub fn to_row<'a>(&'a self, since: Cell<'a>) -> [Cell<'a>; 9] {
+    pub fn to_row<'a>(&'a self, since: Cell<'a>) -> [Cell<'a>; 10] {
         let text = |text: &'a Option<String>| text.as_ref().map_or(Cell::Null, |text| Cell::Bytes(text.as_bytes()));
         [
             since,
@@ -103,6 +108,7 @@ impl ServerRecord {
             Cell::Int(self.announcement.rules.into()),
             self.announced_at.map_or(Cell::Null, Cell::Int),
             Cell::Int(self.announcements_left),
+            self.announcement.takeover.map_or(Cell::Null, |number| Cell::Int(number.cast_signed())),
         ]
     }
 

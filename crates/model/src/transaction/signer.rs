@@ -11,6 +11,16 @@ pub struct Signer {
 }
 
 impl Signer {
+    /// A server's key has a queue of its own, under a negative number, which no member has.
+    pub fn of_server(key: &PublicKey) -> Self {
+        let [a, b, c, d, e, f, ..] = key.0;
+        Self { member: -1 - i64::from_be_bytes([0, 0, a, b, c, d, e, f]), is_staff: true }
+    }
+
+    pub fn is_server(self) -> bool {
+        self.member < 0
+    }
+
     /// Asks for the row of `key` in the table of keys.
     pub fn query(key: PublicKey) -> Query {
         let condition = Condition::equal(keys::KEY, Value::Bytes(key.0.to_vec()));

@@ -54,6 +54,11 @@ impl Counts {
         Self { needed: 2 * faults + 1, newest: Timestamp(0), own: None, origin, by_peer: BTreeMap::new() }
     }
 
+    pub fn change_peers(&mut self, faults: usize, stays: impl Fn(&PeerKey) -> bool) {
+        self.needed = 2 * faults + 1;
+        self.by_peer.retain(|peer, _| stays(peer));
+    }
+
     pub fn note_block(&mut self, date: Timestamp, now: Now) {
         self.newest = self.newest.max(date);
         if let Some(own) = self.own.as_mut().filter(|own| own.reached(now) < date) {

@@ -5,7 +5,7 @@
 //! once, before it can date a block.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
-use troth_model::{CLOCK_SKEW_MAX, TimeReading, Timestamp};
+use troth_model::{CLOCK_SKEW_MAX, Committee, TimeReading, Timestamp};
 
 use super::{Verdict, block_dates::BlockDates, counts::Counts};
 use crate::PeerKey;
@@ -37,6 +37,8 @@ pub struct Samples {
     believed: Option<Now>,
     /// See [`super::ClockCheck::note_rejoined_at`].
     pub rejoined_at: u64,
+    /// Whether it had executed a block after that view in an earlier epoch, and has not been in doubt since.
+    pub rejoined_earlier: bool,
 }
 
 struct Sample {
@@ -61,7 +63,21 @@ impl Samples {
             counts: Counts::new(faults),
             believed: None,
             rejoined_at: u64::MAX,
+            rejoined_earlier: false,
         }
+    }
+
+    /// Whether it has executed a block that is newer than all whose headers it may have signed before its start.
+    pub fn knows_all_signed(&self, executed_view: u64) -> bool {
+        self.rejoined_earlier || executed_view > self.rejoined_at
+    }
+
+    pub fn begin_epoch(&mut self, committee: &Committee, executed_view: u64) {
+        (self.rejoined_earlier, self.rejoined_at) = (self.knows_all_signed(executed_view), u64::MAX);
+        (self.quorum, self.faults) = (committee.quorum(), committee.faults());
+        let stays = |peer: &PeerKey| committee.0.iter().any(|key| key.0 == peer.as_ref());
+        self.by_peer.retain(|peer, _| stays(peer));
+        self.counts.change_peers(self.faults, stays);
     }
 
     /// Decides whether to believe the wall clock. Give it every reading before any other use.

@@ -3,6 +3,7 @@
 mod both_copies;
 pub mod fence;
 pub mod guard;
+pub(crate) mod handover;
 pub mod lease;
 pub mod rejoin;
 pub mod rejoin_check;

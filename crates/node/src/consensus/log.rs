@@ -34,7 +34,12 @@ use super::{
     ConsensusContext, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES, Scheme,
     VIEWS_KEPT, double_sign::vote_tracker::Finalization,
 };
-use crate::{Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, settings::millis};
+use crate::{
+    Context, Engine, Error, Machine, PeerKey,
+    block::{Block, Chain},
+    ordering::Orderer,
+    settings::millis,
+};
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
@@ -47,6 +52,8 @@ pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
 #[derive(Clone)]
 pub struct Log {
     mailbox: Mailbox,
+    /// It turns the engine's heights into the chain's. Those are the only ones that leave this module.
+    chain: Chain,
     hedge_watch: HedgeWatch,
     /// The first and last height of each unbroken run of blocks that it held when it was opened.
     runs_at_start: Arc<[(u64, u64)]>,
@@ -68,11 +75,13 @@ impl Log {
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
         let config = archive(seat, "blocks", seat.chain.clone());
         let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
-        let runs_at_start: Arc<[_]> = blocks.ranges().collect();
+        let chain = seat.chain.clone();
+        let runs_at_start: Arc<[_]> =
+            blocks.ranges().map(|(first, last)| (chain.base.0 + first, chain.base.0 + last)).collect();
         // A file of blocks from another time can hold a whole block of another height. The log would loop for ever over a gap
         // that ends in one.
         for &(first, _) in runs_at_start.iter() {
-            let block: Option<Arc<Block>> = blocks.get(Identifier::Index(first)).await.ok().flatten();
+            let block: Option<Arc<Block>> = blocks.get(Identifier::Index(first - chain.base.0)).await.ok().flatten();
             if let Some(found) = block.map(|block| block.head().height).filter(|&found| found != Height(first)) {
                 return Err(Error::DamagedLog(format!("it holds block {found} in the place of block {first}")));
             }
@@ -119,11 +128,14 @@ impl Log {
 
         let (follower, acknowledge) = Deliveries::new(follower);
         runtime.child("deliveries").spawn(|_| acknowledge);
-        Ok((Self { mailbox, hedge_watch: watch, runs_at_start }, marshal.start(follower, proposed, backfill)))
+        Ok((Self { mailbox, chain, hedge_watch: watch, runs_at_start }, marshal.start(follower, proposed, backfill)))
     }
 
+    /// The block from which a later epoch begins is not the chain's block of that height, so it is not given.
     pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
-        self.mailbox.get_block(types::Height::new(height.0)).await
+        self.mailbox
+            .get_block(self.chain.engine_height(height).filter(|height| !height.is_zero() || self.chain.epoch == 0)?)
+            .await
     }
 
     /// How far the blocks after `height` went without a gap when the log was opened.
@@ -134,12 +146,12 @@ impl Log {
 
     /// The log delivers no block up to this one again.
     pub async fn acknowledged(&self) -> Height {
-        Height(self.mailbox.get_processed().await.map_or(0, |processed| processed.height().get()))
+        self.mailbox.get_processed().await.map_or(self.chain.base, |processed| self.chain.height_of(processed.height()))
     }
 
     /// A block that became final through a descendant has none of its own.
     pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
-        Some(self.mailbox.get_finalization(types::Height::new(height.0)).await?.encode().into())
+        Some(self.mailbox.get_finalization(self.chain.engine_height(height)?).await?.encode().into())
     }
 
     pub(super) async fn newest_finalization(&self) -> Option<Finalization> {
@@ -150,7 +162,7 @@ impl Log {
     /// The date of the newest final block that it holds.
     pub async fn newest_date(&self) -> Option<Timestamp> {
         let (height, _) = self.mailbox.get_info(marshal::Identifier::Latest).await?;
-        Some(self.block(Height(height.get())).await?.inner().head().time)
+        Some(self.block(self.chain.height_of(height)).await?.inner().head().time)
     }
 
     /// Takes a certificate that has been verified, and fetches and delivers all blocks up to the one that it makes final.
@@ -162,7 +174,7 @@ impl Log {
     pub fn trim(&self, saved: Height, kept: u64) {
         // The engine ignores the whole request if it reaches a block that is not yet acknowledged.
         let kept = kept.max(UNSAVED_BLOCKS_MAX.get() as u64);
-        self.mailbox.prune(types::Height::new(saved.0.saturating_sub(kept)));
+        self.mailbox.prune(types::Height::new(saved.0.saturating_sub(self.chain.base.0 + kept)));
     }
 
     /// It must be told what the engine does.

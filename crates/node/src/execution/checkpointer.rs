@@ -21,6 +21,8 @@ use crate::{
     consensus::{UNSAVED_BLOCKS_MAX, has_room_for_batch},
 };
 
+const LAST_SAVE_POLL: Duration = Duration::from_millis(2);
+
 pub struct Checkpointer {
     database: Database,
     savable: Savable,
@@ -54,17 +56,25 @@ struct Offers {
     offered: (Height, bool),
     saved: Height,
     is_saving: bool,
+    /// Whether the epoch's last state has been offered. It is saved at once, and no other after it.
+    is_last: bool,
     /// How many executed blocks the checkpointer has yet to acknowledge.
     unacknowledged: usize,
 }
 
-/// Saves after `interval`, or sooner once there are [`Limits::unsaved_bytes`].
-pub fn checkpointer(database: Database, interval: Duration, limits: Limits) -> (Saving, Savable, Checkpointer) {
+/// Saves after `interval`, or sooner once there are [`Limits::unsaved_bytes`]. `is_certified` says whether the last state was
+/// saved with a certificate.
+pub fn checkpointer(
+    database: Database,
+    is_certified: bool,
+    interval: Duration,
+    limits: Limits,
+) -> (Saving, Savable, Checkpointer) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
     let saved = database.checkpoint().height();
-    let offered = (saved, !database.certificate().is_empty());
-    let bare = database.certificate().is_empty().then(|| database.checkpoint());
+    let offered = (saved, is_certified);
+    let bare = (!is_certified).then(|| database.checkpoint());
     let offers = Offers {
         certified: None,
         overtaken: None,
@@ -73,6 +83,7 @@ pub fn checkpointer(database: Database, interval: Duration, limits: Limits) -> (
         offered,
         saved,
         is_saving: false,
+        is_last: false,
         unacknowledged: 0,
     };
     let savable = Savable(Arc::new((offers.into(), Notify::new())));
@@ -135,6 +146,24 @@ impl Savable {
         });
     }
 
+    /// Returns once the epoch's last state is durable, with its own certificate. If the save fails, the server stops.
+    pub async fn save_last(&self, checkpoint: &Checkpoint, certificate: &[u8], clock: &impl Clock) {
+        {
+            let offers = &mut *self.0.0.lock();
+            (offers.certified, offers.overtaken, offers.bare, offers.urgent) = (None, None, None, None);
+            (offers.certified, offers.is_last) = (Some((checkpoint.clone(), certificate.into())), true);
+        }
+        self.0.1.notify_one();
+        while self.has_work() {
+            clock.sleep(LAST_SAVE_POLL).await;
+        }
+    }
+
+    fn is_last_due(&self) -> bool {
+        let offers = self.0.0.lock();
+        offers.is_last && offers.certified.is_some()
+    }
+
     fn offer(&self, offer: (Height, bool), keep: impl FnOnce(&mut Offers)) {
         let (mut offers, offered) = (self.0.0.lock(), &self.0.1);
         if offer > offers.offered {
@@ -153,12 +182,14 @@ impl Savable {
         self.0.0.lock().urgent.is_some()
     }
 
-    fn begin_save(&self) -> Option<(Checkpoint, Vec<u8>)> {
+    /// Also says whether the save is an `urgent` one.
+    fn begin_save(&self) -> Option<(Checkpoint, Vec<u8>, bool)> {
         let mut offers = self.0.0.lock();
+        let is_urgent = offers.urgent.is_some();
         let checkpoint = offers.urgent.take().or_else(|| offers.certified.take()).or_else(|| offers.overtaken.take());
         offers.is_saving = checkpoint.is_some();
         offers.bare.take_if(|_| checkpoint.is_some());
-        checkpoint
+        checkpoint.map(|(checkpoint, certificate)| (checkpoint, certificate, is_urgent))
     }
 
     fn end_save(&self, height: Height) {
@@ -173,7 +204,10 @@ impl Checkpointer {
         loop {
             let (mut blocks, mut due) = (Vec::new(), None);
             // Half the log's allowance, so that execution goes on during the save.
-            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2 && !self.savable.is_urgent() {
+            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2
+                && !self.savable.is_urgent()
+                && !self.savable.is_last_due()
+            {
                 let has_work = self.savable.has_work();
                 if has_work && self.database.unsaved_bytes() >= self.limits.unsaved_bytes {
                     break;
@@ -193,8 +227,7 @@ impl Checkpointer {
             }
             blocks.extend(std::iter::from_fn(|| self.executed.try_recv().ok()));
             make_headroom(&self.database, &self.limits);
-            let is_urgent = self.savable.is_urgent();
-            if let Some((checkpoint, certificate)) = self.savable.begin_save() {
+            if let Some((checkpoint, certificate, is_urgent)) = self.savable.begin_save() {
                 let height = checkpoint.height();
                 match self.database.save_checkpoint(checkpoint, &certificate) {
                     // That state is on the disk already. The next save fails in the same way, and stops the server.

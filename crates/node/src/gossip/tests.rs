@@ -169,13 +169,13 @@ fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
 #[test]
 fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow() {
     let mempool = mempool_of((0..80).map(|number| (number, large(number as u64))));
-    let (service, inbox) = Service::new(Hash::default(), mempool.clone(), Feed::new(0), ProofCache::new(0));
+    let (service, mut inbox) = Service::new(Hash::default(), mempool.clone(), Feed::new(0), ProofCache::new(0));
     let (gossip, peers) =
         (Gossip { intake: service.intake, mempool, interval: Duration::from_millis(20) }, Recorder::default());
     deterministic::Runner::default().start(async |clock| {
         tokio::select! {
             biased;
-            () = gossip.tell(clock.child("telling"), unlimited_pace(), inbox.news, peers.clone()) => {}
+            () = gossip.tell(clock.child("telling"), unlimited_pace(), &mut inbox.news, peers.clone()) => {}
             () = clock.sleep(Duration::from_secs(2)) => {}
         }
     });
@@ -192,7 +192,9 @@ fn messages_per_s(gap_ms: u64) -> usize {
     let peers = Recorder::default();
     deterministic::Runner::default().start(async |clock| {
         let sender = peers.clone();
-        clock.child("telling").spawn(|clock| gossip.tell(clock, unlimited_pace(), news, sender));
+        clock
+            .child("telling")
+            .spawn(async move |clock| gossip.tell(clock, unlimited_pace(), &mut { news }, sender).await);
         let began = clock.current();
         for ms in (0..1000).step_by(gap_ms as usize) {
             let one = transaction(ms);

@@ -6,11 +6,11 @@
 use arc_swap::ArcSwap;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use troth_model::{BacklogNote, BacklogProof, Committee, Founding, Hash, SecretKey, Signer, Timestamp, wire};
+use troth_model::{BacklogNote, BacklogProof, Committee, Hash, SecretKey, Signer, Timestamp, wire};
 
 use super::Mempool;
 use crate::{
-    PeerKey,
+    Epoch, PeerKey,
     runtime::{WallClock, now},
 };
 
@@ -40,10 +40,10 @@ impl BacklogNotes {
 }
 
 impl NoteExchange {
-    pub fn new(founding: &Founding, number: u16, key: &SecretKey, mempool: Mempool, published: BacklogNotes) -> Self {
+    pub fn new(epoch: &Epoch, number: u16, key: &SecretKey, mempool: Mempool, published: BacklogNotes) -> Self {
         Self {
-            network: founding.id(),
-            committee: founding.committee.clone(),
+            network: epoch.founding().id(),
+            committee: epoch.committee().clone(),
             number,
             key: key.clone(),
             mempool,
@@ -123,8 +123,10 @@ mod tests {
     fn notes_are_published_once_enough_validators_name_the_signer_and_until_they_are_old() {
         let keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
-        let founding = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
-        let mut exchange = NoteExchange::new(&founding, 0, &keys[0], Mempool::new(0, 0), BacklogNotes::default());
+        let founding =
+            troth_model::Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
+        let mut exchange =
+            NoteExchange::new(&Epoch::first(&founding), 0, &keys[0], Mempool::new(0, 0), BacklogNotes::default());
         let tell = |exchange: &mut NoteExchange, peer: usize, server: u16, key: usize, signers: &[Signer]| {
             let note = BacklogNote::sign(founding.id(), server, &keys[key], Timestamp(0), signers.into());
             exchange.hear(&keys[peer].public().0, &wire::encode(&note));

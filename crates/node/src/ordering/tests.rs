@@ -6,6 +6,7 @@ use commonware_cryptography::Digestible;
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use futures::FutureExt;
 use troth_database::work;
+use troth_model::Rules;
 
 use super::{validity::Flaw, *};
 use crate::{
@@ -308,7 +309,7 @@ fn the_executor_knows_when_the_log_waits_for_a_save() {
         StateBuilder::new(store.clone(), troth_sql::Schema::new().finish(), folder.path()).unwrap().finish().unwrap();
         let (database, _) = Database::open(store, MemoryBudget::of_cache(1 << 24)).unwrap();
         let (saving, _, _checkpointer) =
-            crate::execution::checkpointer(database, std::time::Duration::ZERO, Limits::default());
+            crate::execution::checkpointer(database, false, std::time::Duration::ZERO, Limits::default());
         let (mempool, back_pressure) = (Mempool::new(1 << 26, usize::MAX), BackPressure::new(0, 4, 1));
         let (orderer, mut queue) =
             Orderer::new(Rules::NEWEST, 0, &Limits::default(), mempool, Watermark::default(), back_pressure, Height(0));

@@ -21,6 +21,8 @@ pub enum Flaw {
     Signature,
     #[error("a transaction has a statement that the network's rules do not allow")]
     NewerStatement,
+    #[error("it is wrongly marked as the first or the last of an epoch, or lacks the first one's certificate")]
+    Boundary,
 }
 
 pub fn check(

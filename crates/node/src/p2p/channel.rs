@@ -114,6 +114,10 @@ impl<T> PerChannel<T> {
         PerChannel::from_fn(|channel| convert(channel, self.take(channel)))
     }
 
+    pub(super) fn get(&self, channel: Channel) -> &T {
+        &self.0[&channel]
+    }
+
     /// Hands a channel to the one part of the server that uses it.
     pub(crate) fn take(&mut self, channel: Channel) -> T {
         self.0.remove(&channel).unwrap_or_else(|| panic!("two parts of the server use the channel {channel:?}"))

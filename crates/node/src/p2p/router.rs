@@ -15,7 +15,7 @@ use commonware_utils::ordered::Set;
 use rand::{Rng, RngExt};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use troth_model::{Founding, SecretKey};
+use troth_model::SecretKey;
 
 use super::{
     Channel,
@@ -24,7 +24,7 @@ use super::{
     outbound::charged,
 };
 use crate::{
-    Error, PeerKey,
+    Epoch, Error, PeerKey,
     consensus::signer,
     peer_keys,
     routes::{Routes, TICKS_PER_SECOND},
@@ -92,9 +92,9 @@ pub(super) enum Effect {
 }
 
 impl Identity {
-    pub fn new(founding: &Founding, own: u16, key: &SecretKey) -> Result<Self, Error> {
-        let namespace = [&founding.namespace()[..], b"_ENVELOPE"].concat();
-        Ok(Self { own: own.into(), servers: peer_keys(&founding.committee)?, key: signer(key), namespace })
+    pub fn new(epoch: &Epoch, own: u16, key: &SecretKey) -> Result<Self, Error> {
+        let namespace = [&epoch.namespace()[..], b"_ENVELOPE"].concat();
+        Ok(Self { own: own.into(), servers: peer_keys(epoch.committee())?, key: signer(key), namespace })
     }
 }
 

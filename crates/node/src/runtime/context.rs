@@ -8,7 +8,6 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
-use futures::future::Either;
 use rand::{CryptoRng, TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
@@ -18,9 +17,10 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
+use tokio::sync::mpsc;
 
 use super::{Dilation, LogFailure, Processor, WallClock};
-use crate::{Step, VoteRecord};
+use crate::{Epoch, Step, VoteRecord, last_vote::StepOrigin};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
 pub trait Engine: Spawner + Clock + Metrics + CryptoRng {}
@@ -43,7 +43,7 @@ pub trait Machine: Send + Sync + 'static {
     /// Holds the block log and the engine's other journals.
     fn disk(&self) -> &Self::Disk;
 
-    /// What it knew, as this server started, of the votes that have left it.
+    /// What it knows of the votes that have left it.
     fn vote_record(&self) -> VoteRecord;
 
     /// The last vote that its record names, even if that record is in doubt. It may have cast later ones.
@@ -74,6 +74,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Puts the record in doubt, durably, until the next vote.
     fn record_doubt(&self) -> io::Result<()>;
 
+    /// The same as an epoch begins. That doubt is no sign of a later start, even if this process has voted.
+    fn begin_epoch_in_doubt(&self) -> io::Result<()> {
+        self.record_doubt()
+    }
+
     /// The view of the highest takeover that this folder has announced, or has doubted its record for.
     fn known_takeover(&self) -> Option<u64>;
 
@@ -92,11 +97,35 @@ pub struct Context<E, M> {
     log_failure: LogFailure,
     reads_log: bool,
     dilation: Option<Dilation>,
+    origin: StepOrigin,
+    /// Each task of an epoch holds a sender until it has ended.
+    tasks: Option<mpsc::WeakSender<()>>,
+}
+
+/// The tasks that were spawned from one epoch's context.
+pub(crate) struct EpochTasks(mpsc::Sender<()>, mpsc::Receiver<()>);
+
+impl EpochTasks {
+    /// Waits until all of them have ended, so that none holds a file or signs anything.
+    pub async fn ended(self) {
+        let Self(own, mut tasks) = self;
+        drop(own);
+        tasks.recv().await;
+    }
 }
 
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
-        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, dilation: None }
+        let (machine, origin) = (Arc::new(machine), StepOrigin::default());
+        Self { engine, machine, log_failure, reads_log: false, dilation: None, origin, tasks: None }
+    }
+
+    /// A child for the parts of one epoch. It reads and writes the vote record in the terms of that epoch's engine.
+    pub(crate) fn for_epoch(&self, epoch: &Epoch) -> (Self, EpochTasks) {
+        let (sender, receiver) = mpsc::channel(1);
+        let origin = StepOrigin { epoch: epoch.number(), views_before: epoch.views_before() };
+        let child = self.child("epoch").with_attribute("epoch", epoch.number());
+        (Self { origin, tasks: Some(sender.downgrade()), ..child }, EpochTasks(sender, receiver))
     }
 
     pub fn machine(&self) -> &M {
@@ -120,11 +149,14 @@ impl<E: Engine, M: Machine> Context<E, M> {
     }
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
-        self.machine.vote_record()
+        match self.machine.vote_record() {
+            VoteRecord::Last(vote) => VoteRecord::Last(self.origin.to_engine(vote)),
+            other => other,
+        }
     }
 
     pub(crate) fn named_vote(&self) -> Option<Step> {
-        self.machine.named_vote()
+        self.machine.named_vote().map(|vote| self.origin.to_engine(vote))
     }
 
     pub(crate) fn liars_max(&self) -> Option<usize> {
@@ -141,15 +173,19 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     /// Returns whether the vote may leave. A failure stops the server, as any other of its disk does.
     pub(crate) fn record_vote(&self, vote: Step) -> bool {
-        self.record(|| self.machine.record_vote(vote))
+        self.record(|| self.machine.record_vote(self.origin.to_record(vote)))
     }
 
     pub(crate) fn record_second(&self, second: Step) -> bool {
-        self.record(|| self.machine.record_second(second))
+        self.record(|| self.machine.record_second(self.origin.to_record(second)))
     }
 
     pub(crate) fn record_doubt(&self) -> bool {
         self.record(|| self.machine.record_doubt())
+    }
+
+    pub(crate) fn begin_epoch_in_doubt(&self) -> bool {
+        self.record(|| self.machine.begin_epoch_in_doubt())
     }
 
     pub(crate) fn known_takeover(&self) -> Option<u64> {
@@ -224,6 +260,8 @@ impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
             log_failure: self.log_failure.clone(),
             reads_log: self.reads_log,
             dilation: self.dilation.clone(),
+            origin: self.origin,
+            tasks: self.tasks.clone(),
         }
     }
 
@@ -247,14 +285,19 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { engine, machine, log_failure, reads_log, dilation } = self;
+        let Self { engine, machine, log_failure, reads_log, dilation, origin, tasks } = self;
+        let running = tasks.as_ref().and_then(mpsc::WeakSender::upgrade);
         engine.spawn(move |engine| {
-            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation });
-            if !reads_log {
-                return Either::Left(task);
+            let context =
+                Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation, origin, tasks };
+            let task = Box::pin(task(context));
+            // A tuple drops its fields in order, so the task's files are closed before it counts as ended.
+            let mut held = (task, running);
+            async move {
+                let held = &mut held;
+                let task = &mut held.0;
+                if reads_log { log_failure.catch_damage(task).await } else { task.await }
             }
-            let task = Box::pin(task);
-            Either::Right(async move { log_failure.catch_damage(task).await })
         })
     }
 

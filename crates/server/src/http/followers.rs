@@ -7,7 +7,6 @@ use axum::{
     http::header::CACHE_CONTROL,
     response::IntoResponse,
 };
-use commonware_codec::Encode;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::oneshot,
@@ -23,7 +22,7 @@ use super::{
     has_flag,
     openapi::{BINARY, Binary},
 };
-use troth_node::{Refusal, consensus::Log, feed::Excerpt};
+use troth_node::{Refusal, feed::Excerpt};
 
 /// These replies answer requests that name no version, and their bodies do not start with one.
 const VERSIONED: [(&str, u16); 1] = [(WIRE_VERSION_HEADER, WIRE_VERSION as u16)];
@@ -66,8 +65,8 @@ pub async fn blocks(
         timeout(WAIT_MAX, api.service.states.reached(from)).await.map_or(known, |newest| newest.header.height);
 
     let mut excerpt = feed.recent(from, through);
-    if let Some(log) = feed.log.get().filter(|_| excerpt.is_empty() && from <= through) {
-        excerpt = api.read_log(log.clone(), from, through).await?;
+    if feed.has_log() && excerpt.is_empty() && from <= through {
+        excerpt = api.read_log(from, through).await?;
     }
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
@@ -154,15 +153,15 @@ pub async fn anchor(
 }
 
 impl Api {
-    async fn read_log(&self, log: Log, from: Height, through: Height) -> Result<Excerpt, Refusal> {
+    async fn read_log(&self, from: Height, through: Height) -> Result<Excerpt, Refusal> {
         let turn = timeout(WAIT_MAX, self.log_turn.clone().lock_owned()).await.map_err(|_| Refusal::Busy)?;
-        let (reply, read) = oneshot::channel();
+        let ((reply, read), feed) = (oneshot::channel(), self.service.feed.clone());
         // A task of its own, so that a follower cannot cut the log's rest short by hanging up.
         tokio::spawn(async move {
             let (began, mut excerpt) = (Instant::now(), Excerpt::default());
             for height in (from.0..=through.0).map(Height) {
-                let Some(block) = log.block(height).await else { break };
-                excerpt.push(block.inner().encode());
+                let Some(block) = feed.stored_block(height).await else { break };
+                excerpt.push(block);
                 if excerpt.is_full() || began.elapsed() > LOG_TURN {
                     break;
                 }

@@ -14,7 +14,7 @@ use troth_model::{
     Catalogue, Founding, Header, HeaderId, Height, Moment, Network, Query, Reply, Request, Scan, row, wire::Reader,
 };
 use troth_trie::DiskStore;
-use troth_verify::{Piece, Validators};
+use troth_verify::Piece;
 
 use super::{exists, genesis_state, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
     vote_record::Claim,
 };
 use troth_node::{
-    Anchor, Error as NodeError, Limits, block::Block, consensus::ConsensusContext, execution::Replica,
+    Anchor, Epoch, Epochs, Error as NodeError, Limits, block::Block, consensus::ConsensusContext, execution::Replica,
     server::check_network,
 };
 
@@ -55,9 +55,9 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
     let has_folder = exists(&data)?;
     // Only the volume for the data may have the room.
     let work = if has_folder { &data } else { dir }.join(REBUILDING);
-    let seat = ConsensusContext::new(founding, &key, settings.timing, limits)?;
+    let seat_in = |epoch: &Epoch| ConsensusContext::new(epoch, &key, settings.timing, limits);
     remove(&work)?;
-    let rebuilt = rebuild(backup, &work, &network, &seat, &limits).and_then(|rebuilt| {
+    let rebuilt = rebuild(backup, &work, &network, seat_in, &limits).and_then(|rebuilt| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
         // The record is of the data that was moved away, and may name a block that the new data gives up.
         remove(&dir.join(EXECUTED))?;
@@ -75,7 +75,7 @@ fn rebuild(
     backup: &Path,
     work: &Path,
     Network { founding, catalogue: first_catalogue, .. }: &Network,
-    seat: &ConsensusContext,
+    seat_in: impl Fn(&Epoch) -> Result<ConsensusContext, NodeError>,
     limits: &Limits,
 ) -> Result<Rebuilt, Error> {
     // Opening a state or a log can change it, so both are copied.
@@ -83,6 +83,16 @@ fn rebuild(
     fs::create_dir_all(&old_state).map_err(cannot("create", &old_state))?;
     fs::copy(backup.join("state").join(DiskStore::FILE_NAME), old_state.join(DiskStore::FILE_NAME))
         .map_err(cannot("copy the state in", backup))?;
+    let (database, state) = Database::open(Arc::new(DiskStore::open(&old_state)?), limits.memory_budget())?;
+    check_network(founding, &database, &state)?;
+    let (header, backup_height) = (database.header().unwrap_or_else(|| founding.header()), state.height());
+    if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
+        return Err(Error::Foreign(backup_height));
+    }
+    let epochs = Epochs::default();
+    epochs.recall(founding, &header, &state, database.certificate())?;
+    let epoch = epochs.newest(founding);
+    let seat = &seat_in(&epoch)?;
     for folder in fs::read_dir(backup.join("log")).map_err(cannot("read the log in", backup))? {
         let folder = folder.map_err(cannot("read the log in", backup))?;
         if let Some(name) = Archives::folder_for(seat, &folder.file_name().to_string_lossy()) {
@@ -90,25 +100,20 @@ fn rebuild(
         }
     }
 
-    let (database, state) = Database::open(Arc::new(DiskStore::open(&old_state)?), limits.memory_budget())?;
-    check_network(founding, &database, &state)?;
-    let (header, backup_height) = (database.header().unwrap_or_else(|| founding.header()), state.height());
-    if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
-        return Err(Error::Foreign(backup_height));
-    }
     let mut replica = Replica::new(founding, database.clone(), header, state)?;
     let (anchor, block) = with_log(&old_log, seat, async |log| {
-        let last = last_anchor(&log, &mut replica, &database, founding, limits).await?;
-        last.or_else(|| (backup_height == Height(0)).then(|| (Anchor::first(founding), None)))
+        let last = last_anchor(&log, &mut replica, &database, &epoch, limits).await?;
+        let base = Anchor { header: epoch.base(), finalization: Vec::new() };
+        last.or_else(|| (backup_height == base.header.height).then_some((base, None)))
             .ok_or(Error::NoBlockForState(backup_height))
     })?;
-    let certified = certified_height(&replica, backup_height, database.certificate(), founding)?;
+    let certified = certified_height(&replica, backup_height, database.certificate(), &epochs, founding)?;
     // The backup's header has a root over all earlier ones, and a later header follows from it by execution.
     let is_proven = certified >= backup_height;
 
     let (new_state, new_log) = (work.join(STATE), work.join(LOG));
     let height = anchor.header.height;
-    let catalogue = catalogue_at(&replica, first_catalogue, height)?;
+    let catalogue = catalogue_at(&replica, &epochs, first_catalogue, &anchor.header)?;
     let mut genesis = StateBuilder::new(Arc::new(DiskStore::open(&new_state)?), catalogue, work)?;
     genesis.limit_memory(limits.memory_bytes);
     for scan in genesis_state::whole_tables(genesis.catalogue()) {
@@ -117,7 +122,10 @@ fn rebuild(
     }
     drop((replica, database));
     remove(&old_state)?;
-    genesis.finish_as(&anchor.header, &anchor.finalization)?;
+    // Without the certificate of an epoch's last header, the server would not know that the next has begun.
+    let certificate =
+        epoch.proof().filter(|proof| proof.header == anchor.header).map_or(&[][..], |proof| &proof.certificate);
+    genesis.finish_with_certificate(&anchor.header, &anchor.finalization, certificate)?;
     fs::create_dir_all(&new_log).map_err(cannot("create", &new_log))?;
     if let Some(block) = block {
         with_log(&new_log, seat, async |log| Ok(log.add(&block).await?))?;
@@ -141,12 +149,13 @@ async fn last_anchor(
     log: &Archives,
     replica: &mut Replica,
     database: &Database,
-    founding: &Founding,
+    epoch: &Epoch,
     limits: &Limits,
 ) -> Result<Option<(Anchor, Option<Block>)>, Error> {
     while let Some(block) = log.block(replica.header().height.next()).await {
         match replica.execute(&block) {
-            // A server that stopped at a fork may first have stored blocks of the other history after its own.
+            // A server that stopped at a fork may first have stored blocks of the other history after its own. And a log
+            // has void blocks after the last of its epoch.
             Err(NodeError::Mismatched(_)) => break,
             executed => drop(executed?),
         }
@@ -156,7 +165,7 @@ async fn last_anchor(
         }
     }
     let saved = database.anchor();
-    for height in log.heights().filter(|&height| Height(0) < height && height <= replica.header().height) {
+    for height in log.heights().filter(|&height| epoch.base().height < height && height <= replica.header().height) {
         let saved = saved.clone().filter(|(header, _)| header.height == height).map(|(_, finalization)| finalization);
         let (Some(header), Some(finalization), Some(block)) =
             (header_at(replica, height)?, log.finalization(height).await.or(saved), log.block(height).await)
@@ -164,7 +173,7 @@ async fn last_anchor(
             continue;
         };
         let anchor = Anchor { header, finalization };
-        if block.head().hash() == anchor.header.block && anchor.is_final(&troth_node::Epoch::first(founding)) {
+        if block.head().hash() == anchor.header.block && anchor.is_final(epoch) {
             return Ok(Some((anchor, Some(block))));
         }
     }
@@ -182,10 +191,13 @@ fn certified_height(
     replica: &Replica,
     backup_height: Height,
     certificate: &[u8],
+    epochs: &Epochs,
     founding: &Founding,
 ) -> Result<Height, Error> {
     let Ok(id) = Reader(certificate).get::<HeaderId>("certificate") else { return Ok(Height(0)) };
-    let is_genuine = Validators::first(founding).check_certificate(&id, certificate).is_ok();
+    let is_genuine = epochs
+        .get(founding, id.epoch)
+        .is_some_and(|epoch| epoch.validators().check_certificate(&id, certificate).is_ok());
     match header_at(replica, id.height)? {
         Some(own) if own.id() == id && is_genuine => Ok(id.height),
         // A server that replays saves its state with the newest certificate, which after a fork is of the other history.
@@ -196,10 +208,18 @@ fn certified_height(
     }
 }
 
-fn catalogue_at(replica: &Replica, first_catalogue: &[u8], height: Height) -> Result<Catalogue, Error> {
-    let mut past = PastCatalogue::new(Catalogue::decode(first_catalogue).map_err(StoreError::from)?);
+fn catalogue_at(
+    replica: &Replica,
+    epochs: &Epochs,
+    first_catalogue: &[u8],
+    header: &Header,
+) -> Result<Catalogue, Error> {
+    let proofs = Vec::from_iter(epochs.proofs_after(0).into_iter().map(Arc::unwrap_or_clone));
+    let first = Catalogue::decode(first_catalogue).map_err(StoreError::from)?;
+    let is_closed = proofs.first().is_some_and(|proof| proof.header.height <= header.height);
+    let mut past = PastCatalogue::new(first.upgraded().filter(|_| is_closed).unwrap_or(first));
     if let Some(scan) = past.scan() {
-        read_pages(replica, height, scan, |page| {
+        read_pages(replica, header.height, scan, |page| {
             page.rows.iter().try_for_each(|values| past.add(&row::cells(values)))
         })?;
     }

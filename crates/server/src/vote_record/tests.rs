@@ -4,7 +4,7 @@ use tempfile::TempDir;
 use super::*;
 
 fn vote(view: u64) -> Step {
-    Step { view, is_second: true }
+    Step { epoch: 0, view, is_second: true }
 }
 
 /// Runs a script beside `net/server`. File times are as coarse as the kernel's tick, so it first lets one pass.

@@ -3,6 +3,7 @@
 mod back_pressure;
 mod certification;
 mod clocks;
+mod epochs;
 mod gate;
 mod gossip;
 mod known_issues;

@@ -18,8 +18,8 @@ impl Binder<'_> {
             return self.describe_governance(written);
         }
         let statement = match written {
-            syntax::Governance::Propose { title, members, schema, span } => {
-                let mut changes = members.clone();
+            syntax::Governance::Propose { title, others, schema, span } => {
+                let mut changes = others.clone();
                 if CAN_PROPOSE_SCHEMA {
                     let change = schema_change(schema, catalogue, *span)?;
                     changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));

@@ -3,7 +3,7 @@
 //! The changes stand between dollar quotes, so that psql and drivers pass over their semicolons. To those programs they are
 //! quoted text, and therefore they hold only literals, and no parameters.
 
-use troth_model::{Change, PublicKey, Quota};
+use troth_model::{Change, EpochChange, PublicKey, Quota};
 use winnow::Parser;
 use winnow::combinator::{alt, opt, peek, preceded};
 
@@ -14,13 +14,13 @@ use crate::CAN_PROPOSE_SCHEMA;
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, CREATE TABLE, ALTER TABLE with ADD COLUMN, or DROP INDEX";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, CREATE TABLE, ALTER TABLE with ADD COLUMN, or DROP INDEX";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
     if eat(input, "propose") {
-        let (title, (), (members, schema)) = (sum, symbol("AS"), changes).parse_next(input)?;
-        Ok(Governance::Propose { title, members, schema, span: since(start, input) })
+        let (title, (), (others, schema)) = (sum, symbol("AS"), changes).parse_next(input)?;
+        Ok(Governance::Propose { title, others, schema, span: since(start, input) })
     } else if eat(input, "approve") {
         let proposal = sum(input)?;
         let relayed = opt(preceded(("signed", symbol("BY")), list(sum))).parse_next(input)?;
@@ -34,27 +34,30 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     let token = need(of_kind(Kind::DollarQuoted), "the changes, between `$$` and `$$`").parse_next(input)?;
     let (start, body) = token.between_dollar_quotes();
     let mut schema = SchemaStatements::default();
-    let members = whole(input.state.dialect, body, |input| script(input, |input| change(input, &mut schema), CHANGES));
-    let members = members.map_err(|mistake| mistake.shifted(start))?;
+    let mut epoch = EpochChange::default();
+    let others = whole(input.state.dialect, body, |input| {
+        script(input, |input| change(input, &mut schema, &mut epoch), CHANGES)
+    });
+    let others = others.map_err(|mistake| mistake.shifted(start))?;
     if CAN_PROPOSE_SCHEMA {
         super::gather_primary_keys(&mut schema.definitions);
     }
-    Ok((members.into_iter().flatten().collect(), schema))
+    let epoch = (epoch != EpochChange::default()).then_some(Change::Epoch(epoch));
+    Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
 
-/// Returns a change of a member, or adds a statement to `schema`.
-fn change(input: &mut Input, schema: &mut SchemaStatements) -> Parsed<Option<Change>> {
+/// Returns a change of a member, or adds a statement to `schema` or to `epoch`.
+fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
     let about_schema =
         alt((("alter", "table"), ("drop", "index"), ("create", alt(("table", "unique", "index", "type")))));
     if let Some(change) = opt(member).parse_next(input)? {
         Ok(Some(change))
+    } else if opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)?.is_some() {
+        Ok(None)
     } else if opt::<_, _, Stop, _>(peek(about_schema)).parse_next(input)?.is_none() {
-        unsupported(
-            "a proposal cannot do this, and changes neither the servers nor the rules",
-            &format!("use {CHANGES}"),
-        )
+        unsupported("a proposal cannot do this", &format!("use {CHANGES}"))
     } else if CAN_PROPOSE_SCHEMA {
         definition::proposed(input, schema).map(|()| None)
     } else {
@@ -70,6 +73,7 @@ fn member(input: &mut Input) -> Parsed<Change> {
     let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
     let member = need(number, "a member's number, from 0 to 65535").parse_next(input)?;
     Ok(if verb == "add" {
+        symbol("KEY").parse_next(input)?;
         Change::AddMember { member, key: key(input)?, quota: quota(input)? }
     } else if verb == "drop" {
         Change::DropMember { member }
@@ -78,8 +82,24 @@ fn member(input: &mut Input) -> Parsed<Change> {
     })
 }
 
+fn servers_or_rules(input: &mut Input, epoch: &mut EpochChange) -> Parsed<()> {
+    let verb = *next(input);
+    if eat(input, "set") && eat(input, "rules") {
+        let version = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
+        if epoch.rules.replace(need(version, "a version of the rules, such as 2").parse_next(input)?).is_some() {
+            return Err(verb.span.mistake("the proposal sets the rules twice", "keep one SET RULES").into());
+        }
+    } else if verb == "add" && eat(input, "add") && eat(input, "server") {
+        epoch.added.push(key(input)?);
+    } else if verb == "drop" && eat(input, "drop") && eat(input, "server") {
+        epoch.dropped.push(key(input)?);
+    } else {
+        return Err(Stop::Miss);
+    }
+    Ok(())
+}
+
 fn key(input: &mut Input) -> Parsed<PublicKey> {
-    symbol("KEY").parse_next(input)?;
     let key = of_kind(Kind::Text).verify_map(|token| super::hex_bytes(&token.unquoted()));
     need(key, "the 64 hex digits that `troth key show` prints, in single quotes").parse_next(input).map(PublicKey)
 }

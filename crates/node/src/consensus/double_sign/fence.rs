@@ -14,13 +14,15 @@ pub struct Fence<E, M> {
     runtime: Context<E, M>,
     status: Arc<Status>,
     clock_check: ClockCheck,
-    /// Held while a vote is recorded, since that would end the doubt.
-    is_shut: Mutex<bool>,
+    is_shut: IsShut,
 }
 
+/// The fences of all epochs of one run share this. It is locked while a vote is recorded, since that would end the doubt.
+pub type IsShut = Arc<Mutex<bool>>;
+
 impl<E: Engine, M: Machine> Fence<E, M> {
-    pub fn new(runtime: Context<E, M>, status: Arc<Status>, clock_check: ClockCheck) -> Self {
-        Self { runtime, status, clock_check, is_shut: false.into() }
+    pub fn new(runtime: Context<E, M>, status: Arc<Status>, clock_check: ClockCheck, is_shut: IsShut) -> Self {
+        Self { runtime, status, clock_check, is_shut }
     }
 
     /// Call this before each signature. Once it has returned false, it always does.

@@ -295,8 +295,13 @@ mod tests {
     }
 
     fn seat(seed: u8) -> ConsensusContext {
-        ConsensusContext::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default())
-            .unwrap()
+        ConsensusContext::new(
+            &crate::Epoch::first(&founding()),
+            &SecretKey::from_seed([seed; 32]),
+            Timing::default(),
+            Limits::default(),
+        )
+        .unwrap()
     }
 
     fn message(carrying: Carrying, view: u64) -> Received<PeerKey> {

@@ -58,6 +58,10 @@ pub struct RejoinCheck {
     whole_peers: WholePeers,
     /// Longer than a round can last while a quorum is at work.
     patience: Duration,
+    /// Whether this run voted in the epoch before. Its disk has then not been rolled back, so it need not wait for evidence.
+    is_handed_over: bool,
+    /// See [`crate::Epoch::views_before`]. The views of takeovers include it.
+    views_before: u64,
     disk: Remembered,
     /// Set if its operator allows a second history. Until then that needs an answer from every peer.
     second_history: Option<SystemTime>,
@@ -138,6 +142,8 @@ impl RejoinCheck {
             faults: seat.faults,
             whole_peers,
             patience: millis(seat.timing.silence_timeout_ms),
+            is_handed_over: seat.handover.has_voted && matches!(record, VoteRecord::Last(_)),
+            views_before: seat.epoch.views_before(),
             disk,
             second_history: None,
             second_history_date: None,
@@ -169,7 +175,7 @@ impl RejoinCheck {
 
     /// An operator has vouched for a journal whose last vote is in `view`. No takeover up to that view is another folder's.
     pub fn note_vouching(&mut self, view: u64) {
-        self.vouched_view = Some(view);
+        self.vouched_view = Some(self.views_before + view);
     }
 
     /// Takes in the newest finalization in the block log. The journal lacks those that were only followed.
@@ -222,6 +228,17 @@ impl RejoinCheck {
         let Some(view) = self.takeover_key.check(takeover) else { return false };
         let shown = self.shown.entry(peer).or_default();
         *shown = view.max(*shown);
+        self.weigh_takeover(view)
+    }
+
+    /// The same for the takeover in this server's row of `troth_servers`.
+    pub fn read_takeover(&mut self, committed: u64) -> bool {
+        let is_replaced = self.weigh_takeover(committed);
+        self.disk.takeover = self.disk.takeover.max(Some(committed));
+        is_replaced
+    }
+
+    fn weigh_takeover(&mut self, view: u64) -> bool {
         if self.second_history.is_some() {
             // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
             return false;
@@ -249,13 +266,14 @@ impl RejoinCheck {
         let has_record = matches!(self.disk.record, VoteRecord::Last(_));
         let known = self.shown.values().copied().max().max(self.disk.takeover);
         // Another folder may have been vouched for with the same record, so it first hears whether that has taken over.
-        let follows_a_word = self.disk.may_follow_a_word() && self.answers.len() >= self.answers_needed();
+        let follows_a_word = self.may_follow_a_word() && self.answers.len() >= self.answers_needed();
         let must_announce =
             if has_record { self.second_history.is_some() || follows_a_word } else { self.knows_its_past() };
         // It never shares a takeover with another folder, since each would then take it for its own.
         if must_announce && (self.announced.is_none() || self.announced < known) {
             let bound = if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS };
-            let next = takeover_at(bound, known).max(known.map_or(0, |number| number.saturating_add(1)));
+            let next =
+                takeover_at(self.views_before + bound, known).max(known.map_or(0, |number| number.saturating_add(1)));
             self.announced = Some(self.second_history_date.map_or(next, |date| in_later_history(next, date)));
         }
         Some(self.takeover_key.announce(self.announced.max(known)?))
@@ -272,7 +290,7 @@ impl RejoinCheck {
             let holders = self.shown.values().filter(|&&shown| shown >= view).count();
             holders >= whole_peers.max(self.peers() - self.faults)
         };
-        self.announced.map_or(has_record && !self.disk.may_follow_a_word(), is_held)
+        self.announced.map_or(has_record && !self.may_follow_a_word(), is_held)
     }
 
     /// Returns true once for each takeover, when enough peers have saved it. The caller must then ignore all answers to
@@ -341,7 +359,7 @@ impl RejoinCheck {
             && self.has_announced()
             && is_caught_up
             && self.second_history.is_none_or(|due| now >= due || self.answers.len() == self.peers())
-            && (has_passed || stands_still || cannot_move)
+            && (has_passed || stands_still || cannot_move || self.is_handed_over && !self.is_in_doubt())
     }
 
     /// The view of the final block that it must still execute, if enough peers are in reach that one should supply it.
@@ -407,14 +425,15 @@ impl RejoinCheck {
     fn peers(&self) -> usize {
         self.scheme.participants().len() - 1
     }
+
+    /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
+    fn may_follow_a_word(&self) -> bool {
+        let taken_over_at = self.disk.takeover.map(view_of_takeover);
+        matches!(self.disk.record, VoteRecord::Last(vote) if taken_over_at >= Some(self.views_before + vote.view))
+    }
 }
 
 impl Remembered {
-    /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
-    fn may_follow_a_word(&self) -> bool {
-        matches!(self.record, VoteRecord::Last(vote) if self.takeover.map(view_of_takeover) >= Some(vote.view))
-    }
-
     fn lacks(&self, vote: Step) -> bool {
         self.vote.unwrap_or_default() < vote
     }

@@ -182,5 +182,5 @@ fn round(view: u64) -> Round {
 }
 
 fn end_of(view: u64) -> Step {
-    Step { view, is_second: true }
+    Step { epoch: 0, view, is_second: true }
 }

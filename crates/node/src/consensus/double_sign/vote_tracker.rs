@@ -159,7 +159,7 @@ fn keep_newest<T: Signed>(newest: &mut BTreeMap<Participant, T>, signed: &T) {
 
 impl Signed for Vote {
     fn step(&self) -> Step {
-        Step { view: self.view().get(), is_second: !matches!(self, Self::Notarize(_)) }
+        Step { epoch: 0, view: self.view().get(), is_second: !matches!(self, Self::Notarize(_)) }
     }
 
     fn signers(&self) -> Vec<Participant> {
@@ -173,7 +173,7 @@ impl Signed for Vote {
 
 impl Signed for Certificate {
     fn step(&self) -> Step {
-        Step { view: self.view().get(), is_second: !matches!(self, Self::Notarization(_)) }
+        Step { epoch: 0, view: self.view().get(), is_second: !matches!(self, Self::Notarization(_)) }
     }
 
     fn signers(&self) -> Vec<Participant> {

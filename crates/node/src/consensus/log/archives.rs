@@ -1,4 +1,5 @@
-//! The final blocks of a log that no engine has open, for a command that rebuilds a server's data.
+//! The final blocks of a log that no engine has open, for followers of an epoch that has ended, and for a command that
+//! rebuilds a server's data.
 
 use commonware_codec::Encode;
 use commonware_cryptography::{Digestible, blake3::Digest, certificate::Verifier};
@@ -7,6 +8,7 @@ use commonware_storage::{
     archive::{self, Archive, Identifier, prunable},
     translator::EightCap,
 };
+use tokio::sync::{mpsc, oneshot};
 use troth_model::Height;
 
 use crate::{
@@ -15,16 +17,23 @@ use crate::{
     consensus::{ConsensusContext, Scheme, double_sign::vote_tracker::Finalization},
 };
 
+pub type BlockRequest = (Height, oneshot::Sender<Option<bytes::Bytes>>);
+
 pub struct Archives<E: Context> {
     certificates: prunable::Archive<EightCap, E, Digest, Finalization>,
     blocks: prunable::Archive<EightCap, E, Digest, Block>,
+    /// See [`crate::block::Chain::base`].
+    base: Height,
 }
 
 impl<E: Context> Archives<E> {
     /// The name under which `seat` reads this folder of any server's log, if it holds final blocks or their finalizations.
     /// The folders that say how much of those was synced are left out, since a copy may have caught them at a later moment.
     pub fn folder_for(seat: &ConsensusContext, folder: &str) -> Option<String> {
-        let (_, name) = folder.strip_prefix("server-")?.split_once('-')?;
+        let name = match seat.epoch.number() {
+            0 => folder.strip_prefix("server-")?.split_once('-')?.1,
+            epoch => folder.strip_prefix(&format!("epoch-{epoch}-"))?,
+        };
         let is_archive = ["blocks-keys", "blocks-values", "certificates-keys", "certificates-values"].contains(&name);
         is_archive.then(|| seat.partition(name))
     }
@@ -35,27 +44,36 @@ impl<E: Context> Archives<E> {
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(failed)?;
         let config = super::archive(seat, "blocks", seat.chain.clone());
         let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(failed)?;
-        Ok(Self { certificates, blocks })
+        Ok(Self { certificates, blocks, base: seat.chain.base })
     }
 
     /// The heights of its blocks, the highest first.
     pub fn heights(&self) -> impl Iterator<Item = Height> + use<E> {
-        Vec::from_iter(self.blocks.ranges()).into_iter().flat_map(|(first, last)| first..=last).rev().map(Height)
+        let (ranges, base) = (Vec::from_iter(self.blocks.ranges()), self.base.0);
+        ranges.into_iter().flat_map(move |(first, last)| base + first..=base + last).rev().map(Height)
     }
 
     /// One that cannot be read counts as missing.
     pub async fn block(&self, height: Height) -> Option<Block> {
-        self.blocks.get(Identifier::Index(height.0)).await.ok()?
+        self.blocks.get(Identifier::Index(height.0.checked_sub(self.base.0)?)).await.ok()?
     }
 
-    /// The same. It has not been verified.
+    /// Hands out the encoded blocks of an epoch that has ended, up to its `last`, for as long as anyone can ask.
+    pub async fn serve(self, last: Height, mut requests: mpsc::Receiver<BlockRequest>) {
+        while let Some((height, reply)) = requests.recv().await {
+            let block = if self.base < height && height <= last { self.block(height).await } else { None };
+            drop(reply.send(block.map(|block| block.encode()))); // The follower may have hung up.
+        }
+    }
+
+    /// One that cannot be read counts as missing. It has not been verified.
     pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
-        Some(self.certificates.get(Identifier::Index(height.0)).await.ok()??.encode().into())
+        Some(self.certificates.get(Identifier::Index(height.0.checked_sub(self.base.0)?)).await.ok()??.encode().into())
     }
 
     /// Stores `block` durably. A log that is anchored at it then need not fetch it.
     pub async fn add(self, block: &Block) -> Result<(), Error> {
-        self.blocks.put_sync(block.head().height.0, block.digest(), block).await.map(drop).map_err(failed)
+        self.blocks.put_sync(block.head().height.0 - self.base.0, block.digest(), block).await.map(drop).map_err(failed)
     }
 }
 

@@ -214,7 +214,7 @@ mod tests {
 
     fn seat(seed: u8) -> ConsensusContext {
         let key = SecretKey::from_seed([seed; 32]);
-        ConsensusContext::new(&founding(), &key, Timing::default(), Limits::default()).unwrap()
+        ConsensusContext::new(&crate::Epoch::first(&founding()), &key, Timing::default(), Limits::default()).unwrap()
     }
 
     fn notarization(view: u64) -> Notarization<Scheme, Digest> {

@@ -15,7 +15,7 @@ struct Network {
 fn router(number: usize, random: &mut StdRng) -> Router {
     let mut keys = (1..=4).map(|seed| SecretKey::from_seed([seed; 32]));
     let key = keys.find(|key| key.public() == founding().committee.0[number]).unwrap();
-    let identity = Identity::new(&founding(), number as u16, &key).unwrap();
+    let identity = Identity::new(&crate::Epoch::first(&founding()), number as u16, &key).unwrap();
     Router::new(identity, Routes::new(number, 4, 1), QUEUE_BYTES, random)
 }
 

@@ -1,0 +1,79 @@
+//! Keeps a server's row of `troth_servers` up to date: its addresses, the newest rules that it can run, and its takeover.
+//!
+//! It sends nothing while the row is right, and nothing until the server has caught up. So a candidate's announcement shows
+//! the members that it is ready.
+
+use commonware_runtime::Clock;
+use std::time::Duration;
+use troth_model::{
+    Announcement, Governance, Rules, SecretKey, ServerRecord, SignedTransaction, Statement, Transaction,
+};
+
+use crate::Service;
+
+/// How often to call [`announce_if_due`].
+pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// An announcement that no block has included by then is made again.
+const TRANSACTION_LIFE: Duration = Duration::from_secs(20);
+
+/// Where a server's operator says that it can be reached. With `None`, the network keeps the address that it has.
+#[derive(Clone, Debug, Default)]
+pub struct Advertised {
+    pub url: Option<String>,
+    pub peer_address: Option<String>,
+}
+
+/// `takeover` gives the takeover to commit, if there is one. It never returns.
+pub async fn run(
+    service: Service,
+    key: SecretKey,
+    advertised: Advertised,
+    takeover: impl Fn() -> Option<u64>,
+    clock: impl Clock,
+) {
+    loop {
+        clock.sleep(LOOK_EVERY).await;
+        announce_if_due(&service, &key, &advertised, takeover());
+    }
+}
+
+/// A failure is not reported, since the next call tries again.
+pub fn announce_if_due(service: &Service, key: &SecretKey, advertised: &Advertised, takeover: Option<u64>) {
+    if let Some(transaction) = due(service, key, advertised, takeover)
+        && let Err(refusal) = service.intake.offer(transaction)
+    {
+        tracing::debug!("this server's announcement was refused: {refusal}");
+    }
+}
+
+fn due(
+    service: &Service,
+    key: &SecretKey,
+    advertised: &Advertised,
+    takeover: Option<u64>,
+) -> Option<SignedTransaction> {
+    let newest = service.states.newest().ok().filter(|_| !service.states.is_behind())?;
+    let record = newest.state.server(&key.public()).map_err(|failure| service.states.fail(failure)).ok()??;
+    let (announcement, now) = (wanted(&record, advertised, takeover), newest.header.time);
+    let seconds = now.int() / 1000;
+    let is_fading = !record.is_validator && record.silence(seconds) > Announcement::LIFE / 2;
+    if announcement == record.announcement && !is_fading || !record.may_announce(seconds) {
+        return None;
+    }
+    // The same transaction comes out for half of its life, so the mempool holds it only once.
+    let period_ms = TRANSACTION_LIFE.as_millis() as u64 / 2;
+    let expiry = troth_model::Timestamp(now.0 / period_ms * period_ms).after(TRANSACTION_LIFE);
+    let statements = vec![Statement::Govern(Governance::Announce(announcement))];
+    let transaction = Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements };
+    Some(transaction.sign(newest.header.network, key))
+}
+
+fn wanted(record: &ServerRecord, advertised: &Advertised, takeover: Option<u64>) -> Announcement {
+    let stored = &record.announcement;
+    Announcement {
+        url: advertised.url.clone().or_else(|| stored.url.clone()),
+        peer_address: advertised.peer_address.clone().or_else(|| stored.peer_address.clone()),
+        rules: Rules::NEWEST.version,
+        takeover: takeover.max(stored.takeover),
+    }
+}

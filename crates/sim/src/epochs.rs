@@ -1,0 +1,140 @@
+//! Changing the validators and the rules, and what a server's host does when the server has missed the end of an epoch.
+
+use bytes::Bytes;
+use commonware_codec::Decode;
+use commonware_runtime::deterministic;
+use std::time::Duration;
+use troth_database::{Database, Quota};
+use troth_model::{
+    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Height, Receipt, Rules, SignedTransaction,
+    Statement, Transaction,
+};
+use troth_node::{Epochs, Limits, block::Block, execution::Replica};
+
+use super::{Setup, Simulation};
+
+impl Setup {
+    /// A network that was founded under `rules`, with all their system tables.
+    pub(crate) fn governed(servers: usize, spares: usize, rules: &'static Rules) -> Self {
+        let quota = Quota { bytes: 1 << 40, bytes_per_day: 1 << 30 };
+        Self { servers, spares, quota: Some(quota), rules: Some(rules) }
+    }
+}
+
+impl Simulation {
+    /// Like [`Self::run_unstarted`], on a network that was founded under `rules`. The `spares` have no vote.
+    pub fn run_governed<T>(
+        seed: u64,
+        (servers, spares): (usize, usize),
+        rules: &'static Rules,
+        story: impl AsyncFnOnce(&mut Self) -> T,
+    ) -> T {
+        Self::found_and_run(
+            deterministic::Config::new().with_seed(seed),
+            Setup::governed(servers, spares, rules),
+            story,
+        )
+    }
+
+    /// The numbers of the validators of an epoch that some server has reached.
+    pub fn validators(&self, epoch: u64) -> Vec<usize> {
+        self.wires.shared.validators(epoch)
+    }
+
+    /// The newest epoch that a running server has reached.
+    pub fn epoch_of(&self, server: usize) -> u64 {
+        self.service(server).states.epochs.newest_number()
+    }
+
+    pub fn change_of(&self, added: &[usize], dropped: &[usize], rules: Option<u16>) -> EpochChange {
+        let keys = |servers: &[usize]| servers.iter().map(|&server| self.key(server).public()).collect();
+        EpochChange { added: keys(added), dropped: keys(dropped), rules }
+    }
+
+    pub fn proposal(&self, change: EpochChange) -> SignedTransaction {
+        self.govern(Governance::Propose { title: "A new epoch".into(), changes: vec![Change::Epoch(change)] })
+    }
+
+    /// Relays the approvals of all members.
+    pub fn approval(&self, proposal: Hash) -> SignedTransaction {
+        let relayed = self.founded.member_keys().map(|key| Approval::new(&key, proposal)).collect();
+        self.govern(Governance::Approve { proposal, relayed })
+    }
+
+    pub fn enactment(&self, proposal: Hash) -> SignedTransaction {
+        self.govern(Governance::Enact { proposal })
+    }
+
+    /// Says in a server's name that it has caught up, and can run this version of the rules.
+    pub fn announcement(&self, server: usize, rules: u16) -> SignedTransaction {
+        let (url, peer_address) = (Some(format!("http://server-{server}")), Some(format!("server-{server}:1")));
+        let statement =
+            Statement::Govern(Governance::Announce(Announcement { url, peer_address, rules, takeover: None }));
+        let (key, expiry) = (self.key(server), self.now().after(Duration::from_secs(120)));
+        Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: vec![statement] }
+            .sign(self.network().id, key)
+    }
+
+    fn govern(&self, statement: Governance) -> SignedTransaction {
+        self.founded.sign(Statement::Govern(statement), self.now())
+    }
+
+    /// Sends a transaction to `server`, and waits for the proof of how it ended.
+    pub async fn settle(&self, server: usize, transaction: SignedTransaction) -> Receipt {
+        let (service, id) = (self.service(server), transaction.id());
+        service.states.reached(Height(0)).await;
+        service.intake.offer(transaction).expect("the server takes it");
+        service.intake.settled(id).await.expect("the server answers");
+        self.receipt(server, id).expect("the server answers").into_inner().expect("it was included")
+    }
+
+    /// Has a change proposed and approved through `server`, and its newcomers announced. Returns the proposal's id.
+    pub async fn agree_on(&self, server: usize, added: &[usize], dropped: &[usize], rules: Option<u16>) -> Hash {
+        let proposed = self.settle(server, self.proposal(self.change_of(added, dropped, rules))).await;
+        let id = proposed.proposal.unwrap_or_else(|| panic!("the proposal has failed: {:?}", proposed.ending));
+        let announcements = added.iter().map(|&newcomer| self.announcement(newcomer, Rules::NEWEST.version));
+        for transaction in announcements.chain([self.approval(id)]) {
+            assert_eq!(self.settle(server, transaction).await.ending, Ending::Committed);
+        }
+        id
+    }
+
+    /// Takes a stopped server's state to the start of `peer`'s epoch with the blocks of any running servers, as its host would
+    /// over HTTP. Returns whether they had all the blocks. If not, it gets as far as it can, and saves only at an epoch's end.
+    pub async fn follow(&self, server: usize, peer: usize) -> bool {
+        let (founding, known) = (&self.network().founding, &self.service(peer).states.epochs);
+        let store = self.machines[server].disk.state.clone();
+        let (database, saved) = Database::open(store, Limits::default().memory_budget()).expect("the store opens");
+        let (header, own) = (database.header().unwrap_or_else(|| founding.header()), Epochs::default());
+        own.recall(founding, &header, &saved, database.certificate()).expect("the store is sound");
+        let mut replica = Replica::new(founding, database.clone(), header, saved).expect("the store is sound");
+        for proof in known.proofs_after(own.newest_number()) {
+            let chain = self.wires.shared.epoch(proof.header.epoch).chain().expect("the committee is sound");
+            while replica.header().height < proof.header.height {
+                let Some(bytes) = self.stored_block(replica.header().height.next(), proof.header.epoch).await else {
+                    return false;
+                };
+                replica
+                    .execute(&Block::decode_cfg(bytes, &chain).expect("the block decodes"))
+                    .expect("the block follows");
+                replica.finalize();
+            }
+            assert_eq!(*replica.header(), proof.header);
+            if database.save_checkpoint(database.checkpoint(), &proof.certificate).is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// From any server that has left the block's `epoch`.
+    async fn stored_block(&self, height: Height, epoch: u64) -> Option<Bytes> {
+        let services = self.machines.iter().filter_map(|machine| Some(&machine.running.as_ref()?.0));
+        for service in services.filter(|service| service.states.epochs.newest_number() > epoch) {
+            if let Some(block) = service.feed.stored_block(height).await {
+                return Some(block);
+            }
+        }
+        None
+    }
+}
