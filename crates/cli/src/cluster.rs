@@ -1,5 +1,6 @@
 //! `troth cluster`: founding a network, and running one on this machine.
 
+mod export;
 mod exposure;
 pub mod load;
 pub mod local;
@@ -47,10 +48,13 @@ enum Command {
     Up(Up),
     /// Found a network for separate machines: from the parties' public keys, or for a trial with keys made here
     Init(Init),
-    /// Check a founding from public keys, and write the folder of your own server, to run with `troth serve`
+    /// Write the folder of your own server, to run with `troth serve`: after checking a founding from public keys, or with
+    /// --running for a network that has begun
     Join(parties::Join),
     /// Check that a founding from public keys holds what was agreed on, and gives a member its own key and no other
     Check(parties::Check),
+    /// Print a network.json that has today's validators, their addresses and the proofs that lead to them
+    Export(export::Args),
 }
 
 #[derive(clap::Args)]
@@ -130,6 +134,7 @@ pub fn run(args: Args, start_liars: Option<StartLiars>) -> Result<ExitCode> {
         Command::Init(args) => init(args, &interrupt),
         Command::Join(args) => parties::join(args, &interrupt),
         Command::Check(args) => parties::check(args, &interrupt),
+        Command::Export(args) => export::run(&args),
     }?;
     Ok(ExitCode::SUCCESS)
 }

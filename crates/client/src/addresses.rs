@@ -8,7 +8,7 @@
 use crate::{Client, Fault};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
-use troth_model::{Committee, Condition, Height, PublicKey, Query, ServerRecord, Value, row, system::servers};
+use troth_model::{Committee, Height, PublicKey, Query, ServerRecord, row};
 use troth_verify::{ScanResults, Verified};
 
 /// A client reads the table of servers no more often than this.
@@ -94,8 +94,7 @@ impl Client {
         if !(has_changed || book.is_doubted) || !has_paused || !self.limits.learns_addresses || self.limits.undated {
             return None;
         }
-        let mut query = ServerRecord::query(&self.memory.catalogue)?;
-        query.scans[0].condition = Condition::equal(servers::IS_VALIDATOR, Value::Int(1));
+        let query = ServerRecord::validators(&self.memory.catalogue)?;
         self.dialling.refreshed_at = Some(now);
         Some(query)
     }

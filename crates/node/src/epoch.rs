@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use tokio::sync::watch;
 use troth_database::State;
-use troth_model::{Committee, EpochProof, Founding, Header, Malformed, Rules, UnknownRules};
+use troth_model::{Committee, EpochProof, Founding, Header, Height, Malformed, Rules, UnknownRules};
 use troth_trie::StoreError;
-use troth_verify::Validators;
+use troth_verify::{TrustAnchor, Validators};
 
 use crate::{
     Error,
@@ -40,6 +40,12 @@ pub struct Epochs(watch::Sender<Vec<Arc<EpochProof>>>);
 impl Epoch {
     pub fn first(founding: &Founding) -> Self {
         Self { founding: founding.clone().into(), start: None }
+    }
+
+    /// Epoch `number`, or the newest that `trust` knows if that is earlier.
+    pub fn of(trust: &TrustAnchor, number: u64) -> Self {
+        let ended = trust.proofs().iter().take_while(|proof| proof.header.epoch < number);
+        ended.fold(Self::first(trust.founding()), |epoch, proof| epoch.next(proof.clone()))
     }
 
     /// The epoch that follows this one. `proof` must have been verified.
@@ -162,6 +168,16 @@ impl Epochs {
             proofs.extend(is_next.then(|| proof.into()));
             is_next
         });
+    }
+
+    /// Takes those of `trust`'s proofs that it lacks.
+    pub fn catch_up_with(&self, trust: &TrustAnchor) {
+        trust.proofs().iter().skip(self.newest_number() as usize).for_each(|proof| self.push(proof.clone()));
+    }
+
+    /// The last height of the epoch that holds `height`, if that epoch has ended.
+    pub fn end_of(&self, height: Height) -> Option<Height> {
+        self.0.borrow().iter().map(|proof| proof.header.height).find(|&end| end >= height)
     }
 
     pub fn newest_number(&self) -> u64 {

@@ -2,25 +2,21 @@
 //!
 //! Not every header has a certificate of its own, but every state holds all earlier headers. So a *run* of blocks comes
 //! with the proof of its last block's header under the newest certified one. That header names the block, and each block
-//! names the one before.
+//! names the one before. A run is of one epoch, whose committee it takes to read the blocks.
 
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use parking_lot::RwLock;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 use troth_client::Certifier;
 use troth_model::{
-    Hash, Header, Height, Malformed, Reply, Request,
+    Catalogue, Hash, Header, Height, Malformed, Reply, Request,
     wire::{self, Reader},
 };
 use troth_verify::{CertifiedHeader, Rejection};
 
-use crate::{
-    Refusal, States,
-    block::{Block, Chain},
-    consensus::{BlockRequest, Log},
-};
+use crate::{Epoch, Refusal, States, block::Block, consensus::{BlockRequest, Log}};
 
 /// A run is closed once it reaches either of these.
 const RUN_BYTES: usize = 2 << 20;
@@ -66,6 +62,8 @@ pub struct Run {
     pub last_header: Option<Header>,
     /// The sender's newest header: the last block's, or a later one.
     pub newest: CertifiedHeader,
+    /// The catalogue under `newest`.
+    pub catalogue: Arc<Catalogue>,
 }
 
 impl Feed {
@@ -134,11 +132,14 @@ impl Excerpt {
     }
 
     /// The bytes of a [`Run`], given the height of the first block. It carries the catalogue if the follower has named
-    /// another as `known`.
-    pub fn prove(&self, from: Height, known: Option<Hash>, states: &States) -> Result<Vec<u8>, Refusal> {
+    /// another as `known`, and the proofs of the follower's `epoch` and of later ones.
+    ///
+    /// Blocks are final whatever the header's age, and the chain may be waiting for the validator that asks.
+    pub fn prove(&self, from: Height, known: Option<Hash>, epoch: u64, states: &States) -> Result<Vec<u8>, Refusal> {
         let last = Height(from.0.saturating_add(self.blocks.len() as u64).saturating_sub(1));
-        let catalogue = known.unwrap_or(states.newest()?.state.catalogue().hash());
-        let proof = states.answer(&Request::new(Height(0), catalogue, Header::query(last)))?;
+        let catalogue = known.unwrap_or(states.certified()?.state.catalogue().hash());
+        let request = Request { epoch, ..Request::new(Height(0), catalogue, Header::query(last)) };
+        let proof = states.answer_validator(&request)?;
         let mut message = Vec::with_capacity(proof.len() + self.bytes + 4 * (1 + self.blocks.len()));
         wire::put_bytes(&mut message, &proof);
         self.blocks.iter().for_each(|block| wire::put_bytes(&mut message, block));
@@ -147,17 +148,33 @@ impl Excerpt {
 }
 
 impl Run {
-    /// Checks a stranger's reply to our request for the blocks `from` this height on.
-    pub fn check(from: Height, message: &[u8], chain: &Chain, certifier: &Certifier) -> Result<Self, Rejection> {
+    /// Checks a stranger's reply to our request for the blocks `from` this height on, in which we named the `known` catalogue.
+    /// The `certifier` follows the proofs of epochs in it.
+    pub fn check(
+        from: Height,
+        message: &[u8],
+        known: &Arc<Catalogue>,
+        certifier: &Certifier,
+    ) -> Result<Self, Rejection> {
         let mut reader = Reader(message);
         let proof_bytes = reader.bytes()?;
         let proof = Reply::decode(proof_bytes)?;
+        let (newest, trust) = (certifier.certify_reply(&proof)?, certifier.trust());
         // Parts of a reply are never read, and a mirror keeps whole runs on its disk during a snapshot.
-        if proof_bytes.len() - proof.catalogue.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
+        let signers = trust.committee_of(proof.header.epoch).0.len();
+        let parts = proof.catalogue.len() + proof.epochs.len().min(Reply::EPOCHS_BYTES_MAX);
+        if proof_bytes.len() - parts > PROOF_BYTES_MAX + signers * SIGNER_BYTES_MAX {
             return Err(Malformed("run of blocks: its proof is padded").into());
         }
-        let newest = certifier.certify(proof.header, proof.certificate)?;
-        let catalogue = troth_verify::catalogue_unless_known(&newest, proof.catalogue, certifier.catalogue())?;
+        if newest.ends_epoch() && trust.epoch() == proof.header.epoch {
+            return Err(Rejection::OtherEpoch(trust.epoch() + 1));
+        }
+        let catalogue = match proof.catalogue {
+            [] => known.clone(),
+            sent => troth_verify::catalogue(&newest, sent)?.into(),
+        };
+        let epoch = Epoch::of(&trust, trust.proofs().partition_point(|proof| proof.header.height < from) as u64);
+        let chain = &epoch.chain().map_err(|_| Rejection::BadEpochProof(epoch.number()))?;
 
         let mut blocks = Vec::<Block>::new();
         while !reader.0.is_empty() {
@@ -180,6 +197,6 @@ impl Run {
                 return Err(Malformed("run of blocks: they are not final").into());
             }
         }
-        Ok(Self { blocks, last_header, newest })
+        Ok(Self { blocks, last_header, newest, catalogue })
     }
 }

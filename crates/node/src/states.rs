@@ -65,7 +65,7 @@ impl States {
     }
 
     /// A validator's newest state, which may have no certificate.
-    pub(crate) fn executed(&self) -> Option<Arc<(Header, State)>> {
+    pub fn executed(&self) -> Option<Arc<(Header, State)>> {
         self.executed.load_full()
     }
 
@@ -172,7 +172,8 @@ impl States {
         self.anchor.load_full().ok_or(Refusal::CatchingUp)
     }
 
-    fn certified(&self) -> Result<Arc<Newest>, Refusal> {
+    /// The newest certified state, however old.
+    pub fn certified(&self) -> Result<Arc<Newest>, Refusal> {
         self.stale.load_full().map_or_else(|| self.newest(), Ok)
     }
 

@@ -39,6 +39,11 @@ impl Address {
         if let Ingress::Dns { host, .. } = &self.0 { Some(host.as_str()) } else { None }
     }
 
+    /// For a peer that is never dialled.
+    pub fn nowhere() -> commonware_p2p::Address {
+        Self(Ingress::Socket((Ipv4Addr::LOCALHOST, 0).into())).for_engine()
+    }
+
     /// Peers are known by their keys, so where their connections come from is left unsaid.
     pub fn for_engine(&self) -> commonware_p2p::Address {
         commonware_p2p::Address::Asymmetric { ingress: self.0.clone(), egress: (Ipv4Addr::UNSPECIFIED, 0).into() }

@@ -41,6 +41,13 @@ pub enum Error {
     NoPeers,
     #[error("replaying the blocks that this server lacks would take about {} s, and a snapshot less", .0.as_secs())]
     LongReplay(Duration),
+    /// It never leaves this crate: the server starts again within its process.
+    #[error("the committee has changed, so this server starts again")]
+    NewRole,
+    #[error("{0}")]
+    Unanswered(String),
+    #[error("the key {0} is or was a validator's in this network; a new server needs a new key, from `troth key new`")]
+    UsedKey(PublicKey),
     #[error("peers supply the snapshot too slowly")]
     SlowSnapshot,
     #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]

@@ -4,6 +4,8 @@
 //! settings.toml   addresses, timing and limits
 //! key             its signing key, which only the owner may read
 //! network.json    the network that it belongs to
+//! servers.json    the epochs and the addresses that it has learnt of since; it may be deleted
+//! retired         the public key of a server that has left the committee, and has deleted `key`
 //! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
 //! voted/          the record of its last vote, by which it notices a restore
@@ -33,6 +35,8 @@ use crate::Error;
 pub const SETTINGS: &str = "settings.toml";
 pub const KEY: &str = "key";
 pub const NETWORK: &str = "network.json";
+pub const ROSTER: &str = "servers.json";
+pub const RETIRED: &str = "retired";
 pub const PID: &str = "pid";
 pub const VOTED: &str = "voted";
 pub const EXECUTED: &str = "executed";

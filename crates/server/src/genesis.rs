@@ -1,8 +1,10 @@
 //! Founding a network: its keys, its first state, and a folder for each server.
 
 mod mirrors;
+mod newcomer;
 mod parties;
 
+pub use newcomer::join_running;
 pub use parties::{Agreement, Parties, Validator};
 
 use rand::RngExt;
@@ -154,6 +156,7 @@ fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {
         peers: peers.to_vec(),
         every_start_is_a_restore: false,
         tls: None,
+        advertise: None,
         timing: Timing::default(),
         limits: Limits::default(),
     }

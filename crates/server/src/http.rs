@@ -137,7 +137,7 @@ struct Api {
     log_turn: Arc<Mutex<()>>,
     /// A mirror has none.
     forwarder: Option<Forwarder>,
-    server: Option<u16>,
+    validators: Option<Validators>,
     floor_wait: Duration,
     receipt_wait: Duration,
 }
@@ -155,7 +155,6 @@ pub fn serve(
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let worker_pools = WorkerPools::new(&threads);
     let (validators, forwarder) = validator.unzip();
-    let server = validators.as_ref().map(|validators| validators.own);
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
     let watched = service.status.clone();
@@ -172,7 +171,7 @@ pub fn serve(
         state_sync,
         log_turn: Arc::default(),
         forwarder,
-        server,
+        validators: validators.clone(),
         floor_wait,
         receipt_wait,
     };
@@ -342,7 +341,7 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
         version: PROGRAM_VERSION.into(),
         wire_version: WIRE_VERSION,
         peer_version: PEER_VERSION,
-        server: api.server,
+        server: api.validators.as_ref().and_then(Validators::own),
         ready: stall.is_some_and(|stall| stall <= STALL_MAX)
             && !api.service.states.is_behind()
             && !api.service.status.is_sitting_out()

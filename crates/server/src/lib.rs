@@ -16,6 +16,8 @@ mod machine;
 mod memory;
 mod mirror;
 mod peers;
+mod roles;
+mod roster;
 mod run;
 mod settings;
 mod sockets;
@@ -25,10 +27,13 @@ mod usage;
 mod vote_record;
 
 pub use error::Error;
-pub use genesis::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
+pub use genesis::{
+    Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, join_running, rebuild_genesis,
+};
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;
+pub use roster::updated_network;
 pub use run::run;
 pub use sockets::make_room_for_sockets;
 pub use state_sync::{PeerSelector, Rebuilt, Turn, rebuild_from_backup};

@@ -6,6 +6,7 @@
 //!     └──────────── batches of nonces, and transactions ─────────┘
 //! ```
 //!
+//! A validator's folder is run in the same way while it cannot vote: see [`crate::roles`].
 //! It keeps no log: all that it has not saved can be pulled again. See `journal/mirrors.md`.
 
 mod folder;
@@ -26,14 +27,17 @@ use std::{
     thread,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
-use troth_database::{Database, StoreError};
-use troth_model::{Height, Network, ServerAddress};
+use troth_database::{Database, State, StoreError};
+use troth_model::{Header, Height, Network, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
 use super::{
     address::Address,
     folder::{DATA, STATE, cannot},
-    http, memory, run,
+    http, memory,
+    roles::{self, Operator},
+    roster::Roster,
+    run,
     state_sync::{self, ownership},
     tls,
     usage::Meter,
@@ -44,7 +48,7 @@ use follower::Follower;
 use puller::Puller;
 use spool::Spool;
 use troth_node::{
-    Error as NodeError, Service, block::Chain, feed::Feed, mempool::Mempool, server::check_network, service::Inbox,
+    Error as NodeError, Limits, Service, Timing, feed::Feed, mempool::Mempool, server::check_network, service::Inbox,
     settings::millis, states::proof_cache::ProofCache,
 };
 use upstreams::Upstreams;
@@ -56,66 +60,87 @@ pub struct Mirror {
     pub follow: Vec<String>,
 }
 
+/// One attempt to follow the chain, in a mirror's folder or a validator's.
+pub(crate) struct Following<'a> {
+    pub dir: &'a Path,
+    pub roster: &'a Roster,
+    /// The URLs to follow. With none, it follows the validators wherever they go.
+    pub follow: &'a [String],
+    /// A mirror has none, and neither has a validator that has deleted its key.
+    pub operator: Option<Operator<'a>>,
+    pub timing: Timing,
+    pub limits: Limits,
+}
+
 impl Mirror {
     /// Runs in `dir` until `stop` is ready, or until it fails. It must not be called from an async task.
     ///
     /// If its state is missing or damaged, or nobody has the blocks that it lacks, it fetches a snapshot and carries on.
     /// At a fork it fails, and keeps its state.
-    pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    pub fn run(self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.host_and_port().parse().ok());
         let listed: Vec<Address> = listed.collect();
         let servers = run::servers_here(&listed);
-        if self.follow.is_empty() {
-            self.network.servers.truncate(self.network.founding.committee.0.len());
-        } else {
-            self.network.servers = self.follow.iter().map(|url| ServerAddress { url: url.clone() }).collect();
-        }
-        Upstreams::new(&self.network)?; // Before anything is written.
-        let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
-        settings.limits = memory::fit_to_memory(settings.limits, servers, self.network.founding.committee.0.len())?;
+        let roster = Roster::open(dir, &self.network)?;
+        upstreams(&roster, &self.follow)?; // Before anything is written.
+        let (Settings { tls, timing, limits }, mut stop) = (Settings::read(dir)?, pin!(stop));
+        let limits = memory::fit_to_memory(limits, servers, roster.trust().committee().0.len())?;
+        let following = Following { dir, roster: &roster, follow: &self.follow, operator: None, timing, limits };
         let mut acceptor = None;
-        let memory_bytes = settings.limits.memory_bytes;
-        run::keep_running(dir, self.network.id, memory_bytes, servers, |phones, threads, trouble, attempts| {
-            let acceptor = tls::Acceptor::resume(&mut acceptor, dir, settings.tls.as_ref(), phones.handle())?;
-            self.serve(dir, (&settings, acceptor, attempts), phones, threads, trouble, stop.as_mut())
+        run::keep_running(dir, self.network.id, limits.memory_bytes, servers, |phones, threads, trouble, attempts| {
+            let acceptor = tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), phones.handle())?;
+            let listener = phones.block_on(async { http::Listener::bind(self.listen) });
+            let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
+            following.serve((listener.with_acceptor(acceptor), attempts), phones, threads, trouble, stop.as_mut())
         })
     }
+}
 
+fn upstreams(roster: &Roster, follow: &[String]) -> Result<Upstreams, Error> {
+    let mut network = roster.network();
+    match follow {
+        [] => network.servers.truncate(roster.trust().committee().0.len()),
+        urls => network.servers = urls.iter().map(|url| ServerAddress { url: url.clone() }).collect(),
+    }
+    Upstreams::new(&network)
+}
+
+impl Following<'_> {
     /// `trouble` is what ended the last attempt.
-    fn serve(
+    pub fn serve(
         &self,
-        dir: &Path,
-        (settings, acceptor, attempts): (&Settings, tls::Acceptor, &mut state_sync::Attempts),
+        (listener, attempts): (http::Listener, &mut state_sync::Attempts),
         phones: &Runtime,
         threads: &http::Threads,
         trouble: Option<&Error>,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<(), Error> {
-        let Settings { timing, limits, .. } = *settings;
-        let listener = phones.block_on(async { http::Listener::bind(self.listen) });
-        let listener =
-            listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?.with_acceptor(acceptor);
+        let Self { dir, roster, follow, timing, limits, .. } = *self;
         let mempool = Mempool::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(
-            self.network.id,
+            roster.trust().id(),
             mempool.clone(),
             Feed::new(limits.feed_bytes),
             ProofCache::new(limits.shared_proof_bytes),
         );
         let Inbox { news, wishes, mut failures } = inbox;
+        service.states.epochs.catch_up_with(&roster.trust());
         let meter = Meter::start(phones.handle(), dir);
         http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits);
 
-        let upstreams = Upstreams::new(&self.network)?;
+        if follow.is_empty() && run::until_stopped(phones, roster.refresh(), &mut stop).is_none() {
+            return Ok(());
+        }
+        let upstreams = upstreams(roster, follow)?;
+        let puller_after = |header: &_| Puller::new(upstreams.clone(), header, millis(timing.catch_up_timeout_ms));
+        let mut spool = None;
         let is_fetching = trouble.is_some() || state_sync::lacks_state(dir)?;
         if trouble.is_none() {
-            ownership::check(dir, &self.network.founding, &limits, is_fetching)?;
+            ownership::check(dir, roster.trust().founding(), &limits, is_fetching)?;
         }
-        let chain = Chain::new(&self.network.founding)?;
-        let puller_after =
-            |header: &_| Puller::new(upstreams.clone(), chain.clone(), header, millis(timing.catch_up_timeout_ms));
-        let mut spool = None;
-        if is_fetching {
+        if is_fetching && self.is_validator() {
+            return Err(Error::NewRole);
+        } else if is_fetching {
             let fetch = async {
                 // A repair needs no recent header, and leaves the state at its old height.
                 if !matches!(trouble, Some(Error::Node(NodeError::Store(StoreError::Damaged(_))))) {
@@ -129,56 +154,113 @@ impl Mirror {
             let Some(fetched) = run::until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
             fetched?;
         }
-        let store = DiskStore::open(&dir.join(STATE))?;
-        let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
-        check_network(&self.network.founding, &database, &saved)?;
-        ownership::label(dir, &self.network.founding, &[DATA])?;
-        super::capacity::warn(dir, &database, &saved, &limits)?;
-        let Some(header) = run::until_stopped(phones, upstreams.header(saved.height()), &mut stop) else {
+        let (database, saved) = self.open(phones, &service, &upstreams)?;
+        let Some(start) = run::until_stopped(phones, self.start(&database, &saved, &upstreams), &mut stop) else {
             return Ok(());
         };
-        let (header, started) = header?;
-        database.header().map_or(Ok(()), |own| NodeError::unless_same_block(&own, header.block))?;
-        if header.state != saved.root() {
-            return Err(Error::Foreign(header.height));
-        }
+        let (header, started) = start?;
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
-        phones.spawn(lag::watch(upstreams.clone(), service.clone(), self.network.founding.committee.faults()));
-        let sockets_max = memory::write_sockets_max(self.network.founding.committee.0.len());
+        phones.spawn(lag::watch(upstreams.clone(), service.clone()));
+        let sockets_max = memory::write_sockets_max(roster.trust().committee().0.len());
         phones.spawn(writes::relay(upstreams.clone(), service.clone(), mempool, news, sockets_max));
+        phones.spawn(roster.clone().keep_up_with(service.clone()));
+        self.operator.iter().for_each(|operator| operator.announce(phones, &service));
 
         let (runs, pulled) = mpsc::channel(1);
         let first = header.clone();
         let pull = async {
             let (runs, mut last) = (runs, first);
             if let Some(spool) = spool {
-                last = spool.replay(last, &upstreams, &chain, &runs).await;
+                last = spool.replay(last, &upstreams, &runs).await;
             }
-            puller_after(&last).run(runs, |run, _, _| run).await
+            let closed = runs.clone();
+            tokio::select! {
+                ended = puller_after(&last).run(runs, |run, _, _| run) => ended,
+                () = closed.closed() => Ok(()),
+            }
         };
         phones.spawn(attempts.record.clone().sync_periodically());
         let follower = Follower {
-            founding: self.network.founding.clone(),
+            upstreams: upstreams.servers.clone(),
+            key: self.operator.as_ref().map(|operator| operator.key.public()),
             database,
-            service,
+            service: service.clone(),
             record: attempts.record.clone(),
             started,
             timing,
             limits,
         };
-        thread::scope(|scope| {
+        let ended = thread::scope(|scope| {
             let follower = scope.spawn(|| follower.run(header, saved, pulled));
             // On this thread, so that no crowd of clients delays a block. Each side ends when the other does.
             let ended = phones.block_on(async {
                 tokio::select! {
                     Some(failure) = failures.recv() => Some(Err(failure.into())),
                     ended = pull => Some(ended),
+                    () = roster.outdates(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
+                    ended = roles::retire(dir, self.operator.as_ref(), roster, &service) => Some(ended),
                     () = stop => None,
                 }
             });
             let followed = follower.join().expect("the follower does not panic");
             ended.map_or(Ok(()), |ended| followed.and(ended))
-        })
+        });
+        roster.follow(upstreams.servers.certifier().trust().proofs());
+        ended
+    }
+
+    fn is_validator(&self) -> bool {
+        self.operator.as_ref().is_some_and(|operator| self.roster.has_validator(operator.key.public()))
+    }
+
+    /// Opens the saved state, and tells all who need them of the epochs that it has reached.
+    fn open(&self, phones: &Runtime, service: &Service, upstreams: &Upstreams) -> Result<(Database, State), Error> {
+        let Self { dir, roster, limits, .. } = *self;
+        let (trust, epochs) = (roster.trust(), &service.states.epochs);
+        phones.block_on(state_sync::wait_until_released(&dir.join(STATE)));
+        let (database, saved) = Database::open(Arc::new(DiskStore::open(&dir.join(STATE))?), limits.memory_budget())?;
+        check_network(trust.founding(), &database, &saved)?;
+        ownership::label(dir, trust.founding(), &[DATA])?;
+        super::capacity::warn(dir, &database, &saved, &limits)?;
+        if let Some(header) = database.header() {
+            epochs.recall(trust.founding(), &header, &saved, database.certificate())?;
+        }
+        roster.learn(epochs, &saved);
+        let certifier = upstreams.servers.certifier();
+        certifier.follow(roster.trust().proofs()).map_err(|why| Error::Failed(why.to_string()))?;
+        roster.follow(certifier.trust().proofs());
+        epochs.catch_up_with(&certifier.trust());
+        Ok((database, saved))
+    }
+
+    /// The header of the saved state, and the time after which a header must be dated for clients to be answered under it.
+    async fn start(
+        &self,
+        database: &Database,
+        saved: &State,
+        upstreams: &Upstreams,
+    ) -> Result<(Header, Timestamp), Error> {
+        let becomes_validator = async {
+            while !self.is_validator() {
+                self.roster.next_epoch(self.operator.is_some()).await;
+            }
+        };
+        let (header, started) = tokio::select! {
+            biased;
+            // The chain may be waiting for this server, so it cannot wait for a recent header. It answers no client.
+            () = becomes_validator => {
+                let trust = self.roster.trust();
+                let header = database.header().unwrap_or_else(|| trust.founding().header());
+                upstreams.servers.certifier().follow(trust.proofs()).map_err(|why| Error::Failed(why.to_string()))?;
+                if header.epoch == trust.epoch() {
+                    return Err(Error::NewRole);
+                }
+                (header, Timestamp(u64::MAX))
+            }
+            proven = upstreams.header(saved.height()) => proven?,
+        };
+        database.header().map_or(Ok(()), |own| NodeError::unless_same_block(&own, header.block))?;
+        if header.state == saved.root() { Ok((header, started)) } else { Err(Error::Foreign(header.height)) }
     }
 }

@@ -1,27 +1,30 @@
 //! Encrypted TCP connections to the committee, on which each server is known by its key.
 
+mod tracker;
 pub mod versions;
 
 use commonware_cryptography::ChaCha20Poly1305;
-use commonware_p2p::{AddressableManager, authenticated::lookup};
-use commonware_runtime::{Handle, Quota, Spawner, Supervisor};
+use commonware_p2p::authenticated::lookup;
+use commonware_runtime::{Quota, Supervisor};
 use commonware_stream::{cups, sake};
 use commonware_utils::{NZU32, NZUsize};
-use std::{collections::BTreeSet, time::Duration};
-use troth_model::PEER_VERSION;
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::sync::Notify;
+use troth_model::{PEER_VERSION, SecretKey};
 
 use super::{
-    address::Address,
-    machine::{
-        RealContext, dials,
-        port::{self, PeerAddresses},
-    },
-    settings::Folder,
+    machine::{RealContext, port},
+    roster::Roster,
+    settings::Settings,
     sockets,
 };
 use crate::Error;
-use troth_node::{Links, PeerKey, PerChannel, consensus, message_bytes_max, peer_keys};
+use tracker::Tracker;
+use troth_node::{Links, PeerKey, PerChannel, consensus, message_bytes_max};
 
+/// The engine's queues grow with the number of peers that it has room for. It has room for f newcomers, or for this many.
+const SPARE_PLACES_MIN: usize = 4;
 /// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A handshake's timestamp is not checked, so a server with a wrong clock still reaches its peers and learns from them
@@ -32,9 +35,16 @@ pub const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
 type Oracle = lookup::Oracle<PeerKey>;
 type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, Oracle>;
 
-pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Handle<()>), Error> {
-    let Folder { settings, key, network } = folder;
-    let servers = peer_keys(&network.founding.committee)?;
+/// Also returns what keeps the connections in step with the `roster`. That ends only with an error.
+pub fn connect(
+    runtime: &RealContext,
+    settings: &Settings,
+    key: &SecretKey,
+    roster: &Roster,
+) -> Result<(TcpLinks, impl Future<Output = Error> + use<>), Error> {
+    let (trust, founders) = (roster.trust(), settings.peers.clone());
+    let servers = &trust.committee().0;
+    let places = (servers.len() + trust.committee().faults().max(SPARE_PLACES_MIN)).max(roster.peers(&founders).len());
     let handshake = sake::Sake {
         signer: consensus::signer(key),
         synchrony_bound: ANY_TIME,
@@ -44,10 +54,10 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     // The engine's "recommended" settings suit an open network: no private addresses, and a minute between dials.
     let closed_network = lookup::Config::local(
         cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-        &versions::namespace(&network.founding, PEER_VERSION),
+        &versions::namespace(trust.founding(), PEER_VERSION),
         settings.peer_listen,
-        NZUsize!(servers.len()),
-        message_bytes_max(&network.founding)?,
+        NZUsize!(places),
+        message_bytes_max(trust.founding())?,
         NZUsize!(1024),
     );
     let config = lookup::Config {
@@ -65,21 +75,25 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
         block_duration: Duration::from_secs(60),
         ..closed_network
     };
-    PeerAddresses::keep_resolving(runtime, &settings.peers);
-    let own = network.founding.committee.0.iter().position(|server| *server == key.public()).unwrap_or(0);
-    let dials = runtime.machine().dials.clone();
-    dials.among(settings.peers.iter().map(Address::port).collect(), own);
-    let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
-    // Pauses change only whom the engine dials, so the rest of the server is not told of them.
+    let (mut connections, oracle) = lookup::Network::new(runtime.child("network"), config);
     let blocker = oracle.clone();
-    let addressed = Vec::from_iter(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine)));
-    let mut index = 0;
-    let mut track = move |paused: &BTreeSet<usize>| {
-        oracle.track(index, dials::peer_sets(&addressed, paused));
-        index += 1;
-    };
-    track(&BTreeSet::new());
-    runtime.child("dials").spawn(|_| dials.watch(track));
+    let mut tracker = Tracker::new(runtime, oracle, key.public());
+    tracker.set_peers(roster.peers(&founders));
     let channels = PerChannel::from_fn(|channel| connections.register(channel.number(), channel.quota()));
-    Ok((Links { channels, blocker }, connections.start()))
+    let (connections, dials, roster) = (connections.start(), runtime.machine().dials.clone(), roster.clone());
+    let upkeep = async move {
+        let (tracker, is_outgrown) = (Mutex::new(tracker), Notify::new());
+        let follow = |roster: &Roster| match roster.peers(&founders) {
+            peers if peers.len() <= places => tracker.lock().set_peers(peers),
+            _ => is_outgrown.notify_one(),
+        };
+        tokio::select! {
+            () = is_outgrown.notified() => return Error::NewRole,
+            _ = connections => {}
+            () = roster.on_change(follow) => {}
+            () = dials.watch(|_| tracker.lock().track()) => {}
+        }
+        Error::Failed("the connections to peers ended".into())
+    };
+    Ok((Links { channels, blocker }, upkeep))
 }

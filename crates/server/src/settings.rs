@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::{fs, net::SocketAddr, path::Path};
-use troth_model::{Catalogue, Network, SecretKey};
+use troth_model::{Announcement, Catalogue, Network, SecretKey};
 use troth_node::{Limits, Timing};
 
 use crate::{
@@ -17,7 +17,8 @@ use crate::{
 pub struct Settings {
     pub http_listen: SocketAddr,
     pub peer_listen: SocketAddr,
-    /// Where each server of the committee is reached, in order, this one included.
+    /// Where each founding validator is reached, in order, unless it has announced another address. A server that has joined
+    /// later may leave this empty, since the others dial it.
     pub peers: Vec<Address>,
     // With this, a rollback that leaves no trace cannot make the server vote twice. Without it, twelve servers bear two
     // such rollbacks beside three liars. It is off because such a server votes only after 2f + 1 voting peers have
@@ -32,10 +33,21 @@ pub struct Settings {
     // on wherever clients come over a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
     /// With this, `http_listen` speaks only TLS.
     pub tls: Option<tls::Files>,
+    /// A server that has joined or moved announces these addresses on the chain.
+    pub advertise: Option<Advertise>,
     #[serde(default)]
     pub timing: Timing,
     #[serde(default)]
     pub limits: Limits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Advertise {
+    /// Where clients reach this server.
+    pub url: String,
+    /// Where validators reach it.
+    pub peer: Address,
 }
 
 /// All that a folder holds but its data.
@@ -47,8 +59,12 @@ pub struct Folder {
 
 impl Folder {
     pub fn read(dir: &Path) -> Result<Self, Error> {
+        let (settings, network) = Self::read_without_key(dir)?;
+        Ok(Self { settings, key: parse(&dir.join(KEY), SecretKey::from_hex)?, network })
+    }
+
+    pub fn read_without_key(dir: &Path) -> Result<(Settings, Network), Error> {
         let settings: Settings = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
-        let key = parse(&dir.join(KEY), SecretKey::from_hex)?;
         let network: Network = parse(&dir.join(NETWORK), |text| serde_json::from_str(text))?;
 
         settings.timing.check().and(settings.limits.check()).map_err(bad_file(&dir.join(SETTINGS)))?;
@@ -57,11 +73,16 @@ impl Folder {
         }
         Catalogue::rules_of(&network.catalogue).map_err(bad_file(&dir.join(NETWORK)))?;
         let (peers, servers) = (settings.peers.len(), network.founding.committee.0.len());
-        if peers != servers {
+        if let Some(Advertise { url, peer }) = &settings.advertise
+            && !(Announcement { url: Some(url.clone()), peer_address: Some(peer.to_string()), rules: 0, takeover: None }).is_sound()
+        {
+            return Err(bad_file(&dir.join(SETTINGS))("`advertise.url` must be http://HOST:PORT or https://HOST:PORT"));
+        }
+        if peers != servers && (peers > 0 || settings.advertise.is_none()) {
             let problem = format!("`peers` has {peers} addresses; give one for each of the {servers} servers");
             return Err(bad_file(&dir.join(SETTINGS))(problem));
         }
-        Ok(Self { settings, key, network })
+        Ok((settings, network))
     }
 
     pub fn write(&self, dir: &Path) -> Result<(), Error> {

@@ -28,6 +28,7 @@ pub use frames::FrameFile;
 pub use part::ask_until_proven;
 pub use peer_selector::{PeerSelector, Turn};
 pub use rebuild::{Rebuilt, rebuild_from_backup};
+pub use repair::wait_until_released;
 
 use futures::future::Either;
 use std::{

@@ -22,6 +22,12 @@ pub struct Join {
     /// The server's secret key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// Join a network that is running. The server follows it until the members enact ADD SERVER for its key
+    #[arg(long, requires = "address", conflicts_with_all = ["parties", "schema", "load"])]
+    running: bool,
+    /// With --running, where clients reach the server, on port 7400 unless given. Its peers reach it 50 ports above
+    #[arg(long, value_name = "[https://]HOST[:PORT]", requires = "running")]
+    address: Option<String>,
     #[command(flatten)]
     agreed: Agreed,
 }
@@ -44,7 +50,7 @@ struct Agreed {
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
     #[arg(long, value_name = "FILE", help = HELP)]
-    parties: PathBuf,
+    parties: Option<PathBuf>,
     #[command(flatten)]
     contents: Contents,
 }
@@ -61,7 +67,10 @@ pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt
     Ok(())
 }
 
-pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
+pub fn join(Join { dir, key, running, address, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
+    if let Some(address) = address.filter(|_| running) {
+        return join_running(&dir, &key, &address, &agreed.network);
+    }
     let (network, parties) = agreed.read()?;
     let first_rows = agreed.contents.first_rows_of(&parties, interrupt)?;
     // A founder can hand out the founding of a rehearsal again. All that was signed in it would then pass for this network's.
@@ -84,16 +93,37 @@ pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()
     Ok(())
 }
 
+fn join_running(dir: &Path, key_file: &Path, address: &str, network: &Path) -> Result<()> {
+    let (key, secure) = (files::key(key_file)?, address.strip_prefix("https://"));
+    let (public, addresses) = (key.public(), addresses(secure.unwrap_or(address))?);
+    let network = super::export::updated(network)?;
+    troth_server::join_running(dir, &network, key, &addresses, secure.is_some())?;
+    writeln!(io::stdout(), "{} is a candidate for network {}, with the key {public}", dir.display(), network.id)?;
+    if secure.is_some() {
+        show::note(&format!("Put its certificate.pem and key.pem into {}.", dir.join("tls").display()));
+    }
+    show::note(&format!(
+        "Delete {}, which the folder now holds. Then run `troth serve {}`, and have a member propose ADD SERVER '{public}'.",
+        key_file.display(),
+        dir.display()
+    ));
+    Ok(())
+}
+
 pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Result<()> {
     let (network, parties) = agreed.read()?;
     let key = files::key(&key)?.public();
     let is_listed = parties.agreement().members.get(member) == Some(&key);
-    ensure!(is_listed, "{} does not give member {member} the key {key}", agreed.parties.display());
+    ensure!(is_listed, "{} does not give member {member} the key {key}", agreed.parties()?.display());
     parties.check(&network, agreed.contents.first_rows_of(&parties, interrupt)?)?;
     conclude(&format!("{key} is the only key of member {member}"), &network, &parties)
 }
 
 impl Agreed {
+    fn parties(&self) -> Result<&Path> {
+        self.parties.as_deref().context("give --parties FILE, the list of public keys that all have agreed on")
+    }
+
     /// The schema is read under the founding's rules, since the founder may have run an older version.
     fn read(&self) -> Result<(Network, Parties)> {
         let network = files::network(&self.network)?;
@@ -105,7 +135,7 @@ impl Agreed {
                 Rules::NEWEST.version
             ));
         }
-        Ok((network, read(&self.parties, &self.contents, rules)?))
+        Ok((network, read(self.parties()?, &self.contents, rules)?))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::{LightClientOn, Platform};
 use std::time::Duration;
-use troth_model::{Datum, Hash, PublicKey, Signer, system};
+use troth_model::{Datum, Hash, PublicKey, Signer};
 use troth_sql::{Command, SqlError};
 
 /// A mistyped name must not take a whole timeout to report on a device that is offline.
@@ -30,11 +30,8 @@ impl<D: Platform> LightClientOn<D> {
     /// Asks for a small answer about the present, which brings the newest catalogue. If no server answers within a few
     /// seconds, the client keeps the catalogue that it has.
     pub async fn refresh_catalogue(&self) {
-        if self.catalogue().find(system::proposals::NAME).is_some() {
-            let timeout = self.limits().timeout.min(REFRESH_TIME_MAX);
-            let task =
-                crate::RequestTask::within(timeout, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
-            _ = self.run(task).await;
-        }
+        let timeout = self.limits().timeout.min(REFRESH_TIME_MAX);
+        let task = crate::RequestTask::within(timeout, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
+        _ = self.run(task).await;
     }
 }

@@ -40,7 +40,7 @@ impl Certifier {
     }
 
     /// The anchor that `network.json` holds, whose committee its addresses belong to.
-    pub(crate) fn listed(&self) -> &TrustAnchor {
+    pub fn listed(&self) -> &TrustAnchor {
         &self.listed
     }
 

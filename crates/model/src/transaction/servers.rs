@@ -80,6 +80,13 @@ impl ServerRecord {
         Some(Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(table, Condition::TRUE) }] })
     }
 
+    /// Asks for the rows of the validators alone.
+    pub fn validators(catalogue: &Catalogue) -> Option<Query> {
+        let mut query = Self::query(catalogue)?;
+        query.scans[0].condition = Condition::equal(IS_VALIDATOR, 1.into());
+        Some(query)
+    }
+
     pub fn from_row(cells: &[Cell]) -> Option<Self> {
         let text = |column| row::cell(cells, column).bytes().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
         Some(Self {

@@ -46,7 +46,8 @@ struct Root(());
     path = "/v1/blocks",
     params(
         ("from" = u64, Query, description = "The height of the first block", format = "uint64"),
-        ("catalogue" = Option<String>, Query, description = "The hash of a catalogue that the run need not carry, in hex", pattern = "^[0-9a-f]{64}$", nullable = false)
+        ("catalogue" = Option<String>, Query, description = "The hash of a catalogue that the run need not carry, in hex", pattern = "^[0-9a-f]{64}$", nullable = false),
+        ("epoch" = Option<u64>, Query, description = "The newest epoch whose committee the caller knows. It is 0 unless given", format = "uint64", nullable = false)
     ),
     responses(
         (status = OK, description = "A `Run`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
@@ -58,11 +59,15 @@ pub async fn blocks(
     admission: Extension<Admission>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, Refused> {
-    let (from, catalogue) =
+    let (from, catalogue, epoch) =
         query.as_deref().and_then(parse_query).ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?;
-    let (known, feed) = (api.service.states.newest()?.header.height, &api.service.feed);
-    let through =
-        timeout(WAIT_MAX, api.service.states.reached(from)).await.map_or(known, |newest| newest.header.height);
+    let (states, feed) = (api.service.states.clone(), &api.service.feed);
+    let mut through = states.certified()?.header.height;
+    if through < from {
+        states.newest()?;
+        through = timeout(WAIT_MAX, states.reached(from)).await.map_or(through, |newest| newest.header.height);
+    }
+    let through = states.epochs.end_of(from).map_or(through, |end| end.min(through));
 
     let mut excerpt = feed.recent(from, through);
     if feed.has_log() && excerpt.is_empty() && from <= through {
@@ -70,20 +75,24 @@ pub async fn blocks(
     }
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
-    let states = api.service.states.clone();
-    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, catalogue, &states));
+    let reply = api.worker_pools.run(&admission.caller, pages, move || excerpt.prove(from, catalogue, epoch, &states));
     // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
     let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
     Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], reply))
 }
 
-/// The first height that is wanted, and the hash of the follower's catalogue if it names one.
-fn parse_query(query: &str) -> Option<(Height, Option<Hash>)> {
-    let (from, catalogue) = match query.split_once("&catalogue=") {
-        Some((from, hash)) => (from, Some(Hash(hex::FromHex::from_hex(hash).ok()?))),
-        None => (query, None),
-    };
-    Some((Height(from.strip_prefix("from=")?.parse().ok()?), catalogue))
+/// The first height that is wanted, the hash of the follower's catalogue if it names one, and the follower's epoch.
+fn parse_query(query: &str) -> Option<(Height, Option<Hash>, u64)> {
+    let (mut from, mut catalogue, mut epoch) = (None, None, 0);
+    for part in query.split('&') {
+        match part.split_once('=')? {
+            ("from", height) => from = Some(Height(height.parse().ok()?)),
+            ("catalogue", hash) => catalogue = Some(Hash(hex::FromHex::from_hex(hash).ok()?)),
+            ("epoch", number) => epoch = number.parse().ok()?,
+            _ => return None,
+        }
+    }
+    Some((from?, catalogue, epoch))
 }
 
 /// Give the proofs that an epoch and each later one have ended

@@ -8,15 +8,21 @@
 //! The exception is a page that is cut short. A true page with a bad cursor can turn the rest of an answer into a full scan,
 //! and the client, which sees only this server, can get no second opinion. So this server gets them: see [`Cut`].
 
+use arc_swap::ArcSwap;
 use axum::body::Bytes;
 use parking_lot::Mutex;
-use std::{sync::atomic::AtomicUsize, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{Instant, timeout},
 };
 use troth_client::{Call, Certifier, Fault, Servers};
-use troth_model::{Catalogue, Freshness, Hash, MessageError, Order, Reply, Request, Submission, Timestamp, system};
+use troth_model::{
+    Catalogue, EpochConfig, Freshness, Hash, MessageError, Order, Reply, Request, Submission, Timestamp, system,
+};
 use troth_verify::{Rejection, ScanResults};
 
 use super::{
@@ -46,7 +52,8 @@ const PAGE_PROGRESS_BYTES_MIN: usize = 256 << 10;
 const LINES: usize = 1024;
 
 pub struct Forwarder {
-    peers: Servers,
+    /// The validators, by their numbers in the newest epoch.
+    peers: Arc<ArcSwap<Servers>>,
     queries: Calls,
     writes: Calls,
     large: Semaphore,
@@ -129,12 +136,18 @@ impl Forwarder {
         let (count, sockets) = (peers.urls().len(), sockets::for_forwarding());
         let calls = (sockets / 4).clamp(1, CALLS_MAX);
         Self {
-            peers: peers.apart(sockets / 2 / count),
+            peers: ArcSwap::from_pointee(apart(peers)).into(),
             queries: Calls::new(calls),
             writes: Calls::new(calls),
             large: Semaphore::new(1),
-            history: vec![History::default(); count].into(),
+            history: vec![History::default(); count.max(EpochConfig::SERVERS_MAX)].into(),
         }
+    }
+
+    /// Returns the function by which it is told of a new committee or of new addresses.
+    pub fn updater(&self) -> impl Fn(&Servers) + use<> {
+        let peers = self.peers.clone();
+        move |new| peers.store(apart(new).into())
     }
 
     /// Returns a peer's reply to `request`, without a time reading, under a header that is hardly older than the newest.
@@ -148,7 +161,7 @@ impl Forwarder {
     ) -> Option<Vec<u8>> {
         let turns = if transaction.is_some() { &self.writes } else { &self.queries };
         let _turn = timeout(TURN_WAIT, turns.acquire(caller.source)).await.ok()??;
-        let faults = self.peers.certifier().trust().committee().faults();
+        let faults = self.peers.load().certifier().trust().committee().faults();
         let earliest = || Timestamp(service.status.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
         let ask = |peer| self.ask_peer(peer, earliest(), service, (worker_pools, caller), request, transaction);
         let (mut asked, mut cuts) = (Vec::new(), Vec::<(usize, Cut)>::new());
@@ -197,7 +210,7 @@ impl Forwarder {
         }
         let mut reply = None;
         if let Ok(body) = body {
-            let (peers, request, own) = (self.peers.clone(), request.clone(), service.states.newest().ok()?);
+            let (peers, request, own) = (self.peers.load_full(), request.clone(), service.states.newest().ok()?);
             let check =
                 move || Ok(checked(peers.certifier(), own.state.catalogue(), &request.decode()?, earliest, &body));
             let checked: Result<_, Refusal> = if large_turn.is_some() {
@@ -227,7 +240,8 @@ impl Forwarder {
             let rests_until = rests_until.max((queries_under_way > 0).then(|| now + REST_FACTOR * PEER_WAIT));
             (history[peer].is_avoided(), rests_until.filter(|&until| is_query && until > now), asked)
         };
-        let peer = current.iter().copied().filter(|&peer| peer < history.len()).min_by_key(order)?;
+        let count = history.len().min(self.peers.load().urls().len());
+        let peer = current.iter().copied().filter(|&peer| peer < count).min_by_key(order)?;
         history[peer].asked = Some(now);
         Some(peer)
     }
@@ -236,11 +250,16 @@ impl Forwarder {
     /// again, a liar would have its time twice.
     async fn fetch(&self, call: impl Fn() -> Result<Call, MessageError>, may_be_large: bool) -> Fetched<'_> {
         let (called, unread) = (Instant::now(), &AtomicUsize::new(0));
-        let call = || call().map_err(Rejection::from);
+        let peers = self.peers.load_full();
+        // The committee may have shrunk since the peer was chosen.
+        let call = || match call().map_err(Rejection::from)? {
+            call if call.server < peers.urls().len() => Ok(call),
+            _ => Err(Fault::Dropped),
+        };
         let mut reply = None;
         let small = async {
-            let begun = match self.peers.begin(call()?).await {
-                Err(Fault::WasIdle) => self.peers.begin(call()?).await,
+            let begun = match peers.begin(call()?).await {
+                Err(Fault::WasIdle) => peers.begin(call()?).await,
                 begun => begun,
             };
             reply.insert(begun?).receive(SMALL_REPLY_BYTES, unread).await
@@ -280,6 +299,10 @@ impl History {
     fn is_avoided(&self) -> bool {
         self.failed.is_some_and(|at| at.elapsed() < AVOIDED_FOR)
     }
+}
+
+fn apart(peers: &Servers) -> Servers {
+    peers.apart(sockets::for_forwarding() / 2 / peers.urls().len())
 }
 
 /// This server adds the time reading itself. It can check the proofs only by its own catalogue, or by one in the reply.

@@ -35,7 +35,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         state_sync: WorkerPool::new(&threads.handles().state_sync, 1),
         log_turn: Arc::default(),
         forwarder: None,
-        server: Some(0),
+        validators: Some(0),
         floor_wait: Duration::ZERO,
         receipt_wait: Duration::ZERO,
     })

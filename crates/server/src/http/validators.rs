@@ -4,6 +4,7 @@
 //! resources, never trust. A faulty recipient cannot use it elsewhere. It counts only once, or an eavesdropper could
 //! replay it on many connections, and so evict the validator from its own share.
 
+use arc_swap::ArcSwap;
 use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use std::{
@@ -11,11 +12,8 @@ use std::{
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
-use troth_model::{Committee, Founding, Hash, PublicKey, SecretKey, Signature, Timestamp, wire};
-
-use troth_node::Error as NodeError;
-
-use crate::Error;
+use troth_model::{Committee, Hash, PublicKey, SecretKey, Signature, Timestamp, wire};
+use troth_verify::TrustAnchor;
 
 const SCHEME: &str = "Validator ";
 /// Either way. A validator whose clock is further out is served as a stranger.
@@ -26,31 +24,35 @@ const USED_MAX: usize = 1024;
 /// A credential's time and nonce.
 type Serial = (Timestamp, u64);
 
-/// The committee, as one of its validators sees it.
+/// The committee, as one of its validators sees it. Its clones share a change of committee.
 #[derive(Clone)]
 pub struct Validators {
     network: Hash,
-    committee: Committee,
-    pub own: u16,
     key: SecretKey,
-    /// For each validator, the newest credentials that it has used here.
+    committee: Arc<ArcSwap<Committee>>,
+    /// For each share, the newest credentials that have been used here. There is one for each validator at the start.
     used: Arc<[Mutex<BTreeSet<Serial>>]>,
 }
 
 impl Validators {
-    pub fn new(founding: &Founding, key: &SecretKey) -> Result<Self, Error> {
-        let committee = founding.committee.clone();
-        let own = committee
-            .0
-            .iter()
-            .position(|&member| member == key.public())
-            .ok_or(Error::Node(NodeError::Outsider(key.public())))?;
+    pub fn new(trust: &TrustAnchor, key: &SecretKey) -> Self {
+        let committee = trust.committee().clone();
         let used = committee.0.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { network: founding.id(), committee, own: own as u16, key: key.clone(), used })
+        Self { network: trust.id(), key: key.clone(), committee: ArcSwap::from_pointee(committee).into(), used }
     }
 
+    pub fn follow(&self, committee: &Committee) {
+        self.committee.store(committee.clone().into());
+    }
+
+    /// This validator's number, unless it has left.
+    pub fn own(&self) -> Option<u16> {
+        self.committee.load().0.iter().position(|&key| key == self.key.public()).map(|number| number as u16)
+    }
+
+    /// How many shares there are. If the committee has grown since the start, some validators share one.
     pub fn count(&self) -> usize {
-        self.committee.0.len()
+        self.used.len()
     }
 
     /// The `Authorization` header that this validator sends to another. `None` if the recipient is a mirror.
@@ -58,7 +60,7 @@ impl Validators {
         self.credential_at(recipient, now())
     }
 
-    /// The number of the validator that made a request. `None` if its credential is bad or used.
+    /// The share of the validator that made a request. `None` if its credential is bad or used.
     pub fn authenticate(&self, authorization: &HeaderValue) -> Option<usize> {
         let credential = hex::decode(authorization.to_str().ok()?.strip_prefix(SCHEME)?).ok()?;
         let (sender, serial, signature): (u16, Serial, Signature) =
@@ -66,8 +68,9 @@ impl Validators {
         let is_recent = serial.0.0.abs_diff(now().0) <= AGE_MAX.as_millis() as u64;
         let message = self.message(self.key.public(), serial);
         let sender = usize::from(sender);
-        let is_signed = is_recent && self.committee.0.get(sender)?.signed(&message, &signature);
-        (is_signed && self.use_once(sender, serial)).then_some(sender)
+        let is_signed = is_recent && self.committee.load().0.get(sender)?.signed(&message, &signature);
+        let share = sender % self.count();
+        (is_signed && self.use_once(share, serial)).then_some(share)
     }
 
     fn use_once(&self, sender: usize, serial: Serial) -> bool {
@@ -77,8 +80,8 @@ impl Validators {
 
     fn credential_at(&self, recipient: usize, time: Timestamp) -> Option<String> {
         let serial = (time, rand::random());
-        let signature = self.key.sign(&self.message(*self.committee.0.get(recipient)?, serial));
-        Some(format!("{SCHEME}{}", hex::encode(wire::encode(&(self.own, serial, signature)))))
+        let signature = self.key.sign(&self.message(*self.committee.load().0.get(recipient)?, serial));
+        Some(format!("{SCHEME}{}", hex::encode(wire::encode(&(self.own()?, serial, signature)))))
     }
 
     fn message(&self, recipient: PublicKey, serial: Serial) -> Vec<u8> {
@@ -98,12 +101,15 @@ pub mod tests {
         SecretKey::from_seed([number as u8; 32])
     }
 
+    fn committee(keys: impl IntoIterator<Item = SecretKey>) -> Arc<ArcSwap<Committee>> {
+        ArcSwap::from_pointee(Committee(keys.into_iter().map(|key| key.public()).collect())).into()
+    }
+
     /// A committee of three.
     pub fn seen_by(own: u16) -> Validators {
         Validators {
             network: Hash::default(),
-            committee: Committee((0..3).map(|n| key(n).public()).collect()),
-            own,
+            committee: committee((0..3).map(key)),
             key: key(own),
             used: (0..3).map(|_| Mutex::default()).collect(),
         }
@@ -128,8 +134,8 @@ pub mod tests {
         let check = |credential| check(&seen_by(0), credential);
         assert_eq!(check(seen_by(1).credential(0)), Some(1));
         for (fault, credential) in [
-            ("another's key", Validators { key: key(2), ..seen_by(1) }.credential(0)),
-            ("no such validator", seen_by(9).credential(0)),
+            ("another's key", Validators { committee: committee([0, 2].map(key)), ..seen_by(2) }.credential(0)),
+            ("no such validator", Validators { committee: committee((0..10).map(key)), ..seen_by(9) }.credential(0)),
             ("another recipient", seen_by(1).credential(2)),
             ("another network", Validators { network: Hash([1; 32]), ..seen_by(1) }.credential(0)),
             ("too old", seen_by(1).credential_at(0, Timestamp(now().0 - 400_000))),

@@ -48,7 +48,8 @@ pub struct Dials(Arc<Mutex<State>>);
 struct State {
     /// By server.
     ports: Vec<u16>,
-    own: usize,
+    /// Those whose keys come before this server's.
+    earlier: BTreeSet<usize>,
     /// By server.
     paused_until: HashMap<usize, Instant>,
     changed: Arc<Notify>,
@@ -66,8 +67,25 @@ pub struct Attempt {
 }
 
 impl Dials {
+    /// Adds the next server, or gives one a new address. `is_earlier` says whether its key comes before this server's.
+    pub fn set(&self, server: usize, port: u16, is_earlier: bool) {
+        let mut state = self.0.lock();
+        let count = state.ports.len().max(server + 1);
+        state.ports.resize(count, 0);
+        state.ports[server] = port;
+        state.earlier.extend(is_earlier.then_some(server));
+        state.paused_until.remove(&server);
+    }
+
+    #[cfg(test)]
     pub fn among(&self, ports: Vec<u16>, own: usize) {
-        *self.0.lock() = State { ports, own, ..State::default() };
+        *self.0.lock() = State::default();
+        ports.into_iter().enumerate().for_each(|(server, port)| self.set(server, port, server < own));
+    }
+
+    pub fn paused(&self) -> BTreeSet<usize> {
+        let now = Instant::now();
+        self.0.lock().paused_until.iter().filter(|&(_, &until)| now < until).map(|(&server, _)| server).collect()
     }
 
     /// Reports which servers must not be dialled, whenever that changes. It never returns.
@@ -103,7 +121,7 @@ impl Dials {
         if state.paused_until.get(&server).is_some_and(|&until| now < until) {
             return Err(Error::ConnectionFailed);
         }
-        let gives_way = server < state.own;
+        let gives_way = state.earlier.contains(&server);
         let (dials, port) = (self.clone(), to.port());
         Ok(Some(Attempt { dials, server, port, gives_way, began: now, received_bytes: 0, was_refused: false }))
     }

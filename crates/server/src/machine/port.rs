@@ -71,24 +71,32 @@ impl PeerAddresses {
         self.0.lock().get(server).cloned().unwrap_or_default()
     }
 
-    /// Call it before the port is opened.
-    pub fn keep_resolving(runtime: &RealContext, peers: &[Address]) {
-        let addresses = &runtime.machine().peer_addresses;
-        *addresses.0.lock() = peers.iter().map(|peer| Vec::from_iter(peer.ip().map(|ip| ip.to_canonical()))).collect();
-        for (server, peer) in peers.iter().enumerate() {
-            let Some(host) = peer.host_name().map(String::from) else { continue };
-            let addresses = addresses.clone();
-            let wanted = Arc::new(Notify::new());
-            runtime.machine().peer_names.0.lock().push(Name { host: host.clone(), server, wanted: wanted.clone() });
-            runtime.child("resolver").spawn(move |_| async move {
-                loop {
-                    if let Ok(resolved) = lookup_host((host.as_str(), 0)).await {
-                        addresses.0.lock()[server] = resolved.map(|socket| socket.ip().to_canonical()).collect();
-                    }
-                    let _ = timeout(RESOLVE_INTERVAL, wanted.notified()).await;
-                }
-            });
+    /// Adds the next server, or gives one a new address. Servers that are added before the port is opened get places of their own.
+    pub fn keep_resolving(runtime: &RealContext, server: usize, peer: Option<&Address>) {
+        let (addresses, names) = (runtime.machine().peer_addresses.clone(), &runtime.machine().peer_names);
+        names.0.lock().retain(|name| name.server != server);
+        {
+            let mut hosts = addresses.0.lock();
+            let count = hosts.len().max(server + 1);
+            hosts.resize(count, Vec::new());
+            hosts[server] = Vec::from_iter(peer.and_then(Address::ip).map(|ip| ip.to_canonical()));
         }
+        let Some(host) = peer.and_then(Address::host_name).map(String::from) else { return };
+        let wanted = Arc::new(Notify::new());
+        names.0.lock().push(Name { host: host.clone(), server, wanted: wanted.clone() });
+        runtime.child("resolver").spawn(move |_| async move {
+            loop {
+                let resolved = lookup_host((host.as_str(), 0)).await;
+                // The name has been replaced.
+                if Arc::strong_count(&wanted) == 1 {
+                    return;
+                }
+                if let Ok(resolved) = resolved {
+                    addresses.0.lock()[server] = resolved.map(|socket| socket.ip().to_canonical()).collect();
+                }
+                let _ = timeout(RESOLVE_INTERVAL, wanted.notified()).await;
+            }
+        });
     }
 }
 

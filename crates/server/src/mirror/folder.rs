@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
+//! servers.json    the epochs and the addresses that it has learnt of; it may be deleted
 //! pid             its process id, while it runs
 //! data/state/     the tries, which may be copied from any server or mirror that is stopped
 //! data/kept-N/    a state that a state sync could not compare with what it fetched

@@ -2,8 +2,9 @@
 
 use std::{sync::mpsc as sync, thread, time::Instant};
 use tokio::sync::mpsc;
+use troth_client::Servers;
 use troth_database::{Database, State};
-use troth_model::{Header, Height, Timestamp};
+use troth_model::{Header, Height, PublicKey, Timestamp};
 use troth_verify::CertifiedHeader;
 
 use crate::state_sync::ExecutedRecord;
@@ -18,7 +19,10 @@ use troth_node::{
 use crate::Error;
 
 pub struct Follower {
-    pub founding: troth_model::Founding,
+    /// Their certifier has the proof of every epoch that a run reaches.
+    pub upstreams: Servers,
+    /// The key of a server that is to vote as soon as it can.
+    pub key: Option<PublicKey>,
     pub database: Database,
     pub service: Service,
     pub record: ExecutedRecord,
@@ -29,9 +33,12 @@ pub struct Follower {
 
 impl Follower {
     /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
+    ///
+    /// It ends with [`Error::NewRole`] once it has saved the state from which its key's epoch begins.
     pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
         self.note_executed(&header);
-        let replica = Replica::new(&self.founding, self.database.clone(), header, saved)?;
+        let trust = self.upstreams.certifier().trust();
+        let mut replica = Replica::new(trust.founding(), self.database.clone(), header, saved)?;
         // It holds nothing, so a save can be asked for only once the last has ended.
         let (saves, wanted) = sync::sync_channel(0);
         thread::scope(|scope| {
@@ -40,22 +47,39 @@ impl Follower {
                 self.database.save().map(drop)
             };
             let saver = scope.spawn(move || wanted.into_iter().try_for_each(save));
-            let followed = self.follow(replica, runs, saves);
+            let followed = self.follow(&mut replica, runs, saves);
             saver.join().expect("the saver does not panic")?;
             followed
-        })
+        })?;
+        let Some(certificate) = self.opening_certificate(replica.header()) else { return Ok(()) };
+        self.database.save_checkpoint(self.database.checkpoint(), &certificate)?;
+        Err(Error::NewRole)
+    }
+
+    /// The certificate of `header`, if that begins the newest epoch, and this server is one of its validators.
+    fn opening_certificate(&self, header: &Header) -> Option<Vec<u8>> {
+        let (key, trust) = (self.key?, self.upstreams.certifier().trust());
+        let proof = trust.proofs().last().filter(|proof| proof.header == *header)?;
+        proof.next.committee.0.contains(&key).then(|| proof.certificate.clone())
     }
 
     fn follow(
         &self,
-        mut last: Replica,
+        last: &mut Replica,
         mut runs: mpsc::Receiver<Run>,
         saves: sync::SyncSender<()>,
     ) -> Result<(), Error> {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
-        while let Some(Run { blocks, last_header, newest }) = runs.blocking_recv() {
+        // A run never goes past the end of an epoch.
+        while self.opening_certificate(last.header()).is_none()
+            && let Some(Run { blocks, last_header, newest, .. }) = runs.blocking_recv()
+        {
+            self.service.states.epochs.catch_up_with(&self.upstreams.certifier().trust());
             for block in &blocks {
-                if let Err(fork) = NodeError::unless_same_block(last.header(), block.head().parent) {
+                // An epoch's first block names the header before it, which execution compares.
+                if last.next_epoch().is_none()
+                    && let Err(fork) = NodeError::unless_same_block(last.header(), block.head().parent)
+                {
                     // What it has executed may be on no other disk. A checkpointer that has failed says why.
                     let _ = saves.send(());
                     return Err(fork.into());
@@ -67,7 +91,7 @@ impl Follower {
                 self.service.feed.push(block);
                 self.service.states.note_certified(newest.header().time);
                 self.service.intake.note_included(included);
-                self.publish(&last, &newest, &mut ahead);
+                self.publish(last, &newest, &mut ahead);
 
                 unsaved_blocks += 1;
                 // At 1 a save is due, and at 2 execution waits for the disk.

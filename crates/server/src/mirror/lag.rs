@@ -16,14 +16,17 @@ const ASK_EVERY: Duration = Duration::from_secs(5);
 /// The proof of one header, a signature for each of several hundred validators, and a newer catalogue.
 const REPLY_BYTES_MAX: usize = (64 << 10) + Catalogue::BYTES_MAX;
 
-/// Asks a few upstreams at a time for their newest certificates, in turn. They are one more than the `faults` that may lie.
-pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
+/// Asks a few upstreams at a time for their newest certificates, in turn. They are one more than may lie.
+pub async fn watch(upstreams: Upstreams, service: Service) {
     let mut in_turn = (0..upstreams.count()).cycle();
     loop {
         let catalogue = service.states.reached(Height(0)).await.state.catalogue().clone();
         sleep(ASK_EVERY).await;
         let Ok(own) = service.states.newest().map(|newest| newest.header.clone()) else { continue };
-        let request = Request::new(Height(0), catalogue.hash(), Header::query(own.height)).encode();
+        let trust = upstreams.servers.certifier().trust();
+        let (epoch, faults) = (trust.epoch(), trust.committee().faults());
+        let request =
+            Request { epoch, ..Request::new(Height(0), catalogue.hash(), Header::query(own.height)) }.encode();
         let ask = async |upstream| {
             let call = Call {
                 bytes_max: REPLY_BYTES_MAX,
@@ -32,7 +35,7 @@ pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
             let body = upstreams.servers.send(call).await.ok()?.body;
             let reply = Reply::decode(&body).ok()?;
             let certifier = upstreams.servers.certifier();
-            let certified = certifier.certify(reply.header, reply.certificate).ok()?;
+            let certified = certifier.certify_reply(&reply).ok()?;
             let catalogue = troth_verify::catalogue_unless_known(&certified, reply.catalogue, &catalogue).ok()?;
             // A history that was given up has genuine certificates too, which may be of any height and date.
             let past = troth_verify::past_header(own.height, &certified, &catalogue, reply.proofs);

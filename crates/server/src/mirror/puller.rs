@@ -11,17 +11,17 @@ use futures::{
     future::{AbortHandle, Abortable},
     stream::FuturesUnordered,
 };
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
 };
 use troth_client::{Call, Delivery, Fault};
-use troth_model::{Header, Height, Timestamp};
+use troth_model::{Catalogue, Header, Height, Timestamp};
 
 use super::{Upstreams, race::Race};
 use crate::Error;
-use troth_node::{Error as NodeError, block::Chain, feed::Run};
+use troth_node::{Error as NodeError, feed::Run};
 
 /// A little over the time between blocks.
 const PATIENCE: Duration = Duration::from_millis(350);
@@ -35,9 +35,17 @@ const RUN_TIME_MAX: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(250);
 const DISGRACE: Duration = Duration::from_secs(5);
 
+/// What one call asked for.
+struct Asked {
+    upstream: usize,
+    from: Height,
+    catalogue: Arc<Catalogue>,
+}
+
 pub struct Puller {
     upstreams: Upstreams,
-    chain: Chain,
+    /// The newest that has been proven. `None` if the runs may lean on no catalogue but the first.
+    catalogue: Option<Arc<Catalogue>>,
     /// The last block that was handed on.
     height: Height,
     time: Timestamp,
@@ -54,12 +62,12 @@ pub struct Puller {
 }
 
 impl Puller {
-    pub fn new(upstreams: Upstreams, chain: Chain, header: &Header, stuck_max: Duration) -> Self {
+    pub fn new(upstreams: Upstreams, header: &Header, stuck_max: Duration) -> Self {
         let (free_at, last_rival) = (vec![Some(Instant::now()); upstreams.count()], upstreams.quickest.get());
         let overdue = vec![None; upstreams.count()];
         Self {
+            catalogue: Some(upstreams.servers.catalogue().clone()),
             upstreams,
-            chain,
             height: header.height,
             time: header.time,
             free_at,
@@ -69,6 +77,12 @@ impl Puller {
             overdue,
             stuck_max,
         }
+    }
+
+    /// For runs that are checked again after they have waited on the disk.
+    #[must_use]
+    pub fn for_spool(self) -> Self {
+        Self { catalogue: None, ..self }
     }
 
     /// Runs until nobody takes the runs, or the next block is not to be had. `keep` says what is handed on of each: it is
@@ -81,7 +95,7 @@ impl Puller {
             let ended = timeout_at(due, calls.next()).await;
             let is_arriving = self.race.review(Instant::now());
             match ended {
-                Ok(Some((upstream, from, reply))) => match self.hear(upstream, from, reply) {
+                Ok(Some((asked @ Asked { upstream, from, .. }, reply))) => match self.hear(asked, reply) {
                     Some((run, reply)) => {
                         // Otherwise two upstreams could both be followed, each a few blocks ahead of the other's last run.
                         let is_mostly_new = 2 * run.blocks.len() as u64 > self.height.next().0 - from.0;
@@ -134,32 +148,32 @@ impl Puller {
         self.free_at[self.last_sure].is_some_and(|free_at| free_at <= Instant::now() + PAUSE).then_some(self.last_sure)
     }
 
-    fn ask(
-        &mut self,
-        server: usize,
-        is_sure: bool,
-    ) -> impl Future<Output = (usize, Height, Result<Delivery, Fault>)> + use<> {
+    fn ask(&mut self, server: usize, is_sure: bool) -> impl Future<Output = (Asked, Result<Delivery, Fault>)> + use<> {
         self.free_at[server] = None;
         let (servers, from) = (self.upstreams.servers.clone(), self.height.next());
-        let mut target = format!("/v1/blocks?from={}", from.0);
-        // A run is checked again after it has waited on the disk, so it may lean on no catalogue but the first.
-        if servers.catalogue().rules().has_governance {
-            target += &format!("&catalogue={}", servers.catalogue().hash());
-        }
+        let catalogue = self.catalogue.as_ref().unwrap_or(servers.catalogue()).clone();
+        let epoch = servers.certifier().trust().epoch();
+        let target = format!("/v1/blocks?from={}&catalogue={}&epoch={epoch}", from.0, catalogue.hash());
         let call = Call::new(server, target, Vec::new());
         let (abort, registration) = AbortHandle::new_pair();
         let heard = self.race.begin(&call, is_sure, abort, Instant::now());
         async move {
             let reply = Abortable::new(servers.send_within(RUN_TIME_MAX, call, &heard), registration).await;
-            (server, from, reply.unwrap_or(Err(Fault::Silent)))
+            (Asked { upstream: server, from, catalogue }, reply.unwrap_or(Err(Fault::Silent)))
         }
     }
 
     /// The blocks of a reply that are new, if it is true and has any.
-    fn hear(&mut self, upstream: usize, from: Height, reply: Result<Delivery, Fault>) -> Option<(Run, Bytes)> {
+    fn hear(&mut self, asked: Asked, reply: Result<Delivery, Fault>) -> Option<(Run, Bytes)> {
+        let Asked { upstream, from, catalogue } = asked;
         self.race.end(upstream);
         let (certifier, url) = (self.upstreams.servers.certifier(), self.upstreams.url(upstream));
-        let run = reply.and_then(|reply| Ok((Run::check(from, &reply.body, &self.chain, certifier)?, reply.body)));
+        let run = reply.and_then(|reply| {
+            let run = Run::check(from, &reply.body, &catalogue, certifier)?;
+            // Retired keys could vouch for any blocks.
+            let is_current = certifier.trust().is_current(run.newest.header());
+            if is_current { Ok((run, reply.body)) } else { Err(Fault::Overtaken) }
+        });
         let pause = match &run {
             Ok((run, _)) if !run.blocks.is_empty() => Duration::ZERO,
             Err(fault) if fault.is_lie() => {
@@ -186,6 +200,7 @@ impl Puller {
         self.forgive(last.head().time.since(self.time) / 2);
         (self.height, self.time) = (last.head().height, last.head().time);
         self.overdue.iter_mut().for_each(|overdue| _ = overdue.take_if(|(height, _)| *height <= self.height));
+        self.catalogue.iter_mut().for_each(|known| *known = run.catalogue.clone());
         self.upstreams.quickest.set(upstream);
         Some((run, reply))
     }

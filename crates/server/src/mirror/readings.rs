@@ -109,6 +109,7 @@ impl Relay {
         // A client would blame this mirror for passing on a false one.
         let trust = servers.certifier().trust();
         trust.check_leaf(root, &reading).ok()?;
+        self.service.states.epochs.catch_up_with(&trust);
         (reading.path.len() <= path_max && (!is_strict || trust.is_strict(&reading))).then_some((server, reading))
     }
 

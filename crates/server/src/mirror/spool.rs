@@ -14,7 +14,7 @@ use troth_verify::CertifiedHeader;
 
 use super::{Puller, Upstreams};
 use crate::state_sync::FrameFile;
-use troth_node::{block::Chain, feed::Run};
+use troth_node::feed::Run;
 
 const FILE_NAME: &str = "spool";
 
@@ -34,7 +34,8 @@ impl Spool {
         fs::remove_file(&path)?;
         let (newest, mut pulling) = (Arc::<Mutex<Option<CertifiedHeader>>>::default(), JoinSet::new());
         let ((replies, mut pulled), noted) = (mpsc::channel(1), newest.clone());
-        pulling.spawn(async { drop(puller.run(replies, |run, from, reply| (run.newest, from, reply)).await) });
+        pulling
+            .spawn(async { drop(puller.for_spool().run(replies, |run, from, reply| (run.newest, from, reply)).await) });
         pulling.spawn(async move {
             while let Some((newest, from, reply)) = pulled.recv().await
                 && from <= last
@@ -47,16 +48,10 @@ impl Spool {
     }
 
     /// Hands on the blocks after `header` until it has no next one, and returns the header of the last.
-    pub async fn replay(
-        mut self,
-        mut header: Header,
-        upstreams: &Upstreams,
-        chain: &Chain,
-        runs: &mpsc::Sender<Run>,
-    ) -> Header {
+    pub async fn replay(mut self, mut header: Header, upstreams: &Upstreams, runs: &mpsc::Sender<Run>) -> Header {
         while let Ok(Some((from, reply))) = block_in_place(|| self.reader.read::<(Height, Vec<u8>)>())
             && from <= header.height.next()
-            && let Ok(mut run) = Run::check(from, &reply, chain, upstreams.servers.certifier())
+            && let Ok(mut run) = Run::check(from, &reply, upstreams.servers.catalogue(), upstreams.servers.certifier())
         {
             run.blocks.retain(|block| block.head().height > header.height);
             let Some(last) = run.last_header.clone().filter(|_| !run.blocks.is_empty()) else { continue };

@@ -1,14 +1,14 @@
 //! Asking peers for a point at which a validator can begin.
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 use troth_client::{Call, LightClient, Servers};
 use troth_model::{Founding, Height, wire};
 
 use super::part;
 use crate::Error;
-use troth_node::Anchor;
+use troth_node::{Anchor, Epoch};
 
 /// A header, and a signature for each of several hundred validators.
 const REPLY_BYTES_MAX: usize = 64 << 10;
@@ -29,26 +29,26 @@ impl Offer {
 }
 
 /// Returns one at `least` or above, and waits for as long as no peer has one. Nothing in it is taken on trust.
-pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result<Offer, Error> {
+pub async fn find(peers: &Servers, least: Height) -> Result<Offer, Error> {
     // Each validator is asked at its own pace, so a silent or lying one holds up no other. A mirror has none to offer.
     let keep_asking = |server| async move {
         loop {
-            match timeout(PEER_WAIT, ask(peers, server, founding, least)).await {
+            match timeout(PEER_WAIT, ask(peers, server, least)).await {
                 Ok(Some(offer)) => return offer,
                 _ => sleep(RETRY).await,
             }
         }
     };
-    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    let validators = validators(peers);
     FuturesUnordered::from_iter(validators.map(keep_asking)).next().await.ok_or(Error::NoPeers)
 }
 
 /// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
 /// For a second history one offer will do, since only one backup may be left.
-pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, is_second_history: bool) -> Offer {
+pub async fn find_highest(peers: &Servers, least: Height, is_second_history: bool) -> Offer {
     loop {
-        let mut offers = offers(peers, founding).await;
-        let are_enough = is_second_history || offers.len() > founding.committee.faults();
+        let mut offers = offers(peers).await;
+        let are_enough = is_second_history || offers.len() > faults(peers);
         match offers.pop() {
             Some(offer) if are_enough && offer.height() >= least => return offer,
             _ => sleep(10 * RETRY).await,
@@ -58,10 +58,10 @@ pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, i
 
 /// One to take instead of that at `height`, if no honest validator may be able to serve that. A liar can complete a
 /// certificate that nobody else has, and peers can restart from lower states.
-pub async fn find_lower(peers: &Servers, founding: &Founding, least: Height, height: Height) -> Option<Offer> {
-    let mut offers = offers(peers, founding).await;
+pub async fn find_lower(peers: &Servers, least: Height, height: Height) -> Option<Offer> {
+    let mut offers = offers(peers).await;
     let heights = Vec::from_iter(offers.iter().map(Offer::height));
-    choose_lower(&heights, founding.committee.faults(), least, height).map(|place| offers.swap_remove(place))
+    choose_lower(&heights, faults(peers), least, height).map(|place| offers.swap_remove(place))
 }
 
 /// The `offers` ascend. The lowest but f is no lower than some honest offer, and no higher than all if f + 1 are honest.
@@ -71,16 +71,16 @@ fn choose_lower(offers: &[Height], faults: usize, least: Height, height: Height)
 }
 
 /// Whether f + 1 validators offer one at `least` or above, so that an honest one does.
-pub async fn is_on_offer(peers: &Servers, founding: &Founding, least: Height) -> bool {
-    let validators = 0..peers.urls().len().min(founding.committee.0.len());
-    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, least))));
-    offers.await.into_iter().flatten().flatten().count() > founding.committee.faults()
+pub async fn is_on_offer(peers: &Servers, least: Height) -> bool {
+    let validators = validators(peers);
+    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, least))));
+    offers.await.into_iter().flatten().flatten().count() > faults(peers)
 }
 
 /// What each validator offers now, the lowest first.
-async fn offers(peers: &Servers, founding: &Founding) -> Vec<Offer> {
-    let validators = 0..peers.urls().len().min(founding.committee.0.len());
-    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, Height(0)))));
+async fn offers(peers: &Servers) -> Vec<Offer> {
+    let validators = validators(peers);
+    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, Height(0)))));
     let mut offers = Vec::from_iter(offers.await.into_iter().flatten().flatten());
     offers.sort_by_key(Offer::height);
     offers
@@ -96,9 +96,17 @@ async fn named(peers: &Servers, server: usize) -> Option<Anchor> {
     wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()
 }
 
-async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Offer> {
+async fn ask(peers: &Servers, server: usize, least: Height) -> Option<Offer> {
     let anchor = named(peers, server).await?;
-    if anchor.header.height < least || !anchor.is_final(&troth_node::Epoch::first(founding)) {
+    // One that is plainly false must not cost a query.
+    let is_final = || {
+        let (trust, Anchor { header, .. }) = (peers.certifier().trust(), &anchor);
+        let last = trust.proof(header.epoch).filter(|proof| proof.header == *header);
+        last.is_some() || anchor.is_final(&Epoch::of(&trust, header.epoch))
+    };
+    let may_be_of_later_epoch =
+        anchor.finalization.is_empty() || anchor.header.epoch > peers.certifier().trust().epoch();
+    if anchor.header.height < least.max(Height(1)) || !may_be_of_later_epoch && !is_final() {
         return None;
     }
     // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked first.
@@ -106,8 +114,20 @@ async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height)
     let light_client = LightClient::new(peers, part::of_any_age());
     light_client.prefer(server);
     let proven = light_client.reached_header(anchor.header.height).await.ok()?;
-    let certificate = proven.warrant.header.certificate().into();
-    (proven.value.into_inner()? == anchor.header).then_some(Offer { anchor, certificate })
+    // The next epoch begins from the last header of this one, and needs that header's own certificate.
+    let trust = peers.certifier().trust();
+    let last = trust.proof(anchor.header.epoch).filter(|proof| proof.header == anchor.header);
+    let certificate = last.map_or(proven.warrant.header.certificate(), |proof| &proof.certificate).into();
+    (proven.value.into_inner()? == anchor.header && is_final()).then_some(Offer { anchor, certificate })
+}
+
+/// The places of the validators among `peers`. Mirrors follow them.
+fn validators(peers: &Servers) -> Range<usize> {
+    0..peers.urls().len().min(peers.certifier().listed().committee().0.len())
+}
+
+fn faults(peers: &Servers) -> usize {
+    peers.certifier().listed().committee().faults()
 }
 
 #[test]

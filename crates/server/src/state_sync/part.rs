@@ -222,12 +222,11 @@ impl Part {
     }
 }
 
-/// The catalogue that the header at `height` commits to. It counts its queries in `answered`.
+/// The catalogue that the proven header at `height` commits to. It counts its queries in `answered`.
 pub async fn catalogue_at(peers: &Servers, height: Height, answered: &AtomicU64) -> Result<Catalogue, Error> {
-    let first = peers.catalogue();
-    let mut past = PastCatalogue::new(Catalogue::clone(first));
+    let mut past = PastCatalogue::after(peers.catalogue(), peers.certifier().trust().proofs(), height);
     let Some(mut scan) = past.scan() else { return past.finish() };
-    let table = &first.tables()[usize::from(scan.table.0)];
+    let table = &past.first().tables()[usize::from(scan.table.0)].clone();
     let part =
         Part { table: scan.table, condition: scan.condition.clone(), order: Order::total([], table, scan.versions) };
     let sources = Sources::new(peers);

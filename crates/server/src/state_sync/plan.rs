@@ -75,7 +75,7 @@ impl Plan {
             newest = new_block(&light_client).await?;
         }
         let offer = match founding {
-            Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
+            Some(_) => anchor::find(peers, newest.height.max(least)).await?,
             None => Offer { anchor: Anchor { header: newest, finalization: Vec::new() }, certificate: Vec::new() },
         };
         Self::at(peers, &light_client, offer, least, own, &AtomicU64::new(0)).await
@@ -93,7 +93,7 @@ impl Plan {
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
         tokio::time::sleep(NEW_BLOCK_WAIT).await;
-        let highest = anchor::find_highest(peers, founding, least, is_second_history).await;
+        let highest = anchor::find_highest(peers, least, is_second_history).await;
         Self::at_or_below(peers, founding, highest, least, own, answered).await
     }
 
@@ -281,8 +281,10 @@ pub async fn new_block(light_client: &LightClient) -> Result<Header, Error> {
 /// Returns once a validator has waited in vain: the chain stands still, and no honest peer may have a state at `least` or
 /// above to give. Its peers may then be waiting for this one, as it is for them. Nobody waits for a mirror.
 pub async fn no_help(peers: &Servers, founding: Option<&Founding>, least: Height) {
-    let Some(founding) = founding else { return std::future::pending().await };
-    while !stands_still(peers).await || anchor::is_on_offer(peers, founding, least).await {}
+    if founding.is_none() {
+        return std::future::pending().await;
+    }
+    while !stands_still(peers).await || anchor::is_on_offer(peers, least).await {}
 }
 
 /// Takes [`HELP_WAIT`] to tell.
@@ -296,12 +298,14 @@ async fn stands_still(peers: &Servers) -> bool {
 /// The same, but it waits on while the queries of a plan are `answered`. One peer on a slow link may be all that it needs.
 /// Offers only double the wait, since the plan may be for a higher one that a liar has made.
 pub async fn no_progress(peers: &Servers, founding: Option<&Founding>, least: Height, answered: &AtomicU64) {
-    let Some(founding) = founding else { return std::future::pending().await };
+    if founding.is_none() {
+        return std::future::pending().await;
+    }
     let mut was_idle = false;
     loop {
         let before = answered.load(Ordering::Relaxed);
         let is_idle = stands_still(peers).await;
-        let is_last = is_idle && (was_idle || !anchor::is_on_offer(peers, founding, least).await);
+        let is_last = is_idle && (was_idle || !anchor::is_on_offer(peers, least).await);
         was_idle = is_idle && answered.load(Ordering::Relaxed) == before;
         if was_idle && is_last {
             return;
@@ -317,12 +321,14 @@ pub async fn lower_anchor(
     height: Height,
     fetched: &AtomicU64,
 ) -> Offer {
-    let Some(founding) = founding else { return std::future::pending().await };
+    if founding.is_none() {
+        return std::future::pending().await;
+    }
     loop {
         let before = fetched.load(Ordering::Relaxed);
         tokio::time::sleep(STALL_WAIT).await;
         if fetched.load(Ordering::Relaxed) < before + STALL_ROWS
-            && let Some(lower) = anchor::find_lower(peers, founding, least, height).await
+            && let Some(lower) = anchor::find_lower(peers, least, height).await
         {
             tracing::warn!("too few peers have the state at height {height}, so {} is taken", lower.height());
             return lower;

@@ -216,8 +216,7 @@ fn catalogue_at(
 ) -> Result<Catalogue, Error> {
     let proofs = Vec::from_iter(epochs.proofs_after(0).into_iter().map(Arc::unwrap_or_clone));
     let first = Catalogue::decode(first_catalogue).map_err(StoreError::from)?;
-    let is_closed = proofs.first().is_some_and(|proof| proof.header.height <= header.height);
-    let mut past = PastCatalogue::new(first.upgraded().filter(|_| is_closed).unwrap_or(first));
+    let mut past = PastCatalogue::after(&first, &proofs, header.height);
     if let Some(scan) = past.scan() {
         read_pages(replica, header.height, scan, |page| {
             page.rows.iter().try_for_each(|values| past.add(&row::cells(values)))

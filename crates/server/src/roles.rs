@@ -1,0 +1,152 @@
+//! How a server's folder passes between voting and following.
+//!
+//! A server votes if its key is in the newest committee that it knows, and its state has reached that epoch. Otherwise it follows
+//! the chain as a mirror does.
+//!
+//! | Who | Follows until |
+//! |---|---|
+//! | A newcomer | it has saved the last state of the epoch that admits it. Meanwhile it announces that it is ready |
+//! | A validator that missed a boundary | it has saved the last state before the newest epoch. Its own epoch has no peers left |
+//! | A validator that has left | it is stopped. It deletes its key once the next epoch has a certificate |
+
+use std::{fs, io, path::Path, time::Duration};
+use tokio::{
+    runtime::Runtime,
+    time::{Instant, sleep},
+};
+use troth_client::{LightClient, Limits};
+use troth_model::{Height, SecretKey};
+use troth_node::{Service, announcer::{self, Advertised}};
+
+use crate::{
+    Error,
+    folder::{KEY, RETIRED, cannot},
+    roster::Roster,
+    settings::Advertise,
+};
+
+/// A validator that has had no new header for this long asks whether its epoch has ended without it.
+const STANDSTILL: Duration = Duration::from_secs(2);
+/// A server that is crossing a boundary by itself is given this long to finish.
+const CROSSING_TIME: Duration = Duration::from_millis(300);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// What a validator's folder has, and a mirror's lacks.
+#[derive(Clone, Copy)]
+pub struct Operator<'a> {
+    pub key: &'a SecretKey,
+    pub advertise: Option<&'a Advertise>,
+}
+
+impl Operator<'_> {
+    /// Keeps the server's row in `troth_servers` up to date, for as long as `runtime` runs.
+    pub fn announce(&self, runtime: &Runtime, service: &Service) {
+        let (service, key, advertised) = (service.clone(), self.key.clone(), self.advertised());
+        runtime.spawn(async move {
+            loop {
+                sleep(announcer::LOOK_EVERY).await;
+                tokio::task::block_in_place(|| announcer::announce_if_due(&service, &key, &advertised, None));
+                // The runtime may have stopped meanwhile, and a timer would then panic.
+                tokio::task::yield_now().await;
+            }
+        });
+    }
+
+    pub fn advertised(&self) -> Advertised {
+        let (url, peer_address) = self.advertise.map(|to| (to.url.clone(), to.peer.to_string())).unzip();
+        Advertised { url, peer_address }
+    }
+}
+
+/// Returns once a later epoch than the validator's own is proven.
+///
+/// Liars can complete the last certificate of an epoch for only some servers. Without this, neither epoch might have a quorum.
+pub async fn missed_boundary(roster: Roster, service: Service) {
+    let (states, mut asked_at) = (&service.states, Instant::now() - STANDSTILL / 2);
+    let is_behind = || roster.trust().epoch() > states.epochs.newest_number();
+    loop {
+        sleep(LOOK_EVERY).await;
+        let is_still = !states.newest().is_ok_and(|newest| newest.published.elapsed() < STANDSTILL);
+        if is_still && asked_at.elapsed() >= STANDSTILL {
+            roster.ask_for_proofs().await;
+            asked_at = Instant::now();
+        }
+        if is_behind() {
+            sleep(CROSSING_TIME).await;
+            if is_behind() {
+                return tracing::warn!(
+                    "epoch {} has begun without this server, so it catches up",
+                    roster.trust().epoch()
+                );
+            }
+        }
+    }
+}
+
+/// Returns once `epoch` or a later one has a certificate. Until then its validators may need a leaver's blocks and state.
+pub async fn has_begun(roster: &Roster, epoch: u64) {
+    loop {
+        if let Ok(servers) = roster.everyone() {
+            let light_client = LightClient::new(&servers, Limits { undated: true, ..Limits::default() });
+            let reached = roster.trust().proof(epoch - 1).map_or(Height(0), |proof| proof.header.height.next());
+            if light_client
+                .reached_header(reached)
+                .await
+                .is_ok_and(|found| found.warrant.header.header().epoch >= epoch)
+            {
+                return;
+            }
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Deletes the key of a validator that has left, once this server has executed a certified block of a later epoch. A key that no
+/// longer exists cannot leak, and so cannot deceive a client that still trusts the old committee.
+pub async fn retire(
+    dir: &Path,
+    operator: Option<&Operator<'_>>,
+    roster: &Roster,
+    service: &Service,
+) -> Result<(), Error> {
+    let Some(key) = operator.map(|operator| operator.key.public()) else { return std::future::pending().await };
+    loop {
+        let epoch = service.states.reached(Height(0)).await.header.epoch;
+        if epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch) {
+            let marker = dir.join(RETIRED);
+            let mark = || {
+                fs::write(&marker, format!("{key}\n"))?;
+                fs::File::open(dir)?.sync_all()
+            };
+            mark().map_err(cannot("write", &marker))?;
+            delete_key(dir)?;
+            tracing::info!(
+                "this server has left the committee and deleted its key. It serves as a mirror until it is stopped"
+            );
+            return Err(Error::NewRole);
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Whether the folder's server has left. It finishes a deletion that a crash has interrupted.
+pub fn is_retired(dir: &Path) -> Result<bool, Error> {
+    let Ok(marker) = fs::read_to_string(dir.join(RETIRED)) else { return Ok(false) };
+    match fs::read_to_string(dir.join(KEY)).ok().and_then(|text| SecretKey::from_hex(&text).ok()) {
+        // Its operator has given it a new key.
+        Some(key) if key.public().to_string() != marker.trim() => Ok(false),
+        _ => delete_key(dir).map(|()| true),
+    }
+}
+
+/// The bytes are overwritten first, which also reaches a file that `key` only links to.
+fn delete_key(dir: &Path) -> Result<(), Error> {
+    let path = dir.join(KEY);
+    if let Ok(mut file) = fs::OpenOptions::new().write(true).open(&path) {
+        drop(io::Write::write_all(&mut file, &[b'\n'; 64]).and_then(|()| file.sync_all()));
+    }
+    match fs::remove_file(&path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| fs::File::open(dir)?.sync_all()).map_err(cannot("delete", &path)),
+    }
+}
