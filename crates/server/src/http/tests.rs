@@ -35,7 +35,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         state_sync: WorkerPool::new(&threads.handles().state_sync, 1),
         log_turn: Arc::default(),
         forwarder: None,
-        validators: Some(0),
+        validators: None,
         floor_wait: Duration::ZERO,
         receipt_wait: Duration::ZERO,
     })

@@ -21,6 +21,7 @@ mod endings;
 mod faults;
 #[cfg(target_os = "linux")]
 mod faulty_machine;
+mod following;
 mod forks;
 #[cfg(target_os = "linux")]
 mod founding_crashes;
