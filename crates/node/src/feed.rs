@@ -16,7 +16,11 @@ use troth_model::{
 };
 use troth_verify::{CertifiedHeader, Rejection};
 
-use crate::{Epoch, Refusal, States, block::Block, consensus::{BlockRequest, Log}};
+use crate::{
+    Epoch, Refusal, States,
+    block::Block,
+    consensus::{BlockRequest, Log},
+};
 
 /// A run is closed once it reaches either of these.
 const RUN_BYTES: usize = 2 << 20;

@@ -16,7 +16,10 @@ use tokio::{
 };
 use troth_client::{LightClient, Limits};
 use troth_model::{Height, SecretKey};
-use troth_node::{Service, announcer::{self, Advertised}};
+use troth_node::{
+    Service,
+    announcer::{self, Advertised},
+};
 
 use crate::{
     Error,

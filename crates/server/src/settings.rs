@@ -74,7 +74,13 @@ impl Folder {
         Catalogue::rules_of(&network.catalogue).map_err(bad_file(&dir.join(NETWORK)))?;
         let (peers, servers) = (settings.peers.len(), network.founding.committee.0.len());
         if let Some(Advertise { url, peer }) = &settings.advertise
-            && !(Announcement { url: Some(url.clone()), peer_address: Some(peer.to_string()), rules: 0, takeover: None }).is_sound()
+            && !(Announcement {
+                url: Some(url.clone()),
+                peer_address: Some(peer.to_string()),
+                rules: 0,
+                takeover: None,
+            })
+            .is_sound()
         {
             return Err(bad_file(&dir.join(SETTINGS))("`advertise.url` must be http://HOST:PORT or https://HOST:PORT"));
         }

@@ -20,7 +20,8 @@ fn key_of(site: &Site, server: u16) -> String {
 /// Makes and starts the folder of a newcomer, and returns its key.
 fn join(site: &mut Site, server: u16) -> String {
     let (folder, file) = (format!("net/server-{server}"), format!("server-{server}.key"));
-    let (key, address) = (site.run(&["key", "new", &file]).stdout, format!("127.0.0.1:{}", site.ports.first() + server));
+    let (key, address) =
+        (site.run(&["key", "new", &file]).stdout, format!("127.0.0.1:{}", site.ports.first() + server));
     let options = ["--running", "--network", "net/network.json", "--key", &file, "--address", &address];
     let joined = site.run(&[&["cluster", "join", &folder], &options[..]].concat());
     assert_eq!(joined.code, 0, "{}", joined.stderr);
@@ -76,7 +77,9 @@ fn every_validator_is_replaced_and_old_files_still_lead_to_the_network() {
     let woken = site.sql_with(&["--home", "sleeper", "--save", "after.json"], COUNT).expect("verified");
     assert_eq!(woken["rows"], json!([[5]]));
     site.write("today.json", site.run(&["cluster", "export", "--network", "net/network.json"]).stdout);
-    for (saved, network) in ["before.json", "after.json"].iter().flat_map(|saved| [(saved, "net/network.json"), (saved, "today.json")]) {
+    for (saved, network) in
+        ["before.json", "after.json"].iter().flat_map(|saved| [(saved, "net/network.json"), (saved, "today.json")])
+    {
         site.run(&["verify", saved, "--network", network, "--format", "json"]).expect("verified");
     }
 
@@ -151,7 +154,10 @@ fn a_validator_moves_without_a_vote_and_a_used_key_cannot_join() {
     let settings = site
         .read("net/server-3/settings.toml")
         .replace(&format!("http_listen = \"127.0.0.1:{old}"), &format!("http_listen = \"127.0.0.1:{new}"))
-        .replace(&format!("peer_listen = \"127.0.0.1:{}", old + 50), &format!("peer_listen = \"127.0.0.1:{}", new + 50));
+        .replace(
+            &format!("peer_listen = \"127.0.0.1:{}", old + 50),
+            &format!("peer_listen = \"127.0.0.1:{}", new + 50),
+        );
     let advertise = format!("\n[advertise]\nurl = \"http://127.0.0.1:{new}\"\npeer = \"127.0.0.1:{}\"\n", new + 50);
     site.write("net/server-3/settings.toml", settings + &advertise);
     site.serve_aloud(3);
@@ -161,9 +167,11 @@ fn a_validator_moves_without_a_vote_and_a_used_key_cannot_join() {
     });
     site.kill([1]);
     pay(&site, 1);
-    let today: Network = serde_json::from_str(&site.run(&["cluster", "export", "--network", "net/network.json"]).stdout).unwrap();
+    let today: Network =
+        serde_json::from_str(&site.run(&["cluster", "export", "--network", "net/network.json"]).stdout).unwrap();
     assert_eq!(today.servers[3].url, url(&site, 20));
 
-    let options = ["--running", "--network", "net/network.json", "--key", "net/server-1/key", "--address", "127.0.0.1:9"];
+    let options =
+        ["--running", "--network", "net/network.json", "--key", "net/server-1/key", "--address", "127.0.0.1:9"];
     site.run(&[&["cluster", "join", "again"], &options[..]].concat()).expect_complaint(&["needs a new key"]);
 }
