@@ -30,6 +30,7 @@ pub mod history;
 pub mod intake;
 mod last_vote;
 pub mod mempool;
+pub mod metrics;
 pub mod ordering;
 mod p2p;
 mod refusal;

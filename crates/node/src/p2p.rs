@@ -160,7 +160,7 @@ impl<S: Sender<PublicKey = PeerKey>> RouterTask<S> {
         for (peer, notice) in self.router.tick() {
             self.notices.send(Recipients::One(servers[peer].clone()), notice, true);
         }
-        self.status.note_missing_links(routes.missing_links());
+        self.status.note_missing_links(servers.len(), &routes.missing_links());
     }
 
     fn apply(&mut self, effects: impl IntoIterator<Item = Effect>) {

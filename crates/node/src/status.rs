@@ -12,7 +12,7 @@ use std::{
 use troth_client::Restore;
 use troth_model::{Header, Height, Timestamp};
 
-use crate::history::ExecutedBlocks;
+use crate::{history::ExecutedBlocks, metrics::LOST_ROUNDS};
 
 #[derive(Default)]
 pub struct Status {
@@ -32,7 +32,8 @@ pub struct Status {
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
     was_link_full: AtomicBool,
-    missing_links: Mutex<Vec<u16>>,
+    /// By validator, whether this one has a link to it. A mirror has none.
+    links: Mutex<Vec<bool>>,
 }
 
 /// How far a replay has come.
@@ -91,7 +92,12 @@ impl Status {
 
     /// The validators from which this one has heard nothing directly for two seconds.
     pub fn missing_links(&self) -> Vec<u16> {
-        self.missing_links.lock().clone()
+        self.links().into_iter().filter(|(_, is_up)| !is_up).map(|(peer, _)| peer).collect()
+    }
+
+    /// Every validator, and whether this one has a link to it. It has one to itself.
+    pub fn links(&self) -> Vec<(u16, bool)> {
+        (0..).zip(self.links.lock().iter().copied()).collect()
     }
 
     pub(crate) fn silent_through(&self) -> u64 {
@@ -135,8 +141,8 @@ impl Status {
         self.was_link_full.store(true, Ordering::Relaxed);
     }
 
-    pub(crate) fn note_missing_links(&self, peers: Vec<u16>) {
-        *self.missing_links.lock() = peers;
+    pub(crate) fn note_missing_links(&self, validators: usize, missing: &[u16]) {
+        *self.links.lock() = (0..).take(validators).map(|peer| !missing.contains(&peer)).collect();
     }
 
     pub(crate) fn note_clock_error(&self, ahead_ms: Option<i64>) {
@@ -149,7 +155,11 @@ impl Status {
 
     pub(crate) fn note_executed(&self, header: &Header) {
         self.executed_blocks.note(header);
-        self.executed_view.store(header.view, Ordering::Relaxed);
+        let previous = self.executed_view.swap(header.view, Ordering::Relaxed);
+        // The first header after a start follows no view that this process has seen.
+        if previous > 0 {
+            LOST_ROUNDS.inc_by(header.view.saturating_sub(previous + 1));
+        }
     }
 
     /// Returns the earlier value, which is zero if no certificate was known.

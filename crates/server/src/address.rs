@@ -45,6 +45,11 @@ impl Address {
     }
 }
 
+/// How many of the servers share this machine.
+pub fn servers_here(peers: &[Address]) -> usize {
+    peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1)
+}
+
 impl FromStr for Address {
     type Err = Error;
 

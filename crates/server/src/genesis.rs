@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use std::{
     fs::{self, File},
     io,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
     time::UNIX_EPOCH,
@@ -19,7 +20,7 @@ use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, Secr
 use troth_trie::DiskStore;
 
 use super::{
-    address::Address,
+    address::{Address, servers_here},
     folder,
     folder::cannot,
     settings::{Folder, Settings},
@@ -28,6 +29,8 @@ use super::{
 use crate::{Error, vote_record};
 use troth_node::{Limits, Timing, peer_keys};
 
+/// A server's port for monitoring is this far above its port for peers.
+const METRICS_PORT_OFFSET: u16 = 25;
 const DRAFT_PREFIX: &str = ".troth-founding-";
 /// The folder within a draft that becomes the network's.
 const DRAFT_NETWORK: &str = "network";
@@ -150,12 +153,19 @@ fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {
     Settings {
         http_listen: https[number].listen(),
         peer_listen: peers[number].listen(),
+        metrics_listen: metrics_address(number, peers),
         peers: peers.to_vec(),
         every_start_is_a_restore: false,
         tls: None,
         timing: Timing::default(),
         limits: Limits::default(),
     }
+}
+
+/// It is on loopback. A large cluster on one machine gets none, since its block of 100 ports has no room for them.
+fn metrics_address(number: usize, peers: &[Address]) -> Option<SocketAddr> {
+    let port = peers[number].port().checked_add(METRICS_PORT_OFFSET)?;
+    (servers_here(peers) < METRICS_PORT_OFFSET.into()).then_some((Ipv4Addr::LOCALHOST, port).into())
 }
 
 /// The servers' addresses for peers, and those for HTTP.

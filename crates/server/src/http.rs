@@ -9,6 +9,8 @@ mod encoded;
 mod followers;
 mod forwarding;
 mod head;
+pub mod health;
+pub mod metrics;
 mod openapi;
 mod problem;
 mod routing;
@@ -26,6 +28,7 @@ use axum::{
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
+use strum::VariantArray;
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep, timeout, timeout_at},
@@ -176,7 +179,10 @@ pub fn serve(
         floor_wait,
         receipt_wait,
     };
-    connections::serve(listener, threads.desks, &table, &handler(Arc::new(api)), validators.as_ref());
+    let api = Arc::new(api);
+    metrics::declare_refusals(problem::Code::VARIANTS);
+    health::note_serving(&api);
+    connections::serve(listener, threads.desks, &table, &handler(api), validators.as_ref());
 }
 
 /// Queries and writes are nearly all of the requests, so they go straight to their endpoints. The router takes the rest.
@@ -208,6 +214,8 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(query, cached::cacheable_query))
         .routes(routes!(submit))
         .routes(routes!(status))
+        .routes(routes!(health::livez))
+        .routes(routes!(health::readyz))
         .routes(routes!(followers::blocks))
         .routes(routes!(followers::time))
         .routes(routes!(followers::anchor))
@@ -331,40 +339,40 @@ async fn repair(State(api): State<Arc<Api>>, admission: Extension<Admission>, bo
 /// Say how this server is doing
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Its own word", body = Status), Busy))]
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
-    let newest = api.service.states.newest().ok();
-    let header = newest.as_ref().map(|newest| &newest.header);
-    let stall = newest.as_ref().map(|newest| newest.published.elapsed());
-    let clock_error_ms = api.service.status.clock_error_ms();
-    let restore = api.service.status.restore();
-    let restore_stuck = restore.is_some() && api.service.status.is_stuck();
-    Json(Status {
-        version: PROGRAM_VERSION.into(),
-        wire_version: WIRE_VERSION,
-        peer_version: PEER_VERSION,
-        server: api.server,
-        ready: stall.is_some_and(|stall| stall <= STALL_MAX)
-            && !api.service.states.is_behind()
-            && !api.service.status.is_sitting_out()
-            && !api.service.status.cannot_stamp()
-            && clock_error_ms.is_none(),
-        lag_ms: api.service.states.lag().map(|lag| lag.as_millis() as u64),
-        stalled_ms: stall.map(|stall| stall.as_millis() as u64),
-        clock_error_ms,
-        missing_links: api.service.status.missing_links(),
-        restore,
-        restore_stuck,
-        advice: restore.map(|restore| restore.advice("FOLDER", restore_stuck)),
-        certificate_days_left: api.acceptor.certificate_days_left(),
-        height: header.map(|header| header.height),
-        time_ms: header.map(|header| header.time),
-        header: header.map(|header| header.hash()),
-        pending: api.service.intake.pending(),
-        connections: api.table.counts(),
-        usage: api.meter.read(),
-    })
+    Json(api.status())
 }
 
 impl Api {
+    fn status(&self) -> Status {
+        let newest = self.service.states.newest().ok();
+        let header = newest.as_ref().map(|newest| &newest.header);
+        let stall = newest.as_ref().map(|newest| newest.published.elapsed());
+        let clock_error_ms = self.service.status.clock_error_ms();
+        let restore = self.service.status.restore();
+        let restore_stuck = restore.is_some() && self.service.status.is_stuck();
+        Status {
+            version: PROGRAM_VERSION.into(),
+            wire_version: WIRE_VERSION,
+            peer_version: PEER_VERSION,
+            server: self.server,
+            ready: health::readiness(&self.service).is_ok(),
+            lag_ms: self.service.states.lag().map(|lag| lag.as_millis() as u64),
+            stalled_ms: stall.map(|stall| stall.as_millis() as u64),
+            clock_error_ms,
+            missing_links: self.service.status.missing_links(),
+            restore,
+            restore_stuck,
+            advice: restore.map(|restore| restore.advice("FOLDER", restore_stuck)),
+            certificate_days_left: self.acceptor.certificate_days_left(),
+            height: header.map(|header| header.height),
+            time_ms: header.map(|header| header.time),
+            header: header.map(|header| header.hash()),
+            pending: self.service.intake.pending(),
+            connections: self.table.counts(),
+            usage: self.meter.read(),
+        }
+    }
+
     /// Sends a client on at once to the servers that are ahead. One that comes back has found no better, so it is served,
     /// and judges the answer by its own floor and limit on age.
     fn refuse_if_behind(&self, flags: Option<&str>) -> Result<(), Refusal> {

@@ -15,6 +15,7 @@ mod http;
 mod machine;
 mod memory;
 mod mirror;
+mod monitoring;
 mod peers;
 mod run;
 mod settings;

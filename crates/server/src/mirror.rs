@@ -31,7 +31,7 @@ use troth_model::{Height, Network, ServerAddress};
 use troth_trie::DiskStore;
 
 use super::{
-    address::Address,
+    address::{Address, servers_here},
     folder::{DATA, STATE, cannot},
     http, memory, run,
     state_sync::{self, ownership},
@@ -64,7 +64,7 @@ impl Mirror {
     pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.host_and_port().parse().ok());
         let listed: Vec<Address> = listed.collect();
-        let servers = run::servers_here(&listed);
+        let servers = servers_here(&listed);
         if self.follow.is_empty() {
             self.network.servers.truncate(self.network.founding.committee.0.len());
         } else {
@@ -75,10 +75,17 @@ impl Mirror {
         settings.limits = memory::fit_to_memory(settings.limits, servers, self.network.founding.committee.0.len())?;
         let mut acceptor = None;
         let memory_bytes = settings.limits.memory_bytes;
-        run::keep_running(dir, self.network.id, memory_bytes, servers, |phones, threads, trouble, attempts| {
-            let acceptor = tls::Acceptor::resume(&mut acceptor, dir, settings.tls.as_ref(), phones.handle())?;
-            self.serve(dir, (&settings, acceptor, attempts), phones, threads, trouble, stop.as_mut())
-        })
+        run::keep_running(
+            dir,
+            self.network.id,
+            memory_bytes,
+            servers,
+            settings.metrics_listen,
+            |phones, threads, trouble, attempts| {
+                let acceptor = tls::Acceptor::resume(&mut acceptor, dir, settings.tls.as_ref(), phones.handle())?;
+                self.serve(dir, (&settings, acceptor, attempts), phones, threads, trouble, stop.as_mut())
+            },
+        )
     }
 
     /// `trouble` is what ended the last attempt.

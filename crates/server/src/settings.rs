@@ -17,6 +17,8 @@ use crate::{
 pub struct Settings {
     pub http_listen: SocketAddr,
     pub peer_listen: SocketAddr,
+    /// Where `/metrics`, `/livez` and `/readyz` are served, without TLS or a password.
+    pub metrics_listen: Option<SocketAddr>,
     /// Where each server of the committee is reached, in order, this one included.
     pub peers: Vec<Address>,
     // With this, a rollback that leaves no trace cannot make the server vote twice. Without it, twelve servers bear two

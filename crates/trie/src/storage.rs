@@ -40,6 +40,15 @@ pub struct MemoryBudget {
     pub server_bytes: u64,
 }
 
+/// The look-ups are counted since the store was opened.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheStats {
+    pub bytes: u64,
+    pub capacity_bytes: u64,
+    pub hits: u64,
+    pub misses: u64,
+}
+
 /// One trie's view of the storage.
 #[derive(Clone, Copy)]
 pub(crate) struct Access<'a> {
@@ -108,6 +117,16 @@ impl Storage {
 
     pub fn budget(&self) -> MemoryBudget {
         self.budget
+    }
+
+    pub fn cache_stats(&self) -> CacheStats {
+        let cache = &self.cache;
+        CacheStats {
+            bytes: cache.weight(),
+            capacity_bytes: cache.capacity(),
+            hits: cache.hits(),
+            misses: cache.misses(),
+        }
     }
 
     /// The bytes of all the images, tails and patches that have been made since the store was opened.

@@ -135,7 +135,12 @@ impl State {
 
     /// What the member had used of its quota when it last paid for anything.
     pub fn used_quota(&self, member: i64) -> Result<u64, StoreError> {
-        Ok(self.accounts(member, Timestamp(0))?.map_or(0, |accounts| accounts.used[Account::Writes as usize]))
+        self.used_quota_at(member, Timestamp(0))
+    }
+
+    /// The same, less what has been forgiven by `time`.
+    pub fn used_quota_at(&self, member: i64, time: Timestamp) -> Result<u64, StoreError> {
+        Ok(self.accounts(member, time)?.map_or(0, |accounts| accounts.used[Account::Writes as usize]))
     }
 
     /// The most memory that cannot be given up which rows take, whatever their keys, if they count for `bytes`.

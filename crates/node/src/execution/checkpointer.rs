@@ -19,6 +19,7 @@ use super::make_headroom;
 use crate::{
     Error, Limits,
     consensus::{UNSAVED_BLOCKS_MAX, has_room_for_batch},
+    metrics::{SAVE_SECONDS, timed},
 };
 
 pub struct Checkpointer {
@@ -196,7 +197,7 @@ impl Checkpointer {
             let is_urgent = self.savable.is_urgent();
             if let Some((checkpoint, certificate)) = self.savable.begin_save() {
                 let height = checkpoint.height();
-                match self.database.save_checkpoint(checkpoint, &certificate) {
+                match timed(&SAVE_SECONDS, async { self.database.save_checkpoint(checkpoint, &certificate) }).await {
                     // That state is on the disk already. The next save fails in the same way, and stops the server.
                     Err(failure) if is_urgent => tracing::warn!("a certificate could not be saved: {failure}"),
                     saved => drop(saved?),

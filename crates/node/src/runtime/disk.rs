@@ -9,6 +9,7 @@ use futures::future;
 use std::{io::ErrorKind, ops::RangeInclusive};
 
 use super::{Context, Engine, LogFailure, Machine};
+use crate::metrics::{LOG_SYNC_SECONDS, timed};
 
 pub struct File<B> {
     blob: B,
@@ -61,7 +62,8 @@ impl<B: Blob> Blob for File<B> {
     }
 
     async fn write_at(&self, offset: u64, bytes: impl Into<IoBufs> + Send, options: WriteOptions) -> Result<(), Error> {
-        guard(&self.failure, || self.blob.write_at(offset, bytes, options)).await
+        let write = guard(&self.failure, || self.blob.write_at(offset, bytes, options));
+        if options.contains(WriteOptions::SYNC) { timed(&LOG_SYNC_SECONDS, write).await } else { write.await }
     }
 
     async fn resize(&self, len: u64) -> Result<(), Error> {
@@ -69,7 +71,7 @@ impl<B: Blob> Blob for File<B> {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        guard(&self.failure, || self.blob.sync()).await
+        timed(&LOG_SYNC_SECONDS, guard(&self.failure, || self.blob.sync())).await
     }
 
     /// If the engine drops the handle, a failure shows at the file's next sync, since the runtime remembers it.
@@ -79,7 +81,7 @@ impl<B: Blob> Blob for File<B> {
         }
         let sync = self.blob.start_sync().await;
         let failure = self.failure.clone();
-        Handle::from_future(async move { guard(&failure, || sync).await })
+        Handle::from_future(async move { timed(&LOG_SYNC_SECONDS, guard(&failure, || sync)).await })
     }
 }
 

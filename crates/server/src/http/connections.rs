@@ -19,6 +19,7 @@ use super::{
     bodies::{self, UNCHARGED_BYTES_MAX},
     cors, has_flag,
     head::{Framing, Head, Persistence},
+    metrics::RequestTimer,
     problem::Refused,
     routing::{Admission, Handler, Request, Response},
     stream::Stream,
@@ -178,7 +179,12 @@ impl Connection {
         let body_bytes = body.len().next_power_of_two().min(UNCHARGED_BYTES_MAX);
         self.slot.note_waiting(head.bytes + body_bytes + stream.buffer_bytes());
         let request = Request { method: head.method, target: head.target, body, admission };
-        Ok((unless_hung_up(stream, pin!(self.answer(request))).await?, persistence))
+        let timer = RequestTimer::start(request.target.path());
+        let response = unless_hung_up(stream, pin!(self.answer(request))).await?;
+        if response.status.is_success() {
+            timer.note_served();
+        }
+        Ok((response, persistence))
     }
 
     fn admit(&self, head: &Head, is_first: bool) -> Admission {

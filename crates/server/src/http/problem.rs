@@ -6,10 +6,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use strum::{EnumMessage, VariantArray};
+use strum::{EnumMessage, IntoStaticStr, VariantArray};
 use troth_model::WIRE_VERSION;
 use utoipa::ToSchema;
 
+use super::metrics::count_refusal;
 use troth_node::Refusal;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
@@ -35,7 +36,8 @@ pub struct Problem<'a> {
 }
 
 /// What went wrong. Programs may rely on it.
-#[derive(Clone, Copy, Serialize, ToSchema, EnumMessage, VariantArray)]
+#[derive(Clone, Copy, Serialize, ToSchema, EnumMessage, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
     /// The body or a parameter does not decode.
@@ -81,6 +83,7 @@ impl Code {
     }
 
     fn respond(self, detail: &str) -> Response {
+        count_refusal(self);
         respond(self.status(), self.body(detail, &[]))
     }
 
@@ -119,6 +122,7 @@ impl IntoResponse for Refused {
             Refusal::Stopping => Code::Stopping,
         };
         let backlog = if let Refusal::Overloaded { proof } = &self.0 { &proof[..] } else { &[] };
+        count_refusal(code);
         respond(code.status(), code.body(&self.0.to_string(), backlog))
     }
 }

@@ -1,7 +1,7 @@
 //! A mirror's folder. It holds nothing that cannot be fetched again, unless the chain has forked.
 //!
 //! ```text
-//! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
+//! settings.toml   `metrics_listen`, `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
 //! pid             its process id, while it runs
 //! data/state/     the tries, which may be copied from any server or mirror that is stopped
 //! data/kept-N/    a state that a state sync could not compare with what it fetched
@@ -10,7 +10,7 @@
 //! ```
 
 use serde::Deserialize;
-use std::{fs, path::Path};
+use std::{fs, net::SocketAddr, path::Path};
 
 use crate::{
     Error,
@@ -22,6 +22,7 @@ use troth_node::{Limits, Timing};
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    pub metrics_listen: Option<SocketAddr>,
     // TLS hides clients' queries from the path, and lets a page that came over HTTPS reach the server. Answers are
     // verified either way. It is off because it needs a certificate, and adds 440 to 510 µs of CPU to a visit. Turn it
     // on wherever clients come over a network that others can read. See journal/2027-01-05-tls-in-the-server.md.

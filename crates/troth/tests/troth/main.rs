@@ -39,6 +39,7 @@ mod measure;
 mod mending;
 mod mirrors;
 mod moments;
+mod monitoring;
 mod narrow_mirrors;
 #[cfg(target_os = "linux")]
 mod open_files;

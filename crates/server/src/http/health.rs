@@ -1,0 +1,74 @@
+//! The health checks, and a view of the running server for the port for monitoring.
+
+use axum::{extract::State, http::StatusCode};
+use parking_lot::Mutex;
+use std::sync::{Arc, Weak};
+use troth_node::Service;
+
+use super::{Api, STALL_MAX, Status, openapi::Busy};
+
+/// A server starts afresh after a state sync, while the port for monitoring stays open.
+static SERVING: Mutex<Weak<Api>> = Mutex::new(Weak::new());
+
+pub type Verdict = (StatusCode, String);
+
+/// Say that the process is running
+///
+/// It passes during a halt too, since a restart would not end that.
+#[utoipa::path(get, path = "/livez", responses((status = OK, description = "`ok`", body = String), Busy))]
+pub async fn livez() -> Verdict {
+    verdict(Ok(()))
+}
+
+/// Say whether this server gives current answers
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses(
+        (status = OK, description = "`ok`", body = String),
+        (status = SERVICE_UNAVAILABLE, description = "Why it is not ready", body = String),
+        Busy
+    )
+)]
+pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Verdict {
+    verdict(readiness(&api.service))
+}
+
+/// The same for the port for monitoring, which is also open while the port for clients is not.
+pub async fn process_readyz() -> Verdict {
+    verdict(SERVING.lock().upgrade().map_or(Err("it is opening or fetching its state"), |api| readiness(&api.service)))
+}
+
+fn verdict(check: Result<(), &str>) -> Verdict {
+    match check {
+        Ok(()) => (StatusCode::OK, "ok\n".into()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+    }
+}
+
+pub(super) fn readiness(Service { states, status, .. }: &Service) -> Result<(), &'static str> {
+    let newest = states.newest().map_err(|_| "it has not caught up since it started")?;
+    let faults = [
+        (status.clock_error_ms().is_some(), "its clock is wrong"),
+        (states.is_behind(), "it is over a second behind the chain"),
+        (newest.published.elapsed() > STALL_MAX, "it has had no new header for over five seconds"),
+        (status.is_sitting_out(), "it does not vote yet"),
+        (status.cannot_stamp(), "it does not sign the time yet"),
+    ];
+    faults.into_iter().find(|(is_so, _)| *is_so).map_or(Ok(()), |(_, reason)| Err(reason))
+}
+
+pub(super) fn note_serving(api: &Arc<Api>) {
+    *SERVING.lock() = Arc::downgrade(api);
+}
+
+/// Waits for any call of [`inspect`] to end, which would otherwise keep the store open.
+pub fn note_stopped() {
+    *SERVING.lock() = Weak::new();
+}
+
+/// Returns `None` unless the port for clients is open.
+pub fn inspect<T>(look: impl FnOnce(&Status, &Service) -> T) -> Option<T> {
+    let serving = SERVING.lock();
+    serving.upgrade().map(|api| look(&api.status(), &api.service))
+}
