@@ -16,13 +16,13 @@ export default defineConfig({
   plugins: [preloadWasm(), serviceWorker(), compressWasm()],
 });
 
-/** The wasm is most of a first visit, so it must not wait for the script that names it. */
+/** The wasm's first part is most of a first visit, so it must not wait for the script that names it. */
 function preloadWasm(): Plugin {
   return {
     name: "preload-wasm",
     transformIndexHtml: (_, { bundle = {} }) =>
       Object.keys(bundle)
-        .filter((file) => file.endsWith(".wasm"))
+        .filter((file) => /core_bg.*\.wasm$/.test(file))
         .map((file) => ({
           tag: "link",
           attrs: { rel: "preload", as: "fetch", href: `./${file}`, crossorigin: true },

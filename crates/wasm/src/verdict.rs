@@ -1,6 +1,6 @@
 //! The bare verifier, so that the forgeries and the pinned vectors can be tried on wasm. It judges no age.
 //!
-//! Only `js/troth/test/twin` calls it, and `troth-glue` cuts it out of the module that ships.
+//! Only `js/troth/test/twin` calls it, so `deferred.txt` keeps it out of the first download.
 
 use crate::{
     Core,

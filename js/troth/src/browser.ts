@@ -1,12 +1,16 @@
+import { compile } from "./download.js";
+import type { Engine } from "./engine.js";
 import { TrothError } from "./error.js";
 import { indexedDbStorage } from "./indexed-db.js";
 import { type Options, Phone } from "./phone.js";
 import { Remote } from "./remote.js";
+import type { Storage } from "./storage.js";
 
 export * from "./common.js";
 export { indexedDbStorage };
 
 let compiled: Promise<WebAssembly.Module> | undefined;
+let compiledRest: Promise<WebAssembly.Module> | undefined;
 let remote: Promise<Remote | undefined> | undefined;
 
 /**
@@ -20,7 +24,7 @@ export async function connect(network: string | object, options: Options = {}): 
   if (typeof WebAssembly === "undefined") {
     throw new TrothError("unsupported", "answers are checked in WebAssembly, which is off here, as in Lockdown Mode");
   }
-  compiled ??= compile().catch((error) => {
+  compiled ??= compile(firstUrl()).catch((error) => {
     compiled = undefined;
     remote = undefined;
     throw error;
@@ -28,22 +32,28 @@ export async function connect(network: string | object, options: Options = {}): 
   const module = compiled;
   const storage = options.storage ?? indexedDbStorage();
   const [worker] = await Promise.all([options.storage || options.fetch ? undefined : sharedWorker(module), module]);
-  const engine =
-    worker?.newEngine() ?? (await (await import("./in-page.js")).engineInPage(await module, storage, options.fetch));
+  const engine = worker?.newEngine() ?? (await engineInPage(await module, storage, options));
   const phone = await Phone.open(engine, network, { ...options, storage });
   resumeOnWaking(new WeakRef(phone));
   return phone;
 }
 
-async function compile(): Promise<WebAssembly.Module> {
-  const response = await fetch(new URL("../core/core_bg.wasm", import.meta.url));
-  // Compiling while it downloads needs the right content type, which not every host gives.
-  const canStream = response.headers.get("content-type") === "application/wasm";
-  return canStream ? WebAssembly.compileStreaming(response) : WebAssembly.compile(await response.arrayBuffer());
+// Bundlers recognise exactly these expressions.
+const firstUrl = () => new URL("../core/core_bg.wasm", import.meta.url);
+const restUrl = () => new URL("../core/rest.wasm", import.meta.url).href;
+
+/** A page's own thread must not block on a download, so it takes both parts of the core at once. */
+async function engineInPage(module: WebAssembly.Module, storage: Storage, options: Options): Promise<Engine> {
+  compiledRest ??= compile(restUrl()).catch((error) => {
+    compiledRest = undefined;
+    throw error;
+  });
+  const [inPage, rest] = await Promise.all([import("./in-page.js"), compiledRest]);
+  return inPage.engineInPage(module, rest, storage, options.fetch);
 }
 
 async function sharedWorker(module: Promise<WebAssembly.Module>): Promise<Remote | undefined> {
-  remote ??= Remote.start(module);
+  remote ??= Remote.start(module, restUrl());
   const current = remote;
   const worker = await current;
   if (!worker?.failure) return worker;

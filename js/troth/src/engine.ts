@@ -71,6 +71,7 @@ export class LocalEngine {
   /** Gives a query's first step, or nothing for a transaction's write. */
   async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
     const { text, parameters, draft, keepProof } = statement;
+    if (draft !== undefined) await this.#loadWrites(cancelled);
     const reading = await (draft === undefined
       ? this.#core.read(text, parameters, cancelled)
       : this.#draft(draft).run(text, parameters, cancelled));
@@ -84,7 +85,11 @@ export class LocalEngine {
   async next(handle: number, cancelled: Promise<void>): Promise<Step> {
     const query = this.#queries.get(handle);
     if (!query) throw new Error("this answer has ended");
+    const { rest } = this.#instance;
+    const stalledMs = rest.stalledMs;
     const step: Step = await query.reading.next(query.keepProof, cancelled);
+    // The core may have waited for its rest after it last read the clock.
+    if (step.warrant) step.warrant.ageMs += Math.ceil(rest.stalledMs - stalledMs);
     // The first reply may have shown that a table has gained a column.
     checkDistinct(step.columns);
     if (step.warrant) await this.close(handle);
@@ -93,6 +98,7 @@ export class LocalEngine {
 
   /** The write's timeout begins now. */
   async sign(draft: number, key: Key, cancelled: Promise<void>): Promise<Uint8Array> {
+    await this.#loadWrites(cancelled);
     const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
     return this.#draft(draft).sign(key.publicKey, sign, this.#host.steady(), cancelled);
   }
@@ -103,10 +109,13 @@ export class LocalEngine {
     elapsedMs: number,
     cancelled: Promise<void>,
   ): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
-    return this.#core.send(signed, this.#host.steady() - elapsedMs, cancelled);
+    const beganMs = this.#host.steady() - elapsedMs;
+    await this.#loadWrites(cancelled);
+    return this.#core.send(signed, beganMs, cancelled);
   }
 
   async settle(id: string, cancelled: Promise<void>): Promise<{ outcome: Outcome }> {
+    await this.#loadWrites(cancelled);
     return this.#core.settle(id, cancelled);
   }
 
@@ -119,6 +128,7 @@ export class LocalEngine {
   }
 
   async identify(signed: Uint8Array): Promise<string> {
+    await this.#instance.rest.load();
     return this.#core.identify(signed);
   }
 
@@ -132,6 +142,12 @@ export class LocalEngine {
 
   async resume() {
     this.#core.resume();
+  }
+
+  /** The core would load them itself, but it would hold up every other request meanwhile, and trap if that failed. */
+  #loadWrites(cancelled: Promise<void>): Promise<void> {
+    const giveUp = () => Promise.reject({ kind: "invalid", message: "cancelled" });
+    return Promise.race([this.#instance.rest.load(), cancelled.then(giveUp)]);
   }
 
   #draft(handle: number): Draft {

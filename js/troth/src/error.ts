@@ -3,7 +3,7 @@ import type { Failure } from "./types.js";
 export type ErrorKind =
   /** The fault is the caller's, such as bad SQL. */
   | "invalid"
-  /** No acceptable reply came in time. Asking again may help. */
+  /** No acceptable reply came in time, or the code for writes could not be downloaded. Asking again may help. */
   | "timeout"
   /** It is proven that the network is overloaded. */
   | "busy"

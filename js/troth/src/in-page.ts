@@ -2,9 +2,15 @@
 
 import { LocalEngine } from "./engine.js";
 import type { Storage } from "./storage.js";
-import { failingOnTrap, sharedInstance } from "./trap.js";
+import { failingOnTrap, loadGuarded, sharedInstance } from "./trap.js";
 
-export async function engineInPage(module: WebAssembly.Module, storage: Storage, fetch?: typeof globalThis.fetch) {
-  const instance = await sharedInstance(() => module);
+export async function engineInPage(
+  module: WebAssembly.Module,
+  rest: WebAssembly.Module,
+  storage: Storage,
+  fetch?: typeof globalThis.fetch,
+) {
+  const instance = await sharedInstance(() => loadGuarded(module, { now: () => rest, soon: async () => rest }));
+  await instance.rest.load();
   return failingOnTrap(instance, new LocalEngine(instance, storage, fetch));
 }

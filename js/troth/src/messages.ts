@@ -4,7 +4,7 @@ import type { Engine } from "./engine.js";
 
 export type ToWorker =
   /** The first message. The page compiles the core, because a page can start that download earlier. */
-  | { module: WebAssembly.Module }
+  | { module: WebAssembly.Module; restUrl: string }
   | { call: number; engine: number; method: keyof Engine; args: unknown[] }
   | { cancel: number }
   | { drop: number };

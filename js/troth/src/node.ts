@@ -5,7 +5,7 @@ import { LocalEngine } from "./engine.js";
 import { fileStorage } from "./files.js";
 import { fetchTrusting } from "./node-tls.js";
 import { type Options, Phone, parseNetwork } from "./phone.js";
-import { failingOnTrap, sharedInstance } from "./trap.js";
+import { failingOnTrap, type Instance, loadGuarded, sharedInstance } from "./trap.js";
 
 export * from "./common.js";
 export { fileStorage };
@@ -15,7 +15,7 @@ export { fileStorage };
  * What the phone has seen is kept in `~/.local/state/troth-js`, unless another storage is given.
  */
 export async function connect(network: string | object, options: Options = {}): Promise<Phone> {
-  const instance = await sharedInstance(() => readFile(new URL("../core/core_bg.wasm", import.meta.url)));
+  const instance = await sharedInstance(loadCore);
   const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
   const file: { tls_roots?: unknown } | null = parseNetwork(network);
   const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
@@ -25,4 +25,13 @@ export async function connect(network: string | object, options: Options = {}): 
     ...options,
     storage,
   });
+}
+
+/** The rest is compiled only when it is needed. It is read now, since an update may replace the package's files. */
+async function loadCore(): Promise<Instance> {
+  const [first, rest] = await Promise.all([
+    readFile(new URL("../core/core_bg.wasm", import.meta.url)),
+    readFile(new URL("../core/rest.wasm", import.meta.url)),
+  ]);
+  return loadGuarded(first, { now: () => new WebAssembly.Module(rest) });
 }

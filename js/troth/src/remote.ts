@@ -26,7 +26,7 @@ export class Remote {
   }
 
   /** Gives nothing if this page cannot run a worker, as when its Content Security Policy forbids that. */
-  static async start(module: Promise<WebAssembly.Module>): Promise<Remote | undefined> {
+  static async start(module: Promise<WebAssembly.Module>, restUrl: string): Promise<Remote | undefined> {
     let worker: Worker | undefined;
     try {
       // Bundlers recognise exactly this expression.
@@ -35,7 +35,7 @@ export class Remote {
       await new Promise((resolve, reject) => {
         started.onmessage = resolve;
         started.onerror = reject;
-        module.then((module) => started.postMessage({ module } satisfies ToWorker)).catch(reject);
+        module.then((module) => started.postMessage({ module, restUrl } satisfies ToWorker)).catch(reject);
       });
       return new Remote(started);
     } catch {

@@ -4,16 +4,19 @@
 import { type Core, type InitInput, newCore } from "../core/core.js";
 import type { Engine } from "./engine.js";
 import { TrothError } from "./error.js";
+import { Rest, type RestSource } from "./rest.js";
 
 /** One copy of the core, with its own memory. */
 export interface Instance {
   Core: typeof Core;
+  rest: Rest;
   trap?: Error;
   trapListeners: Set<(trap: Error) => void>;
 }
 
 /** `crates/wasm/glue` has the generated code pass its exports through the guard. */
-export async function loadGuarded(module: InitInput | Promise<InitInput>): Promise<Instance> {
+export async function loadGuarded(first: InitInput, source: RestSource): Promise<Instance> {
+  const rest = new Rest(source);
   let depth = 0;
   const guarded =
     (entry: (...args: unknown[]) => unknown) =>
@@ -35,21 +38,20 @@ export async function loadGuarded(module: InitInput | Promise<InitInput>): Promi
       // The generated code reads this as no value and no error, and so stores nothing.
       return [0, 0, 0];
     };
-  const { Core, load } = newCore((exports) =>
+  const { Core, load } = newCore(rest.loadNow, (exports) =>
     Object.fromEntries(
       Object.entries(exports).map(([name, value]) => [name, typeof value === "function" ? guarded(value) : value]),
     ),
   );
-  const instance: Instance = { Core, trapListeners: new Set() };
-  await load({ module_or_path: module });
+  const instance: Instance = { Core, rest, trapListeners: new Set() };
+  rest.first = { ...(await load({ module_or_path: first })) };
   return instance;
 }
 
 let latest: Promise<Instance> | undefined;
 
 /** The instance that this thread's new clients share. One that has trapped, or failed to load, is replaced. */
-export function sharedInstance(module: () => InitInput | Promise<InitInput>): Promise<Instance> {
-  const load = () => loadGuarded(module());
+export function sharedInstance(load: () => Promise<Instance>): Promise<Instance> {
   latest = latest?.then((instance) => (instance.trap ? load() : instance), load) ?? load();
   return latest;
 }

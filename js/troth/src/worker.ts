@@ -1,5 +1,6 @@
 // The Web Worker in which a page's clients make their requests and check the replies.
 
+import { restOnDemand } from "./download.js";
 import { type Engine, LocalEngine } from "./engine.js";
 import { indexedDbStorage } from "./indexed-db.js";
 import { type Reply, stopwatch, type ToWorker } from "./messages.js";
@@ -11,15 +12,15 @@ const cancellers = new Map<number, () => void>();
 
 let instance: Instance;
 
-async function start(module: WebAssembly.Module) {
-  instance = await loadGuarded(module);
+async function start(module: WebAssembly.Module, restUrl: string) {
+  instance = await loadGuarded(module, restOnDemand(restUrl));
   // The page then ends this worker, and fails its calls.
   instance.trapListeners.add((error) => reportError(error));
   postMessage("ready");
 }
 
 addEventListener("message", ({ data }: MessageEvent<ToWorker>) => {
-  if ("module" in data) start(data.module).catch(reportError);
+  if ("module" in data) start(data.module, data.restUrl).catch(reportError);
   else if ("cancel" in data) cancellers.get(data.cancel)?.();
   else if ("drop" in data) engines.delete(data.drop);
   else serve(data).catch(reportError);

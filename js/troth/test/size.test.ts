@@ -4,18 +4,34 @@ import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "vite";
 import { expect, test } from "vitest";
 
-test("all that a browser downloads is at most 285 KB in Brotli", async () => {
-  const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
-  const rolldownOptions = { input, preserveEntrySignatures: "strict" as const };
-  const built = await build({ configFile: false, logLevel: "error", build: { write: false, rolldownOptions } });
-  // A page that uses the worker never downloads the same code again for its own thread, nor the other way round.
-  const output = "output" in built ? built.output.filter((file) => file.name !== "in-page") : [];
-  expect(output.some((file) => file.fileName.includes("worker"))).toBe(true);
-  const files = output.map((file) => ("code" in file ? file.code : file.source));
-  const wasm = readFileSync(new URL("../core/core_bg.wasm", import.meta.url));
-  expect(files.some((file) => wasm.equals(Buffer.from(file)))).toBe(true);
+const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
+const rolldownOptions = { input, preserveEntrySignatures: "strict" as const };
+const built = await build({ configFile: false, logLevel: "error", build: { write: false, rolldownOptions } });
+// A page that uses the worker never downloads the same code again for its own thread, nor the other way round.
+const output = "output" in built ? built.output.filter((file) => file.name !== "in-page") : [];
+const files = output.map((file) => Buffer.from("code" in file ? file.code : file.source));
 
+const part = (name: string) => readFileSync(new URL(`../core/${name}`, import.meta.url));
+const [first, rest] = [part("core_bg.wasm"), part("rest.wasm")];
+
+function brotliBytes(what: string, files: Buffer[]): number {
   const size = (compress: typeof gzipSync) => files.reduce((bytes, file) => bytes + compress(file).length, 0);
-  console.log(`${size(brotliCompressSync)} bytes in Brotli, and ${size(gzipSync)} in gzip`);
-  expect(size(brotliCompressSync)).toBeLessThanOrEqual(285_000);
+  const bytes = size(brotliCompressSync);
+  console.log(`${what}: ${bytes} bytes in Brotli, and ${size(gzipSync)} in gzip`);
+  return bytes;
+}
+
+test("a bundler emits the worker and both parts of the core", () => {
+  expect(output.some((file) => file.fileName.includes("worker"))).toBe(true);
+  for (const wasm of [first, rest]) expect(files.some((file) => wasm.equals(file))).toBe(true);
+});
+
+// js/app/test/download.test.ts shows that a donor needs nothing more. crates/wasm/README.md says how to defer code.
+test("all that a browser downloads for a donor's first answer is at most 250 KB in Brotli", () => {
+  const needed = files.filter((file) => !rest.equals(file));
+  expect(brotliBytes("the first download", needed)).toBeLessThanOrEqual(250_000);
+});
+
+test("the rest is at most 250 KB in Brotli", () => {
+  expect(brotliBytes("the rest", [rest])).toBeLessThanOrEqual(250_000);
 });

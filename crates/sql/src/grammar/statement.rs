@@ -16,9 +16,14 @@ use crate::syntax::{
 };
 
 pub fn statement(input: &mut Input) -> Parsed<Statement> {
+    alt((select.map(Statement::Select), other_than_select)).parse_next(input)
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn other_than_select(input: &mut Input) -> Parsed<Statement> {
     let noise = || opt(alt(("transaction", "work")));
     alt((
-        select.map(Statement::Select),
         preceded("explain", need(select, "SELECT")).map(Statement::Explain),
         insert.map(Statement::Insert),
         update.map(Statement::Update),

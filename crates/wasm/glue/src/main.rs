@@ -1,33 +1,67 @@
-//! `troth-glue MODULE.wasm DIR UNCUT.wasm` writes `core.js`, its types and `core_bg.wasm` to DIR.
+//! `troth-glue MODULE.wasm DEFERRED.txt DIR` writes `core.js`, its types, `core_bg.wasm` and `rest.wasm` to DIR.
 //!
-//! Only tests call `Core.verdict`, so it is cut out of what phones download, and the module that still has it is written
-//! to UNCUT.wasm. The cut comes after linking, so the two share the very same code for all else.
+//! It also lists the functions of `core_bg.wasm`, largest first, in `MODULE.first.txt`.
 
 mod copies;
+mod deferred;
+mod split;
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [_, module, dir, uncut] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: troth-glue MODULE.wasm DIR UNCUT.wasm".into());
+use deferred::Deferred;
+use split::Split;
+use std::{error::Error, fs, path::Path};
+use walrus::Module;
+
+/// The module from which wasm-bindgen has the wasm import its JavaScript.
+const SCRIPT: &str = "./core_bg.js";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let [_, module, list, dir] = &Vec::from_iter(std::env::args())[..] else {
+        return Err("usage: troth-glue MODULE.wasm DEFERRED.txt DIR".into());
     };
+    let dir = Path::new(dir);
     let mut glue = wasm_bindgen_cli_support::Bindgen::new();
     glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(true);
-    let mut output = glue.remove_name_section(true).remove_producers_section(true).generate_output()?;
-    copies::share_short_copies(output.wasm_mut())?;
-    // These names end in a hash, which does not compress and is downloaded twice. A number does as well.
-    let hashed = output.wasm_mut().imports.iter_mut().filter(|import| import.name.starts_with("__wbg_"));
-    let renamed = Vec::from_iter(hashed.enumerate().map(|(n, import)| {
+    let mut output = glue.remove_producers_section(true).generate_output()?;
+    let whole = output.wasm_mut();
+    copies::share_short_copies(whole)?;
+    let renamed = shorten_imports(whole);
+
+    let deferred = Deferred::parse(&fs::read_to_string(list)?);
+    for path in deferred.unused(whole.funcs.iter().filter_map(|function| function.name.as_deref())) {
+        eprintln!("warning: {list} names {path}, which is not in the module. Was it renamed, or inlined?");
+    }
+    let Split { first, mut rest } = split::split(&whole.emit_wasm(), &deferred, SCRIPT)?;
+    fs::write(Path::new(module).with_extension("first.txt"), sizes(&first))?;
+    *whole = first;
+    output.emit(dir)?;
+    rest.emit_wasm_file(dir.join("rest.wasm"))?;
+    wrap_script(dir, &renamed)
+}
+
+/// These names end in a hash, which does not compress and is downloaded twice. A number does as well.
+/// Returns each old name with its new one.
+fn shorten_imports(module: &mut Module) -> Vec<(String, String)> {
+    let hashed = module.imports.iter_mut().filter(|import| import.name.starts_with("__wbg_"));
+    Vec::from_iter(hashed.enumerate().map(|(n, import)| {
         let short = format!("__wbg_{n}");
         (std::mem::replace(&mut import.name, short.clone()), short)
-    }));
-    output.wasm_mut().emit_wasm_file(uncut)?;
-    output.wasm_mut().exports.remove("core_verdict")?;
-    walrus::passes::gc::run(output.wasm_mut());
-    output.emit(dir)?;
+    }))
+}
 
-    // See js/troth/src/trap.ts. The script keeps its instance in variables, so it is put in a function, to have several.
-    let [script_file, types_file] = ["core.js", "core.d.ts"].map(|name| std::path::Path::new(dir).join(name));
-    let mut script = std::fs::read_to_string(&script_file)?.replace("\nexport class ", "\nclass ");
+/// A line for each function, with its number of instructions.
+fn sizes(module: &Module) -> String {
+    let name = |id| deferred::plain(module.funcs.get(id).name.as_deref().unwrap_or_default());
+    let mut sizes = Vec::from_iter(module.funcs.iter_local().map(|(id, function)| (function.size(), name(id))));
+    sizes.sort();
+    sizes.iter().rev().map(|(size, name)| format!("{size} {name}\n")).collect()
+}
+
+/// See js/troth/src/trap.ts. The script keeps its instance in variables, so it is put in a function, to have several.
+fn wrap_script(dir: &Path, renamed: &[(String, String)]) -> Result<(), Box<dyn Error>> {
+    let [script_file, types_file] = ["core.js", "core.d.ts"].map(|name| dir.join(name));
+    let mut script = fs::read_to_string(&script_file)?.replace("\nexport class ", "\nclass ");
     for (plain, changed) in [
+        ("const import0 = {", "const import0 = { loadRest,"),
         ("wasm = instance.exports;", "wasm = guard(instance.exports);"),
         ("export { initSync, __wbg_init as default };", "return { Core, load: __wbg_init };"),
     ] {
@@ -37,10 +71,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         script = script.replace(plain, changed);
     }
     for (long, short) in renamed {
-        script = script.replace(&long, &short);
+        script = script.replace(long, short);
     }
-    std::fs::write(script_file, format!("export function newCore(guard = (exports) => exports) {{\n{script}\n}}\n"))?;
-    let types = std::fs::read_to_string(&types_file)?
-        + "export function newCore(guard?: (exports: object) => object): { Core: typeof Core, load: typeof __wbg_init };\n";
-    Ok(std::fs::write(types_file, types)?)
+    fs::write(
+        script_file,
+        format!("export function newCore(loadRest, guard = (exports) => exports) {{\n{script}\n}}\n"),
+    )?;
+    let types = fs::read_to_string(&types_file)?
+        + "export function newCore(loadRest: (link: number) => void, guard?: (exports: object) => object): \
+           { Core: typeof Core, load: typeof __wbg_init };\n";
+    Ok(fs::write(types_file, types)?)
 }

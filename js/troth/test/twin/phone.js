@@ -1,12 +1,10 @@
 // The very module that ships, on a host whose clocks, chance and servers are a test's. src/host.ts is the real one.
 
-import { readFileSync } from "node:fs";
-import { newCore } from "../../core/core.js";
 import { unpack } from "../../dist/rows.js";
+import { loadCore } from "./core.js";
 import { fromHex, shown, toHex } from "./shown.js";
 
-const { Core, load } = newCore();
-const { memory } = await load({ module_or_path: readFileSync(new URL("../../core/core_bg.wasm", import.meta.url)) });
+const { Core, memory } = await loadCore();
 
 /** `select` and `reply` each run it until it calls a server or ends, and say which. */
 export class Phone {

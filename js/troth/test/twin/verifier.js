@@ -1,11 +1,9 @@
-// The bare verifier of crates/wasm/src/verdict.rs, in the module from which that has not been cut.
+// The bare verifier of crates/wasm/src/verdict.rs.
 
-import { readFileSync } from "node:fs";
-import { newCore } from "../../core/core.js";
+import { loadCore } from "./core.js";
 import { fromHex, shown, toHex } from "./shown.js";
 
-const { Core, load } = newCore();
-const { memory } = await load({ module_or_path: readFileSync(new URL("uncut.wasm", import.meta.url)) });
+const { Core, memory } = await loadCore();
 
 const SHOW = {
   header: (signers) => signers,

@@ -1,0 +1,198 @@
+//! Splits the linked module into the *first* part, which every client loads, and the *rest*, which is loaded on demand.
+//!
+//! The rest has code only. It imports the first part's memory, globals and tables, so the two are one program with one
+//! state. Where the first part calls a function of the rest, it has a stub that loads the rest if need be and then calls
+//! through a table of *links*. The rest imports the first part's functions from that table too.
+//!
+//! So any split runs just as the whole module does, and the choice of what to defer affects only sizes and waits.
+
+use std::{
+    collections::BTreeSet,
+    hash::{DefaultHasher, Hash, Hasher},
+};
+use walrus::{
+    ConstExpr, ElementItems, ElementKind, ExportItem, FunctionBuilder, FunctionId, FunctionKind, GlobalKind,
+    ImportKind, ImportedFunction, Module, ModuleConfig, RefType, Result, TableId, ValType,
+    ir::{Value, Visitor, dfs_in_order},
+};
+
+use crate::deferred::Deferred;
+
+/// Functions by their positions, which are the same in every parse of one module.
+type Functions = BTreeSet<usize>;
+
+pub struct Split {
+    pub first: Module,
+    pub rest: Module,
+}
+
+/// `whole` must have its functions' names. The first part imports `loadRest` from `script`.
+pub fn split(whole: &[u8], deferred: &Deferred, script: &str) -> Result<Split> {
+    let parse = || ModuleConfig::new().generate_name_section(false).generate_producers_section(false).parse(whole);
+    let (mut first, mut rest) = (parse()?, parse()?);
+    let (kept, entries) = walk_to_deferred(&first, deferred);
+    let borrowed = callees_among(&first, &entries, &kept);
+
+    // The name differs between builds, so that parts of two builds, as from a stale cache, fail to link.
+    let mut build = DefaultHasher::new();
+    (whole, &entries).hash(&mut build);
+    let memory_name = format!("memory_{:x}", build.finish());
+
+    cut_first(&mut first, &entries, &borrowed, &memory_name, script)?;
+    cut_rest(&mut rest, &entries, &borrowed, &memory_name)?;
+    Ok(Split { first, rest })
+}
+
+/// Returns the functions that can be reached without passing through a deferred one, and the deferred ones at which
+/// that walk stops. A function in a table counts as reached, since nothing says who calls it.
+fn walk_to_deferred(module: &Module, deferred: &Deferred) -> (Functions, Functions) {
+    let name = |id| module.funcs.get(id).name.as_deref().unwrap_or_default();
+    let mut pending = Vec::new();
+    for export in module.exports.iter() {
+        if let ExportItem::Function(id) = export.item {
+            pending.push((id, deferred.names(name(id))));
+        }
+    }
+    pending.extend(module.start.map(|id| (id, false)));
+    pending.extend(in_tables(module).into_iter().map(|id| (id, deferred.is_mentioned_in(name(id)))));
+
+    let (mut kept, mut entries) = (Functions::new(), Functions::new());
+    while let Some((id, is_deferred)) = pending.pop() {
+        if is_deferred && !is_import(module, id) {
+            entries.insert(id.index());
+        } else if kept.insert(id.index()) {
+            pending.extend(callees(module, id).into_iter().map(|id| (id, deferred.names(name(id)))));
+        }
+    }
+    let entries = &entries - &kept;
+    kept.extend(
+        module.funcs.iter().map(|function| function.id()).filter(|&id| is_import(module, id)).map(|id| id.index()),
+    );
+    (kept, entries)
+}
+
+/// Returns the functions of `kept` that the code behind `entries` calls.
+fn callees_among(module: &Module, entries: &Functions, kept: &Functions) -> Functions {
+    let (mut pending, mut seen) = (ids(module, entries), Functions::new());
+    while let Some(id) = pending.pop() {
+        if seen.insert(id.index()) && !kept.contains(&id.index()) {
+            pending.extend(callees(module, id));
+        }
+    }
+    &seen & kept
+}
+
+/// The table of links holds the `entries`, which the rest fills in, and then the `borrowed` functions.
+fn cut_first(module: &mut Module, entries: &Functions, borrowed: &Functions, memory: &str, script: &str) -> Result<()> {
+    module.exports.add(memory, module.get_memory_id()?);
+    for id in Vec::from_iter(module.globals.iter().map(|global| global.id())) {
+        module.exports.add(&format!("global_{}", id.index()), id);
+    }
+    for id in Vec::from_iter(module.tables.iter().map(|table| table.id())) {
+        module.exports.add(&format!("table_{}", id.index()), id);
+    }
+    let links = module.tables.add_local(false, (entries.len() + borrowed.len()) as u64, None, RefType::FUNCREF);
+    module.exports.add("links", links);
+    fill(module, links, entries.len(), borrowed);
+
+    let ensure_linked = add_ensure_linked(module, links, script);
+    for (link, id) in ids(module, entries).into_iter().enumerate() {
+        let ty = module.funcs.get(id).ty();
+        let (params, results) = (module.types.params(ty).to_vec(), module.types.results(ty).to_vec());
+        let arguments = Vec::from_iter(params.iter().map(|&param| module.locals.add(param)));
+        let mut builder = FunctionBuilder::new(&mut module.types, &params, &results);
+        let mut stub = builder.func_body();
+        for &argument in &arguments {
+            stub.local_get(argument);
+        }
+        stub.i32_const(link as i32).call(ensure_linked).call_indirect(ty, links);
+        let function = module.funcs.get_mut(id);
+        function.kind = FunctionKind::Local(builder.local_func(arguments));
+        function.name = function.name.take().map(|name| format!("link {link}: {name}"));
+    }
+    walrus::passes::gc::run(module);
+    Ok(())
+}
+
+/// Adds a function that takes a link's number, has the script load the rest if that link is empty, and returns the number.
+fn add_ensure_linked(module: &mut Module, links: TableId, script: &str) -> FunctionId {
+    let takes_link = module.types.add(&[ValType::I32], &[]);
+    let (load, _) = module.add_import_func(script, "loadRest", takes_link);
+    let link = module.locals.add(ValType::I32);
+    let mut builder = FunctionBuilder::new(&mut module.types, &[ValType::I32], &[ValType::I32]);
+    let mut body = builder.func_body();
+    body.local_get(link).table_get(links).ref_is_null();
+    body.if_else(None, |empty| _ = empty.local_get(link).call(load), |_| {}).local_get(link);
+    builder.finish(vec![link], &mut module.funcs)
+}
+
+/// It imports the first part's exports from `first`, and its functions from `links`, by their places in that table.
+fn cut_rest(module: &mut Module, entries: &Functions, borrowed: &Functions, memory: &str) -> Result<()> {
+    // The first part has set up the memory and the tables, and doing that again would undo all that has happened since.
+    module.start = None;
+    (module.exports, module.imports, module.data, module.elements) = Default::default();
+    let id = module.get_memory_id()?;
+    module.memories.get_mut(id).data_segments.clear();
+    module.memories.get_mut(id).import = Some(module.imports.add("first", memory, id));
+    for id in Vec::from_iter(module.globals.iter().map(|global| global.id())) {
+        let import = module.imports.add("first", &format!("global_{}", id.index()), id);
+        module.globals.get_mut(id).kind = GlobalKind::Import(import);
+    }
+    for table in module.tables.iter_mut() {
+        table.elem_segments.clear();
+        table.import = Some(module.imports.add("first", &format!("table_{}", table.id().index()), table.id()));
+    }
+
+    for (link, id) in (entries.len()..).zip(ids(module, borrowed)) {
+        let import = module.imports.add("links", &link.to_string(), ImportKind::Function(id));
+        let function = module.funcs.get_mut(id);
+        function.kind = FunctionKind::Import(ImportedFunction { import, ty: function.ty() });
+    }
+    let (links, _) = module.add_import_table("first", "links", false, entries.len() as u64, None, RefType::FUNCREF);
+    fill(module, links, 0, entries);
+    walrus::passes::gc::run(module);
+    Ok(())
+}
+
+/// Has `functions` put in `table`, from `start` on, when the module is instantiated.
+fn fill(module: &mut Module, table: TableId, start: usize, functions: &Functions) {
+    let kind = ElementKind::Active { table, offset: ConstExpr::Value(Value::I32(start as i32)) };
+    let segment = module.elements.add(kind, ElementItems::Functions(ids(module, functions)));
+    module.tables.get_mut(table).elem_segments.insert(segment);
+}
+
+fn ids(module: &Module, functions: &Functions) -> Vec<FunctionId> {
+    module.funcs.iter().map(|function| function.id()).filter(|id| functions.contains(&id.index())).collect()
+}
+
+fn is_import(module: &Module, id: FunctionId) -> bool {
+    matches!(module.funcs.get(id).kind, FunctionKind::Import(_))
+}
+
+fn in_tables(module: &Module) -> Vec<FunctionId> {
+    let mut found = Vec::new();
+    for segment in module.elements.iter() {
+        match &segment.items {
+            ElementItems::Functions(ids) => found.extend(ids),
+            ElementItems::Expressions(_, items) => found.extend(items.iter().filter_map(|item| match item {
+                ConstExpr::RefFunc(id) => Some(id),
+                _ => None,
+            })),
+        }
+    }
+    found
+}
+
+fn callees(module: &Module, id: FunctionId) -> Vec<FunctionId> {
+    struct Callees(Vec<FunctionId>);
+    impl Visitor<'_> for Callees {
+        fn visit_function_id(&mut self, id: &FunctionId) {
+            self.0.push(*id);
+        }
+    }
+    let mut callees = Callees(Vec::new());
+    if let FunctionKind::Local(function) = &module.funcs.get(id).kind {
+        dfs_in_order(&mut callees, function, function.entry_block());
+    }
+    callees.0
+}
