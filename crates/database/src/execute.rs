@@ -17,7 +17,7 @@ mod statement;
 pub(crate) mod tables;
 pub mod work;
 
-pub use admit::{Inadmissible, Signer};
+pub use admit::{Inadmissible, Signer, Standings};
 pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;

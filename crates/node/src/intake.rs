@@ -4,7 +4,7 @@ mod receipt_waiters;
 
 use std::sync::Arc;
 use tokio::sync::mpsc;
-use troth_database::{Inadmissible, Signer, State};
+use troth_database::{Inadmissible, Signer, Standings, State};
 use troth_model::{
     BacklogProof, Hash, Header, Height, PublicKey, Request, Rules, SignedTransaction, Timestamp, TransactionId, wire,
 };
@@ -20,6 +20,7 @@ use receipt_waiters::ReceiptWaiters;
 pub struct Intake {
     network: Hash,
     states: Arc<States>,
+    standings: Standings,
     mempool: Mempool,
     backlog_notes: BacklogNotes,
     receipt_waiters: ReceiptWaiters,
@@ -46,6 +47,7 @@ impl Intake {
         Self {
             network,
             states,
+            standings: Standings::default(),
             mempool,
             backlog_notes: BacklogNotes::default(),
             receipt_waiters: ReceiptWaiters::default(),
@@ -134,7 +136,8 @@ impl Intake {
         let executed = self.states.executed();
         let (header, state) =
             executed.as_deref().map_or((&newest.header, &newest.state), |(header, state)| (header, state));
-        match state.admits(transaction, header.time).map_err(|failure| self.states.fail(failure))? {
+        let admitted = state.admits_knowing(&self.standings, transaction, header.time);
+        match admitted.map_err(|failure| self.states.fail(failure))? {
             Ok(signer) if self.mempool.has_room(signer, transaction) => {
                 Ok(Some(Screened { signer, height, rules: state.rules() }))
             }

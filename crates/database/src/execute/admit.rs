@@ -3,9 +3,12 @@
 use super::quota::Accounts;
 use crate::State;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, RwLock},
+};
 use troth_model::{
-    Cell, PublicKey, Reason, SignedTransaction, Timestamp, Transaction, TransactionId, row,
+    Cell, Hash, PublicKey, Reason, SignedTransaction, Timestamp, Transaction, TransactionId, row,
     system::{keys, receipts},
 };
 use troth_trie::StoreError;
@@ -15,8 +18,22 @@ pub use troth_model::Signer;
 /// This many are decoded or admitted in about a millisecond, so sharing fewer would cost CPU and save hardly any time.
 pub(super) const CANDIDATES_PER_THREAD_MIN: usize = 1024;
 
-/// For each key that has been looked up, the member for which it speaks and that member's accounts.
-type Standings = BTreeMap<PublicKey, Option<(Signer, Option<Accounts>)>>;
+/// Anyone can send a transaction in the name of a new key.
+const STANDINGS_MAX: usize = 1024;
+
+/// Remembers what one state says of the keys that sign, as of one date. Few keys sign most transactions.
+#[derive(Default)]
+pub struct Standings(RwLock<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// The hash of the state's tries, and the date.
+    as_of: Option<(Hash, Timestamp)>,
+    by_key: BTreeMap<PublicKey, Standing>,
+}
+
+/// The member for which a key speaks, and that member's accounts.
+type Standing = Option<(Signer, Option<Arc<Accounts>>)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Inadmissible {
@@ -42,22 +59,23 @@ impl State {
         transaction: &SignedTransaction,
         time: Timestamp,
     ) -> Result<Result<Signer, Inadmissible>, StoreError> {
-        self.admits_knowing(&mut Standings::new(), transaction, time)
+        self.admits_knowing(&Standings::default(), transaction, time)
     }
 
-    /// The same for each of a block's candidates. Few keys sign most of them, and each is looked up only now and then.
+    /// The same for each of a block's candidates.
     pub(super) fn admits_each(
         &self,
         candidates: &[SignedTransaction],
         time: Timestamp,
     ) -> Result<Vec<Result<Signer, Inadmissible>>, StoreError> {
         let admit = |known: &mut Standings, candidate| self.admits_knowing(known, candidate, time);
-        candidates.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN).map_init(Standings::new, admit).collect()
+        candidates.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN).map_init(Standings::default, admit).collect()
     }
 
-    fn admits_knowing(
+    /// The same as [`Self::admits`], but quicker if `known` was last used with this state and this date.
+    pub fn admits_knowing(
         &self,
-        known: &mut Standings,
+        known: &Standings,
         transaction: &SignedTransaction,
         time: Timestamp,
     ) -> Result<Result<Signer, Inadmissible>, StoreError> {
@@ -71,18 +89,31 @@ impl State {
         if self.has_receipt(id)? {
             return Ok(Err(Inadmissible::AlreadyIncluded));
         }
-        let standing = match known.entry(transaction.signer()) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(match self.signer(&transaction.signer())? {
-                Some(signer) => Some((signer, self.accounts(signer.member, time)?)),
-                None => None,
-            }),
-        };
-        Ok(match standing {
-            Some((signer, Some(accounts))) => accounts.payer(*signer, transaction).map(|_| *signer),
-            Some((signer, None)) => Ok(*signer),
+        Ok(match self.standing(known, transaction.signer(), time)? {
+            Some((signer, Some(accounts))) => accounts.payer(signer, transaction).map(|_| signer),
+            Some((signer, None)) => Ok(signer),
             None => Err(Inadmissible::UnknownKey),
         })
+    }
+
+    /// No lock is held during a look-up, which may wait for the disk.
+    fn standing(&self, Standings(known): &Standings, key: PublicKey, time: Timestamp) -> Result<Standing, StoreError> {
+        let as_of = Some((self.tries(), time));
+        let remembered = known.read().ok().filter(|known| known.as_of == as_of);
+        if let Some(standing) = remembered.and_then(|known| known.by_key.get(&key).cloned()) {
+            return Ok(standing);
+        }
+        let standing = match self.signer(&key)? {
+            Some(signer) => Some((signer, self.accounts(signer.member, time)?.map(Arc::new))),
+            None => None,
+        };
+        if let Ok(mut known) = known.write() {
+            if known.as_of != as_of || known.by_key.len() == STANDINGS_MAX {
+                *known = Known { as_of, by_key: BTreeMap::new() };
+            }
+            known.by_key.insert(key, standing.clone());
+        }
+        Ok(standing)
     }
 
     pub fn has_receipt(&self, id: TransactionId) -> Result<bool, StoreError> {
