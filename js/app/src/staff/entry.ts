@@ -12,6 +12,10 @@ const MEMO_CHARACTERS_MAX = 200;
 const USUAL_DAYS_AHEAD = 1;
 /** Less than a month, so that a slip in the month is noticed. */
 const USUAL_DAYS_BEHIND = 27;
+const HOUR_MS = 3_600_000;
+/** After so many hours, which is 114 years, the ids start again from the least. */
+const HOURS_IN_IDS = 1_000_000n;
+const IDS_PER_HOUR = 9_000_000n;
 
 export const PARTY = { donation: "Donor", payment: "Payee" };
 
@@ -35,7 +39,7 @@ export function parseEntry(kind: Kind, fields: Fields, funds: Fund[]): Entry {
   }
   const now = estimatedTime();
   const at = day(date) === day(now) ? now : date;
-  return { id: newId(fund.charity), charity: fund.charity, fund: fund.id, kind, amount, at, party, memo };
+  return { id: newId(fund.charity, now), charity: fund.charity, fund: fund.id, kind, amount, at, party, memo };
 }
 
 /** Compares with the proven time and not the estimate, since a wrong clock would agree with the date that it gave. */
@@ -50,10 +54,12 @@ export function dateWarning(at: Date): string | undefined {
 }
 
 /**
- * Drawn at random, since an offline phone cannot ask which are free. It has 15 digits, the most that a spreadsheet keeps.
+ * Drawn at random from the hour's nine million, since an offline phone cannot ask which are free. Ids that grow with time
+ * lie together in the primary key, which makes them cheaper to write. It has 15 digits, the most that a spreadsheet keeps.
  * The last two are the charity's number, so that under safeguards.sql no other charity can take it first.
  */
-function newId(charity: bigint): bigint {
+function newId(charity: bigint, now: Date): bigint {
   const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-  return (10n ** 12n + (random % (9n * 10n ** 12n))) * 100n + charity;
+  const hour = BigInt(Math.floor(Math.abs(+now) / HOUR_MS)) % HOURS_IN_IDS;
+  return (10n ** 12n + hour * IDS_PER_HOUR + (random % IDS_PER_HOUR)) * 100n + charity;
 }
