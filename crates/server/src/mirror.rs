@@ -32,7 +32,7 @@ use troth_model::{Header, Height, Network, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
 use super::{
-    address::Address,
+    address::{Address, servers_here},
     folder::{DATA, STATE, cannot},
     http, memory,
     roles::{self, Operator},
@@ -80,14 +80,15 @@ impl Mirror {
     pub fn run(self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.host_and_port().parse().ok());
         let listed: Vec<Address> = listed.collect();
-        let servers = run::servers_here(&listed);
+        let servers = servers_here(&listed);
         let roster = Roster::open(dir, &self.network)?;
         upstreams(&roster, &self.follow)?; // Before anything is written.
-        let (Settings { tls, timing, limits }, mut stop) = (Settings::read(dir)?, pin!(stop));
+        let (Settings { metrics_listen, tls, timing, limits }, mut stop) = (Settings::read(dir)?, pin!(stop));
         let limits = memory::fit_to_memory(limits, servers, roster.trust().committee().0.len())?;
         let following = Following { dir, roster: &roster, follow: &self.follow, operator: None, timing, limits };
         let mut acceptor = None;
-        run::keep_running(dir, self.network.id, limits.memory_bytes, servers, |phones, threads, trouble, attempts| {
+        let (id, memory_bytes) = (self.network.id, limits.memory_bytes);
+        run::keep_running(dir, id, memory_bytes, servers, metrics_listen, |phones, threads, trouble, attempts| {
             let acceptor = tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), phones.handle())?;
             let listener = phones.block_on(async { http::Listener::bind(self.listen) });
             let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;

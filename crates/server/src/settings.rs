@@ -17,6 +17,8 @@ use crate::{
 pub struct Settings {
     pub http_listen: SocketAddr,
     pub peer_listen: SocketAddr,
+    /// Where `/metrics`, `/livez` and `/readyz` are served, without TLS or a password.
+    pub metrics_listen: Option<SocketAddr>,
     /// Where each founding validator is reached, in order, unless it has announced another address. A server that has joined
     /// later may leave this empty, since the others dial it.
     pub peers: Vec<Address>,

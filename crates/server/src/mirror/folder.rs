@@ -1,7 +1,7 @@
 //! A mirror's folder. It holds nothing that cannot be fetched again, unless the chain has forked.
 //!
 //! ```text
-//! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
+//! settings.toml   `metrics_listen`, `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
 //! servers.json    the epochs and the addresses that it has learnt of; it may be deleted
 //! pid             its process id, while it runs
 //! data/state/     the tries, which may be copied from any server or mirror that is stopped
@@ -11,7 +11,7 @@
 //! ```
 
 use serde::Deserialize;
-use std::{fs, path::Path};
+use std::{fs, net::SocketAddr, path::Path};
 
 use crate::{
     Error,
@@ -23,6 +23,7 @@ use troth_node::{Limits, Timing};
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    pub metrics_listen: Option<SocketAddr>,
     // TLS hides clients' queries from the path, and lets a page that came over HTTPS reach the server. Answers are
     // verified either way. It is off because it needs a certificate, and adds 440 to 510 µs of CPU to a visit. Turn it
     // on wherever clients come over a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
