@@ -8,7 +8,7 @@
 use crate::{Client, Fault};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
-use troth_model::{Committee, Height, PublicKey, Query, ServerRecord, row};
+use troth_model::{Committee, Domain, Hash, Height, PublicKey, Query, ServerRecord, digest, row, wire};
 use troth_verify::{ScanResults, Verified};
 
 /// A client reads the table of servers no more often than this.
@@ -40,6 +40,11 @@ impl AddressBook {
         if (other.height, other.is_doubted) > (self.height, self.is_doubted) {
             *self = other;
         }
+    }
+
+    /// No signature covers the book, so nothing else would show that it is damaged.
+    pub fn checksum(&self) -> Hash {
+        digest(Domain::Checksum, &wire::encode(self))
     }
 
     pub fn doubt(&mut self) {

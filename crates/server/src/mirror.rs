@@ -243,8 +243,11 @@ impl Following<'_> {
         upstreams: &Upstreams,
     ) -> Result<(Header, Timestamp), Error> {
         let becomes_validator = async {
+            if self.operator.is_none() {
+                std::future::pending().await
+            }
             while !self.is_validator() {
-                self.roster.next_epoch(self.operator.is_some()).await;
+                self.roster.next_epoch().await;
             }
         };
         let (header, started) = tokio::select! {

@@ -116,16 +116,16 @@ pub async fn retire(
     loop {
         let epoch = service.states.reached(Height(0)).await.header.epoch;
         if epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch) {
-            let marker = dir.join(RETIRED);
+            let (marker, draft) = (dir.join(RETIRED), dir.join(RETIRED).with_extension("draft"));
             let mark = || {
-                fs::write(&marker, format!("{key}\n"))?;
+                fs::write(&draft, format!("{key}\n"))?;
+                fs::File::open(&draft)?.sync_all()?;
+                fs::rename(&draft, &marker)?;
                 fs::File::open(dir)?.sync_all()
             };
             mark().map_err(cannot("write", &marker))?;
-            delete_key(dir)?;
-            tracing::info!(
-                "this server has left the committee and deleted its key. It serves as a mirror until it is stopped"
-            );
+            delete_key(dir);
+            tracing::info!("this server has left the committee, and serves as a mirror until it is stopped");
             return Err(Error::NewRole);
         }
         sleep(LOOK_EVERY).await;
@@ -133,23 +133,27 @@ pub async fn retire(
 }
 
 /// Whether the folder's server has left. It finishes a deletion that a crash has interrupted.
-pub fn is_retired(dir: &Path) -> Result<bool, Error> {
-    let Ok(marker) = fs::read_to_string(dir.join(RETIRED)) else { return Ok(false) };
-    match fs::read_to_string(dir.join(KEY)).ok().and_then(|text| SecretKey::from_hex(&text).ok()) {
-        // Its operator has given it a new key.
-        Some(key) if key.public().to_string() != marker.trim() => Ok(false),
-        _ => delete_key(dir).map(|()| true),
+pub fn is_retired(dir: &Path) -> bool {
+    let Ok(marker) = fs::read_to_string(dir.join(RETIRED)) else { return false };
+    let key = fs::read_to_string(dir.join(KEY)).ok().and_then(|text| SecretKey::from_hex(&text).ok());
+    // Its operator may have given it a new key.
+    let is_retired = key.is_none_or(|key| key.public().to_string() == marker.trim());
+    if is_retired {
+        delete_key(dir);
     }
+    is_retired
 }
 
-/// The bytes are overwritten first, which also reaches a file that `key` only links to.
-fn delete_key(dir: &Path) -> Result<(), Error> {
+/// The bytes are overwritten first, which also reaches a file that `key` only links to. The key may be mounted read-only, and
+/// a mirror is of use even so.
+fn delete_key(dir: &Path) {
     let path = dir.join(KEY);
     if let Ok(mut file) = fs::OpenOptions::new().write(true).open(&path) {
         drop(io::Write::write_all(&mut file, &[b'\n'; 64]).and_then(|()| file.sync_all()));
     }
-    match fs::remove_file(&path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| fs::File::open(dir)?.sync_all()).map_err(cannot("delete", &path)),
+    if let Err(cause) = fs::remove_file(&path).and_then(|()| fs::File::open(dir)?.sync_all())
+        && cause.kind() != io::ErrorKind::NotFound
+    {
+        tracing::error!("cannot delete the retired key {}: {cause}; delete it, and every copy of it", path.display());
     }
 }

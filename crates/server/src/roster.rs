@@ -189,37 +189,39 @@ impl Roster {
         }
     }
 
-    /// Asks every known address for later epochs, and reads the validators' addresses if there are any.
+    /// Asks every known address for later epochs, without waiting for the slowest f. It also reads the validators' addresses if there are any.
     pub async fn refresh(&self) {
         let epoch = self.trust().epoch();
-        self.ask_for_proofs().await;
+        self.ask_until_left(self.trust().committee().faults()).await;
         let lacks_url = self.network().servers.iter().any(|server| server.url == NO_URL);
         if lacks_url || self.trust().committee() != self.trust().committee_of(epoch) {
             drop(self.read_addresses().await);
         }
     }
 
-    /// Asks every known address until one proves a later epoch. Unless `is_wanted`, it asks nobody and never returns.
-    pub async fn next_epoch(&self, is_wanted: bool) {
+    /// Asks every known address until one proves a later epoch.
+    pub async fn next_epoch(&self) {
         let epoch = self.trust().epoch();
-        if !is_wanted {
-            std::future::pending().await
-        }
         while self.trust().epoch() == epoch {
             sleep(ASK_EVERY).await;
-            self.refresh().await;
+            self.ask_for_proofs().await;
         }
     }
 
-    /// It stops waiting once a quorum's worth of addresses have answered, or a later epoch is proven.
+    /// Asks every known address for later epochs. The slowest may be the only honest one that has the proof.
     pub async fn ask_for_proofs(&self) {
+        self.ask_until_left(0).await;
+    }
+
+    /// It stops waiting once all but `left` addresses have answered, or a later epoch is proven.
+    async fn ask_until_left(&self, left: usize) {
         let (trust, Ok(servers)) = (self.trust(), self.everyone()) else { return };
         let ask = |server| {
             let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch()), Vec::new());
             timeout(PROOFS_WAIT, servers.send(Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call }))
         };
         let (mut replies, mut answered) = (FuturesUnordered::from_iter((0..servers.urls().len()).map(ask)), 0);
-        let enough = servers.urls().len().saturating_sub(trust.committee().faults());
+        let enough = servers.urls().len().saturating_sub(left);
         while let Some(reply) = replies.next().await {
             if let Ok(Ok(reply)) = reply {
                 self.follow(&EpochProof::decode_all(&reply.body).unwrap_or_default());

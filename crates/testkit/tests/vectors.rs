@@ -1,5 +1,5 @@
-//! docs/vectors.json pins the format under rules 1, and never changes. docs/vectors-rules-2.json pins it under rules 2. After a
-//! deliberate change to those, update docs/protocol.md, and write that file anew:
+//! docs/vectors.json pins the format under rules 1, and its states and proofs never change. docs/vectors-rules-2.json pins it
+//! under rules 2. After a deliberate change to those, update docs/protocol.md, and write that file anew:
 //!
 //! ```text
 //! TROTH_WRITE_VECTORS=1 cargo test -p troth-testkit --test vectors

@@ -44,6 +44,9 @@ impl Platform for Recorder {
         if self.is_cut_off.get() {
             return pending().await;
         }
+        if call.target.starts_with("/v1/epochs") {
+            return Ok(Delivery { wire_bytes: 0, body: Default::default() });
+        }
         self.steady.set(self.steady.get() + self.delay.take().unwrap_or_default());
         let stage = Stage::new();
         let table = Request::decode(&call.body).unwrap().query.scans[0].table;

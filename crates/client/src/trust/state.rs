@@ -24,7 +24,7 @@ pub struct TrustedState {
     pub(crate) turns: Turns,
 }
 
-/// From version 2 on, the proofs of all ended epochs and an [`AddressBook`] follow this. The turn is last.
+/// From version 2 on, the proofs of all ended epochs and an [`AddressBook`] with its checksum follow this. The turn is last.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
     version: u8,
@@ -88,7 +88,7 @@ impl TrustedState {
             fork: self.fork.as_ref().map(Fork::encode),
         });
         wire::put_bytes(&mut bytes, &EpochProof::encode_all(&certifier.trust().proofs()[..self.epoch as usize]));
-        wire::put(&mut bytes, &self.addresses);
+        wire::put(&mut bytes, &(&self.addresses, self.addresses.checksum()));
         bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
         bytes
     }
@@ -110,7 +110,11 @@ impl TrustedState {
         let stored: Stored = reader.get(what)?;
         let (proofs, addresses) = match stored.version {
             1 => Default::default(),
-            _ => (EpochProof::decode_all(reader.bytes()?)?, reader.get(what)?),
+            _ => {
+                let proofs = EpochProof::decode_all(reader.bytes()?)?;
+                let (addresses, checksum): (AddressBook, Hash) = reader.get(what)?;
+                (proofs, Some(addresses).filter(|book| book.checksum() == checksum).ok_or(Malformed(what))?)
+            }
         };
         let turn = (!reader.0.is_empty()).then(|| wire::decode::<Turn>(reader.0, Self::BYTES_MAX, what)).transpose()?;
 

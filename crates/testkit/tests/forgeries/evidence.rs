@@ -38,10 +38,10 @@ fn a_fork_names_its_headers_and_those_who_signed_both() {
 }
 
 #[test]
-fn evidence_has_room_for_a_catalogue_a_lineage_and_two_certificates_and_no_more() {
+fn evidence_has_room_for_a_catalogue_a_lineage_the_proofs_of_epochs_and_two_certificates_and_no_more() {
     let is_too_long = |length| {
         TEST_CHAIN.verifier.check_fork(&vec![0; length]).unwrap_err() == Malformed("evidence: it is too long").into()
     };
-    let most = (1024 + 16 + 32) << 10;
+    let most = (1024 + 16 + 4096 + 32) << 10;
     assert_eq!([most, most + 1].map(is_too_long), [false, true]);
 }
