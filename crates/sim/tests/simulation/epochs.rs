@@ -110,8 +110,8 @@ fn four_become_seven() {
 }
 
 #[test]
-fn one_server_becomes_two() {
-    assert_pauses(3 * SECOND, 1, &[1], &[], &[]);
+fn two_become_three() {
+    assert_pauses(3 * SECOND, 2, &[2], &[], &[]);
 }
 
 /// Restarts every server that is not running, and has those follow that a peer has left behind.
