@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use commonware_codec::Decode;
 use commonware_runtime::deterministic;
-use std::time::Duration;
-use troth_database::{Database, Quota};
+use std::{sync::Arc, time::Duration};
+use troth_database::{Database, Quota, State};
 use troth_model::{
-    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Height, Receipt, Rules, SignedTransaction,
-    Statement, Transaction,
+    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Header, Height, Receipt, Rules,
+    SignedTransaction, Statement, Transaction,
 };
-use troth_node::{Epochs, Limits, block::Block, execution::Replica};
+use troth_node::{Epochs, Limits, Service, block::Block, execution::Replica};
+use troth_trie::MemoryStore;
 
 use super::{Setup, Simulation};
 
@@ -99,21 +100,18 @@ impl Simulation {
         id
     }
 
-    /// Takes a stopped server's state to the start of `peer`'s epoch with the blocks of any running servers, as its host would
-    /// over HTTP. Returns whether they had all the blocks. If not, it gets as far as it can, and saves only at an epoch's end.
-    pub async fn follow(&self, server: usize, peer: usize) -> bool {
-        let (founding, known) = (&self.network().founding, &self.service(peer).states.epochs);
-        let store = self.machines[server].disk.state.clone();
-        let (database, saved) = Database::open(store, Limits::default().memory_budget()).expect("the store opens");
-        let (header, own) = (database.header().unwrap_or_else(|| founding.header()), Epochs::default());
-        own.recall(founding, &header, &saved, database.certificate()).expect("the store is sound");
+    /// Takes a stopped server's state to the start of the newest epoch with the blocks of running servers, as its host would
+    /// over HTTP. Returns whether they had all the blocks. It saves only at the end of an epoch.
+    pub async fn follow(&self, server: usize) -> bool {
+        let founding = &self.network().founding;
+        let (database, saved, header, own) = self.open_store(self.machines[server].disk.state.clone());
         let mut replica = Replica::new(founding, database.clone(), header, saved).expect("the store is sound");
-        for proof in known.proofs_after(own.newest_number()) {
-            let chain = self.wires.shared.epoch(proof.header.epoch).chain().expect("the committee is sound");
+        for number in own..self.wires.shared.newest_epoch() {
+            let [epoch, next] = [number, number + 1].map(|number| self.wires.shared.epoch(number));
+            let (chain, proof) =
+                (epoch.chain().expect("the committee is sound"), next.proof().expect("it is not the first"));
             while replica.header().height < proof.header.height {
-                let Some(bytes) = self.stored_block(replica.header().height.next(), proof.header.epoch).await else {
-                    return false;
-                };
+                let Some(bytes) = self.stored_block(replica.header().height.next()).await else { return false };
                 replica
                     .execute(&Block::decode_cfg(bytes, &chain).expect("the block decodes"))
                     .expect("the block follows");
@@ -127,10 +125,26 @@ impl Simulation {
         true
     }
 
-    /// From any server that has left the block's `epoch`.
-    async fn stored_block(&self, height: Height, epoch: u64) -> Option<Bytes> {
+    /// The epoch in which a server would start.
+    pub(crate) fn saved_epoch(&self, server: usize) -> u64 {
+        self.open_store(self.backup(server).state).3
+    }
+
+    fn open_store(&self, store: Arc<MemoryStore>) -> (Database, State, Header, u64) {
+        let (founding, epochs) = (&self.network().founding, Epochs::default());
+        let (database, saved) = Database::open(store, Limits::default().memory_budget()).expect("the store opens");
+        let header = database.header().unwrap_or_else(|| founding.header());
+        epochs.recall(founding, &header, &saved, database.certificate()).expect("the store is sound");
+        (database, saved, header, epochs.newest_number())
+    }
+
+    /// From any server that has executed it.
+    async fn stored_block(&self, height: Height) -> Option<Bytes> {
         let services = self.machines.iter().filter_map(|machine| Some(&machine.running.as_ref()?.0));
-        for service in services.filter(|service| service.states.epochs.newest_number() > epoch) {
+        let has_executed = |service: &&Service| {
+            service.status.executed_blocks().newest_up_to(Height(u64::MAX)).is_some_and(|block| block.height >= height)
+        };
+        for service in services.filter(has_executed) {
             if let Some(block) = service.feed.stored_block(height).await {
                 return Some(block);
             }

@@ -31,7 +31,7 @@ pub use files::LogFault;
 pub use load::{Load, LoadReport, Percentiles};
 pub use network::NetworkFault;
 pub use speed::Speed;
-pub use storm::{Age, Counts, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores};
+pub use storm::{Age, Counts, storm, storm_at_age, storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores};
 pub use watch::{LastVote, Violation};
 
 use commonware_p2p::{Receiver, Recipients, Sender, simulated::Link};

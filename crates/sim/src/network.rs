@@ -278,6 +278,10 @@ impl Shared {
         epochs[number as usize].clone()
     }
 
+    pub fn newest_epoch(&self) -> u64 {
+        self.sources_of_epochs.lock().iter().map(Epochs::newest_number).max().unwrap_or(0)
+    }
+
     /// The numbers in the story of an epoch's validators.
     pub fn validators(&self, epoch: u64) -> Vec<usize> {
         let number = |key: &troth_model::PublicKey| self.addresses.iter().position(|address| address.as_ref() == key.0);

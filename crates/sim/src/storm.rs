@@ -6,13 +6,14 @@
 //!
 //! In a storm of lost disks, all but f + 1 of the honest servers may have lost data at once.
 
+mod changes;
 mod clocks;
 mod faults;
 mod record;
 
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use troth_model::{Hash, Height, Timestamp};
+use troth_model::{Hash, Height, Rules, Timestamp};
 use troth_node::{Error, Limits, Newest};
 use troth_trie::StoreError;
 
@@ -21,6 +22,7 @@ use super::{
     speed::SPELL_PERIOD,
 };
 use crate::network::USUAL_LINK;
+use changes::Changes;
 use clocks::Machines;
 use record::Record;
 
@@ -50,6 +52,7 @@ struct Storm<'a> {
     age: Option<Age>,
     /// What is offered to Byzantine nodes that fill their blocks, and how many they have been offered.
     costly: Option<(Weight, i64)>,
+    changes: Option<Changes>,
 }
 
 /// How long the network has run when a storm of lost disks begins.
@@ -83,27 +86,39 @@ struct Condition {
     fetching_since: Option<Timestamp>,
     /// Set from the loss of data until it answers again, and has cast a later vote than this.
     forgetful_since: Option<LastVote>,
+    /// Whether it is no validator in the newest epoch.
+    is_spare: bool,
+    /// Whether its host must bring it to a later epoch before it can start.
+    is_following: bool,
+    /// Since when it has been in an epoch that has ended.
+    behind_since: Option<Timestamp>,
 }
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
 pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, Losses::Unnoticed, None, None)
+    run(seed, Setup::plain(servers), Losses::Unnoticed, None, None)
 }
 
 /// The same, but old disks come back as copies of files, and no server is excused a second vote.
 pub fn storm_of_noticed_restores(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, Losses::Noticed, None, None)
+    run(seed, Setup::plain(servers), Losses::Noticed, None, None)
 }
 
-/// The same, but more than f disks are old or empty at once, beside the Byzantine nodes. Where too few are whole for the chain to
+/// The same, while the members keep replacing validators. Every third network starts under rules 1, and first closes its epoch.
+pub fn storm_of_changes(seed: u64, servers: usize) -> (Counts, Hash) {
+    let rules = if seed % 3 == 2 { Rules::V1 } else { Rules::NEWEST };
+    run(seed, Setup::governed(servers, changes::SPARES, rules), Losses::Noticed, None, None)
+}
+
+/// The same as [`storm_of_noticed_restores`], but more than f disks are old or empty at once, beside the Byzantine nodes. Where too few are whole for the chain to
 /// go on by itself, the operators say how many Byzantine nodes there are. If that is not enough either, it may wait for good.
 pub fn storm_of_lost_disks(seed: u64, servers: usize, network_fault: Option<NetworkFault>) -> (Counts, Hash) {
-    run(seed, servers, many_losses(seed, servers), network_fault, None)
+    run(seed, Setup::plain(servers), many_losses(seed, servers), network_fault, None)
 }
 
 /// The same, earlier or later in the network's life.
 pub fn storm_at_age(seed: u64, servers: usize, age: Age) -> (Counts, Hash) {
-    run(seed, servers, many_losses(seed, servers), None, Some(age))
+    run(seed, Setup::plain(servers), many_losses(seed, servers), None, Some(age))
 }
 
 fn many_losses(seed: u64, servers: usize) -> Losses {
@@ -113,15 +128,17 @@ fn many_losses(seed: u64, servers: usize) -> Losses {
 
 fn run(
     seed: u64,
-    servers: usize,
+    setup: Setup,
     losses: Losses,
     network_fault: Option<NetworkFault>,
     age: Option<Age>,
 ) -> (Counts, Hash) {
     let patience = if age == Some(Age::Old) { 5 * PATIENCE } else { PATIENCE };
-    Simulation::run_for(patience, seed, Setup::plain(servers), async |simulation| {
+    Simulation::run_for(patience, seed, setup, async |simulation| {
         simulation.meddle(network_fault);
-        let conditions = (0..servers).map(|_| Condition::default()).collect();
+        let conditions = (0..setup.servers + setup.spares)
+            .map(|n| Condition { is_spare: n >= setup.servers, ..Condition::default() })
+            .collect();
         let mut storm = Storm {
             simulation,
             servers: conditions,
@@ -130,6 +147,7 @@ fn run(
             losses,
             age,
             costly: None,
+            changes: (setup.spares > 0).then(Changes::default),
         };
         storm.begin(seed as usize).await;
         storm.rage().await;
@@ -202,7 +220,7 @@ impl Storm<'_> {
         if self.loses_many() {
             self.wait_for_saves().await;
         }
-        let end = self.simulation.now().after(STORM);
+        let end = self.simulation.now().after(if self.changes.is_some() { 2 * STORM } else { STORM });
         let gap_max_ms = self.draw(&[500, 1500, 4000]);
         while self.simulation.now() < end {
             let gap = Duration::from_millis(self.simulation.runtime.random_range(0..gap_max_ms));
@@ -256,6 +274,7 @@ impl Storm<'_> {
             self.simulation.set_disk_full(server, false);
             self.simulation.machines[server].disk.log.fail(None);
         }
+        self.finish_changes().await;
         let must_go_on = !self.loses_many() || self.recover().await;
         let (healed, honest) = (self.simulation.now(), self.honest());
         let recovery_max = if self.age == Some(Age::Old) { OLD_RECOVERY_MAX } else { RECOVERY_MAX };
@@ -341,6 +360,14 @@ impl Storm<'_> {
             match self.simulation.take_failure(server) {
                 Some(Error::Store(StoreError::Full(_))) => self.count("stopped by a full disk"),
                 Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
+                Some(Error::Retired(_)) => {
+                    self.count("retired");
+                    self.servers[server].is_spare = true;
+                }
+                Some(Error::FarBehind(_)) if self.changes.is_some() => {
+                    self.servers[server].needs_snapshot = true;
+                    self.start(server).await;
+                }
                 // Its peers have trimmed those blocks, or have lost them.
                 Some(Error::FarBehind(height)) if self.loses_many() => {
                     // A Byzantine node's twin may miss the replies to its own requests.
@@ -369,9 +396,11 @@ impl Storm<'_> {
             if let Some(newest) = self.newest(server) {
                 self.record.observe(self.simulation, server, &newest.header);
                 let vote = self.simulation.last_vote(server);
-                self.servers[server].forgetful_since.take_if(|since| vote > *since && vote.is_final);
+                let is_settled = !self.lacks_takeover_of(server);
+                self.servers[server].forgetful_since.take_if(|since| vote > *since && vote.is_final && is_settled);
             }
         }
+        Box::pin(self.keep_changing()).await;
         assert_eq!(self.simulation.violations(), [], "an honest server signed what it must not");
     }
 
@@ -399,9 +428,16 @@ impl Storm<'_> {
 
     /// Does nothing to a server that is running or fetching.
     async fn start(&mut self, server: usize) {
+        if self.servers[server].is_spare || self.servers[server].is_following {
+            return;
+        }
         if self.servers[server].needs_snapshot {
             self.servers[server].fetching_since.get_or_insert(self.simulation.now());
         } else if self.simulation.machines[server].running.is_none() {
+            self.servers[server].is_following = self.must_follow(server);
+            if self.servers[server].is_following {
+                return;
+            }
             self.servers[server].was_full = false;
             self.record.note_start(self.simulation, server);
             self.simulation.start(server).await;
@@ -482,7 +518,8 @@ impl Storm<'_> {
     }
 
     fn honest(&self) -> Vec<usize> {
-        (0..self.servers.len()).filter(|&server| self.simulation.machines[server].misbehaviour.is_none()).collect()
+        let is_honest = |&server: &usize| self.simulation.machines[server].misbehaviour.is_none();
+        (0..self.servers.len()).filter(|&server| !self.servers[server].is_spare).filter(is_honest).collect()
     }
 
     fn draw<T: Copy>(&mut self, choices: &[T]) -> T {

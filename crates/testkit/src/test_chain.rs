@@ -12,10 +12,12 @@ use crate::{wasm_twin, wasm_twin::Verifier};
 use rayon::prelude::*;
 use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::TransactionBody;
-use troth_database::{Budget, Database, Inadmissible, ProveError, Quota, State, StateBuilder, StateBuilderError};
+use troth_database::{
+    Allowance, Budget, Database, Inadmissible, ProveError, Quota, State, StateBuilder, StateBuilderError, Transition,
+};
 use troth_model::{
-    Catalogue, Committee, Coverage, Datum, Ending, Founding, Freshness, Header, Network, Nonce, Query, Receipt, Reply,
-    Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction,
+    Catalogue, Committee, Coverage, Datum, Ending, Founding, Freshness, Header, Height, Network, Nonce, Query, Receipt,
+    Reply, Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction,
     TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
@@ -38,6 +40,10 @@ pub struct TestChain {
     head: Vec<u8>,
     servers: Vec<SecretKey>,
     salt: u128,
+    /// What the first block stores as the founding committee.
+    stored_committee: Committee,
+    /// Set if the newest block has ended its epoch by enacting a proposal.
+    enacted_epoch: Option<troth_model::EpochConfig>,
 }
 
 impl TestChain {
@@ -106,6 +112,21 @@ impl TestChain {
 
     /// Starts from a store that [`Self::load`] filled. If its state is above height 0, a header is made up for it.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
+        let mut test_chain = Self::before_first_block(store, budget)?;
+        test_chain.commit(&[]);
+        Ok(test_chain)
+    }
+
+    /// The same, but execution takes `committee` for the founding one. The usual twelve still sign.
+    pub fn open_with_stored_committee(store: Arc<dyn Store>, committee: Committee) -> Self {
+        let mut test_chain =
+            Self::before_first_block(store, MemoryBudget::of_cache(64 << 20)).expect("the store works");
+        test_chain.stored_committee = committee;
+        test_chain.commit(&[]);
+        test_chain
+    }
+
+    fn before_first_block(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
         let (database, state) = Database::open(store, budget)?;
         let catalogue = state.catalogue();
 
@@ -126,10 +147,22 @@ impl TestChain {
         };
         let verifier = Verifier::new(&network).expect("the founding is sound");
         let (budget, trust, head) = (Budget::DEFAULT, verifier.trust().clone(), Vec::new());
-        let mut test_chain =
-            Self { budget, network, trust, verifier, database, state, header, certified: None, head, servers, salt: 0 };
-        test_chain.commit(&[]);
-        Ok(test_chain)
+        let stored_committee = network.founding.committee.clone();
+        Ok(Self {
+            stored_committee,
+            budget,
+            network,
+            trust,
+            verifier,
+            database,
+            state,
+            header,
+            certified: None,
+            head,
+            servers,
+            salt: 0,
+            enacted_epoch: None,
+        })
     }
 
     pub fn key(member: u8) -> SecretKey {
@@ -183,6 +216,7 @@ impl TestChain {
         let certified = self.certify(&self.header);
         self.head = Reply::head(&self.header, certified.certificate());
         self.certified = Some(certified);
+        self.follow_enacted_epoch();
         left_out
     }
 
@@ -204,7 +238,14 @@ impl TestChain {
 
     fn advance(&mut self, time: Timestamp, candidates: &[SignedTransaction]) -> Vec<(usize, Inadmissible)> {
         let parent = &self.header;
-        let executed = self.database.execute(&self.state, parent, time, candidates).expect("the store works");
+        let founders = &self.stored_committee;
+        let ending = self.trust.proof(parent.epoch).filter(|_| self.enacted_epoch.is_some());
+        let transition = match ending {
+            Some(proof) => Some(Transition::Open(&proof.certificate)),
+            None => (parent.height == Height(0)).then_some(Transition::Found(founders)),
+        };
+        let executed = self.database.execute_with(transition, &self.state, parent, time, candidates, &Allowance::WHOLE);
+        let executed = executed.expect("the store works");
         let is_included = |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |(out, _)| *out).is_err();
         let included: Vec<_> = candidates.iter().cloned().enumerate().filter(is_included).map(|(_, one)| one).collect();
         self.header = Header {
@@ -215,10 +256,12 @@ impl TestChain {
             block: SignedTransaction::body_hash(&included),
             state: executed.state.root(),
             epoch: self.trust.epoch(),
+            next_committee: executed.next_epoch.as_ref().map_or(parent.next_committee, troth_model::EpochConfig::hash),
             ..parent.clone()
         };
         self.database.finalize(&executed.state, &self.header);
         self.state = executed.state;
+        self.enacted_epoch = executed.next_epoch;
         executed.left_out
     }
 

@@ -120,7 +120,8 @@ impl Storm<'_> {
     fn allows(&self, fault: Fault, server: usize) -> bool {
         let honest = self.honest();
         let is_sound = |&&other: &&usize| other != server && self.servers[other].forgetful_since.is_none();
-        let faulty = self.servers.len() - honest.iter().filter(is_sound).count();
+        let faulty = self.servers.iter().filter(|condition| !condition.is_spare).count()
+            - honest.iter().filter(is_sound).count();
         let faulty_max = match self.losses {
             Losses::Many { whole_min } => self.servers.len() - whole_min,
             Losses::Unnoticed | Losses::Noticed => self.faults(),

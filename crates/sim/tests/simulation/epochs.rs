@@ -21,9 +21,9 @@ async fn enact(simulation: &Simulation, server: usize, proposal: Hash) -> Height
     receipt.version.height()
 }
 
-/// Does what the host of a newcomer or a laggard would once `peer` is in a later epoch.
-async fn join(simulation: &mut Simulation, server: usize, peer: usize) {
-    while !simulation.follow(server, peer).await {
+/// Does what the host of a newcomer or a laggard would.
+async fn join(simulation: &mut Simulation, server: usize) {
+    while !simulation.follow(server).await {
         simulation.wait(MOMENT).await;
     }
     simulation.start(server).await;
@@ -58,7 +58,7 @@ fn pause_of_a_change(seed: u64, servers: usize, added: &[usize], dropped: &[usiz
         }
         let (ended, last) = (simulation.now(), service.states.epochs.proof_ending(0).unwrap().header.height);
         for &newcomer in added {
-            join(simulation, newcomer, witness).await;
+            join(simulation, newcomer).await;
         }
         service.states.reached(last.next()).await;
         let pause = simulation.now().since(ended);
@@ -114,14 +114,16 @@ fn two_become_three() {
     assert_pauses(3 * SECOND, 2, &[2], &[], &[]);
 }
 
-/// Restarts every server that is not running, and has those follow that a peer has left behind.
+/// Has the servers follow that a peer has left behind.
 async fn bring_all_to(simulation: &mut Simulation, servers: usize, epoch: u64) {
     loop {
         simulation.wait(3 * SECOND).await;
-        let Some(ahead) = (0..servers).find(|&server| simulation.epoch_of(server) == epoch) else { continue };
+        if (0..servers).all(|server| simulation.epoch_of(server) < epoch) {
+            continue;
+        }
         let Some(laggard) = (0..servers).find(|&server| simulation.epoch_of(server) < epoch) else { return };
         simulation.kill(laggard).await;
-        join(simulation, laggard, ahead).await;
+        join(simulation, laggard).await;
     }
 }
 
@@ -171,7 +173,7 @@ fn a_network_of_the_first_rules_closes_its_first_epoch_and_then_takes_proposals(
         assert_eq!(newest.state.rules(), Rules::V2);
         assert_eq!(newest.state.members().unwrap(), Vec::from_iter(0..=i64::from(troth_sim::LOAD_MEMBERS)));
 
-        join(simulation, 3, 0).await;
+        join(simulation, 3).await;
         let proposal = simulation.agree_on(3, &[4], &[0], None).await;
         enact(simulation, 3, proposal).await;
         simulation.wait(SECOND).await;
@@ -245,13 +247,13 @@ fn a_folder_that_was_replaced_learns_that_from_the_chain_when_its_peers_no_longe
         // No peer of the next epoch hears of the takeover.
         simulation.meddle(Some(NetworkFault::NoTakeovers));
         enact(simulation, 1, proposal).await;
-        join(simulation, 4, 1).await;
+        join(simulation, 4).await;
         assert_all_take_part(simulation, &[1, 2, 3, 4], 1).await;
 
         simulation.kill(3).await;
         simulation.replace_disk(3, original);
         let votes = simulation.votes_sent(3);
-        join(simulation, 3, 1).await;
+        join(simulation, 3).await;
         simulation.wait(10 * SECOND).await;
         assert_eq!((simulation.recorded_view(3), simulation.votes_sent(3)), (None, votes));
         simulation.meddle(None);
@@ -274,7 +276,7 @@ fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
         simulation.service(3).states.epochs.ended(0).await;
         simulation.wait(20 * MOMENT).await;
         assert_eq!(simulation.recorded_view(3), None);
-        join(simulation, 4, 1).await;
+        join(simulation, 4).await;
         assert_all_take_part(simulation, &[0, 1, 2, 3, 4], 1).await;
     });
 }

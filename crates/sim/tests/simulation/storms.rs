@@ -4,7 +4,8 @@
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
 use troth_sim::{
-    Age, Counts, Misbehaviour, NetworkFault, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores,
+    Age, Counts, Misbehaviour, NetworkFault, storm, storm_at_age, storm_of_changes, storm_of_lost_disks,
+    storm_of_noticed_restores,
 };
 
 const STORMS_AT_ONCE: usize = 8;
@@ -27,6 +28,16 @@ fn with_noticed_restores_among_4() {
 #[test]
 fn with_noticed_restores_among_12() {
     weather("with_noticed_restores_among_12", 1, |seed| storm_of_noticed_restores(seed, 12).0);
+}
+
+#[test]
+fn with_changes_among_4() {
+    weather("with_changes_among_4", 20, |seed| storm_of_changes(seed, 4).0);
+}
+
+#[test]
+fn with_changes_among_12() {
+    weather("with_changes_among_12", 3, |seed| storm_of_changes(seed, 12).0);
 }
 
 #[test]

@@ -26,4 +26,27 @@ impl TestChain {
         self.servers = servers;
         proof
     }
+
+    /// Those of the newest epoch, in order.
+    pub fn server_keys(&self) -> &[SecretKey] {
+        &self.servers
+    }
+
+    /// Keys for the servers that a proposal adds.
+    pub fn newcomer_key(number: u8) -> SecretKey {
+        let mut seed = [number; 32];
+        seed[0] = !number;
+        SecretKey::from_seed(seed)
+    }
+
+    /// Hands the chain to the next committee, if the newest block has enacted one. It must have 9 to 12 servers.
+    pub(super) fn follow_enacted_epoch(&mut self) {
+        let (Some(next), Some(certified)) = (self.enacted_epoch.clone(), &self.certified) else { return };
+        self.servers.extend((0..Self::SERVERS).map(Self::newcomer_key));
+        self.servers.retain(|key| next.committee.0.contains(&key.public()));
+        self.servers.sort_by_key(SecretKey::public);
+        self.servers.dedup_by_key(|key| key.public());
+        let proof = EpochProof { header: self.header.clone(), certificate: certified.certificate().into(), next };
+        self.trust = self.trust.follow(&[proof]).expect("a quorum signed");
+    }
 }

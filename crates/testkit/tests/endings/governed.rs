@@ -2,7 +2,10 @@
 //! root is not pinned.
 
 use crate::history::History;
-use troth_model::{Approval, Change, Governance, Hash, Quota, SchemaChange, SchemaEdit, Statement, TableId, Timestamp};
+use troth_model::{
+    Announcement, Approval, Change, EpochChange, Governance, Hash, Quota, SchemaChange, SchemaEdit, Statement, TableId,
+    Timestamp,
+};
 use troth_testkit::TestChain;
 
 impl History {
@@ -18,6 +21,7 @@ impl History {
         })
         .unwrap();
         history.propose_badly();
+        history.change_the_servers_badly();
         history.propose_a_bad_schema();
         history.sql("unknown_proposal", &format!("ENACT '{nothing}'"));
         history.sql("proposal_not_alone", &format!("APPROVE '{nothing}'; ENACT '{nothing}'"));
@@ -37,6 +41,7 @@ impl History {
         history.propose("no_member_left", (0..8).map(|member| Change::DropMember { member }).collect());
         history.test_chain.commit_at(Timestamp(2 * TestChain::FOUNDED.0), &[]);
         history.sql("proposal_expired", &format!("ENACT '{first}'"));
+        history.fill_the_committee();
         history
     }
 
@@ -57,6 +62,44 @@ impl History {
         self.propose("key_taken", vec![add(40, 1), add(41, 1)]);
         self.propose("member_number_taken", vec![add(2, 1)]);
         self.propose("unknown_member", vec![drop(40)]);
+    }
+
+    fn fill_the_committee(&mut self) {
+        let key =
+            |n: u8| troth_model::SecretKey::from_seed(troth_model::digest(troth_model::Domain::Draw, &[n]).0).public();
+        let mut keys = Vec::from_iter((0..=u8::MAX).map(key));
+        keys.sort();
+        let catalogue = troth_sql::Schema::new().finish().with_quotas_and_governance();
+        let store = std::sync::Arc::new(troth_trie::MemoryStore::default());
+        TestChain::load(catalogue, store.clone(), &std::env::temp_dir(), |genesis| {
+            genesis.add_quotas(|_| Quota::UNREACHABLE)
+        })
+        .unwrap();
+        self.test_chain = TestChain::open_with_stored_committee(store, troth_model::Committee(keys));
+        let added = vec![TestChain::newcomer_key(0).public()];
+        self.propose("too_many_servers", vec![Change::Epoch(EpochChange { added, ..EpochChange::default() })]);
+    }
+
+    fn change_the_servers_badly(&mut self) {
+        let validators = self.test_chain.network.founding.committee.0.clone();
+        let newcomer = TestChain::newcomer_key(0).public();
+        let change = |added: &[_], dropped: &[_], rules| {
+            vec![Change::Epoch(EpochChange { added: added.into(), dropped: dropped.into(), rules })]
+        };
+        self.propose("server_named_twice", change(&[newcomer], &[newcomer], None));
+        self.propose("unknown_server", change(&[], &[newcomer], None));
+        self.propose("too_many_dropped", change(&[], &validators[..4], None));
+        self.propose("older_rules", change(&[], &[], Some(1)));
+        let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
+        self.govern("not_server_key", Governance::Announce(announcement));
+
+        let unready = self.approved(change(&[newcomer], &[], None));
+        self.sql("server_not_ready", &format!("ENACT '{unready}'"));
+        let unknown_rules = self.approved(change(&[], &[], Some(u16::MAX)));
+        self.sql("too_few_servers_ready", &format!("ENACT '{unknown_rules}'"));
+        let same = self.approved(change(&[], &[], Some(2)));
+        self.sql("committed", &format!("ENACT '{same}'"));
+        self.sql("epoch_has_ended", &format!("ENACT '{unready}'"));
     }
 
     fn propose_a_bad_schema(&mut self) {

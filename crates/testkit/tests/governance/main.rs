@@ -3,6 +3,7 @@
 mod approvals;
 mod members;
 mod schema;
+mod servers;
 
 use std::{ops::Range, sync::Arc};
 use troth_model::{Approval, Catalogue, Hash, Quota, Reason, Receipt, Rules, SecretKey, SignedTransaction};
