@@ -1,6 +1,7 @@
 //! Today's binary opens the folders and files that a released binary wrote. `golden/README.md` says what they hold.
 
 use crate::{
+    governance::{pass, rows_from},
     harness::{Site, until},
     mirrors::{said, url},
     restores::until_ready,
@@ -35,7 +36,31 @@ fn assert_resumes(archive: &str) {
     assert_outcomes_stand(&site, &expected);
     assert_outbox_settles(&site, &expected);
     assert_imports_resume(&site);
+    assert_is_upgraded(&site);
     assert_chain_goes_on(&site);
+}
+
+#[test]
+fn v1_backup_joins_a_network_that_was_upgraded_without_it() {
+    let (mut site, expected) = unpack("v1/folders/killed.tar.xz");
+    move_to_own_ports(&site, &expected);
+    succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..3]].concat());
+    (0..3).for_each(|server| site.serve_aloud(server));
+    site.mirror(MIRROR, &[]);
+    assert_is_upgraded(&site);
+    site.serve_aloud(3);
+    assert_has_every_row(&site, 3, &expected);
+    assert_chain_goes_on(&site);
+}
+
+/// The same validators run rules 2, and all 40 founders can change the network.
+fn assert_is_upgraded(site: &Site) {
+    (0..3).for_each(|server| until_ready(site, server));
+    until("the first epoch has ended", || site.sql("SELECT * FROM troth_epochs").code == 0);
+    assert_eq!(rows_from(site, 1, "SELECT number, rules FROM troth_epochs ORDER BY 1"), json!([[0, 1], [1, 2]]));
+    assert_eq!(site.rows("SELECT count(*), min(member), max(member) FROM troth_members"), json!([[40, 0, 39]]));
+    assert_eq!(site.rows("SELECT count(*) FROM troth_servers WHERE is_validator"), json!([[4]]));
+    pass(site, "ALTER MEMBER 3 QUOTA 7 GB PLUS 5 MB PER DAY");
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod demo;
 mod distance;
 mod divergence;
 mod endings;
+mod epochs;
 mod faults;
 #[cfg(target_os = "linux")]
 mod faulty_machine;

@@ -1,0 +1,120 @@
+//! Real servers end an epoch, and go on in the next.
+
+use crate::{
+    governance::{pass, proposal, propose, relay, rows_from},
+    harness::{Site, is_running, payment, until},
+    mirrors::said,
+    restores::until_ready,
+};
+use serde_json::json;
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+use troth_model::{Announcement, Governance, Rules, SecretKey, Statement};
+
+const SERVERS: usize = 4;
+
+/// Four servers that the test has started itself, so that it can read what they say.
+fn site() -> Site {
+    let mut site = Site::new();
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    let addresses = Vec::from_iter((0..SERVERS as u16).map(|n| format!("127.0.0.1:{}", site.ports.first() + n)));
+    let founded = site.run(&["cluster", "init", "net", "--server", &addresses.join(","), "--load", "funds=funds.csv"]);
+    assert_eq!(founded.code, 0, "{}", founded.stderr);
+    start(&mut site);
+    site
+}
+
+fn start(site: &mut Site) {
+    (0..SERVERS).for_each(|server| site.serve_aloud(server));
+    (0..SERVERS as u16).for_each(|server| until_ready(site, server));
+}
+
+fn same_rules() -> String {
+    format!("SET RULES {}", Rules::NEWEST.version)
+}
+
+#[test]
+fn writes_and_queries_go_on_through_three_epochs_and_outlast_a_power_cut() {
+    let mut site = site();
+    let outdated = propose(&site, &same_rules());
+    let is_over = AtomicBool::new(false);
+    let written = thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let write = |id| {
+                site.sql_with(&["--home", "writer"], &payment(id, 1, 7, 1)).expect("committed");
+                let found = site.sql_with(&["--home", "writer"], "SELECT count(*) FROM entries").expect("verified");
+                assert_eq!(found["rows"], json!([[id]]));
+            };
+            (1..).take_while(|_| !is_over.load(Ordering::Relaxed)).map(write).count()
+        });
+        let changes = scope.spawn(|| (0..3).for_each(|_| pass(&site, &same_rules()))).join();
+        is_over.store(true, Ordering::Relaxed);
+        changes.unwrap();
+        writer.join().unwrap()
+    });
+    let shown = proposal(&site, &format!("show {outdated}")).stdout;
+    assert!(shown.contains("1. Run version 2 of the rules") && shown.contains("can no longer be enacted"), "{shown}");
+
+    site.kill(0..SERVERS);
+    start(&mut site);
+    for server in 0..SERVERS as u16 {
+        assert_eq!(rows_from(&site, server, "SELECT count(*) FROM entries"), json!([[written]]));
+        assert_eq!(rows_from(&site, server, "SELECT max(number), count(proof) FROM troth_epochs"), json!([[3, 3]]));
+    }
+}
+
+#[test]
+fn a_backup_of_a_later_epoch_can_be_rebuilt_into_a_network() {
+    let mut site = site();
+    pass(&site, &same_rules());
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+    until("server 0 has saved a state of the new epoch", || said(&site, 0).contains("an epoch has ended"));
+    assert_eq!(rows_from(&site, 0, "SELECT count(*) FROM entries"), json!([[1]]));
+    site.kill(0..SERVERS);
+
+    let folders = Vec::from_iter((0..SERVERS).map(|server| format!("net/server-{server}")));
+    for folder in &folders {
+        fs::rename(site.path(folder).join("data"), site.path(folder).join("data.kept")).unwrap();
+        for args in [["rebuild", "--from", "net/server-0/data.kept"].as_slice(), &["vouch", "--despite-lost-votes"]] {
+            let output = site.run(&[&["disk"], args, &[folder]].concat());
+            assert_eq!(output.code, 0, "{}", output.stderr);
+        }
+    }
+    start(&mut site);
+    site.sql_with(&["--home", "new-home"], &payment(2, 1, 7, 5)).expect("committed");
+    let found = site.sql_with(&["--home", "new-home"], "SELECT count(*) FROM entries").expect("verified");
+    assert_eq!(found["rows"], json!([[2]]));
+}
+
+#[test]
+fn a_server_that_lacks_the_new_rules_stops_and_says_why_at_every_start() {
+    let site = site();
+    let rules = Rules::NEWEST.version + 1;
+    let id = propose(&site, &format!("SET RULES {rules}"));
+    site.sql(&relay(&site, &id, 27)).expect("committed");
+    let enact = || site.sql_with(&["--timeout", "10"], &format!("ENACT '{id}'")).lines().remove(0);
+    assert_eq!(enact()["code"], "too_few_servers_ready");
+
+    // This plays a later release. Each server puts its row right after ten seconds.
+    let (runtime, light_client) = (tokio::runtime::Runtime::new().unwrap(), site.light_client());
+    let claim = async |server: usize| {
+        let key = SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap();
+        let announcement = Announcement { url: None, peer_address: None, rules, takeover: None };
+        let signed = light_client.sign(&key, vec![Statement::Govern(Governance::Announce(announcement))]).await;
+        drop(light_client.send(&signed.unwrap()).await);
+    };
+    let pids = Vec::from_iter((0..SERVERS).map(|server| site.pid(server)));
+    runtime.block_on(async { tokio::join!(claim(0), claim(1), claim(2)) });
+    assert_ne!(enact()["status"], "rejected");
+
+    let why = format!("the network runs version {rules} of the rules");
+    until("a quorum has stopped", || pids.iter().filter(|&&pid| !is_running(pid)).count() >= 3);
+    for server in (0..SERVERS).filter(|&server| !is_running(pids[server])) {
+        let log = said(&site, server as u16);
+        assert!(log.contains(&why) && !log.contains("fetching from peers"), "{log}");
+        site.run(&["serve", &format!("net/server-{server}")]).expect_complaint(&[&why, "update Troth"]);
+    }
+}
