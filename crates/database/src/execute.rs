@@ -165,13 +165,12 @@ fn run_in_turn(
     let rules = tables.schema().catalogue.rules();
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
         let decoded = decoded.next();
+        let is_announcement = rules.has_governance && signer.is_ok_and(Signer::is_server);
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
             _ if revoked.contains(&candidate.signer()) => Err(Inadmissible::UnknownKey),
             _ if included.contains(&candidate.id()) => Err(Inadmissible::AlreadyIncluded),
-            (Ok(signer), _) if rules.has_governance && signer.is_server() && !announced.insert(candidate.signer()) => {
-                Err(Inadmissible::AnnouncedTooOften)
-            }
+            _ if is_announcement && !announced.insert(candidate.signer()) => Err(Inadmissible::AnnouncedTooOften),
             (Ok(signer), Ok(position)) if spending.has_room_for(signer.member) => {
                 ledger.admit(signer, candidate)?.map(|terms| (signer, Version::new(height, position), terms))
             }
@@ -205,7 +204,9 @@ fn run_in_turn(
         included.insert(candidate.id());
         let receipt =
             Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending, proposal };
-        let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
+        // Receipts are of the members' transactions alone.
+        let receipt_work =
+            if is_announcement { 0 } else { tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new())) };
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
         ledger.pay(signer.member, account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();

@@ -63,7 +63,7 @@ fn due(
     // The same transaction comes out for half of its life, so the mempool holds it only once.
     let period_ms = TRANSACTION_LIFE.as_millis() as u64 / 2;
     let expiry = troth_model::Timestamp(now.0 / period_ms * period_ms).after(TRANSACTION_LIFE);
-    let statements = vec![Statement::Govern(Governance::Announce(announcement))];
+    let statements = vec![Statement::Govern(Governance::Announce { announcement, last_at: record.announced_at })];
     let transaction = Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements };
     Some(transaction.sign(newest.header.network, key))
 }

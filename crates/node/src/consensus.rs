@@ -70,6 +70,7 @@ use pacemaker::{
 pub type Scheme = double_sign::guard::GuardedScheme;
 
 const JOURNAL: &str = "votes-epoch-0";
+const TAKEOVERS: &str = "takeovers";
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 /// The engine syncs its journal for each certificate, and skips to the newest finalization only once its mailbox is full.
 /// With a long one, a server whose disk is slow would stay hundreds of rounds behind.
@@ -191,7 +192,7 @@ impl ConsensusContext {
             move |held: &Takeovers| double_sign::rejoin::remind(&seat, machine.known_takeover(), held, &mut to_peers);
         let (takeovers, saving) = Takeovers::open(
             runtime.child("takeovers"),
-            self.partition_of(self.epoch.committee_since(), "takeovers"),
+            self.partition_of(self.epoch.committee_since(), TAKEOVERS),
             servers,
             log_failure,
             remind,
@@ -390,6 +391,17 @@ impl ConsensusContext {
     /// The same for any epoch with this committee.
     fn partition_of(&self, epoch: u64, name: &str) -> String {
         if epoch == 0 { format!("server-{}-{name}", self.number) } else { format!("epoch-{epoch}-{name}") }
+    }
+}
+
+/// The last epoch that uses this set of files. `None` if that is not known, since takeovers last as long as their committee.
+pub fn last_epoch_of_partition(partition: &str) -> Option<u64> {
+    let [kind, number, name] = Vec::from_iter(partition.splitn(3, '-'))[..] else { return None };
+    match kind {
+        _ if name == TAKEOVERS => None,
+        "server" => Some(0),
+        "epoch" => number.parse().ok(),
+        _ => None,
     }
 }
 

@@ -16,6 +16,7 @@ mod machine;
 mod memory;
 mod mirror;
 mod monitoring;
+mod old_logs;
 mod peers;
 mod roles;
 mod roster;

@@ -66,14 +66,29 @@ impl Simulation {
         self.govern(Governance::Enact { proposal })
     }
 
-    /// Says in a server's name that it has caught up, and can run this version of the rules.
-    pub fn announcement(&self, server: usize, rules: u16) -> SignedTransaction {
+    /// Says in a server's name that it has caught up, and can run this version of the rules. `last_at` is from its row.
+    pub fn announcement(&self, server: usize, rules: u16, last_at: Option<i64>) -> SignedTransaction {
         let (url, peer_address) = (Some(format!("http://server-{server}")), Some(format!("server-{server}:1")));
-        let statement =
-            Statement::Govern(Governance::Announce(Announcement { url, peer_address, rules, takeover: None }));
+        let announcement = Announcement { url, peer_address, rules, takeover: None };
+        let statements = vec![Statement::Govern(Governance::Announce { announcement, last_at })];
         let (key, expiry) = (self.key(server), self.now().after(Duration::from_secs(120)));
-        Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: vec![statement] }
+        Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements }
             .sign(self.network().id, key)
+    }
+
+    /// When `server` last announced itself, as `witness` has it.
+    pub fn announced_at(&self, witness: usize, server: usize) -> Option<i64> {
+        let newest = self.service(witness).states.newest().ok()?;
+        newest.state.server(&self.key(server).public()).expect("the store is sound")?.announced_at
+    }
+
+    /// Sends such an announcement to `witness`, and waits until the chain has it.
+    pub async fn announce(&self, witness: usize, server: usize, rules: u16) {
+        let last_at = self.announced_at(witness, server);
+        self.service(witness).intake.offer(self.announcement(server, rules, last_at)).expect("the server takes it");
+        while self.announced_at(witness, server) == last_at {
+            self.wait(Duration::from_millis(10)).await;
+        }
     }
 
     fn govern(&self, statement: Governance) -> SignedTransaction {
@@ -93,10 +108,10 @@ impl Simulation {
     pub async fn agree_on(&self, server: usize, added: &[usize], dropped: &[usize], rules: Option<u16>) -> Hash {
         let proposed = self.settle(server, self.proposal(self.change_of(added, dropped, rules))).await;
         let id = proposed.proposal.unwrap_or_else(|| panic!("the proposal has failed: {:?}", proposed.ending));
-        let announcements = added.iter().map(|&newcomer| self.announcement(newcomer, Rules::NEWEST.version));
-        for transaction in announcements.chain([self.approval(id)]) {
-            assert_eq!(self.settle(server, transaction).await.ending, Ending::Committed);
+        for &newcomer in added {
+            self.announce(server, newcomer, Rules::NEWEST.version).await;
         }
+        assert_eq!(self.settle(server, self.approval(id)).await.ending, Ending::Committed);
         id
     }
 
@@ -138,8 +153,18 @@ impl Simulation {
         (database, saved, header, epochs.newest_number())
     }
 
-    /// From any server that has executed it.
+    /// Keeps the blocks that running servers can supply now, as a candidate does, which runs as a mirror until it has a vote.
+    pub(crate) async fn mirror_blocks(&mut self) {
+        while let Some(block) = self.stored_block(Height(self.mirrored.len() as u64 + 1)).await {
+            self.mirrored.push(block);
+        }
+    }
+
+    /// From that mirror, or from any server that has executed it.
     async fn stored_block(&self, height: Height) -> Option<Bytes> {
+        if let Some(block) = self.mirrored.get(height.0 as usize - 1) {
+            return Some(block.clone());
+        }
         let services = self.machines.iter().filter_map(|machine| Some(&machine.running.as_ref()?.0));
         let has_executed = |service: &&Service| {
             service.status.executed_blocks().newest_up_to(Height(u64::MAX)).is_some_and(|block| block.height >= height)

@@ -65,6 +65,8 @@ pub struct Simulation {
     trust: TrustAnchor,
     wires: Wires,
     machines: Vec<Machine>,
+    /// The blocks from height 1 on, if the story has a mirror keep them.
+    mirrored: Vec<bytes::Bytes>,
 }
 
 impl Simulation {
@@ -122,7 +124,7 @@ impl Simulation {
         };
         let machines = (0..founded.server_keys.len()).map(machine).collect();
         let trust = TrustAnchor::new(&founded.network).expect("the network is sound");
-        let simulation = Self { runtime, founded, trust, wires, machines };
+        let simulation = Self { runtime, founded, trust, wires, machines, mirrored: Vec::new() };
         simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
         simulation
     }

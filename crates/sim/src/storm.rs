@@ -456,7 +456,8 @@ impl Storm<'_> {
         self.start(server).await;
     }
 
-    /// The peer that a host turns to if no new block comes. Only where many disks are lost may that be needed.
+    /// The peer that a host turns to if no new block comes. Only where many disks are lost, or a new epoch waits
+    /// for this server, may that be needed.
     fn highest_offer(&self, since: Timestamp) -> Option<usize> {
         let offer = |peer: usize| {
             let (service, _) = self.simulation.machines[peer].running.as_ref()?;
@@ -464,7 +465,8 @@ impl Storm<'_> {
                 .filter(|&(height, _)| height > Height(0))
         };
         let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
-        let is_due = self.loses_many() && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
+        let is_due =
+            (self.loses_many() || self.changes.is_some()) && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
         offers.iter().max().filter(|_| is_due && offers.len() > self.faults()).map(|&(_, peer)| peer)
     }
 

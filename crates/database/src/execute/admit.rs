@@ -49,7 +49,9 @@ pub enum Inadmissible {
     BlockFull,
     #[error("a server's key can sign nothing but an announcement")]
     NotAnnouncement,
-    #[error("the server has announced itself a moment ago, or as often as its proposer has paid for")]
+    #[error(
+        "the server has announced itself a moment ago, or since this was signed, or as often as its proposer has paid for"
+    )]
     AnnouncedTooOften,
     /// Even the member's account for rejections is used up.
     #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]
@@ -96,12 +98,19 @@ impl State {
         Ok(match self.standing(known, transaction.signer(), time)? {
             Some((signer, Some(accounts))) => accounts.payer(signer, transaction).map(|_| signer),
             Some((signer, None)) => Ok(signer),
-            None => match self.server(&transaction.signer())? {
-                None => Err(Inadmissible::UnknownKey),
-                Some(_) if !servers::is_announcement(transaction) => Err(Inadmissible::NotAnnouncement),
-                Some(server) if !server.may_announce(time.int() / 1000) => Err(Inadmissible::AnnouncedTooOften),
-                Some(server) => Ok(Signer::of_server(&server.key)),
-            },
+            None => {
+                match self.server(&transaction.signer())?.map(|server| (server, servers::announced_after(transaction)))
+                {
+                    None => Err(Inadmissible::UnknownKey),
+                    Some((_, None)) => Err(Inadmissible::NotAnnouncement),
+                    Some((server, Some(last_at)))
+                        if last_at == server.announced_at && server.may_announce(time.int() / 1000) =>
+                    {
+                        Ok(Signer::of_server(&server.key))
+                    }
+                    Some(_) => Err(Inadmissible::AnnouncedTooOften),
+                }
+            }
         })
     }
 

@@ -27,8 +27,8 @@ pub fn run(
 ) -> Result<Option<Hash>, Failure> {
     let ids = tables.schema().governance.ok_or(Failure::Rejected(Reason::NoGovernance));
     match statement {
-        Governance::Announce(_) if !signer.is_server() => Err(Failure::Rejected(Reason::NotServerKey)),
-        Governance::Announce(announcement) => {
+        Governance::Announce { .. } if !signer.is_server() => Err(Failure::Rejected(Reason::NotServerKey)),
+        Governance::Announce { announcement, .. } => {
             servers::announce(tables, transaction.signer(), announcement).map(|()| None)
         }
         Governance::Propose { title, changes } => {

@@ -40,7 +40,7 @@ pub(super) fn charge(
         let candidate = &candidates[place];
         // A server has no quota to pay from. But a leader takes only so much from its queue, and cannot know that it is in vain.
         if matches!(why, Inadmissible::AnnouncedTooOften | Inadmissible::BlockFull | Inadmissible::UnknownKey)
-            && servers::is_announcement(candidate)
+            && servers::announced_after(candidate).is_some()
             && parent.has_been_server(&candidate.signer())?
         {
             let bytes: &mut usize = announced_bytes.entry(candidate.signer()).or_default();

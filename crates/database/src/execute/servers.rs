@@ -11,7 +11,7 @@ use troth_trie::StoreError;
 
 /// A candidate announces itself twice an hour, and this lasts for the life of a proposal. Its proposer pays for all of them.
 const CANDIDATE_ANNOUNCEMENTS: i64 = 1500;
-/// An announcement's bytes in the log, its receipt, and the row's old version.
+/// An announcement's bytes in the log, and the row's two versions.
 const STORED_BYTES_PER_ANNOUNCEMENT: u64 = 2 << 10;
 
 impl State {
@@ -63,11 +63,18 @@ pub(super) fn add_founders(tables: &mut Tables, ids: EpochTables, committee: &Co
     Ok(())
 }
 
-/// Whether a server's key may sign `transaction`. It is asked before the signature is checked, so it must be cheap.
-pub(super) fn is_announcement(transaction: &SignedTransaction) -> bool {
-    transaction.bytes().len() <= Announcement::TRANSACTION_BYTES_MAX && {
-        let Transaction { reads, statements, .. } = transaction.transaction();
-        matches!((reads, &statements[..]), (None, [Statement::Govern(Governance::Announce(one))]) if one.is_sound())
+/// The `last_at` of the announcement in `transaction`, if a server's key may sign that transaction. It is asked before the
+/// signature is checked, so it must be cheap.
+pub(super) fn announced_after(transaction: &SignedTransaction) -> Option<Option<i64>> {
+    if transaction.bytes().len() > Announcement::TRANSACTION_BYTES_MAX {
+        return None;
+    }
+    let Transaction { reads, statements, .. } = transaction.transaction();
+    match (reads, &statements[..]) {
+        (None, [Statement::Govern(Governance::Announce { announcement, last_at })]) if announcement.is_sound() => {
+            Some(*last_at)
+        }
+        _ => None,
     }
 }
 

@@ -125,8 +125,8 @@ pub mod epochs {
 
 /// The tables of [`members`], [`proposals`], [`approvals`], [`servers`] and [`epochs`].
 ///
-/// Servers find them by their names, so an upgrade can append them to any catalogue that has [`quotas`]. It must also add a
-/// row for each member.
+/// Servers find them by their names, so the closing block can append them to any catalogue of rules 1. A server may execute
+/// that block again at any later time, so they must not change once rules 2 are released.
 pub fn governance_tables() -> [Table; 5] {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);

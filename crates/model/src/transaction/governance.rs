@@ -19,8 +19,9 @@ pub enum Governance {
     Approve { proposal: Hash, relayed: Vec<Approval> },
     /// Makes all of the proposal's changes, or none.
     Enact { proposal: Hash },
-    /// Updates the row of the server whose key signs it.
-    Announce(Announcement),
+    /// Updates the row of the server whose key signs it, and leaves no receipt. `last_at` must be the row's `announced_at`, so
+    /// it cannot be replayed.
+    Announce { announcement: Announcement, last_at: Option<i64> },
 }
 
 /// A variant's position is its tag, so new kinds of change are appended.

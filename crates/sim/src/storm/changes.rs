@@ -31,6 +31,7 @@ impl Storm<'_> {
     /// Call it at every tick. It does nothing in a storm without changes.
     pub(super) async fn keep_changing(&mut self) {
         let Some(mut changes) = self.changes.take() else { return };
+        self.simulation.mirror_blocks().await;
         let newest = self.simulation.wires.shared.newest_epoch();
         if newest > std::mem::replace(&mut changes.epoch, newest) {
             self.count("epochs");
@@ -87,6 +88,12 @@ impl Storm<'_> {
         let answering = Vec::from_iter(self.honest().into_iter().filter(|&server| self.newest(server).is_some()));
         let (Some(next), false) = (changes.unsettled.first().cloned(), answering.is_empty()) else { return };
         let server = self.draw(&answering);
+        let announcer = changes.newcomer.filter(|&newcomer| self.simulation.key(newcomer).public() == next.signer());
+        if announcer.is_some_and(|newcomer| self.simulation.announced_at(server, newcomer).is_some()) {
+            changes.unsettled.remove(0);
+            changes.send_at = Timestamp(0);
+            return;
+        }
         match self.simulation.receipt(server, next.id()).expect("it answers").into_inner() {
             Some(Receipt { ending, proposal, .. }) => {
                 assert_eq!(ending, Ending::Committed);
@@ -104,7 +111,7 @@ impl Storm<'_> {
     }
 
     fn steps_to_enact(&self, proposal: Hash, newcomer: Option<usize>) -> Vec<SignedTransaction> {
-        let announcement = newcomer.map(|server| self.simulation.announcement(server, Rules::NEWEST.version));
+        let announcement = newcomer.map(|server| self.simulation.announcement(server, Rules::NEWEST.version, None));
         announcement
             .into_iter()
             .chain([self.simulation.approval(proposal), self.simulation.enactment(proposal)])

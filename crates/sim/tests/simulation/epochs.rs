@@ -192,7 +192,7 @@ fn new_rules_need_a_quorum_that_is_ready_and_a_server_that_lacks_them_stops_afte
         for (found, server) in (0..).zip(0..3) {
             let ending = simulation.settle(0, simulation.enactment(proposal)).await.ending;
             assert_eq!(ending, Ending::Rejected(Reason::TooFewServersReady { rules: next, found, needed: 3 }));
-            simulation.settle(0, simulation.announcement(server, next)).await;
+            simulation.announce(0, server, next).await;
         }
         let last = enact(simulation, 0, proposal).await;
         for server in 0..4 {
@@ -271,7 +271,7 @@ fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
         let proposal = simulation.agree_on(1, &[4], &[], None).await;
         take_over(simulation).await;
         // This uses up its turn, so its takeover must wait.
-        simulation.settle(1, simulation.announcement(3, Rules::NEWEST.version)).await;
+        simulation.announce(1, 3, Rules::NEWEST.version).await;
         enact(simulation, 1, proposal).await;
         simulation.service(3).states.epochs.ended(0).await;
         simulation.wait(20 * MOMENT).await;

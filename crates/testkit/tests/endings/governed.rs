@@ -91,7 +91,7 @@ impl History {
         self.propose("too_many_dropped", change(&[], &validators[..4], None));
         self.propose("older_rules", change(&[], &[], Some(1)));
         let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
-        self.govern("not_server_key", Governance::Announce(announcement));
+        self.govern("not_server_key", Governance::Announce { announcement, last_at: None });
 
         let unready = self.approved(change(&[newcomer], &[], None));
         self.sql("server_not_ready", &format!("ENACT '{unready}'"));

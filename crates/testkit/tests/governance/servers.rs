@@ -21,15 +21,15 @@ impl Network {
     }
 
     fn announcement(&mut self, server: &SecretKey, announcement: Announcement) -> SignedTransaction {
-        self.chain.sign(server, vec![Statement::Govern(Governance::Announce(announcement))])
+        let last_at = self.chain.state().server(&server.public()).unwrap().and_then(|record| record.announced_at);
+        self.chain.sign(server, vec![Statement::Govern(Governance::Announce { announcement, last_at })])
     }
 
-    fn announce(&mut self, server: &SecretKey, announcement: Announcement) -> Result<String, Inadmissible> {
+    fn announce(&mut self, server: &SecretKey, announcement: Announcement) -> Result<(), Inadmissible> {
         let transaction = self.announcement(server, announcement);
-        match self.chain.commit(std::slice::from_ref(&transaction)).pop() {
-            Some((_, why)) => Err(why),
-            None => Ok(code(&self.chain.receipt(transaction.id()).unwrap())),
-        }
+        let left_out = self.chain.commit(std::slice::from_ref(&transaction)).pop();
+        assert_eq!(self.chain.receipt(transaction.id()), None);
+        left_out.map_or(Ok(()), |(_, why)| Err(why))
     }
 
     fn wait(&mut self, time: Duration) {
@@ -44,7 +44,7 @@ fn a_key_is_replaced_once_its_successor_is_ready_and_never_comes_back() {
     assert_eq!(network.announce(&new, at("new.example")), Err(Inadmissible::UnknownKey));
     let id = network.approved(&replacement(&old, &new));
     assert_eq!(network.enact(id), "server_not_ready");
-    assert_eq!(network.announce(&new, at("new.example")).unwrap(), COMMITTED);
+    network.announce(&new, at("new.example")).unwrap();
     assert_eq!(network.enact(id), COMMITTED);
 
     let last = network.chain.header().clone();
@@ -121,10 +121,11 @@ fn a_server_moves_without_a_vote_and_can_do_nothing_else() {
     );
 
     network.wait(Announcement::INTERVAL_MIN);
+    assert_eq!(network.chain.commit(&both[..1]), [(0, Inadmissible::AnnouncedTooOften)], "it cannot be replayed");
     assert_eq!(network.announce(&server, at("two.example\r\nx")), Err(Inadmissible::NotAnnouncement));
     let write = network.chain.sign(&server, network.chain.statements("INSERT INTO notes VALUES (1, 1, 'a')"));
     assert_eq!(network.chain.commit(&[write]), [(0, Inadmissible::NotAnnouncement)]);
-    assert_eq!(network.announce(&server, at("two.example")).unwrap(), COMMITTED);
+    network.announce(&server, at("two.example")).unwrap();
 }
 
 #[test]
@@ -134,7 +135,7 @@ fn the_longest_announcement_fits() {
     let longest =
         Announcement { url: address("http://"), peer_address: address(""), rules: 2, takeover: Some(u64::MAX) };
     let server = network.validator(0);
-    assert_eq!(network.announce(&server, longest.clone()).unwrap(), COMMITTED);
+    network.announce(&server, longest.clone()).unwrap();
     network.wait(Announcement::INTERVAL_MIN);
     network.announce(&server, Announcement { takeover: Some(7), ..longest.clone() }).unwrap();
     let stored = network.chain.state().server(&server.public()).unwrap().unwrap();

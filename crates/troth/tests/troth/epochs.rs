@@ -11,6 +11,7 @@ use std::{
     fs,
     sync::atomic::{AtomicBool, Ordering},
     thread,
+    time::Duration,
 };
 use troth_model::{Announcement, Governance, Rules, SecretKey, Statement};
 
@@ -103,11 +104,26 @@ fn a_server_that_lacks_the_new_rules_stops_and_says_why_at_every_start() {
     let claim = async |server: usize| {
         let key = SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap();
         let announcement = Announcement { url: None, peer_address: None, rules, takeover: None };
-        let signed = light_client.sign(&key, vec![Statement::Govern(Governance::Announce(announcement))]).await;
-        drop(light_client.send(&signed.unwrap()).await);
+        let signed = light_client
+            .sign(&key, vec![Statement::Govern(Governance::Announce { announcement, last_at: None })])
+            .await;
+        light_client.send(&signed.unwrap()).await
     };
     let pids = Vec::from_iter((0..SERVERS).map(|server| site.pid(server)));
-    runtime.block_on(async { tokio::join!(claim(0), claim(1), claim(2)) });
+    let count_claims = || site.rows(&format!("SELECT count(*) FROM troth_servers WHERE rules = {rules}"));
+    runtime.block_on(async {
+        // An announcement has no receipt, so its sender would wait until it has expired.
+        let claims = async { tokio::join!(claim(0), claim(1), claim(2)) };
+        let are_stored = async {
+            while count_claims() != json!([[3]]) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            outcomes = claims => panic!("{outcomes:?}"),
+            () = are_stored => {}
+        }
+    });
     assert_ne!(enact()["status"], "rejected");
 
     let why = format!("the network runs version {rules} of the rules");

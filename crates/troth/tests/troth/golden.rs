@@ -47,9 +47,10 @@ fn v1_backup_joins_a_network_that_was_upgraded_without_it() {
     succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..3]].concat());
     (0..3).for_each(|server| site.serve_aloud(server));
     site.mirror(MIRROR, &[]);
-    assert_is_upgraded(&site);
+    until("the first epoch has ended", || site.sql("SELECT * FROM troth_epochs").code == 0);
     site.serve_aloud(3);
     assert_has_every_row(&site, 3, &expected);
+    assert_is_upgraded(&site);
     assert_chain_goes_on(&site);
 }
 
