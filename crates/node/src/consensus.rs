@@ -54,6 +54,7 @@ use crate::{
 use application::Application;
 use double_sign::{
     fence::Fence,
+    handover::is_takeover_lost,
     lease::{Carrying, Lease, Leased},
     rejoin::Rejoin,
     rejoin_check::{Decision, RejoinCheck, view_of},
@@ -209,6 +210,9 @@ impl ConsensusContext {
         }
         let mut rejoin_check =
             RejoinCheck::new(self, &vote_tracker, record, runtime.known_takeover(), whole_peers, runtime.current());
+        if let VoteRecord::Last(vote) = runtime.machine().vote_record() {
+            rejoin_check.note_recorded_view(vote.view);
+        }
         if let Some(vote) = vouched_vote {
             rejoin_check.note_vouching(vote.step().view);
         }
@@ -317,9 +321,9 @@ impl ConsensusContext {
             fence.hear_takeover(committed);
         }
         let (record, known) = (runtime.machine().vote_record(), runtime.known_takeover());
-        if self.handover.leaves_doubt(&self.epoch, record, known, self.committed_takeover) && fence.is_open() {
+        if is_takeover_lost(&self.epoch, record, known, self.committed_takeover) && fence.is_open() {
             tracing::warn!(
-                "the epoch ended before the chain had noted this folder's takeover, so it sits some rounds out"
+                "the committee changed before the chain had noted this folder's takeover, so it sits some rounds out"
             );
             self.clock_check.note_rejoined_at(u64::MAX);
             runtime.begin_epoch_in_doubt().then_some(()).ok_or_else(unrecorded)?;

@@ -217,12 +217,7 @@ impl EpochRun {
         old.clock_check.begin_epoch(&next.committee, header.view);
         let mut seat = ConsensusContext::new(&epoch, &self.key, *timing, *limits)?;
         seat.clock_check = old.clock_check.clone();
-        seat.handover = Handover {
-            has_crossed: true,
-            has_voted: service.status.has_voted(),
-            was_vouched_for: old.is_vouched_for && service.status.restore().is_none(),
-            ..old.handover.clone()
-        };
+        seat.handover = Handover { has_crossed: true, has_voted: service.status.has_voted(), ..old.handover.clone() };
         Ok(Self { seat, rules, header, certificate, saved: last, ..self })
     }
 

@@ -51,14 +51,18 @@ impl Storm<'_> {
         }
     }
 
-    /// Lets the change that is under way take effect, once the faults have healed.
+    /// Lets the change that is under way take effect on every server, once the faults have healed.
     pub(super) async fn finish_changes(&mut self) {
         let healed = self.simulation.now();
         while let Some(changes) = &mut self.changes {
             changes.is_over = true;
-            if changes.awaited_epoch.is_none()
-                && (changes.epoch > 0 || self.simulation.trust.catalogue().rules().has_governance)
-            {
+            let (epoch, is_settled) = (changes.epoch, changes.awaited_epoch.is_none());
+            let has_proposals = epoch > 0 || self.simulation.trust.catalogue().rules().has_governance;
+            // A host that brings its server to the epoch restarts it, which loses the writes that only it holds.
+            let has_arrived = |server: usize| {
+                self.simulation.machines[server].running.is_some() && self.simulation.epoch_of(server) == epoch
+            };
+            if is_settled && has_proposals && self.honest().into_iter().all(has_arrived) {
                 return;
             }
             assert!(self.simulation.now().since(healed) < RECOVERY_MAX, "the epoch does not end\n{}", self.describe());

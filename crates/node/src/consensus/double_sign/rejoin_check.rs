@@ -62,6 +62,8 @@ pub struct RejoinCheck {
     is_handed_over: bool,
     /// See [`crate::Epoch::views_before`]. The views of takeovers include it.
     views_before: u64,
+    /// The view of the last recorded vote, in whichever epoch, counted in the same way.
+    recorded_view: u64,
     disk: Remembered,
     /// Set if its operator allows a second history. Until then that needs an answer from every peer.
     second_history: Option<SystemTime>,
@@ -144,6 +146,7 @@ impl RejoinCheck {
             patience: millis(seat.timing.silence_timeout_ms),
             is_handed_over: seat.handover.has_voted && matches!(record, VoteRecord::Last(_)),
             views_before: seat.epoch.views_before(),
+            recorded_view: 0,
             disk,
             second_history: None,
             second_history_date: None,
@@ -171,6 +174,10 @@ impl RejoinCheck {
             LATE_PEER_WAIT.as_secs()
         );
         (self.second_history, self.second_history_date) = (Some(now + LATE_PEER_WAIT), Some(date));
+    }
+
+    pub fn note_recorded_view(&mut self, view: u64) {
+        self.recorded_view = view;
     }
 
     /// An operator has vouched for a journal whose last vote is in `view`. No takeover up to that view is another folder's.
@@ -429,7 +436,7 @@ impl RejoinCheck {
     /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
     fn may_follow_a_word(&self) -> bool {
         let taken_over_at = self.disk.takeover.map(view_of_takeover);
-        matches!(self.disk.record, VoteRecord::Last(vote) if taken_over_at >= Some(self.views_before + vote.view))
+        matches!(self.disk.record, VoteRecord::Last(_)) && taken_over_at >= Some(self.recorded_view)
     }
 }
 
