@@ -1,6 +1,7 @@
 //! The [`Service`] over HTTP.
 
 mod admission;
+mod balancer;
 mod bodies;
 mod cached;
 mod connections;

@@ -1,4 +1,5 @@
 //! The life of a client's connection. One serving thread accepts it, reads its requests, proves them and sends the replies.
+//! Between two requests, the [`Balancer`] may move it to another.
 
 use axum::{
     body::Bytes,
@@ -16,6 +17,7 @@ use super::{
         listener::{self, Listener},
         scheduler::{Caller, Scheduler},
     },
+    balancer::{Balancer, Placement},
     bodies::{self, UNCHARGED_BYTES_MAX},
     cors, has_flag,
     head::{Framing, Head, Persistence},
@@ -44,7 +46,13 @@ struct ServingThread {
     validators: Option<Validators>,
 }
 
+struct ServingThreads {
+    all: Vec<Arc<ServingThread>>,
+    balancer: Balancer,
+}
+
 struct Connection {
+    threads: Arc<ServingThreads>,
     thread: Arc<ServingThread>,
     address_prefix: AddressPrefix,
     caller: Arc<Caller>,
@@ -69,56 +77,91 @@ pub fn serve(
             validators: validators.cloned(),
         })
     };
-    let threads = threads.into_iter().map(start).collect();
-    pass_listener(Box::new(listener), threads, 0);
+    let balancer = Balancer::new(threads.clone());
+    let threads = ServingThreads { all: threads.into_iter().map(start).collect(), balancer };
+    pass_listener(Box::new(listener), threads.into(), 0);
 }
 
 /// Has the thread of that `number` accept a few connections for itself, and then pass the listener to the next.
-fn pass_listener(mut listener: Box<Listener>, threads: Vec<Arc<ServingThread>>, number: usize) {
-    threads[number].runtime.clone().spawn(async move {
-        let thread = &threads[number];
+fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, number: usize) {
+    threads.all[number].runtime.clone().spawn(async move {
+        let thread = &threads.all[number];
         let ServingThread { table, scheduler, .. } = &**thread;
         listener.move_to_this_runtime();
         for _ in 0..(table.open() / OPEN_PER_ACCEPTED).clamp(1, ACCEPTED_IN_A_ROW_MAX) {
             let permit = table.socket_permit().await;
             let (socket, address_prefix) = listener.accept(&table.newcomers, || scheduler.is_saturated()).await;
             let caller = Caller::new(scheduler, Source::of(address_prefix));
-            Connection { thread: thread.clone(), address_prefix, caller, slot: table.admit() }
-                .spawn(Stream::new(socket), permit);
+            Connection {
+                threads: threads.clone(),
+                thread: thread.clone(),
+                address_prefix,
+                caller,
+                slot: table.admit(),
+            }
+            .spawn(Stream::new(socket), permit, threads.balancer.place(number), true);
         }
-        let next = (number + 1) % threads.len();
+        let next = threads.balancer.after(number);
         pass_listener(listener, threads, next);
     });
 }
 
 impl Connection {
-    fn spawn(self, stream: Stream, permit: OwnedSemaphorePermit) {
+    /// The `permit` is kept until the socket is closed.
+    fn spawn(self, mut stream: Stream, permit: OwnedSemaphorePermit, placement: Placement, is_new: bool) {
         tokio::spawn(async move {
-            let _until_the_socket_is_closed = permit;
             let _hosted = Hosted::on_this_thread();
-            let serving = pin!(self.serve(stream));
-            tokio::select! {
-                biased;
-                () = self.slot.ended() => {}
-                _ = self.caller.meter(serving) => {}
+            let elsewhere = {
+                let serving = pin!(self.serve(&mut stream, placement, is_new));
+                tokio::select! {
+                    biased;
+                    () = self.slot.ended() => None,
+                    served = self.caller.meter(serving) => served.ok().flatten(),
+                }
+            };
+            match elsewhere {
+                Some(placement) => self.move_to(placement, stream, permit),
+                None => drop((stream, permit)),
             }
         });
     }
 
-    /// An error closes the connection. Each step is boxed, so that its state takes no memory while the connection is idle.
-    async fn serve(&self, mut stream: Stream) -> io::Result<()> {
+    fn move_to(self, placement: Placement, stream: Stream, permit: OwnedSemaphorePermit) {
+        let thread = self.threads.all[placement.thread].clone();
+        let Ok(stream) = stream.detach() else { return };
+        thread.runtime.clone().spawn(async move {
+            let Ok(stream) = stream.attach() else { return };
+            let caller = self.caller.moved_to(&thread.scheduler);
+            Self { thread, caller, ..self }.spawn(stream, permit, placement, false);
+        });
+    }
+
+    /// Returns where the connection is to go on, unless it is to be closed. Each step is boxed, so that its state takes no
+    /// memory while the connection is idle.
+    async fn serve(
+        &self,
+        stream: &mut Stream,
+        mut placement: Placement,
+        is_new: bool,
+    ) -> io::Result<Option<Placement>> {
         // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
         stream.readable().await?;
-        Box::pin(self.open(&mut stream)).await?;
-        let mut is_first = true;
-        while Box::pin(self.exchange(&mut stream, is_first)).await? != Persistence::Close {
+        if is_new {
+            Box::pin(self.open(stream)).await?;
+        }
+        let (here, mut is_first) = (placement.thread, is_new);
+        while Box::pin(self.exchange(stream, is_first)).await? != Persistence::Close {
             is_first = false;
             if stream.buffer_bytes() == 0 {
                 self.slot.note_idle();
                 stream.readable().await?;
+                placement = self.threads.balancer.place_again(placement, self.thread.table.open());
+                if placement.thread != here {
+                    return Ok(Some(placement));
+                }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Waits for the connection's first turn, and spends it on the handshake.

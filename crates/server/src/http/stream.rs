@@ -23,12 +23,30 @@ pub struct Stream {
     is_readable: bool,
 }
 
+/// A stream on its way to another thread. No runtime watches it.
+pub struct Detached {
+    socket: std::net::TcpStream,
+    session: Option<Box<Session>>,
+}
+
+impl Detached {
+    /// This thread's runtime announces whatever has arrived meanwhile.
+    pub fn attach(self) -> io::Result<Stream> {
+        Ok(Stream { session: self.session, ..Stream::new(TcpStream::from_std(self.socket)?) })
+    }
+}
+
 impl Stream {
     /// `socket` must have just been accepted on this thread, so that the runtime has not yet looked at it.
     pub fn new(socket: TcpStream) -> Self {
         // The runtime guesses that a new socket is readable.
         forget_readiness(&socket);
         Self { socket, session: None, received: Vec::new(), consumed: 0, is_readable: false }
+    }
+
+    pub fn detach(self) -> io::Result<Detached> {
+        assert!(self.received().is_empty(), "a stream moves only between requests");
+        Ok(Detached { socket: self.socket.into_std()?, session: self.session })
     }
 
     pub fn socket(&self) -> &TcpStream {

@@ -38,6 +38,7 @@ pub struct Caller {
     state: Mutex<State>,
 }
 
+#[derive(Clone)]
 struct State {
     /// The class of its current request.
     class: Class,
@@ -96,6 +97,11 @@ impl Caller {
             rested_at: Instant::now(),
         };
         Arc::new(Self { source, turns: turns.clone(), state: state.into() })
+    }
+
+    /// The same connection on another thread. It keeps what it has been charged.
+    pub fn moved_to(&self, turns: &Arc<Scheduler>) -> Arc<Self> {
+        Arc::new(Self { source: self.source, turns: turns.clone(), state: self.state.lock().clone().into() })
     }
 
     /// It never waits for a turn, so it needs no thread to give them.

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 use std::{
+    collections::BTreeSet,
     io::{BufRead, BufReader, Read, Write},
     net::{Shutdown, SocketAddr, TcpStream},
     sync::mpsc,
@@ -35,16 +36,23 @@ impl Server {
     /// A request whose query string starts with `slow` takes more than an allowance, and than a burst. One for `/large`
     /// gets a large reply, and one for `/N` a reply of N bytes. `/echo` returns the request's body.
     fn start(limits: Limits) -> Self {
+        Self::with_threads(limits, 1)
+    }
+
+    fn with_threads(limits: Limits, count: usize) -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
         let address = listener.address();
-        let threads = Threads::start(1, 1).unwrap();
+        let threads = Threads::start(count, 1).unwrap();
         let io_thread = threads.handles().desks.remove(0);
         let served = Arc::new(Mutex::new(Vec::new()));
         let log = served.clone();
         let routes = Router::new().fallback(async move |uri: Uri, body: Bytes| {
             if uri.path() == "/echo" {
                 return body.into();
+            }
+            if uri.path() == "/thread" {
+                return format!("{:?}", thread::current().id()).into();
             }
             log.lock().extend(uri.query().map(String::from));
             if uri.query().is_some_and(|name| name.starts_with("slow")) {
@@ -54,8 +62,8 @@ impl Server {
             vec![0; if uri.path() == "/large" { LARGE_REPLY } else { uri.path()[1..].parse().unwrap_or(2) }]
         });
         let handler: Handler = Arc::new(move |request| request.route(routes.clone()).boxed());
-        let table = ConnectionTable::new(&limits, crate::sockets::available(), 1, seen_by(0).count());
-        serve(listener, vec![io_thread.clone()], &table, &handler, Some(&seen_by(0)));
+        let table = ConnectionTable::new(&limits, crate::sockets::available(), count, seen_by(0).count());
+        serve(listener, threads.handles().desks, &table, &handler, Some(&seen_by(0)));
         Self { address, io_thread, table, served, _threads: (runtime, threads) }
     }
 
@@ -332,4 +340,25 @@ fn strangers_evict_neither_a_validators_connection_nor_its_reply() {
     let [validator, stranger] = ["#validator", ""].map(&ask_and_stop_reading);
     let _flood = [""; 20].map(&ask_and_stop_reading);
     assert_eq!([&validator, &stranger].map(gets_the_rest), [true, false]);
+}
+
+#[test]
+fn a_calm_crowd_is_gathered_on_one_thread_and_spread_again_when_it_is_busy() {
+    let server = Server::with_threads(Limits::default(), 2);
+    let crowd = Vec::from_iter((0..300).map(|_| server.open_from(1)));
+    let threads_that_serve = |clients: &[TcpStream]| {
+        let thread_of = |client| (send(client, "/thread"), reply(client).expect("a move loses no request").1).1;
+        BTreeSet::from_iter(clients.iter().map(thread_of)).len()
+    };
+    let is_soon = |done: &dyn Fn() -> bool| (0..100).any(|_| done());
+    assert!(is_soon(&|| {
+        thread::sleep(Duration::from_millis(200));
+        threads_that_serve(&crowd[..20]) == 1
+    }));
+    assert_eq!(threads_that_serve(&crowd), 1);
+    assert!(is_soon(&|| {
+        crowd[..4].iter().for_each(|client| send(client, "/?slow"));
+        assert!(crowd[..4].iter().all(gets_reply));
+        threads_that_serve(&crowd[..20]) == 2
+    }));
 }
