@@ -67,16 +67,30 @@ impl State {
         head: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<(), ProveError> {
-        self.begin_reply(request, head, out)?;
+        self.begin_reply(request, head, out);
+        self.prove_lineage(request.catching_up.then_some(request.floor), head, out)?;
         self.prove_query(budget.for_request(request), &request.query, head, out)
     }
 
-    /// Appends the part of the reply that depends on what the client has seen.
-    pub fn begin_reply(&self, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+    /// Appends the head of the reply, and the catalogue unless the client has it.
+    pub fn begin_reply(&self, request: &Request, head: &[u8], out: &mut Vec<u8>) {
         out.extend_from_slice(head);
         let is_known = request.catalogue == self.catalogue().hash();
         wire::put_bytes(out, &if is_known { Vec::new() } else { self.catalogue().with_proof(self.tries()) });
-        wire::put_bytes(out, &if request.catching_up { self.prove_lineage(request.floor, head)? } else { Vec::new() });
+    }
+
+    /// Appends the next part, which is the same for every client that is catching up from that `floor`.
+    pub fn prove_lineage(&self, floor: Option<Height>, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+        let mut lineage = Vec::new();
+        if let Some(floor) = floor
+            && header_in(head)?.needs_lineage_to(floor)
+        {
+            let query = Header::query(floor);
+            let requirement = Requirement::new(&query.scans[0], Condition::TRUE, None);
+            let piece = Piece { state: self, requirement, gathers: false, nodes_max: NODES_MAX };
+            piece.prove(Budget::DEFAULT, Budget::DEFAULT, &mut lineage)?;
+        }
+        wire::put_bytes(out, &lineage);
         Ok(())
     }
 
@@ -119,19 +133,6 @@ impl State {
             gathered.push(Piece { state: self, requirement, gathers, nodes_max }.prove(budget, utmost, out)?);
         }
         Ok(())
-    }
-
-    fn prove_lineage(&self, floor: Height, head: &[u8]) -> Result<Vec<u8>, ProveError> {
-        let (query, mut lineage) = (Header::query(floor), Vec::new());
-        if header_in(head)?.needs_lineage_to(floor) {
-            let requirement = Requirement::new(&query.scans[0], Condition::TRUE, None);
-            Piece { state: self, requirement, gathers: false, nodes_max: NODES_MAX }.prove(
-                Budget::DEFAULT,
-                Budget::DEFAULT,
-                &mut lineage,
-            )?;
-        }
-        Ok(lineage)
     }
 
     fn prove_height_at(

@@ -13,7 +13,7 @@ use troth_model::{Header, Height, Moment, Reply, Request, Timestamp};
 use troth_trie::StoreError;
 
 use crate::{Anchor, Refusal, Status};
-use proof_cache::ProofCache;
+use proof_cache::{ProofCache, Subject};
 
 /// A server whose [`States::lag`] is greater is behind.
 pub const LAG_MAX: Duration = Duration::from_secs(1);
@@ -112,11 +112,18 @@ impl States {
             return Err(Refusal::Behind(header.height));
         }
         let mut reply = Vec::with_capacity(16 << 10);
+        state.begin_reply(request, head, &mut reply);
+        let floor = request.catching_up.then_some(request.floor);
+        let prove_lineage = |reply: &mut _| state.prove_lineage(floor, head, reply);
+        let lineage = match floor {
+            Some(floor) => proofs.write(Subject::Lineage(floor), &mut reply, prove_lineage),
+            None => prove_lineage(&mut reply),
+        };
         let prove =
             |reply: &mut _| state.prove_query(Budget::DEFAULT.for_request(request), &request.query, head, reply);
         // Proofs are shared by their query alone, so one client's small page must not become everybody's.
-        match state.begin_reply(request, head, &mut reply).and_then(|()| match request.page_halvings {
-            0 => proofs.write(&request.query, &mut reply, prove),
+        match lineage.and_then(|()| match request.page_halvings {
+            0 => proofs.write(Subject::Query(&request.query), &mut reply, prove),
             _ => prove(&mut reply),
         }) {
             Ok(()) => Ok(reply),

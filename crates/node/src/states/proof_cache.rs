@@ -1,8 +1,9 @@
-//! The proofs of popular queries under one header, which clients that ask the same can share.
+//! The proofs of popular queries and lineages under one header, which clients that ask the same can share.
 //!
 //! Most queries are never asked again, and keeping their proofs would cost more than the rest save. So a proof is kept
 //! only if its query has been seen before, under this header or an earlier one.
 
+use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -12,7 +13,7 @@ use std::{
         atomic::{AtomicU32, Ordering::Relaxed},
     },
 };
-use troth_model::{Query, wire};
+use troth_model::{Height, Query, wire};
 
 /// A query is forgotten after about this many others.
 const QUERIES_SEEN: usize = 4096;
@@ -23,6 +24,14 @@ pub struct ProofCache {
     /// The same for all headers.
     seen: Arc<Seen>,
     kept: Mutex<Kept>,
+}
+
+/// What is to be proven.
+#[derive(BorshSerialize)]
+pub enum Subject<'a> {
+    Query(&'a Query),
+    /// That the header descends from the one at this height. Clients that asked a moment ago have seen the same few.
+    Lineage(Height),
 }
 
 struct Seen {
@@ -48,14 +57,14 @@ impl ProofCache {
         Self { seen: self.seen.clone(), kept: Mutex::default() }
     }
 
-    /// Appends the proofs of `query` to `out`, by calling `prove` unless they were kept.
+    /// Appends the proofs of `subject` to `out`, by calling `prove` unless they were kept.
     pub fn write<E>(
         &self,
-        query: &Query,
+        subject: Subject,
         out: &mut Vec<u8>,
         prove: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let query = (self.seen.bytes_max > 0).then(|| wire::encode(query));
+        let query = (self.seen.bytes_max > 0).then(|| wire::encode(&subject));
         let Some(query) = query.filter(|query| self.seen.mark(query)) else { return prove(out) };
         let kept = self.kept.lock().proofs.get(&query).cloned();
         if let Some(proofs) = kept {
@@ -88,12 +97,12 @@ impl Seen {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use troth_model::{Header, Height};
+    use troth_model::Header;
 
     /// The reply to query `n`, if a new proof would be 1,000 of `byte`: which byte it is made of.
     fn ask(shared: &ProofCache, n: u64, byte: u8) -> u8 {
         let (mut out, prove) = (vec![0xff], |out: &mut Vec<u8>| std::io::Write::write_all(out, &[byte; 1000]));
-        shared.write(&Header::query(Height(n)), &mut out, prove).unwrap();
+        shared.write(Subject::Query(&Header::query(Height(n))), &mut out, prove).unwrap();
         assert_eq!((out[0], &out[1..]), (0xff, &[out[1]; 1000][..]));
         out[1]
     }
@@ -105,6 +114,18 @@ mod tests {
         let next = shared.next();
         assert_eq!([4, 5].map(|byte| ask(&next, 7, byte)), [4, 4]);
         assert_eq!([6, 7, 8].map(|byte| ask(&next, 8, byte)), [6, 7, 7]);
+    }
+
+    #[test]
+    fn a_lineage_is_kept_apart_from_other_floors_and_from_the_query_for_its_header() {
+        let shared = ProofCache::new(1 << 20);
+        let lineage = |floor, byte: u8| {
+            let (mut out, prove) = (Vec::new(), |out: &mut Vec<u8>| std::io::Write::write_all(out, &[byte]));
+            shared.write(Subject::Lineage(Height(floor)), &mut out, prove).unwrap();
+            out[0]
+        };
+        assert_eq!([1, 2, 3].map(|byte| lineage(7, byte)), [1, 2, 2]);
+        assert_eq!([lineage(8, 4), ask(&shared, 7, 5)], [4, 5]);
     }
 
     #[test]
