@@ -1,7 +1,8 @@
 //! The file and the cache that all versions of all tries share.
 //!
-//! The cache is keyed by hash, so nothing in it is ever stale. Whatever enters it has been hashed up to that key,
-//! except that a base is hashed from the stored seals of its pages. Until a page is opened, its rows have only a checksum.
+//! Whatever enters the cache has been hashed up to its seal, and is used only for that seal, so nothing is ever stale. A top
+//! or a base is filed under its segment's place in the trie, so that it replaces the version before it. The exception is
+//! that a base is hashed from the stored seals of its pages. Until a page is opened, its rows have only a checksum.
 //! The cache also holds, briefly, the images of the segments that a block is about to change.
 
 use crate::{
@@ -15,7 +16,10 @@ use crate::{
     unsaved::Unsaved,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
-use std::sync::{Arc, Mutex, Weak, atomic::Ordering::Relaxed};
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::{Arc, LazyLock, Mutex, Weak, atomic::Ordering::Relaxed},
+};
 use troth_model::{Hash, TrieId, seal};
 
 /// The share of the cache for parts that were asked for twice. A part that a block changes gets a new hash, so newcomers
@@ -150,7 +154,7 @@ impl Access<'_> {
         if segment.with_contents(|contents| matches!(contents.tail, Tail::Empty)) {
             return self.open_base(segment, seal);
         }
-        self.cached(Part::Top, seal, || {
+        self.cached(Part::Top, segment, seal, || {
             let contents = segment.contents();
             if let Some(tail) = contents.tail.resident() {
                 let (base_seal, items) = tail.read()?;
@@ -161,14 +165,14 @@ impl Access<'_> {
             let (base_seal, items) = tail.read()?;
             // A reader nearly always goes on to the base, which would otherwise be read a second time.
             if !base_seal.is_empty() {
-                self.cached(Part::Base, base_seal, || self.expand_base(&loaded))?;
+                self.cached(Part::Base, segment, base_seal, || self.expand_base(&loaded))?;
             }
             Ok(Expanded::top(self.shape, base_seal, &items)?)
         })
     }
 
     pub fn open_base(self, segment: &Segment, base_seal: &[u8]) -> Result<Arc<Expanded>, StoreError> {
-        self.cached(Part::Base, base_seal, || self.expand_base(&segment.contents().load(self)?))
+        self.cached(Part::Base, segment, base_seal, || self.expand_base(&segment.contents().load(self)?))
     }
 
     pub fn open_page(self, base: &Expanded, page: NodeRef) -> Result<Nodes, StoreError> {
@@ -242,12 +246,15 @@ impl Access<'_> {
     fn cached(
         self,
         part: Part,
+        segment: &Segment,
         seal: &[u8],
         expand: impl FnOnce() -> Result<Expanded, StoreError>,
     ) -> Result<Arc<Expanded>, StoreError> {
         read_budget::enter_page()?;
-        let key = (self.shape.id, part, seal::hash(seal));
-        if let Some(Cached::Part(expanded)) = self.storage.cache.get(&key) {
+        let key = (self.shape.id, part, place_of(segment));
+        if let Some(Cached::Part(expanded)) = self.storage.cache.get(&key)
+            && expanded.root().seal() == seal
+        {
             return Ok(expanded);
         }
         let expanded = Arc::new(expand()?);
@@ -261,6 +268,14 @@ impl Access<'_> {
     fn damaged(self) -> StoreError {
         StoreError::Damaged(format!("a segment of table {} does not match its seal", self.shape.table.name))
     }
+}
+
+/// It tells a segment from the others of its trie, and stays the same from one version to the next.
+fn place_of(segment: &Segment) -> Hash {
+    static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let mut place = Hash::default();
+    place.0[..8].copy_from_slice(&SECRET.hash_one(segment.label().position()).to_ne_bytes());
+    place
 }
 
 #[derive(Clone)]

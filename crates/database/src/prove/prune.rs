@@ -52,6 +52,11 @@ impl<'a> Pruning<'a> {
                     ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
                     continue;
                 }
+                _ if in_piece == Some(Match::None) => {
+                    self.spend(proof::weight(node.seal()))?;
+                    self.writer.write(proof::Node::Sealed(node.seal()))?;
+                    continue;
+                }
                 Finding::AllShown => (Need::Everything, 0),
                 Finding::Shown(rows @ 1..) => {
                     // A subtree that is shown whole needs no seals, so its page need not be hashed.
