@@ -15,9 +15,10 @@ use tokio::runtime::Handle;
 /// be slowed by the others without ever filling a thread.
 const CROWD_MIN: usize = 256;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
-/// If any thread was busy for more than this share of an interval, twice as many threads are used.
+/// If some thread was busy for more than this share of an interval, and one in the interval before, twice as many threads
+/// are used. A single such interval is often only a pause of the machine.
 const BUSY_SHARE_MAX: f64 = 0.9;
-/// After this long without such an interval, it uses as few threads as would be busy for at most [`USUAL_BUSY_SHARE`].
+/// After this long without that, it uses as few threads as would be busy for at most [`USUAL_BUSY_SHARE`].
 const CALM: Duration = Duration::from_secs(1);
 const USUAL_BUSY_SHARE: f64 = 0.6;
 
@@ -40,6 +41,7 @@ struct History {
     reviewed_at: Instant,
     /// For each thread, how long it had been busy by then.
     busy: Vec<Duration>,
+    was_full: bool,
     calm_since: Instant,
     /// Of all threads together.
     busy_while_calm: Duration,
@@ -82,7 +84,13 @@ impl Balancer {
 
 impl History {
     fn new(now: Instant, threads: usize) -> Self {
-        Self { reviewed_at: now, busy: vec![Duration::ZERO; threads], calm_since: now, busy_while_calm: Duration::ZERO }
+        Self {
+            reviewed_at: now,
+            busy: vec![Duration::ZERO; threads],
+            was_full: false,
+            calm_since: now,
+            busy_while_calm: Duration::ZERO,
+        }
     }
 
     /// `busy` says how long each thread has been busy since it started.
@@ -100,9 +108,11 @@ impl History {
             self.busy_while_calm += added;
         }
         let interval = now - std::mem::replace(&mut self.reviewed_at, now);
+        let is_full = busiest > interval.mul_f64(BUSY_SHARE_MAX);
+        let was_full = std::mem::replace(&mut self.was_full, is_full);
         let needed = if open < CROWD_MIN {
             self.busy.len()
-        } else if busiest > interval.mul_f64(BUSY_SHARE_MAX) {
+        } else if is_full && was_full {
             2 * in_use
         } else if now - self.calm_since >= CALM {
             let cores = self.busy_while_calm.div_duration_f64(now - self.calm_since);
@@ -146,6 +156,7 @@ mod tests {
         assert_eq!(server.offer(1.0, 2000, 50), 2);
         assert_eq!(server.offer(1.7, 2000, 5000), 2);
         assert_eq!(server.offer(0.0, 2000, 2000), 1);
+        assert_eq!(server.offer(20.0, 2000, 50), 1);
         assert_eq!(server.offer(20.0, 2000, 200), 12);
         assert_eq!(server.offer(20.0, 2000, 5000), 12);
     }

@@ -357,8 +357,8 @@ fn a_calm_crowd_is_gathered_on_one_thread_and_spread_again_when_it_is_busy() {
     }));
     assert_eq!(threads_that_serve(&crowd), 1);
     assert!(is_soon(&|| {
-        crowd[..4].iter().for_each(|client| send(client, "/?slow"));
-        assert!(crowd[..4].iter().all(gets_reply));
+        crowd[..8].iter().for_each(|client| send(client, "/?slow"));
+        assert!(crowd[..8].iter().all(gets_reply));
         threads_that_serve(&crowd[..20]) == 2
     }));
 }
