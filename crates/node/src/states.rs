@@ -4,6 +4,7 @@ pub mod proof_cache;
 
 use arc_swap::ArcSwapOption;
 use std::{
+    cell::Cell,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,6 +18,16 @@ use proof_cache::{ProofCache, Subject};
 
 /// A server whose [`States::lag`] is greater is behind.
 pub const LAG_MAX: Duration = Duration::from_secs(1);
+
+/// Most replies are far shorter. A longer one is not copied, and takes its thread's buffer with it.
+const BUFFER_BYTES: usize = 64 << 10;
+/// What is left free behind a reply, so that adding a usual time reading does not move it.
+const READING_BYTES: usize = 1 << 10;
+
+thread_local! {
+    /// A reply is written here, where the memory is in the processor's cache, and is then copied to a vector of its own size.
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct States {
     newest: ArcSwapOption<Newest>,
@@ -111,7 +122,8 @@ impl States {
         if header.height < request.floor {
             return Err(Refusal::Behind(header.height));
         }
-        let mut reply = Vec::with_capacity(16 << 10);
+        let mut reply = BUFFER.take();
+        reply.reserve_exact(BUFFER_BYTES);
         state.begin_reply(request, head, &mut reply);
         let floor = request.catching_up.then_some(request.floor);
         let prove_lineage = |reply: &mut _| state.prove_lineage(floor, head, reply);
@@ -126,7 +138,13 @@ impl States {
             0 => proofs.write(Subject::Query(&request.query), &mut reply, prove),
             _ => prove(&mut reply),
         }) {
-            Ok(()) => Ok(reply),
+            Ok(()) if reply.capacity() > BUFFER_BYTES => Ok(reply),
+            Ok(()) => {
+                let mut copy = Vec::with_capacity(reply.len() + READING_BYTES);
+                copy.append(&mut reply);
+                BUFFER.set(reply);
+                Ok(copy)
+            }
             Err(ProveError::Unanswerable(why)) => Err(Refusal::Unanswerable(why)),
             Err(ProveError::NotYet(height)) => Err(Refusal::Behind(height)),
             Err(ProveError::Store(failure)) => Err(self.fail(failure)),
