@@ -21,6 +21,8 @@ const BUSY_SHARE_MAX: f64 = 0.9;
 /// After this long without that, it uses as few threads as would be busy for at most [`USUAL_BUSY_SHARE`].
 const CALM: Duration = Duration::from_secs(1);
 const USUAL_BUSY_SHARE: f64 = 0.6;
+/// It adds none at that point unless they were busier than this, so that a steady load moves no connections.
+const CALM_BUSY_SHARE_MAX: f64 = 0.75;
 
 pub struct Balancer {
     threads: Vec<Handle>,
@@ -116,7 +118,8 @@ impl History {
             2 * in_use
         } else if now - self.calm_since >= CALM {
             let cores = self.busy_while_calm.div_duration_f64(now - self.calm_since);
-            ((cores / USUAL_BUSY_SHARE).ceil() as usize).min(in_use)
+            let usual = (cores / USUAL_BUSY_SHARE).ceil() as usize;
+            if cores > CALM_BUSY_SHARE_MAX * in_use as f64 { usual } else { usual.min(in_use) }
         } else {
             return in_use;
         };
@@ -154,7 +157,8 @@ mod tests {
         let mut server = Server { history: History::new(Instant::now(), 12), in_use: 12 };
         assert_eq!(server.offer(1.0, 2000, 950), 12);
         assert_eq!(server.offer(1.0, 2000, 50), 2);
-        assert_eq!(server.offer(1.7, 2000, 5000), 2);
+        assert_eq!(server.offer(1.4, 2000, 5000), 2);
+        assert_eq!(server.offer(1.7, 2000, 1000), 3);
         assert_eq!(server.offer(0.0, 2000, 2000), 1);
         assert_eq!(server.offer(20.0, 2000, 50), 1);
         assert_eq!(server.offer(20.0, 2000, 200), 12);
