@@ -16,7 +16,7 @@ use walrus::{
     ir::{Value, Visitor, dfs_in_order},
 };
 
-use crate::deferred::Deferred;
+use crate::deferred::{Deferred, plain};
 
 /// Functions by their positions, which are the same in every parse of one module.
 type Functions = BTreeSet<usize>;
@@ -28,8 +28,13 @@ pub struct Split {
 
 /// `whole` must have its functions' names. The first part imports `loadRest` from `script`.
 pub fn split(whole: &[u8], deferred: &Deferred, script: &str) -> Result<Split> {
-    let parse = || ModuleConfig::new().generate_name_section(false).generate_producers_section(false).parse(whole);
-    let (mut first, mut rest) = (parse()?, parse()?);
+    let mut config = ModuleConfig::new();
+    config.generate_name_section(false).generate_producers_section(false);
+    // Functions of like names have like code, which compresses better side by side.
+    config.function_order(|module, functions| {
+        functions.sort_by_cached_key(|function| module.funcs.get(function.id()).name.as_deref().map(plain));
+    });
+    let (mut first, mut rest) = (config.parse(whole)?, config.parse(whole)?);
     let (kept, entries) = walk_to_deferred(&first, deferred);
     let borrowed = callees_among(&first, &entries, &kept);
 
