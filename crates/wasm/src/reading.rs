@@ -52,14 +52,17 @@ impl Reading {
     }
 
     /// Gives `{columns, rows, replies, planner, failures, warrant, date}`, of which only the last page has the last two.
+    /// It has `columns` only if they have changed, since making them takes many calls into JavaScript.
     pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let light_client = &self.core.light_client;
         let mut reading = self.reading.take().ok_or_else(|| invalid("this answer has ended"))?;
         if keeps_replies {
             reading.keep_replies(self.core.first_catalogue);
         }
+        let planned = reading.columns().to_vec();
         let page = unless(cancelled.clone(), light_client.next_page(&mut reading)).await??;
-        let columns: Array = reading.columns().iter().map(values::column).collect();
+        let changed = Some(reading.columns()).filter(|columns| *columns != planned);
+        let columns = changed.map(|columns| Array::from_iter(columns.iter().map(values::column)));
         let rows = rows::pack(&page.rows);
         let replies: Array = page.replies.iter().map(|reply| Uint8Array::from(&*reply.bytes)).collect();
         let failures = values::failures(&page.failures);

@@ -10,11 +10,17 @@ use wasm_bindgen::prelude::*;
 /// The fields of a `TrothError`, or else what JavaScript threw.
 pub struct Thrown(JsValue);
 
+#[wasm_bindgen]
+extern "C" {
+    /// An object of our own, so setting a field cannot throw. This takes one call into JavaScript, and `Reflect` two.
+    type Fields;
+    #[wasm_bindgen(method, indexing_setter)]
+    fn set(this: &Fields, name: &str, value: &JsValue);
+}
+
 pub fn object(fields: &[(&str, JsValue)]) -> JsValue {
-    let object = Object::new();
-    for (name, value) in fields {
-        Reflect::set(&object, &JsValue::from_str(name), value).ok();
-    }
+    let object: Fields = Object::new().unchecked_into();
+    fields.iter().for_each(|(name, value)| object.set(name, value));
     object.into()
 }
 

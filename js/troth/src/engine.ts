@@ -49,7 +49,7 @@ export class LocalEngine {
   readonly #instance: Instance;
   readonly #storage: Storage;
   readonly #fetch: typeof fetch;
-  readonly #queries = new Map<number, { reading: Reading; keepProof: boolean }>();
+  readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean }>();
   readonly #drafts = new Map<number, Draft>();
 
   constructor(instance: Instance, storage: Storage, fetch = globalThis.fetch) {
@@ -76,8 +76,9 @@ export class LocalEngine {
       ? this.#core.read(text, parameters, cancelled)
       : this.#draft(draft).run(text, parameters, cancelled));
     if (!reading) return undefined;
-    this.#queries.set(handle, { reading, keepProof });
-    checkDistinct(reading.columns());
+    const columns = reading.columns();
+    this.#queries.set(handle, { reading, columns, keepProof });
+    checkDistinct(columns);
     return this.next(handle, cancelled);
   }
 
@@ -91,7 +92,8 @@ export class LocalEngine {
     // The core may have waited for its rest after it last read the clock.
     if (step.warrant) step.warrant.ageMs += Math.ceil(rest.stalledMs - stalledMs);
     // The first reply may have shown that a table has gained a column.
-    checkDistinct(step.columns);
+    if (step.columns) checkDistinct(step.columns);
+    step.columns = query.columns = step.columns ?? query.columns;
     if (step.warrant) await this.close(handle);
     return step;
   }
