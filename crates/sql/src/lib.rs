@@ -46,9 +46,6 @@ pub const PLANNER_VERSION: u32 = 2;
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
 
-/// Reading a schema takes code that nothing else in a browser needs, and that every visitor would have to download.
-const CAN_PROPOSE_SCHEMA: bool = !cfg!(target_family = "wasm");
-
 /// What one statement asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { connect, importKey, memoryStorage, sql } from "troth";
 import { expect, onTestFinished, test } from "vitest";
-import { freePorts, startTroth, troth } from "../../testing/troth.js";
+import { freePorts, startTroth } from "../../testing/troth.js";
 import { folder } from "./phones.js";
 
 test("phones that know only the first schema follow a change of it", async () => {
@@ -20,11 +20,8 @@ test("phones that know only the first schema follow a change of it", async () =>
   const own = await key(0);
   await mine.write(own, sql`INSERT INTO funds VALUES (1, 0, 'Wells')`);
 
-  const refused = mine.write(own, sql`PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$`);
-  await expect(refused).rejects.toThrow("troth sql");
-  const options = ["--network", network, "--home", join(dir, "home"), "--key", keyFile(0), "--format", "json"];
-  const line = await troth("sql", ...options, "-c", "PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$");
-  const id: string = JSON.parse(line).proposal;
+  const proposed = await mine.write(own, sql`PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$`);
+  const id = (proposed.status === "committed" && proposed.proposal) || "";
   const approve = async (member: number) => mine.write(await key(member), sql`APPROVE ${id}`);
   await Promise.all(Array.from({ length: 27 }, (_, member) => approve(member)));
   expect((await mine.write(own, sql`ENACT ${id}`)).status).toBe("committed");

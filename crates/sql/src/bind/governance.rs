@@ -6,7 +6,7 @@ use super::Binder;
 use crate::error::{Checked, ErrorKind, Span};
 use crate::schema::schema_change;
 use crate::syntax::{self, Expr};
-use crate::{CAN_PROPOSE_SCHEMA, Command, Kind};
+use crate::{Command, Kind};
 
 impl Binder<'_> {
     pub(super) fn governance(mut self, written: &syntax::Governance, catalogue: &Catalogue) -> Checked<Command> {
@@ -20,10 +20,8 @@ impl Binder<'_> {
         let statement = match written {
             syntax::Governance::Propose { title, members, schema, span } => {
                 let mut changes = members.clone();
-                if CAN_PROPOSE_SCHEMA {
-                    let change = schema_change(schema, catalogue, *span)?;
-                    changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));
-                }
+                let change = schema_change(schema, catalogue, *span)?;
+                changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));
                 let title = Kind::TEXT.show(self.constant(title, &Kind::TEXT)?).to_string();
                 Proposal::check(&title, &changes).map_err(|reason| {
                     span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument)

@@ -10,7 +10,6 @@ use winnow::combinator::{alt, opt, peek, preceded};
 use super::expression::sum;
 use super::token::Kind;
 use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, script, since, symbol, whole};
-use crate::CAN_PROPOSE_SCHEMA;
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
@@ -36,9 +35,7 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     let mut schema = SchemaStatements::default();
     let members = whole(input.state.dialect, body, |input| script(input, |input| change(input, &mut schema), CHANGES));
     let members = members.map_err(|mistake| mistake.shifted(start))?;
-    if CAN_PROPOSE_SCHEMA {
-        super::gather_primary_keys(&mut schema.definitions);
-    }
+    super::gather_primary_keys(&mut schema.definitions);
     Ok((members.into_iter().flatten().collect(), schema))
 }
 
@@ -55,10 +52,8 @@ fn change(input: &mut Input, schema: &mut SchemaStatements) -> Parsed<Option<Cha
             "a proposal cannot do this, and changes neither the servers nor the rules",
             &format!("use {CHANGES}"),
         )
-    } else if CAN_PROPOSE_SCHEMA {
-        definition::proposed(input, schema).map(|()| None)
     } else {
-        unsupported("the JavaScript client cannot propose a change of the schema", "use `troth sql`")
+        definition::proposed(input, schema).map(|()| None)
     }
 }
 
