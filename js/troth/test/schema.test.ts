@@ -15,7 +15,8 @@ test("phones that know only the first schema follow a change of it", async () =>
   const network = join(dir, "net/network.json");
   const keyFile = (member: number) => join(dir, `net/keys/charity-${member}.key`);
   const key = (member: number) => importKey(readFileSync(keyFile(member), "utf8"));
-  const phone = () => connect(readFileSync(network, "utf8"), { storage: memoryStorage() });
+  // Only a strict phone is sure to see what another has just enacted.
+  const phone = () => connect(readFileSync(network, "utf8"), { storage: memoryStorage(), strict: true });
   const mine = await phone();
   const own = await key(0);
   await mine.write(own, sql`INSERT INTO funds VALUES (1, 0, 'Wells')`);
