@@ -135,6 +135,12 @@ impl Alone {
         let entries = count(&test_chain, "entries");
         Ok((Self { test_chain, ledger: ledger.into(), writes, entries, limits, folder: folder.into() }, started))
     }
+
+    /// From now on, tails may take only this share of the memory that they take now.
+    pub fn limit_tails(&self, percent: u64) {
+        let database = &self.test_chain.database;
+        database.limit_resident_bytes(database.usage().resident_bytes * percent / 100);
+    }
 }
 
 fn count(test_chain: &TestChain, table: &str) -> u64 {

@@ -69,6 +69,12 @@ struct RunArgs {
     /// The database's own cache [default: what a server would choose]
     #[arg(long, value_name = "MIB")]
     cache: Option<u32>,
+    /// Keep only this share of the tails that are in memory at the start, as a server that is short of memory would
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u64).range(..=100))]
+    tails: Option<u64>,
+    /// Empty the system's cache of the database's file after each save in a lap
+    #[arg(long)]
+    cold: bool,
     /// The share of writes that update a loaded row
     #[arg(long, value_name = "PERCENT", default_value_t = Scale::UPDATE_PERCENT, value_parser = value_parser!(u64).range(..=99))]
     updates: u64,
@@ -191,12 +197,19 @@ fn measure(
         Scale { ids: label.ids, has_history: label.history, update_percent: args.updates, ..Scale::full(label.rows) },
     );
     let (mut alone, start) = Alone::open(ledger, folder, args.cache.map(|mib| u64::from(mib) << 20))?;
+    args.tails.into_iter().for_each(|percent| alone.limit_tails(percent));
 
     let mut soak = |part: &str, rows_per_s, laps| -> Result<Option<Lap>> {
         if laps == 0 {
             return Ok(None);
         }
-        let soak = Soak { rows_per_s, queries_per_s: args.queries_per_s, laps, lap: Duration::from_secs(args.lap) };
+        let soak = Soak {
+            rows_per_s,
+            queries_per_s: args.queries_per_s,
+            laps,
+            lap: Duration::from_secs(args.lap),
+            is_cold: args.cold,
+        };
         printer.lap_headings(part)?;
         let mut number = 0;
         let total = alone.soak(soak, interrupt, |lap| {

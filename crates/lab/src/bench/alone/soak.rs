@@ -5,7 +5,12 @@
 //! They share its cores, as checking signatures and speaking HTTP would in a server.
 
 use super::{
-    Alone, AloneError, Lap, PEAK_BLOCK_ROWS, lap::Counts, replies::ask, timed, usage::Usage, writes::transactions,
+    Alone, AloneError, Lap, PEAK_BLOCK_ROWS,
+    lap::Counts,
+    replies::ask,
+    timed,
+    usage::{Usage, forget_cached},
+    writes::transactions,
 };
 use parking_lot::Mutex;
 use std::{
@@ -26,6 +31,7 @@ use troth_testkit::{
     TestChain,
     workload::{Class, Ledger},
 };
+use troth_trie::DiskStore;
 
 /// Enough that some can wait for the disk while others keep the cores busy.
 const ASKERS: usize = 32;
@@ -40,6 +46,8 @@ pub struct Soak {
     pub queries_per_s: u64,
     pub laps: u32,
     pub lap: Duration,
+    /// Whether each save also empties the system's cache of the store's file.
+    pub is_cold: bool,
 }
 
 type Bundle = Vec<SignedTransaction>;
@@ -184,6 +192,9 @@ impl Run {
                 let (saved, took) = timed(|| database.save());
                 saved?;
                 self.counts.lock().saves.add_wait(Some(took));
+                if self.soak.is_cold {
+                    forget_cached(&self.folder.join(DiskStore::FILE_NAME));
+                }
                 due = Instant::now() + interval;
             }
         }

@@ -87,3 +87,11 @@ impl AddAssign for Usage {
         self.written_bytes += other.written_bytes;
     }
 }
+
+/// Drops the synced parts of a file from the system's cache. Only Linux can be asked to.
+pub fn forget_cached(#[cfg_attr(not(target_os = "linux"), expect(unused_variables))] path: &Path) {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = fs::File::open(path) {
+        let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}
