@@ -55,8 +55,9 @@ impl Balancer {
         Self { in_use: threads.len().into(), moves: 0.into(), history: history.into(), threads }
     }
 
-    /// For a connection that `thread` has just accepted.
-    pub fn place(&self, thread: usize) -> Placement {
+    /// For a connection that `thread` has just accepted, while so many are `open`.
+    pub fn place(&self, thread: usize, open: usize) -> Placement {
+        self.review(open);
         Placement { thread, among: self.in_use.load(Relaxed) }
     }
 
@@ -65,7 +66,7 @@ impl Balancer {
         (thread + 1) % self.in_use.load(Relaxed)
     }
 
-    /// Where a connection should serve the request that has just arrived, while so many are `open`.
+    /// Where a connection should serve the request that has just arrived.
     pub fn place_again(&self, Placement { thread, among }: Placement, open: usize) -> Placement {
         self.review(open);
         let in_use = self.in_use.load(Relaxed);

@@ -99,7 +99,7 @@ fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, numb
                 caller,
                 slot: table.admit(),
             }
-            .spawn(Stream::new(socket), permit, threads.balancer.place(number), true);
+            .spawn(Stream::new(socket), permit, threads.balancer.place(number, table.open()), true);
         }
         let next = threads.balancer.after(number);
         pass_listener(listener, threads, next);
