@@ -4,6 +4,7 @@ pub mod proof_cache;
 
 use arc_swap::ArcSwapOption;
 use std::{
+    cell::Cell,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,10 +14,20 @@ use troth_model::{Header, Height, Moment, Reply, Request, Timestamp};
 use troth_trie::StoreError;
 
 use crate::{Anchor, Epochs, Refusal, Status};
-use proof_cache::ProofCache;
+use proof_cache::{ProofCache, Subject};
 
 /// A server whose [`States::lag`] is greater is behind.
 pub const LAG_MAX: Duration = Duration::from_secs(1);
+
+/// Most replies are far shorter. A longer one is not copied, and takes its thread's buffer with it.
+const BUFFER_BYTES: usize = 64 << 10;
+/// What is left free behind a reply, so that adding a usual time reading does not move it.
+const READING_BYTES: usize = 1 << 10;
+
+thread_local! {
+    /// A reply is written here, where the memory is in the processor's cache, and is then copied to a vector of its own size.
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct States {
     /// A proof is added before the header that it holds, or any later one, is published.
@@ -114,17 +125,31 @@ impl States {
         if header.height < request.floor {
             return Err(Refusal::Behind(header.height));
         }
-        let mut reply = Vec::with_capacity(16 << 10);
+        let mut reply = BUFFER.take();
+        reply.reserve_exact(BUFFER_BYTES);
+        state.begin_reply(request, head, &mut reply);
+        let floor = request.catching_up.then_some(request.floor);
+        let prove_lineage = |reply: &mut _| state.prove_lineage(floor, head, reply);
+        let lineage = match floor {
+            Some(floor) => proofs.write(Subject::Lineage(floor), &mut reply, prove_lineage),
+            None => prove_lineage(&mut reply),
+        };
         let prove =
             |reply: &mut _| state.prove_query(Budget::DEFAULT.for_request(request), &request.query, head, reply);
         // Proofs are shared by their query alone, so one client's small page must not become everybody's.
-        match state.begin_reply(request, head, &mut reply).and_then(|()| match request.page_halvings {
-            0 => proofs.write(&request.query, &mut reply, prove),
+        match lineage.and_then(|()| match request.page_halvings {
+            0 => proofs.write(Subject::Query(&request.query), &mut reply, prove),
             _ => prove(&mut reply),
         }) {
             Ok(()) => {
                 Reply::add_epochs(&mut reply, &self.epochs_after(request.epoch));
-                Ok(reply)
+                if reply.capacity() > BUFFER_BYTES {
+                    return Ok(reply);
+                }
+                let mut copy = Vec::with_capacity(reply.len() + READING_BYTES);
+                copy.append(&mut reply);
+                BUFFER.set(reply);
+                Ok(copy)
             }
             Err(ProveError::Unanswerable(why)) => Err(Refusal::Unanswerable(why)),
             Err(ProveError::NotYet(height)) => Err(Refusal::Behind(height)),

@@ -53,3 +53,63 @@ impl Terms {
         self.later_epoch.as_ref().filter(|_| parent.head().height == self.base())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Head,
+        fixtures::{founding, transaction},
+    };
+    use std::collections::BTreeMap;
+    use troth_model::{EpochConfig, EpochProof, Header, HeaderDomain, SecretKey, SignedTransaction};
+
+    fn certificate(header: &Header, signers: &[usize]) -> Vec<u8> {
+        let mut keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
+        keys.sort_by_key(SecretKey::public);
+        let message = HeaderDomain::new(&founding()).message(&header.id());
+        header
+            .id()
+            .certificate(4, &BTreeMap::from_iter(signers.iter().map(|&signer| (signer, keys[signer].sign(&message)))))
+    }
+
+    /// Whether a block at `height`, in the terms' epoch, may have this mark.
+    fn allows(terms: &Terms, height: u64, boundary: Option<Boundary>, body: &[SignedTransaction]) -> bool {
+        let epoch = terms.later_epoch.clone().unwrap_or_else(|| Epoch::first(&founding()));
+        let block = |height, boundary| {
+            let head = Head {
+                height: Height(height),
+                boundary,
+                body: SignedTransaction::body_hash(body),
+                ..epoch.first_head()
+            };
+            Block::checked(&epoch.chain().unwrap(), head, body.into()).unwrap()
+        };
+        terms.check_boundary(&block(height, boundary), &block(height - 1, None)).is_ok()
+    }
+
+    #[test]
+    fn only_the_first_block_of_a_later_epoch_opens_it_and_only_with_a_true_certificate() {
+        let next = EpochConfig { rules: 2, number: 1, committee: founding().committee };
+        let header = Header { height: Height(7), next_committee: next.hash(), ..founding().header() };
+        let proof = EpochProof { certificate: certificate(&header, &[0, 1, 2]), header: header.clone(), next };
+        let terms = Terms { later_epoch: Some(Epoch::first(&founding()).next(proof)), ..Rules::V2.into() };
+        let opening = |header, signers| Some(Boundary::Opening(certificate(header, signers)));
+        let other = Header { view: 1, ..header.clone() };
+
+        assert!(allows(&terms, 8, opening(&header, &[1, 2, 3]), &[transaction(1)]));
+        for wrong in [None, Some(Boundary::Closing), opening(&header, &[1, 2]), opening(&other, &[0, 1, 2])] {
+            assert!(!allows(&terms, 8, wrong, &[]));
+        }
+        assert!(allows(&terms, 9, None, &[]) && !allows(&terms, 9, opening(&header, &[0, 1, 2]), &[]));
+    }
+
+    #[test]
+    fn only_an_empty_block_under_the_first_rules_closes_an_epoch() {
+        let (old, closing) = (Terms { can_close: true, ..Rules::V1.into() }, || Some(Boundary::Closing));
+        assert!(allows(&old, 5, closing(), &[]) && allows(&old, 5, None, &[transaction(1)]));
+        assert!(!allows(&old, 5, closing(), &[transaction(1)]));
+        assert!(!allows(&old, 1, Some(Boundary::Opening(Vec::new())), &[]));
+        assert!(!allows(&Rules::V2.into(), 5, closing(), &[]));
+    }
+}

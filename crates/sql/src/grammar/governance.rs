@@ -10,7 +10,6 @@ use winnow::combinator::{alt, opt, peek, preceded};
 use super::expression::sum;
 use super::token::Kind;
 use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, script, since, symbol, whole};
-use crate::CAN_PROPOSE_SCHEMA;
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
@@ -39,9 +38,7 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
         script(input, |input| change(input, &mut schema, &mut epoch), CHANGES)
     });
     let others = others.map_err(|mistake| mistake.shifted(start))?;
-    if CAN_PROPOSE_SCHEMA {
-        super::gather_primary_keys(&mut schema.definitions);
-    }
+    super::gather_primary_keys(&mut schema.definitions);
     let epoch = (epoch != EpochChange::default()).then_some(Change::Epoch(epoch));
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
@@ -58,10 +55,8 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
         Ok(None)
     } else if opt::<_, _, Stop, _>(peek(about_schema)).parse_next(input)?.is_none() {
         unsupported("a proposal cannot do this", &format!("use {CHANGES}"))
-    } else if CAN_PROPOSE_SCHEMA {
-        definition::proposed(input, schema).map(|()| None)
     } else {
-        unsupported("the JavaScript client cannot propose a change of the schema", "use `troth sql`")
+        definition::proposed(input, schema).map(|()| None)
     }
 }
 
