@@ -50,7 +50,13 @@ class Network:
     def run(self, program: Path, *args: str) -> subprocess.CompletedProcess[str]:
         command = [str(program), *args]
         return subprocess.run(
-            command, cwd=self.folder, env=self.environment, capture_output=True, text=True, timeout=PATIENCE_S
+            command,
+            cwd=self.folder,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_S,
+            check=False,
         )
 
     def sql(self, program: Path, text: str, *options: str, home: str = "home") -> subprocess.CompletedProcess[str]:

@@ -30,6 +30,7 @@ A first version also put a folder in doubt if the epoch had ended before the vie
 
 - Announcements first left receipts, as other transactions do. The golden tests failed at once, since four vouched servers added four receipts that no member had sent. They now leave none, and name the row's last date so that they cannot be replayed.
 - The first storms of changes had 9 of 20 seeds stall. Their newcomers started cold and their leavers stopped at once, so nobody had the blocks of two epochs before. Real newcomers are mirrors that have caught up, and the storms now model that.
+- Two of 200 further storms then stalled for a minute. Their slowest machine was still executing the relayed approvals of 45 members, which took the others 4 to 40 s at the storms' speeds. Those networks now have four members.
 - An engine trims only its own log, so each epoch would have left a day's blocks behind. Logs before the last two epochs are deleted.
 
 ## The upgrade from the first release

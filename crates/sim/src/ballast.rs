@@ -51,14 +51,14 @@ impl Ballast {
         table
     }
 
-    pub fn add_members(genesis: &mut StateBuilder) {
-        for member in 1..=MEMBERS {
+    pub fn add_members(genesis: &mut StateBuilder, count: u8) {
+        for member in 1..=count {
             genesis.add_key(member.into(), key(member).public()).expect("the key is sound");
         }
     }
 
-    pub fn member_keys() -> impl Iterator<Item = SecretKey> {
-        (1..=MEMBERS).map(key)
+    pub fn member_keys(count: u8) -> impl Iterator<Item = SecretKey> {
+        (1..=count).map(key)
     }
 
     pub fn new(founding: &Founding, catalogue: &Catalogue, first_state: &Arc<MemoryStore>) -> Self {

@@ -15,10 +15,11 @@ use troth_trie::MemoryStore;
 use super::{Setup, Simulation};
 
 impl Setup {
-    /// A network that was founded under `rules`, with all their system tables.
+    /// A network that was founded under `rules`, with all their system tables. It has four members, since the approvals
+    /// of 45 would keep a storm's slowest machines busy for over a minute.
     pub(crate) fn governed(servers: usize, spares: usize, rules: &'static Rules) -> Self {
         let quota = Quota { bytes: 1 << 40, bytes_per_day: 1 << 30 };
-        Self { servers, spares, quota: Some(quota), rules: Some(rules) }
+        Self { servers, spares, load_members: 3, quota: Some(quota), rules: Some(rules) }
     }
 }
 

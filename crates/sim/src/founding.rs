@@ -9,7 +9,7 @@ use troth_model::{
 };
 use troth_trie::MemoryStore;
 
-use super::ballast::Ballast;
+use super::ballast::{Ballast, MEMBERS};
 
 const NOTE_LIFE: Duration = Duration::from_secs(120);
 
@@ -19,6 +19,8 @@ pub struct Setup {
     pub servers: usize,
     /// How many more machines have a key and the first state, but no vote. They get the highest numbers.
     pub spares: usize,
+    /// How many members there are beside the one that writes notes.
+    pub load_members: u8,
     pub quota: Option<Quota>,
     /// If it is set, the network has all the system tables of those rules, and needs a quota.
     pub rules: Option<&'static Rules>,
@@ -26,7 +28,7 @@ pub struct Setup {
 
 impl Setup {
     pub fn plain(servers: usize) -> Self {
-        Self { servers, spares: 0, quota: None, rules: None }
+        Self { servers, spares: 0, load_members: MEMBERS, quota: None, rules: None }
     }
 }
 
@@ -36,12 +38,13 @@ pub struct Founded {
     pub first_state: Arc<MemoryStore>,
     pub ballast: Ballast,
     member: SecretKey,
+    load_members: u8,
     notes: TableId,
     id: ColumnId,
 }
 
 impl Founded {
-    pub fn new(Setup { servers, spares, quota, rules }: Setup, random: &mut impl rand::Rng) -> Self {
+    pub fn new(Setup { servers, spares, load_members, quota, rules }: Setup, random: &mut impl rand::Rng) -> Self {
         let member = SecretKey::from_seed(random.random());
         let mut server_keys: Vec<_> = (0..servers + spares).map(|_| SecretKey::from_seed(random.random())).collect();
         server_keys.sort_by_key(SecretKey::public);
@@ -64,7 +67,7 @@ impl Founded {
         let mut genesis =
             StateBuilder::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
         genesis.add_key(0, member.public()).expect("the key is sound");
-        Ballast::add_members(&mut genesis);
+        Ballast::add_members(&mut genesis, load_members);
         if let Some(quota) = quota {
             genesis.add_quotas(|_| quota).expect("the quota is above 0");
         }
@@ -83,7 +86,7 @@ impl Founded {
             catalogue: catalogue.bytes().into(),
         };
         let ballast = Ballast::new(&network.founding, &catalogue, &first_state);
-        Self { network, server_keys, first_state, ballast, member, notes, id }
+        Self { network, server_keys, first_state, ballast, member, load_members, notes, id }
     }
 
     pub fn note(&self, id: i64, now: Timestamp) -> SignedTransaction {
@@ -97,7 +100,7 @@ impl Founded {
 
     /// Every member's own key.
     pub fn member_keys(&self) -> impl Iterator<Item = SecretKey> {
-        [self.member.clone()].into_iter().chain(Ballast::member_keys())
+        [self.member.clone()].into_iter().chain(Ballast::member_keys(self.load_members))
     }
 
     pub fn sign(&self, statement: Statement, now: Timestamp) -> SignedTransaction {

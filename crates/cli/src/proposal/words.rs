@@ -127,9 +127,10 @@ pub fn status(entry: &Entry, needed: u64) -> String {
     match entry.status {
         Status::Open => format!("It has {approvals} of the {needed} approvals that it needs, and expires at {expiry}."),
         Status::Enacted { at } => format!("It was enacted at {}.", time::format(at)),
-        Status::Outdated => {
-            "It can no longer be enacted, since the schema, the validators or the rules have changed.".into()
+        Status::Outdated if entry.proposal.changes.iter().any(|change| change.epoch().is_some()) => {
+            "It can no longer be enacted, since it was written for an earlier epoch or schema.".into()
         }
+        Status::Outdated => "It can no longer be enacted, since the schema has changed.".into(),
         Status::Expired => format!("It expired at {expiry}, and was never enacted."),
     }
 }

@@ -171,7 +171,7 @@ fn a_network_of_the_first_rules_closes_its_first_epoch_and_then_takes_proposals(
         assert_eq!((closing.next.rules, simulation.validators(1)), (2, vec![0, 1, 2, 3]));
         let newest = simulation.service(0).states.newest().unwrap();
         assert_eq!(newest.state.rules(), Rules::V2);
-        assert_eq!(newest.state.members().unwrap(), Vec::from_iter(0..=i64::from(troth_sim::LOAD_MEMBERS)));
+        assert_eq!(newest.state.members().unwrap(), [0, 1, 2, 3]);
 
         join(simulation, 3).await;
         let proposal = simulation.agree_on(3, &[4], &[0], None).await;

@@ -107,23 +107,13 @@ fn a_server_that_lacks_the_new_rules_stops_and_says_why_at_every_start() {
         let signed = light_client
             .sign(&key, vec![Statement::Govern(Governance::Announce { announcement, last_at: None })])
             .await;
-        light_client.send(&signed.unwrap()).await
+        tokio::time::timeout(Duration::from_secs(3), light_client.send(&signed.unwrap())).await
     };
     let pids = Vec::from_iter((0..SERVERS).map(|server| site.pid(server)));
+    // An announcement has no receipt, so its outcome says nothing.
+    drop(runtime.block_on(async { tokio::join!(claim(0), claim(1), claim(2)) }));
     let count_claims = || site.rows(&format!("SELECT count(*) FROM troth_servers WHERE rules = {rules}"));
-    runtime.block_on(async {
-        // An announcement has no receipt, so its sender would wait until it has expired.
-        let claims = async { tokio::join!(claim(0), claim(1), claim(2)) };
-        let are_stored = async {
-            while count_claims() != json!([[3]]) {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        };
-        tokio::select! {
-            outcomes = claims => panic!("{outcomes:?}"),
-            () = are_stored => {}
-        }
-    });
+    until("the chain has the claims", || count_claims() == json!([[3]]));
     assert_ne!(enact()["status"], "rejected");
 
     let why = format!("the network runs version {rules} of the rules");
