@@ -35,7 +35,7 @@ pub use genesis::{
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;
-pub use roster::updated_network;
+pub use roster::{network_of_newest_committee, updated_network};
 pub use run::run;
 pub use sockets::make_room_for_sockets;
 pub use state_sync::{PeerSelector, Rebuilt, Turn, rebuild_from_backup};

@@ -315,6 +315,13 @@ pub async fn updated_network(file: &Network) -> Result<Network, Error> {
     Ok(roster.network())
 }
 
+/// The same, for a caller that must go on even if no server answers. It asks for addresses only if the committee has changed.
+pub async fn network_of_newest_committee(file: &Network) -> Result<Network, Error> {
+    let roster = Roster::in_memory(file)?;
+    roster.refresh().await;
+    Ok(roster.network())
+}
+
 /// Those of the newest epoch and of the one before, in order.
 fn recent_validators(trust: &TrustAnchor) -> Vec<PublicKey> {
     let mut keys = [trust.committee().0.as_slice(), &trust.committee_of(trust.epoch().saturating_sub(1)).0].concat();

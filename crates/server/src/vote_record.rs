@@ -40,6 +40,7 @@ use troth_model::{Network, SecretKey};
 
 use super::{
     folder::{KEY, NETWORK, VOTED, cannot, parse},
+    roster::Roster,
     settings::Folder,
 };
 use crate::Error;
@@ -72,7 +73,7 @@ pub fn declare_restored(dir: &Path) -> Result<(), Error> {
 /// Tells the stopped server in `dir` that at most `liars` servers lie. If it has lost votes, f + 1 + `liars` peers with
 /// whole disks then do for it in place of 2f + 1. That holds until its next vote. If it is untrue, the chain can fork.
 pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
-    let faults = Folder::read(dir)?.network.founding.committee.faults();
+    let faults = Roster::open(dir, &Folder::read(dir)?.network)?.trust().committee().faults();
     if liars > faults {
         return Err(Error::TooManyLiars(faults));
     }

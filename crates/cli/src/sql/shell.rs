@@ -51,9 +51,8 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
     let history = home.join("history");
     let _ = editor.load_history(&history);
 
-    let Network { id, founding, .. } = network;
-    let (servers, quorum) = (founding.committee.0.len(), founding.committee.quorum());
-    let greeting = format!("Every answer is checked here, against a header that {quorum} of {servers} servers signed.");
+    let (id, greeting) =
+        (network.id, "Every answer is checked here, against a header that a quorum of servers signed.");
     writeln!(io::stdout(), "Troth, on network {:.12}. Type \\? for help.\n{greeting}\n", id.to_string())?;
 
     let mut shell = Shell { runner, style: Style { expanded: false, paged: true }, is_timing: false };

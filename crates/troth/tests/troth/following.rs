@@ -1,6 +1,7 @@
 //! Clients, mirrors, newcomers, laggards and leavers keep up with a committee that changes.
 
 use crate::{
+    golden,
     governance::{pass, propose, relay, rows_from},
     harness::{Site, payment, signal, until},
     mirrors::{said, url},
@@ -74,6 +75,8 @@ fn every_validator_is_replaced_and_old_files_still_lead_to_the_network() {
     for server in [0, 3, 4] {
         assert_eq!(rows_from(&site, server, COUNT), json!([[5]]));
     }
+    let status = site.run(&["status", "--network", "net/network.json"]).stdout;
+    assert!((10..14).all(|server| status.contains(&url(&site, server))), "{status}");
     let woken = site.sql_with(&["--home", "sleeper", "--save", "after.json"], COUNT).expect("verified");
     assert_eq!(woken["rows"], json!([[5]]));
     site.write("today.json", site.run(&["cluster", "export", "--network", "net/network.json"]).stdout);
@@ -88,6 +91,8 @@ fn every_validator_is_replaced_and_old_files_still_lead_to_the_network() {
     site.kill(0..4);
     crate::harness::kill(site.read("net/mirror-4/pid").trim().parse().unwrap());
     site.sql_with(&["--home", "sleeper"], &payment(6, 1, 7, -1)).expect("committed");
+    let status = site.run(&["status", "--network", "today.json", "--format", "json"]);
+    assert_eq!((status.code, &status.lines()[0]["failures_tolerated"]), (0, &json!(1)));
     let fresh = site.sql_with(&["--home", "fresh", "--network", "today.json"], COUNT).expect("verified");
     assert_eq!(fresh["rows"], json!([[6]]));
     site.sql_with(&["--home", "sleeper", "--server", &url(&site, 0), "--timeout", "2"], COUNT).expect("timeout");
@@ -143,6 +148,23 @@ fn a_state_is_fetched_in_a_later_epoch_and_under_a_later_catalogue() {
     pay(&site, 2);
     for server in [3, 5] {
         assert_eq!(rows_from(&site, server, "SELECT count(*), count(note) FROM entries"), json!([[2, 0]]));
+    }
+}
+
+#[test]
+fn a_network_of_rules_1_admits_a_newcomer_and_serves_a_state_sync_after_its_upgrade() {
+    let (mut site, expected) = golden::unpack("v1/folders/stopped.tar.xz");
+    golden::start_validators(&mut site, &expected);
+    until("the network has upgraded", || site.sql("SELECT * FROM troth_epochs").code == 0);
+    let rows = site.rows("SELECT * FROM funds");
+    site.kill([3]);
+    fs::remove_dir_all(site.path("net/server-3/data")).unwrap();
+    site.serve_aloud(3);
+    until_voting(&site, 3);
+    replace(&mut site, 0, 10);
+    until_voting(&site, 10);
+    for server in [3, 10] {
+        assert_eq!(rows_from(&site, server, "SELECT * FROM funds"), rows);
     }
 }
 

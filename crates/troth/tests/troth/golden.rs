@@ -132,7 +132,7 @@ fn v1_home_that_has_seen_a_fork_still_refuses() {
 }
 
 /// Also returns what the released binary said about the files.
-fn unpack(archive: &str) -> (Site, Value) {
+pub fn unpack(archive: &str) -> (Site, Value) {
     let site = Site::new();
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(archive);
     let tar = Command::new("tar").args(["--no-same-owner", "-xJf"]).arg(archive).current_dir(site.path("")).status();
@@ -142,7 +142,7 @@ fn unpack(archive: &str) -> (Site, Value) {
 }
 
 /// The unpacked folders are copies, so their operators vouch for them, as `docs/restoring.md` says to after a move.
-fn start_validators(site: &mut Site, expected: &Value) {
+pub fn start_validators(site: &mut Site, expected: &Value) {
     move_to_own_ports(site, expected);
     succeed(site, &[&["disk", "vouch"], &VALIDATORS[..]].concat());
     (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
