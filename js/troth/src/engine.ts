@@ -65,7 +65,16 @@ export class LocalEngine {
     const { file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict, learnsAddresses } = settings;
     const { Core, trapListeners } = this.#instance;
     this.#host = new Host(servers, this.#storage, this.#fetch, trapListeners);
-    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs, learnsAddresses);
+    this.#core = new Core(
+      file,
+      this.#host,
+      servers.length,
+      timeoutMs,
+      maxAgeMs,
+      strict,
+      maxAnswerAgeMs,
+      learnsAddresses,
+    );
     this.#host.network = this.#core.network;
     await this.#core.recall(await inTime(this.#host.experience(), timeoutMs));
     return this.#host.network;
