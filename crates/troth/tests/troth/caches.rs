@@ -56,8 +56,8 @@ async fn select(light_client: &LightClient, sql: &str) -> Selected {
 #[tokio::test]
 async fn a_cached_reply_serves_other_phones_until_it_is_below_their_floor_or_too_old() {
     let site = Site::openhand(4);
-    // It overlooks the floor and `catching_up`, which follow the first byte of the request.
-    let any_floor = |target: &str| target.chars().skip("/v1/query?request=".len() + 2 * 10).collect();
+    // It overlooks the epoch, the floor and `catching_up`, which follow the first byte of the request.
+    let any_floor = |target: &str| target.chars().skip("/v1/query?request=".len() + 2 * 11).collect();
     let ((cache, hits), long) = (cache(&site, any_floor), Duration::from_secs(600));
     let first = select(&light_client(&site, &[&cache], long).await, COUNT).await;
     site.sql(&payment(1, 1, 7, 500)).expect("committed");

@@ -12,7 +12,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 use troth_database::{Database, MemoryBudget};
-use troth_model::{Hash, Header, HeaderDomain, Reply, SecretKey, Statement, Transaction, wire};
+use troth_model::{Header, HeaderDomain, Reply, SecretKey, Statement, Transaction, wire};
 use troth_trie::DiskStore;
 
 const DIVERGED: &str = "but this server computed";
@@ -66,7 +66,7 @@ fn a_validator_that_has_executed_a_block_wrongly_replaces_its_state() {
 fn certify_another_header(response: Response, keys: &[SecretKey], domain: &HeaderDomain) -> Option<Response> {
     let mut blocks = wire::Reader(&response.body);
     let reply = Reply::decode(blocks.bytes().ok()?).ok()?;
-    let header = Header { next_committee: Hash::default(), ..reply.header.clone() };
+    let header = Header { view: reply.header.view + 1, ..reply.header.clone() };
     let signatures = keys.iter().map(|key| key.sign(&domain.message(&header.id()))).enumerate().collect();
     let certificate = header.id().certificate(keys.len(), &signatures);
     let mut body = Vec::new();
