@@ -1,8 +1,8 @@
 //! The file and the cache that all versions of all tries share.
 //!
 //! Whatever enters the cache has been hashed up to its seal, and is used only for that seal, so nothing is ever stale. A top
-//! or a base is filed under its segment's place in the trie, so that it replaces the version before it. The exception is
-//! that a base is hashed from the stored seals of its pages. Until a page is opened, its rows have only a checksum.
+//! or a base is filed under its segment's place in the trie, so that it replaces the version before it.
+//! A base is hashed from the stored seals of its pages, so until a page is opened, its rows have only a checksum.
 //! The cache also holds, briefly, the images of the segments that a block is about to change.
 
 use crate::{
