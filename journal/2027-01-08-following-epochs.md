@@ -28,10 +28,14 @@ Putting URLs into the epoch's configuration would need no query, but would break
 They do not read it whenever a server is down: with three dead servers that would add a query to about a quarter of new visits at the peak (computed).
 A client's number of places is fixed, since its selector and its paging count on that. A newcomer takes a leaver's place.
 
-## What the defence after 30 days costs
+## No survey after a long sleep
 
-A client whose newest header is over 30 days old opens a connection to every address, once. A new installation counts its sleep from the last boundary in its file.
-If most donors look less than monthly, most visits cost twelve small requests more, and wait 2 s while a server is silent. That was not measured under load. The constants are in `light_client/following.rs`.
+At first, a client whose newest header was over 30 days old asked every address for proofs, and judged no reply until all had answered or 2 s had passed. That defeated even a quorum of retired keys.
+An independent review removed it. Most donors look less than monthly, and a new installation counted its sleep from the last boundary in its file.
+So most visits would have made 13 calls in place of about 1.1, and waited 2 s while a server was silent, against a target of 600 ms (computed).
+
+Asking without waiting keeps the calls, and finds a forgery only after the answer is shown. Asking one other address nearly doubles the calls, and that address may be a retired one too.
+The survey after a reading that is a day behind remains, since it costs a device with a right clock nothing.
 
 ## One loop
 

@@ -47,10 +47,6 @@ impl AddressBook {
         digest(Domain::Checksum, &wire::encode(self))
     }
 
-    pub fn doubt(&mut self) {
-        self.is_doubted = true;
-    }
-
     /// The chain's URL for `place`, and whether the validator that is `listed` there has left.
     fn url_for(&self, place: usize, Committee(listed): &Committee) -> Option<(&String, bool)> {
         let find = |key: &PublicKey| self.validators.iter().find(|(validator, _)| validator == key);
@@ -84,7 +80,7 @@ impl Client {
         if matches!(fault, Fault::Unreachable(_)) && !unreachable.contains(&place) {
             unreachable.push(place);
             if unreachable.len() == self.certifier.trust().committee().faults() + 1 {
-                self.memory.addresses.doubt();
+                self.memory.addresses.is_doubted = true;
             }
         }
     }

@@ -9,7 +9,7 @@ use crate::{
     PagedQuery, Platform, Question, RequestTask, SharedClient, Step, Warrant, request::buffers::Buffers,
     trust::clock::TimeBound, trust::question::Reached,
 };
-use futures_util::future::{Either, join, select};
+use futures_util::future::{Either, select};
 use std::{
     future::poll_fn,
     mem,
@@ -267,10 +267,7 @@ impl<D: Platform> LightClientOn<D> {
                 }));
             }
             let sleep = pin!(self.platform.sleep_until(until));
-            let next = select(first_to_finish(&mut calls), sleep);
-            let (next, surveyed) = join(next, self.survey_after_sleep(deadline)).await;
-            surveyed?;
-            event = match next {
+            event = match select(first_to_finish(&mut calls), sleep).await {
                 Either::Left((returned, _)) => returned,
                 Either::Right(_) => Event::Wake,
             };

@@ -208,7 +208,7 @@ fn a_saved_reply_carries_every_proof_from_the_founding() {
     assert_eq!(header.header(), chain.header());
 }
 
-/// Server 0 holds retired keys and is quick. Server 1 is honest and slow. Server 2 is silent.
+/// Server 0 is quick, and may hold retired keys. Server 1 is honest and slow. Server 2 is silent.
 struct Siege {
     retired: TestChain,
     honest: TestChain,
@@ -265,15 +265,12 @@ async fn besiege(retired: TestChain, sleep: Duration) -> ([u64; 2], usize) {
 }
 
 #[tokio::test]
-async fn after_30_days_one_honest_address_defeats_a_whole_retired_committee() {
-    let forged_after = |sleep| {
-        let mut forged = chain();
-        forged.commit_at(TestChain::FOUNDED.after(sleep), &[]);
-        forged
-    };
-    assert_eq!(besiege(forged_after(31 * DAY), 31 * DAY).await, ([1, 1], 3));
-    // This is the assumption that docs/guarantees.md states.
-    assert_eq!(besiege(forged_after(29 * DAY), 29 * DAY).await, ([0, 0], 0));
+async fn a_long_sleep_costs_no_survey() {
+    for sleep in [31 * DAY, 3650 * DAY] {
+        let mut current = after_epochs(&[12]);
+        current.commit_at(TestChain::FOUNDED.after(sleep).after(Duration::from_secs(1)), &[]);
+        assert_eq!(besiege(current, sleep).await, ([1, 1], 0));
+    }
 }
 
 #[tokio::test]

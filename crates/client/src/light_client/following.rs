@@ -1,8 +1,9 @@
 //! What a client does beside its requests to keep up with the network's committee.
 //!
 //! Every reply brings the proofs of epochs that the client lacks, so one honest server is enough. But whoever holds retired keys
-//! will leave those proofs out. So a client that may be in that position makes a *survey*: it asks all its addresses for proofs,
-//! and one honest reply moves it on or shows a fork. `docs/guarantees.md` says what that does and does not promise.
+//! will leave those proofs out. So a client whose time reading is far behind its own clock makes a *survey*: it asks all its
+//! addresses for proofs, and one honest reply moves it on or shows a fork. A long sleep is no reason for one, since most donors
+//! sleep long. `docs/guarantees.md` says what that does and does not promise.
 
 use super::{Called, first_to_finish};
 use crate::{
@@ -14,12 +15,10 @@ use std::{pin::pin, sync::atomic::AtomicUsize, time::Duration};
 use troth_model::{Reply, Timestamp};
 use troth_verify::Verified;
 
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-/// A client whose newest header is older than this surveys beside its first request.
-const LONG_SLEEP: Duration = DAY.saturating_mul(30);
-/// How long a survey waits for silent addresses, after a long sleep and after a reading that is a day behind.
-const WAIT_AFTER_SLEEP: Duration = Duration::from_secs(2);
-const WAIT_WHEN_BEHIND: Duration = Duration::from_secs(5);
+/// A client surveys if a time reading is further than this behind its wall clock.
+const BEHIND_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+/// How long a survey waits for silent addresses.
+const SURVEY_WAIT: Duration = Duration::from_secs(5);
 /// A device whose clock is wrong would otherwise survey at every request.
 const SURVEY_PAUSE: Duration = Duration::from_secs(60 * 60);
 /// The longest that a request waits for the validators' addresses.
@@ -60,10 +59,10 @@ impl<D: Platform> LightClientOn<D> {
 
     /// With f + 1 retired keys, a liar can show an old header with a time reading to match. Only the wall clock would tell.
     async fn is_confirmed(&self, Warrant { header, age, .. }: &Warrant, deadline: Duration) -> Result<bool, Error> {
-        if !self.client().needs_survey(header.header().time.after(*age), DAY, self.now()) {
+        if !self.client().needs_survey(header.header().time.after(*age), self.now()) {
             return Ok(true);
         }
-        self.survey(WAIT_WHEN_BEHIND, deadline).await?;
+        self.survey(deadline).await?;
         let client = self.client();
         match client.memory.fork() {
             Some(fork) => Err(Error::Fork(fork.clone())),
@@ -71,19 +70,10 @@ impl<D: Platform> LightClientOn<D> {
         }
     }
 
-    /// It returns at once unless this client has slept for long. No reply may be judged before it does.
-    pub(super) async fn survey_after_sleep(&self, deadline: Duration) -> Result<(), Error> {
-        let last_known = self.client().last_known_time();
-        if self.client().needs_survey(last_known, LONG_SLEEP, self.now()) {
-            self.survey(WAIT_AFTER_SLEEP, deadline).await?;
-        }
-        Ok(())
-    }
-
     /// It leaves the request at least half of its time.
-    async fn survey(&self, wait: Duration, deadline: Duration) -> Result<(), Error> {
+    async fn survey(&self, deadline: Duration) -> Result<(), Error> {
         let now = self.now().steady;
-        let mut late = pin!(self.platform.sleep_until(now + wait.min(deadline.saturating_sub(now) / 2)));
+        let mut late = pin!(self.platform.sleep_until(now + SURVEY_WAIT.min(deadline.saturating_sub(now) / 2)));
         let (epoch, unread) = (self.client().certifier.trust().epoch(), &AtomicUsize::new(0));
         let mut calls = Vec::new();
         let places = self.client().selector.servers();
@@ -99,26 +89,15 @@ impl<D: Platform> LightClientOn<D> {
                 _ = self.at_home(deadline, |client| client.follow(&reply.body, epoch)).await?;
             }
         }
-        let (wall, mut client) = (self.now().wall, self.client());
-        *client.certifier.surveyed.lock().expect("nothing panics under this lock") = Some(wall);
-        if client.memory.newest.is_some() {
-            client.memory.addresses.doubt();
-        }
+        *self.client().certifier.surveyed.lock().expect("nothing panics under this lock") = Some(self.now().wall);
         Ok(())
     }
 }
 
 impl Client {
-    /// The date of the newest header that it knows to be true.
-    fn last_known_time(&self) -> Timestamp {
-        let trust = self.certifier.trust();
-        let began = trust.proofs().last().map_or(trust.founding().time, |proof| proof.header.time);
-        self.memory.newest.as_ref().map_or(began, |newest| newest.header().time.max(began))
-    }
-
-    fn needs_survey(&self, time: Timestamp, behind_max: Duration, now: Now) -> bool {
+    fn needs_survey(&self, time: Timestamp, now: Now) -> bool {
         let is_recent = |at: Timestamp| now.wall.since(at).max(at.since(now.wall)) < SURVEY_PAUSE;
-        now.wall.since(time) > behind_max
+        now.wall.since(time) > BEHIND_MAX
             && !self.limits.undated
             && !self.certifier.surveyed.lock().expect("nothing panics under this lock").is_some_and(is_recent)
     }
