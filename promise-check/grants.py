@@ -13,6 +13,7 @@ from common import now, threads
 
 PEER_PORT, INQUIRIES, RENEWAL, GRANT, EVERY_VIEW = PORT + 50, 6, 5, 6, 2**62
 NEW, FORK, NOISE, VERSION, TAG_BYTES = 0, 2, 3, b"\1", 16
+FIRST_EPOCH = bytes(4)  # each message between peers begins with its epoch
 
 
 class Transcript:
@@ -41,7 +42,7 @@ def connect(link, network, seed, seat):
             raise ConnectionError("the twin hung up")
         return data
 
-    said = Transcript(NEW, None, b"troth/" + network.id + b"_STREAM").branch(b"_COMMONWARE_CRYPTOGRAPHY_SAKE", VERSION, sent_at, network.committee[seat], own, offer)
+    said = Transcript(NEW, None, b"troth/" + network.id + b"/peers/2_STREAM").branch(b"_COMMONWARE_CRYPTOGRAPHY_SAKE", VERSION, sent_at, network.committee[seat], own, offer)
     link.sendall(frame(own) + frame(sent_at + offer + wire.sign(seed, b"\0" + said.digest())))
     answered_at, counteroffer, _, confirmation = struct.unpack("2x8s32s64s32s", read(138))
     said.add(answered_at, counteroffer, secret.exchange(X25519PublicKey.from_public_bytes(counteroffer)))
@@ -56,7 +57,7 @@ def connect(link, network, seed, seat):
     seal, unseal = cipher(b"cipher_d2l", lambda key, *rest: key.encrypt(*rest)), cipher(b"cipher_l2d", lambda key, *rest: key.decrypt(*rest))
 
     def send(channel, message):
-        record = bytes([0, channel]) + frame(message)
+        record = bytes([0, channel]) + frame(FIRST_EPOCH + message)
         link.sendall(seal(struct.pack(">I", len(record))) + seal(record))
 
     return send, lambda: unseal(read(struct.unpack(">I", unseal(read(4 + TAG_BYTES)))[0] + TAG_BYTES))

@@ -25,7 +25,7 @@ def strict_after_clocks(run):
         due = wire.header(header).time_ms / 1000 - 0.5
 
         def answer(path, body):
-            status, reply = call(url(0), path, body[:10] + bytes([asked_as]) + body[11:])
+            status, reply = call(url(0), path, body[:11] + bytes([asked_as]) + body[12:])
             if status != 200:
                 return status, reply
             time.sleep(max(0, due - now()))
