@@ -289,9 +289,12 @@ impl Servers {
 
     fn request(&self, call: Call) -> hyper::http::Result<Request<Full<Bytes>>> {
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let url = call.url_instead_of(&self.servers[call.server].url);
+        let listed = &self.servers[call.server].url;
+        let url = call.url_instead_of(listed);
         let mut request = Request::builder().method(method).uri(url.to_owned() + &call.target);
-        if let Some(credential) = self.credentials.as_ref().and_then(|credentials| credentials.0(call.server)) {
+        // A learnt URL may be another validator's, which could replay the credential to the one that it was made for.
+        let credentials = self.credentials.as_ref().filter(|_| url == listed);
+        if let Some(credential) = credentials.and_then(|credentials| credentials.0(call.server)) {
             request = request.header(AUTHORIZATION, credential);
         }
         request.body(call.body.into())
