@@ -19,7 +19,7 @@ fn key_of(site: &Site, server: u16) -> String {
 }
 
 /// Makes and starts the folder of a newcomer, and returns its key.
-fn join(site: &mut Site, server: u16) -> String {
+pub fn join(site: &mut Site, server: u16) -> String {
     let (folder, file) = (format!("net/server-{server}"), format!("server-{server}.key"));
     let (key, address) =
         (site.run(&["key", "new", &file]).stdout, format!("127.0.0.1:{}", site.ports.first() + server));
@@ -31,7 +31,7 @@ fn join(site: &mut Site, server: u16) -> String {
 }
 
 /// `ENACT` is rejected until every newcomer has announced that it is ready.
-fn enact_when_ready(site: &Site, changes: &str) {
+pub fn enact_when_ready(site: &Site, changes: &str) {
     let id = propose(site, changes);
     site.sql(&relay(site, &id, 27)).expect("committed");
     until("the newcomer is ready", || site.sql(&format!("ENACT '{id}'")).code == 0);
@@ -148,6 +148,49 @@ fn a_state_is_fetched_in_a_later_epoch_and_under_a_later_catalogue() {
     pay(&site, 2);
     for server in [3, 5] {
         assert_eq!(rows_from(&site, server, "SELECT count(*), count(note) FROM entries"), json!([[2, 0]]));
+    }
+}
+
+/// The next epoch has no quorum without the server that has lost its data, so no peer has a later header.
+#[test]
+fn a_state_is_fetched_at_the_last_header_of_an_epoch() {
+    let mut site = Site::openhand(4);
+    pay(&site, 1);
+    let key = join(&mut site, 10);
+    let id = propose(&site, &format!("ADD SERVER '{key}'"));
+    site.sql(&relay(&site, &id, 27)).expect("committed");
+    let announced = "SELECT count(announced_at) FROM troth_servers WHERE NOT is_validator";
+    until("the newcomer is ready", || site.rows(announced) == json!([[1]]));
+    site.kill([3, 10]);
+    site.sql_with(&["--timeout", "10"], &format!("ENACT '{id}'"));
+    until("the epoch has ended", || {
+        site.run(&["cluster", "export", "--network", "net/network.json"]).stdout.contains("\"epochs\"")
+    });
+    fs::remove_dir_all(site.path("net/server-3/data")).unwrap();
+    site.serve_aloud(3);
+    until("server 3 has a state", || said(&site, 3).contains("installed the snapshot"));
+    site.serve_aloud(10);
+    until_voting(&site, 3);
+    pay(&site, 2);
+    assert_eq!(rows_from(&site, 3, COUNT), json!([[2]]));
+}
+
+#[test]
+fn more_newcomers_than_the_validators_have_room_for_join_at_once() {
+    let mut site = Site::openhand(4);
+    pay(&site, 1);
+    let changes = Vec::from_iter((10..15).map(|server| format!("ADD SERVER '{}'", join(&mut site, server))));
+    let id = propose(&site, &changes.join("; "));
+    site.sql(&relay(&site, &id, 27)).expect("committed");
+    let announced = "SELECT count(announced_at) FROM troth_servers WHERE NOT is_validator";
+    until("the newcomers are ready", || site.rows(announced) == json!([[5]]));
+    site.sql(&format!("ENACT '{id}'")).expect("committed");
+    let enacted = std::time::Instant::now();
+    pay(&site, 2);
+    println!("the next write took {:?}", enacted.elapsed());
+    for server in (0..4).chain(10..15) {
+        until_voting(&site, server);
+        assert_eq!(rows_from(&site, server, COUNT), json!([[2]]));
     }
 }
 

@@ -287,14 +287,14 @@ fn assert_repairs_through(peers: impl FnOnce([String; 3]) -> [String; 3]) {
 }
 
 /// The same, and it runs `meanwhile` while server 0 is down.
-fn assert_repairs_after(meanwhile: impl FnOnce(&Site), peers: impl FnOnce([String; 3]) -> [String; 3]) {
+fn assert_repairs_after(meanwhile: impl FnOnce(&mut Site), peers: impl FnOnce([String; 3]) -> [String; 3]) {
     let mut site = site();
     saved_images(&site, "net/server-0");
     site.kill([0]);
     let images = images(&site, "net/server-0");
     let notes = &images[&primary_of_notes(Era::Live)];
     flip(&site.path("net/server-0/data/state"), notes[0]);
-    meanwhile(&site);
+    meanwhile(&mut site);
     let peers = peers([url(&site, 1), url(&site, 2), url(&site, 3)]);
     site.redirect_state_sync(0, [url(&site, 0)].into_iter().chain(peers));
     site.serve_aloud(0);
@@ -308,12 +308,24 @@ fn assert_repairs_after(meanwhile: impl FnOnce(&Site), peers: impl FnOnce([Strin
 /// Server 0 meets the damage as it executes the update, so its saved state is from before the change.
 #[test]
 fn a_state_with_an_older_schema_is_repaired_with_and_without_certificates() {
-    let change_the_schema = |site: &Site| {
+    let change_the_schema = |site: &mut Site| {
         site.sql("UPDATE notes SET memo = 'again' WHERE memo LIKE '%nothing'").expect("committed");
         crate::governance::pass(site, "ALTER TABLE notes ADD size INT; CREATE TABLE more (id INT PRIMARY KEY)");
     };
     for path in ["/v1/query", "/v1/repair"] {
         assert_repairs_after(change_the_schema, |peers| peers.map(|peer| crate::relay::only_path(path, peer)));
+    }
+}
+
+#[test]
+fn a_state_of_an_earlier_epoch_is_repaired_with_and_without_certificates() {
+    let add_a_server = |site: &mut Site| {
+        site.sql("UPDATE notes SET memo = 'again' WHERE memo LIKE '%nothing'").expect("committed");
+        let key = crate::following::join(site, 10);
+        crate::following::enact_when_ready(site, &format!("ADD SERVER '{key}'"));
+    };
+    for path in ["/v1/query", "/v1/repair"] {
+        assert_repairs_after(add_a_server, |peers| peers.map(|peer| crate::relay::only_path(path, peer)));
     }
 }
 
