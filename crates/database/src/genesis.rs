@@ -33,8 +33,6 @@ pub struct StateBuilder {
     schema: Arc<Schema>,
     sizes: Sizes,
     intake: Intake,
-    /// How many rows all the tries will hold.
-    entries: u64,
     /// Those that have a key, and no quota yet.
     members: BTreeSet<i64>,
     /// The height of the state that [`Self::finish`] builds.
@@ -71,7 +69,7 @@ impl StateBuilder {
         let intake = Intake::new(schema.clone(), scratch);
         let sizes = Sizes::within(u64::MAX);
         let members = BTreeSet::new();
-        Ok(Self { store, schema, sizes, intake, entries: 0, members, height: Height(0), report: Box::new(|_, _| ()) })
+        Ok(Self { store, schema, sizes, intake, members, height: Height(0), report: Box::new(|_, _| ()) })
     }
 
     /// Keeps the load within the memory of a server that has `memory_bytes`. If the state would not fit in that server,
@@ -152,7 +150,6 @@ impl StateBuilder {
     }
 
     fn add(&mut self, table: TableId, era: Era, row: &[u8]) -> Result<(), StateBuilderError> {
-        self.entries += self.schema.ready_tries(table, era).count() as u64;
         self.intake.add(table, era, row, &self.sizes)
     }
 
@@ -192,8 +189,8 @@ impl StateBuilder {
     }
 
     fn build(self) -> Result<(State, Vec<Sample>), StateBuilderError> {
-        let Self { store, schema, sizes, intake, entries, height, report, .. } = self;
-        let Runs { by_trie, samples } = intake.finish(&sizes)?;
+        let Self { store, schema, sizes, intake, height, report, .. } = self;
+        let Runs { by_trie, samples, entries } = intake.finish(&sizes)?;
         let storage = Storage::new(store, sizes.budget);
         let build = Build { storage: &storage, sizes, entries, report: &report, progress: Default::default() };
         let roots = build.all(&schema.shapes, by_trie)?;

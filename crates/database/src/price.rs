@@ -81,6 +81,16 @@ impl Price {
         table.rules.iter().map(|rule| of_rule(&rule.kind)).sum()
     }
 
+    pub fn of_index_conditions(table: &Table) -> Self {
+        table.ready_indexes().filter_map(|(_, index)| index.condition.as_ref()).map(Self::of).sum()
+    }
+
+    /// The units for finding out whether a condition of this price implies conditions of the price `conclusions`. Each
+    /// comparison of one meets each of the other, and a list is tried value by value.
+    pub fn of_implying(self, conclusions: Self) -> u64 {
+        4 * self.fixed / COMPARISON_STEPS * conclusions.fixed / STEPS_PER_UNIT
+    }
+
     /// The units for one summary. Rounding down is safe, because a visit or a look-up costs at least a unit besides.
     pub fn per_summary(self) -> u64 {
         self.fixed / STEPS_PER_UNIT

@@ -2,8 +2,11 @@
 
 mod frontier;
 mod piece;
+mod plan;
 mod prune;
+mod quote;
 mod search;
+mod trie;
 
 use crate::State;
 use piece::{Gathered, Piece};

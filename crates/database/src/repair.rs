@@ -68,7 +68,7 @@ impl Repair {
         let shape = &self.state.0.schema.shapes[damage.trie_number];
         let until = row::cell(row, ColumnId::UNTIL).int().filter(|&until| until <= Version::end_of(self.height()).0);
         let era = if until.is_some() { Era::History } else { Era::Live };
-        era == shape.id.era && damage.segment.holds(&shape.key.of(row, era))
+        era == shape.id.era && shape.index().holds(row) && damage.segment.holds(&shape.key.of(row, era))
     }
 
     /// Builds the segment again from its encoded `rows`. It returns false unless they are exactly the lost ones.
@@ -94,7 +94,8 @@ impl Repair {
 fn bounds_of(shape: &Shape, bytes: &[u8]) -> Result<Condition, StoreError> {
     let mut summary = Summary::default();
     shape.layout().read(&mut Reader(bytes), &mut summary)?;
-    let mut parts = Vec::new();
+    // With the index's own condition, a peer can prove the rows from the same index.
+    let mut parts = Vec::from_iter(shape.index().condition.clone());
     for slot in &shape.layout().slots {
         let Some(bounds) = summary.bounds(slot.column).filter(|bounds| bounds.least != Cell::Null) else {
             parts.push(Condition::IsNull(slot.column));

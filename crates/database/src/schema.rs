@@ -29,6 +29,8 @@ pub struct GovernanceTables {
 /// What execution needs to know of one table's constraints for every row, worked out once.
 pub struct Constraints {
     pub price: Price,
+    /// Of testing the conditions of its partial indexes.
+    pub of_index_conditions: Price,
     /// The foreign keys that refer to the table: whose they are, and their numbers among its rules.
     pub referrers: Vec<(TableId, usize)>,
 }
@@ -85,7 +87,11 @@ impl GovernanceTables {
 }
 
 fn constraints_of(catalogue: &Catalogue) -> Vec<Constraints> {
-    let own = |table| Constraints { price: Price::of_rules(table), referrers: Vec::new() };
+    let own = |table| Constraints {
+        price: Price::of_rules(table),
+        of_index_conditions: Price::of_index_conditions(table),
+        referrers: Vec::new(),
+    };
     let mut all = Vec::from_iter(catalogue.tables().iter().map(own));
     for (child, table) in (0..).map(TableId).zip(catalogue.tables()) {
         for (number, rule) in table.rules.iter().enumerate() {

@@ -42,7 +42,9 @@ pub use hash::{Domain, Hash, digest};
 pub use message::{MessageError, Reply, Request, Submission};
 pub use proof::{
     requirement::{Need, Place, Requirement},
-    seal, state,
+    seal,
+    split::{Part, Split},
+    state,
     summary::{Bounds, Layout, Slot, Summary},
     tree::Tree,
     truth_set::Match,
@@ -52,7 +54,7 @@ pub use query::{
     condition::{Comparison, Condition},
     expression::{Expression, Operator, Scalar, Undefined, Width},
     order::{Cursor, Order, Rank, Sort},
-    totals::{Group, Grouping, Measure, Tally, Totals},
+    totals::{Bucket, Group, Grouping, Measure, Tally, Totals},
 };
 pub use reason::Reason;
 pub use rules::{Rules, UnknownRules};

@@ -6,6 +6,7 @@
 
 pub(crate) mod requirement;
 pub mod seal;
+pub(crate) mod split;
 pub mod state;
 pub(crate) mod summary;
 pub(crate) mod tree;
@@ -38,7 +39,7 @@ pub fn is_always_light(layout: &Layout) -> bool {
 /// What the server chose. A bad choice costs bytes, never truth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PieceHead {
-    /// Which of the table's indexes follows.
+    /// Which of the table's indexes follows, or [`crate::Split::INDEX`].
     pub index: u8,
     /// Where the piece ends, if the scan is too much for one reply.
     pub end: Option<Cursor>,

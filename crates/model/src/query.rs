@@ -6,6 +6,7 @@
 
 pub(crate) mod condition;
 pub(crate) mod expression;
+mod implication;
 pub(crate) mod order;
 pub(crate) mod strict;
 pub(crate) mod totals;
@@ -131,7 +132,7 @@ impl Scan {
     /// Roughly how many comparisons and measures it takes at each node.
     pub fn size(&self) -> usize {
         let sorts = self.after.iter().map(|cursor| &cursor.order).chain(self.rows.iter().map(|rows| &rows.order));
-        let totals = self.totals.iter().map(|totals| totals.group_by.len() + totals.measures.len());
+        let totals = self.totals.iter().map(Totals::size);
         self.condition.size()
             + 16 * self.links.len()
             + sorts.map(|order| 1 + order.0.len()).chain(totals).sum::<usize>()

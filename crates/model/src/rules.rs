@@ -20,6 +20,12 @@ pub struct Rules {
     pub has_governance: bool,
     /// Whether an inserted row may lack its last columns, as one that was signed before they were added does.
     pub pads_inserted_rows: bool,
+    /// Whether an index may have a condition, and hold only the rows that meet it.
+    pub has_partial_indexes: bool,
+    /// Whether a proof may be split by the sides of an OR. The first release's clients would take that for a lie.
+    pub has_split_proofs: bool,
+    /// Whether clients ask for totals by bands of values, which the first release's servers cannot read.
+    pub has_banded_totals: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -49,6 +55,9 @@ impl Rules {
         reserves_transaction_words: false,
         has_governance: false,
         pads_inserted_rows: false,
+        has_partial_indexes: false,
+        has_split_proofs: false,
+        has_banded_totals: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -65,6 +74,9 @@ impl Rules {
         reserves_transaction_words: true,
         has_governance: true,
         pads_inserted_rows: true,
+        has_partial_indexes: true,
+        has_split_proofs: true,
+        has_banded_totals: true,
         ..*Self::V1
     };
 

@@ -2,8 +2,8 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use troth_model::{
-    Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Expression, Grouping, Layout, Match, Measure, Operator,
-    Order, Period, Slot, Sort, Summary, Table, Totals, Type, Value, row,
+    Bucket, Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Expression, Grouping, Layout, Match, Measure,
+    Operator, Order, Period, Slot, Sort, Summary, Table, Totals, Type, Value, row,
     wire::{self, Reader},
 };
 
@@ -123,11 +123,12 @@ proptest! {
     }
 
     #[test]
-    fn of_totals(rows in rows(), by in 0..4usize, measure in 0..7usize) {
-        let group_by = [(NUMBER, None), (NUMBER, Some(Period::Hour)), (TEXT, None)].map(|(column, period)| Grouping { column, period });
+    fn of_totals(rows in rows(), by in 0..5usize, measure in 0..7usize) {
+        let group_by = [(NUMBER, Bucket::Value), (NUMBER, Bucket::Period(Period::Hour)), (NUMBER, Bucket::Band(vec![-1, 0, 3])), (TEXT, Bucket::Value)];
+        let group_by = group_by.map(|(column, bucket)| Grouping { column, bucket });
         use Measure::*;
         let measure = [Count(NUMBER), Sum(NUMBER), Min(NUMBER), Max(NUMBER), Min(TEXT), Max(TEXT), Sum(UNSUMMARISED)][measure];
-        let totals = Totals { group_by: group_by.get(by).into_iter().copied().collect(), measures: vec![measure] };
+        let totals = Totals { group_by: group_by.get(by).into_iter().cloned().collect(), measures: vec![measure] };
         with_summary(&rows, |layout, summary| {
             assert_eq!(totals.follow_from(layout, summary), totals.of_summary(layout, summary).is_some());
             let Some(claimed) = totals.of_summary(layout, summary) else { return };

@@ -57,14 +57,7 @@ impl Formula {
                 let mut values = choices.iter().map(|choice| choice.evaluate(row));
                 values.find(|value| *value != Ok(Operand::Null)).unwrap_or(Ok(Operand::Null))
             }
-            Formula::Case(parts) => {
-                for branch in parts.chunks(2) {
-                    if branch.len() == 1 || branch[0].holds(row)? {
-                        return branch[branch.len() - 1].evaluate(row);
-                    }
-                }
-                Ok(Operand::Null)
-            }
+            Formula::Case(_) => self.chosen(row)?.evaluate(row),
             Formula::And(parts) => decided_by(false, parts, row),
             Formula::Or(parts) => decided_by(true, parts, row),
             _ => {
@@ -73,6 +66,18 @@ impl Formula {
                 self.apply(first, parts.get(1).map_or(Ok(Operand::Null), |second| second.evaluate(row))?)
             }
         }
+    }
+
+    /// The value that a `CASE` takes for `row`. Any other formula is its own.
+    pub fn chosen(&self, row: &[impl Clone + Into<Operand>]) -> Result<&Formula, Undefined> {
+        static NULL: Formula = Formula::Constant(Operand::Null);
+        let Formula::Case(parts) = self else { return Ok(self) };
+        for branch in parts.chunks(2) {
+            if branch.len() == 1 || branch[0].holds(row)? {
+                return Ok(&branch[branch.len() - 1]);
+            }
+        }
+        Ok(&NULL)
     }
 
     /// The value of an operator that always evaluates all of its one or two parts.

@@ -75,6 +75,7 @@ pub struct Aggregate {
     /// Only the rows that meet this count.
     pub filter: Formula,
     /// Which measures of a scan's totals stand in for the argument. A mean has two: the sum, then the count.
+    /// If the argument is a `CASE`, they stand in only for those of its values that are not constants.
     pub measures: Range<usize>,
 }
 

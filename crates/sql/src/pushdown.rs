@@ -1,13 +1,14 @@
 //! Moves work from the client into scans, where summaries prove it without the rows. No move changes the answer.
 
 mod choices;
+mod filters;
 mod join;
 mod lower;
 mod order;
 mod page;
 mod totals;
 
-use troth_model::Table;
+use troth_model::{Rules, Table};
 
 use crate::Plan;
 
@@ -15,11 +16,14 @@ pub use join::NoKey;
 pub use lower::{Lowering, for_servers};
 
 /// `tables` holds each source's table.
-pub fn push(plan: &mut Plan, mut tables: Vec<&Table>) -> Result<(), NoKey> {
+pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules) -> Result<(), NoKey> {
     join::place_conditions(plan, &mut tables)?;
     totals::distinct_as_groups(plan);
     order::want_rows(plan, &tables);
-    totals::want_groups(plan, &tables);
+    if rules.has_banded_totals {
+        filters::skip_uncounted_rows(plan);
+    }
+    totals::want_groups(plan, &tables, rules);
     totals::want_windows(plan);
     Ok(())
 }

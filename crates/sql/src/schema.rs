@@ -7,9 +7,9 @@ mod table;
 
 use std::collections::BTreeSet;
 
-use troth_model::{Catalogue, ColumnId, KeyPart, Rule, RuleKind, Rules, Table, Term, Type, system};
+use troth_model::{Catalogue, ColumnId, Condition, Index, KeyPart, Rule, RuleKind, Rules, Table, Term, Type, system};
 
-use crate::bind::find_table;
+use crate::bind::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{Dialect, SqlError, bind, grammar};
@@ -100,7 +100,8 @@ impl Schema {
         let mut table = table.clone();
         let parts = key::parts(&index.key, &table)?;
         let include = bind::find_columns(&table, &index.include)?;
-        let name = self.add_index(&mut table, index.name.as_ref(), &parts, &include, index.table.span)?;
+        let condition = self.index_condition(index, &table)?;
+        let name = self.add_index(&mut table, index.name.as_ref(), &parts, &include, condition, index.table.span)?;
         if index.unique {
             let columns = parts.iter().zip(&index.key).map(|(part, written)| match part {
                 KeyPart::One(Term::Column(column)) => Ok(*column),
@@ -114,6 +115,29 @@ impl Schema {
         Ok(())
     }
 
+    fn index_condition(&self, index: &CreateIndex, table: &Table) -> Checked<Option<Condition>> {
+        let Some(written) = &index.condition else { return Ok(None) };
+        let unsupported = |problem: &str, mend| Err(written.span.mistake(problem, mend).of(ErrorKind::Unsupported));
+        if !self.rules.has_partial_indexes {
+            return unsupported("under this network's rules, an index holds every row of its table", "drop the WHERE");
+        } else if index.unique {
+            return unsupported(
+                "a partial index cannot be unique",
+                "use FOR EACH (columns) CHECK (count(*) FILTER (WHERE ...) <= 1)",
+            );
+        }
+        let mut binder = Binder::new(&[]);
+        binder.see(&table.name, table);
+        let condition = binder.filter(Some(written))?;
+        if !Index::may_have(&condition) {
+            return unsupported(
+                "an index's condition must be short, and may not read `_since` or `_until`",
+                "use a few comparisons of declared columns",
+            );
+        }
+        Ok(Some(condition))
+    }
+
     /// Returns the index's name.
     fn add_index(
         &self,
@@ -121,6 +145,7 @@ impl Schema {
         name: Option<&Name>,
         parts: &[KeyPart],
         include: &[ColumnId],
+        condition: Option<Condition>,
         span: Span,
     ) -> Checked<String> {
         if table.indexes.len() == Catalogue::INDEXES_MAX {
@@ -139,7 +164,10 @@ impl Schema {
             None => fresh_name(table, &columns, "idx", is_taken),
         };
         columns.extend(include);
-        table.add_index(&name, parts, &columns);
+        match condition {
+            Some(condition) => table.add_partial_index(&name, parts, &columns, condition),
+            None => table.add_index(&name, parts, &columns),
+        }
         Ok(name)
     }
 

@@ -270,4 +270,5 @@ pub struct CreateIndex {
     pub table: Name,
     pub key: Vec<Expr>,
     pub include: Vec<Name>,
+    pub condition: Option<Expr>,
 }

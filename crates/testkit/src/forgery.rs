@@ -15,7 +15,7 @@ pub use insider::Insider;
 pub use pruned::{Node, Pruned};
 
 use troth_model::{
-    Catalogue, Era, Header, MessageError, Moment, Query, Reply, Scan, TimeReading, TrieId, Versions,
+    Catalogue, Era, Header, MessageError, Moment, Query, Reply, Scan, Split, TimeReading, TrieId, Versions,
     proof::PieceHead,
     wire::{self, Reader},
 };
@@ -35,7 +35,8 @@ pub struct Forgery<'a> {
 #[derive(Clone, Debug)]
 pub struct PieceProof<'a> {
     pub head: PieceHead,
-    /// The live trie, and then the history if the scan needs it.
+    pub split: Option<Split>,
+    /// For each part, the live trie, and then the history if the scan needs it.
     pub tries: Vec<Pruned<'a>>,
 }
 
@@ -48,8 +49,14 @@ impl<'a> Forgery<'a> {
             let head = PieceHead::read(&mut proofs)?;
             let eras = [Era::Live, Era::History].into_iter();
             let eras = eras.take(if is_past || scan.versions == Versions::All { 2 } else { 1 });
-            let trie = |era| Pruned::read(catalogue, TrieId { table: scan.table, index: head.index, era }, &mut proofs);
-            Ok::<_, MessageError>(PieceProof { tries: eras.map(trie).collect::<Result<_, _>>()?, head })
+            let split = (head.index == Split::INDEX).then(|| Split::read(&mut proofs)).transpose()?;
+            let indexes =
+                split.as_ref().map_or(vec![head.index], |split| split.parts.iter().map(|part| part.0).collect());
+            let ids = indexes
+                .into_iter()
+                .flat_map(|index| eras.clone().map(move |era| TrieId { table: scan.table, index, era }));
+            let tries = ids.map(|id| Pruned::read(catalogue, id, &mut proofs)).collect::<Result<_, _>>()?;
+            Ok::<_, MessageError>(PieceProof { head, split, tries })
         };
         let (mut pieces, is_past) = match query.as_of {
             Moment::Now => (Vec::new(), false),
@@ -66,8 +73,9 @@ impl<'a> Forgery<'a> {
 
     pub fn encode(&self) -> Vec<u8> {
         let mut proofs = Vec::new();
-        for PieceProof { head, tries } in &self.pieces {
+        for PieceProof { head, split, tries } in &self.pieces {
             wire::put(&mut proofs, head);
+            split.iter().for_each(|split| split.write(&mut proofs));
             tries.iter().for_each(|trie| trie.write(&mut proofs));
         }
         let Self { reading, header, certificate, catalogue, lineage, .. } = self;

@@ -2,8 +2,8 @@
 
 use troth_database::{Budget, ProveError};
 use troth_model::{
-    ColumnId, Condition, Datum, Ending, Grouping, Link, Moment, Order, Query, Rows, Scan, Sort, Statement, TableId,
-    Totals, Value,
+    Bucket, ColumnId, Condition, Datum, Ending, Grouping, Link, Moment, Order, Query, Rows, Scan, Sort, Statement,
+    TableId, Totals, Value,
 };
 use troth_testkit::{TestChain, wasm_twin};
 use troth_verify::{AnswerBudget, AnswerError};
@@ -110,7 +110,8 @@ fn a_column_cannot_be_sorted_grouped_or_linked_on_over_and_over() {
     assert!(!is_unanswerable(&test_chain, sorted(128)) && is_unanswerable(&test_chain, sorted(129)));
 
     let grouped = |times| {
-        let totals = Totals { group_by: vec![Grouping { column: BODY, period: None }; times], measures: Vec::new() };
+        let totals =
+            Totals { group_by: vec![Grouping { column: BODY, bucket: Bucket::Value }; times], measures: Vec::new() };
         vec![Scan { totals: Some(totals), ..Scan::new(NOTES, Condition::TRUE) }]
     };
     assert!(!is_unanswerable(&test_chain, grouped(128)) && is_unanswerable(&test_chain, grouped(129)));

@@ -6,6 +6,7 @@
 //!
 //! Inside a transaction, `own` adds its writes to the pieces, and `footprint` notes what the answer depended on.
 
+mod advice;
 mod budget;
 mod explain;
 mod groups;

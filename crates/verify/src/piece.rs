@@ -9,8 +9,8 @@
 use crate::{Rejection, answer::is_order_of_an_index};
 use std::collections::BTreeMap;
 use troth_model::{
-    Catalogue, Cursor, Era, Group, Hash, Layout, Malformed, Match, Need, Place, Requirement, Summary, Table, TrieId,
-    Value,
+    Catalogue, Cursor, Era, Group, Hash, Index, Layout, Malformed, Match, Need, Part, Place, Requirement, Split,
+    Summary, Table, TrieId, Value,
     proof::{self, NODES_MAX, Node, PieceHead, ProofReader},
     row::{self, Cells},
     seal, state,
@@ -32,8 +32,8 @@ pub struct Piece {
 /// What a piece's proof was made of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cost {
-    /// Which of the table's indexes the server chose.
-    pub index: u8,
+    /// A bit for each of the table's indexes that the server chose.
+    pub indexes: u32,
     /// Rows sent, whether wanted or not.
     pub rows: usize,
     pub seals: usize,
@@ -41,6 +41,9 @@ pub struct Cost {
     /// For a piece that was cut short, about how many of those bytes were of rows and seals between its cursors, wanted
     /// or not. A row counts at most once for each index and once besides, so padding does not add to this.
     pub progress_bytes: usize,
+    /// For such a piece, how many rows of its index it has got past, and how many that may match are still ahead.
+    pub rows_passed: u64,
+    pub rows_ahead: u64,
 }
 
 /// The proofs of one reply that are still to be checked.
@@ -78,28 +81,32 @@ impl<'a> Proofs<'a> {
         let (scan, bytes_before) = (requirement.scan, self.reader.0.len());
         let index = self.read_head(&mut requirement)?;
         let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
-        let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
-        // The state root commits to the tries of an unfinished or dropped index too. A true proof from one of those would
-        // show that rows are absent which the table has.
-        if !layouts.is_ready() {
-            return Err(Rejection::IndexNotReady);
-        }
+        let parts = match index {
+            Split::INDEX if self.catalogue.rules().has_split_proofs => {
+                Split::read(&mut self.reader)?.parts_of(&scan.condition).ok_or(Rejection::BadSplit)?
+            }
+            _ => vec![Part::whole(index)],
+        };
 
         let follows_index =
             requirement.end.as_ref().is_some_and(|end| is_order_of_an_index(&end.order, scan, self.catalogue));
         let mut found =
             Found { requirement: &requirement, follows_index, piece: Piece::default(), rows_left: self.rows_left };
-        for &era in requirement.eras() {
-            let layout = layouts.layout(era);
-            let (root, leaves) = self.rebuild(table, layout)?;
-            self.check_root(TrieId { table: scan.table, index, era }, &root)?;
-            found.seals(layout, era, &leaves.summaries)?;
-            found.rows(table, &leaves.rows)?;
+        for part in &parts {
+            let index = index_of(part, table, &requirement)?;
+            for &era in requirement.eras() {
+                let layout = index.layout(era);
+                let (root, leaves) = self.rebuild(table, layout)?;
+                self.check_root(TrieId { table: scan.table, index: part.index, era }, &root)?;
+                found.seals(part, layout, era, &leaves.summaries)?;
+                found.rows(part, table, &leaves.rows)?;
+            }
+            found.piece.cost.indexes |= 1 << part.index;
         }
 
         self.rows_left = found.rows_left;
         let mut piece = found.into_piece()?;
-        piece.cost = Cost { index, bytes: bytes_before - self.reader.0.len(), ..piece.cost };
+        piece.cost = Cost { bytes: bytes_before - self.reader.0.len(), ..piece.cost };
         Ok(Piece { end: requirement.end, ..piece })
     }
 
@@ -192,6 +199,17 @@ impl<'a> Proofs<'a> {
     }
 }
 
+/// The state root commits to the tries of an unfinished, a dropped or a partial index too. A true proof from one of those
+/// could show that rows are absent which the table has.
+fn index_of<'t>(part: &Part, table: &'t Table, requirement: &Requirement) -> Result<&'t Index, Rejection> {
+    match table.indexes.get(usize::from(part.index)) {
+        None => Err(Malformed("proof: it names no index").into()),
+        Some(index) if !index.is_ready() => Err(Rejection::IndexNotReady),
+        Some(index) if !part.lies_within(index, requirement) => Err(Rejection::OutsidePartialIndex),
+        Some(index) => Ok(index),
+    }
+}
+
 /// What the proven leaves of a piece's tries have shown so far.
 struct Found<'d> {
     requirement: &'d Requirement<'d>,
@@ -202,7 +220,7 @@ struct Found<'d> {
 }
 
 impl Found<'_> {
-    fn seals(&mut self, layout: &Layout, era: Era, summaries: &[u8]) -> Result<(), Rejection> {
+    fn seals(&mut self, part: &Part, layout: &Layout, era: Era, summaries: &[u8]) -> Result<(), Rejection> {
         let totals = self.requirement.scan.totals.as_ref();
         let mut summaries = Reader(summaries);
         let mut summary = Summary::default();
@@ -210,8 +228,10 @@ impl Found<'_> {
             self.piece.cost.seals += 1;
             let ((), bytes) = summaries.spanned(|reader| layout.read(reader, &mut summary))?;
             self.requirement.view_summary(era, &mut summary);
-            self.note_progress(seal::HASH_BYTES + bytes.len(), |cursor| cursor.judge(&summary));
-            match self.requirement.need(layout, &summary) {
+            let may_match = || self.requirement.scan.condition.judge(&summary).min(part.own.judge(&summary));
+            let rows = if self.requirement.end.is_some() && may_match() != Match::None { summary.count } else { 0 };
+            self.note_progress(part, seal::HASH_BYTES + bytes.len(), rows, |cursor| cursor.judge(&summary));
+            match self.requirement.need_given(part.in_piece(self.requirement, &summary), layout, &summary) {
                 Need::Nothing => {}
                 Need::Summary => self.count(totals.and_then(|totals| totals.of_summary(layout, &summary)))?,
                 // Otherwise a server could drop one payment, and the root would still match.
@@ -221,14 +241,19 @@ impl Found<'_> {
         Ok(())
     }
 
-    fn rows(&mut self, table: &Table, rows: &[&[u8]]) -> Result<(), Malformed> {
+    fn rows(&mut self, part: &Part, table: &Table, rows: &[&[u8]]) -> Result<(), Malformed> {
         self.piece.cost.rows += rows.len();
         let mut row = Cells::new();
         for bytes in rows {
             row::read(table, &mut Reader(bytes), &mut row)?;
             self.requirement.view_row(&mut row);
-            self.note_progress(bytes.len(), |cursor| if cursor.reaches(&row) { Match::All } else { Match::None });
-            match self.requirement.place(&row) {
+            self.note_progress(
+                part,
+                bytes.len(),
+                1,
+                |cursor| if cursor.reaches(&row) { Match::All } else { Match::None },
+            );
+            match part.place(self.requirement, &row) {
                 Place::Outside => continue,
                 Place::Counted => {}
                 Place::Shown => {
@@ -242,13 +267,19 @@ impl Found<'_> {
     }
 
     /// `reached` says how much of a leaf comes no later than a cursor.
-    fn note_progress(&mut self, bytes: usize, reached: impl Fn(&Cursor) -> Match) {
-        let Some(end) = &self.requirement.end else { return };
+    fn note_progress(&mut self, part: &Part, bytes: usize, rows: u64, reached: impl Fn(&Cursor) -> Match) {
+        // Each part could show the same rows again, so only the first counts.
+        let Some(end) = self.requirement.end.as_ref().filter(|_| part.earlier.is_empty()) else { return };
         // A walk along an index cannot skip the rows that cursors in other orders have passed, as in a sort's second round.
         let mut cursors =
             self.requirement.scan.after.iter().filter(|seen| !self.follows_index || seen.order == end.order);
-        if reached(end) == Match::All && cursors.all(|seen| reached(seen) == Match::None) {
-            self.piece.cost.progress_bytes += bytes;
+        match reached(end) {
+            Match::All if cursors.all(|seen| reached(seen) == Match::None) => {
+                self.piece.cost.progress_bytes += bytes;
+                self.piece.cost.rows_passed += rows;
+            }
+            Match::All => {}
+            Match::Some | Match::None => self.piece.cost.rows_ahead += rows,
         }
     }
 

@@ -47,6 +47,10 @@ pub enum Rejection {
     WrongRoot,
     #[error("the proof is from an index that is unfinished or dropped, and so may lack rows")]
     IndexNotReady,
+    #[error("the proof is from a partial index, which may lack rows that the query asks for")]
+    OutsidePartialIndex,
+    #[error("the proof splits an OR, but does not prove each side of it once")]
+    BadSplit,
     #[error("the proof hides {hidden} row(s) that may belong in the answer")]
     Incomplete { hidden: u64 },
     #[error("the page stops after {got} of {limit} rows, without proving that there are no more")]

@@ -80,7 +80,8 @@ fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
             index.layout(Era::Live).slots.iter().map(|slot| slot.column).filter(|&id| id != ColumnId::SINCE);
         let summarised = spell::names(table, &Vec::from_iter(summarised));
         let kind = if place == 0 { "Primary key".into() } else { format!("Index {}", quoted_name(&index.name)) };
-        lines.push(format!("{kind} ({}), which summarises {summarised}", describe::key(table, index)));
+        let (key, condition) = (describe::key(table, index), describe::condition(table, index));
+        lines.push(format!("{kind} ({key}){condition}, which summarises {summarised}"));
     }
     for rule in &table.rules {
         lines.push(format!("Constraint {}: {}", quoted_name(&rule.name), describe::rule(rule, table, tables)));

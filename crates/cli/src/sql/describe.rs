@@ -15,7 +15,9 @@ pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
 
 pub fn indexes(catalogue: &Catalogue) -> io::Result<()> {
     let rows = declared_first(catalogue).flat_map(|table| {
-        table.ready_indexes().map(|(_, index)| [table.name.clone(), index.name.clone(), key(table, index)])
+        table
+            .ready_indexes()
+            .map(|(_, index)| [table.name.clone(), index.name.clone(), key(table, index) + &condition(table, index)])
     });
     print(["table", "index", "ordered by"], rows)
 }
@@ -36,7 +38,12 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
         [column.name.clone(), kind, if column.nullable { "" } else { "not null" }.into(), default]
     });
     print(["column", "type", "nullable", "default"], rows)?;
-    list("Indexes", table.ready_indexes().map(|(_, index)| format!("{} ({})", index.name, key(table, index))))?;
+    list(
+        "Indexes",
+        table
+            .ready_indexes()
+            .map(|(_, index)| format!("{} ({}){}", index.name, key(table, index), condition(table, index))),
+    )?;
     list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))
 }
 
@@ -50,6 +57,11 @@ fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
 pub fn key(table: &Table, index: &Index) -> String {
     let declared = troth_sql::index_key_text(index, table);
     if declared.is_empty() { names(table, &table.primary_key) } else { declared }
+}
+
+/// What follows the key of a partial index. It is empty for any other.
+pub fn condition(table: &Table, index: &Index) -> String {
+    index.condition.as_ref().map_or(String::new(), |condition| format!(" WHERE {}", spell::condition(table, condition)))
 }
 
 /// `tables` are all those that the rule may refer to.

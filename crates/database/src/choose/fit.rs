@@ -1,7 +1,7 @@
 //! How well an index's key and summaries suit a scan, judged from the schema alone.
 
 use super::goal::{Columns, Goal, set_of};
-use troth_model::{KeyPart, RuleKind, Table, Term};
+use troth_model::{Comparison, Condition, KeyPart, RuleKind, Table, Term};
 use troth_trie::Shape;
 
 #[derive(Default)]
@@ -22,6 +22,15 @@ impl Fit {
     pub fn new(shape: &Shape, goal: &Goal) -> Self {
         let summarised = set_of(shape.layout().slots.iter().map(|slot| slot.column));
         let mut fit = Self { index: shape.id.index, summarised, is_ordered: goal.sorted_by == 0, ..Self::default() };
+        // A column that has one value throughout a partial index is as good as the first of its key.
+        if let Some(condition) = &shape.index().condition {
+            condition.for_each_conjunct(&mut |conjunct| {
+                if let Condition::Compare(column, Comparison::Equal, _) | Condition::IsNull(column) = conjunct {
+                    fit.pinned |= set_of([*column]) & goal.pinned;
+                }
+            });
+            fit.narrowed = fit.pinned;
+        }
         let mut is_one_run = true;
         for part in shape.key.parts() {
             let columns = set_of(part.terms().map(Term::column));
@@ -47,13 +56,62 @@ impl Fit {
         fit
     }
 
+    /// Whether it gathers the rows and gives their order and their totals, as far as the `known` columns go.
+    fn serves(&self, goal: &Goal, known: Columns) -> bool {
+        goal.tested & known & !self.narrowed == 0
+            && goal.totalled & known & !self.summarised == 0
+            && (self.is_ordered || goal.limit().is_none())
+    }
+
     /// Greater is better.
     pub fn suitability(&self) -> impl Ord + use<> {
         (self.pinned.count_ones(), self.narrowed.count_ones(), self.is_ordered)
     }
 }
 
-/// The index that no count could improve on by much, if there is one. `fits` has one for each ready index.
+/// The index that no other could improve on by much in bytes of proof, if the schema shows one. The scan's rows meet all the
+/// `conditions`. Every common query comes this way, so it looks at as few indexes as it can.
+pub fn plain_choice_to_prove<'s, S: Iterator<Item = &'s Shape>>(
+    shapes: impl Fn() -> S,
+    goal: &Goal,
+    conditions: &[&Condition],
+) -> Option<u8> {
+    let table = &shapes().next()?.table;
+    if table.indexes.len() == 1 || set_of(table.primary_key.iter().copied()) & !goal.pinned == 0 {
+        return Some(0);
+    }
+    // No key shows which index suits an OR across columns, a formula or groups.
+    let is_plain = goal.entangled == 0
+        && goal.totals.is_none_or(|totals| totals.group_by.is_empty())
+        && !conditions.iter().any(|condition| condition.may_be_undefined());
+    let (mut ragged, mut ragged_count) = (None, 0);
+    for shape in shapes() {
+        let fit = Fit::new(shape, goal);
+        let is_made_for = is_plain && fit.serves(goal, Columns::MAX);
+        if (is_made_for || by_unique_key(table, std::slice::from_ref(&fit), goal).is_some())
+            && shape.index().covers(conditions)
+        {
+            if !is_made_for || !has_ragged_edges(shape, goal) {
+                return Some(fit.index);
+            }
+            (ragged, ragged_count) = (Some(fit.index), ragged_count + 1);
+        }
+    }
+    ragged.filter(|_| ragged_count == 1)
+}
+
+/// Whether the scan cuts through one of the periods that the index fills with quadtrees.
+fn has_ragged_edges(shape: &Shape, goal: &Goal) -> bool {
+    let mut cuts_a_period = false;
+    shape.key.parts().any(|part| {
+        if let KeyPart::One(Term::Period(period, column)) = part {
+            cuts_a_period = !goal.takes_whole(period, column);
+        }
+        cuts_a_period && matches!(part, KeyPart::Interleave(..))
+    })
+}
+
+/// For execution, the index that no count could improve on by much, if there is one. `fits` has one for each usable index.
 pub fn plain_choice(table: &Table, fits: &[Fit], goal: &Goal) -> Option<u8> {
     if fits.len() == 1 || set_of(table.primary_key.iter().copied()) & !goal.pinned == 0 {
         return Some(0);
@@ -70,12 +128,7 @@ fn made_for<'f>(fits: &'f [Fit], goal: &Goal) -> Option<&'f Fit> {
     if goal.entangled & known != 0 || goal.totals.is_some_and(|totals| !totals.group_by.is_empty()) {
         return None;
     }
-    let serves = |fit: &&Fit| {
-        goal.tested & known & !fit.narrowed == 0
-            && goal.totalled & known & !fit.summarised == 0
-            && (fit.is_ordered || goal.limit().is_none())
-    };
-    fits.iter().filter(serves).min_by_key(|fit| (fit.is_coarse, !fit.is_ordered))
+    fits.iter().filter(|fit| fit.serves(goal, known)).min_by_key(|fit| (fit.is_coarse, !fit.is_ordered))
 }
 
 /// It leads to at most one live row. Foreign keys are checked so, once for each row that is written.

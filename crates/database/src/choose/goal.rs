@@ -1,6 +1,6 @@
 //! What a scan asks of its table, in terms of sets of columns.
 
-use troth_model::{ColumnId, Comparison, Condition, Match, Sort, Summary, Totals};
+use troth_model::{ColumnId, Comparison, Condition, Match, Period, Requirement, Sort, Summary, Totals, Value};
 
 /// A set of columns, with a bit for each.
 pub type Columns = u128;
@@ -63,6 +63,17 @@ impl<'a> Goal<'a> {
         goal
     }
 
+    pub fn of(requirement: &'a Requirement) -> Self {
+        let ([own, implied], scan) = (requirement.conditions(), requirement.scan);
+        let listing = scan.rows.as_ref().map(|rows| Listing { sorts: &rows.order.0, limit: rows.limit });
+        Self::new(own, implied, listing, scan.totals.as_ref())
+    }
+
+    /// Asks only for the rows that meet `condition` as well.
+    pub fn narrow(&mut self, condition: &'a Condition) {
+        condition.for_each_conjunct(&mut |part| self.add(part));
+    }
+
     fn add(&mut self, conjunct: &'a Condition) {
         let columns = tested_by(conjunct);
         self.conjuncts.push((conjunct, columns));
@@ -80,6 +91,20 @@ impl<'a> Goal<'a> {
 
     pub fn limit(&self) -> Option<u64> {
         self.listing?.limit
+    }
+
+    /// Whether a time in `column` is tested for nothing but lying in whole periods.
+    pub fn takes_whole(&self, period: Period, column: ColumnId) -> bool {
+        self.conjuncts.iter().filter(|(_, columns)| columns & set_of([column]) != 0).all(|(conjunct, _)| {
+            let edge = match conjunct {
+                Condition::Compare(_, Comparison::Less | Comparison::GreaterOrEqual, Value::Int(at)) => *at,
+                Condition::Compare(_, Comparison::LessOrEqual | Comparison::Greater, Value::Int(at)) => {
+                    at.saturating_add(1)
+                }
+                _ => return false,
+            };
+            period.start(edge) == edge
+        })
     }
 
     /// How many of the rows of `summary` meet the conditions, and the columns of those that it leaves undecided.
@@ -103,7 +128,7 @@ impl<'a> Goal<'a> {
 }
 
 /// Summaries say nothing of a formula, so its columns do not count.
-fn tested_by(condition: &Condition) -> Columns {
+pub fn tested_by(condition: &Condition) -> Columns {
     match condition {
         Condition::And(parts) | Condition::Or(parts) => parts.iter().fold(0, |set, part| set | tested_by(part)),
         Condition::Not(inner) => tested_by(inner),

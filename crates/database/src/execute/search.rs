@@ -35,6 +35,7 @@ pub fn plan(
     let price =
         if let Sought::Conflict(range) = sought { Price::of_range(range) } else { Price::of(sought.condition()) };
     work.charge(Work::of_choice(&schema.shapes[schema.primary(table)], price))?;
+    work.charge(price.of_implying(schema.constraints(table).of_index_conditions))?;
     let index = choose::index_to_search(state, table, era, sought, &mut |shape, step| {
         work.charge(match step {
             Step::ReadNode => Work::of_visit(shape, price),

@@ -34,6 +34,8 @@ pub struct Runs {
     pub by_trie: Vec<Spill>,
     /// One for each table.
     pub samples: Vec<Sample>,
+    /// How many rows all the tries will hold.
+    pub entries: u64,
 }
 
 struct Batch {
@@ -47,7 +49,7 @@ impl Intake {
     pub fn new(schema: Arc<Schema>, scratch: &Path) -> Self {
         let by_trie = schema.shapes.iter().map(|_| Spill::default()).collect();
         let samples = schema.catalogue.tables().iter().map(Sample::new).collect();
-        let runs = Some(Runs { by_trie, samples });
+        let runs = Some(Runs { by_trie, samples, entries: 0 });
         Self { batch: Batch::new(&schema), schema, scratch: scratch.into(), spilling: None, runs }
     }
 
@@ -106,7 +108,9 @@ impl Batch {
             let tries = schema.shapes.iter().zip(&mut runs.by_trie);
             tries.filter(|(shape, _)| shape.index().is_ready()).try_for_each(|(shape, spill)| {
                 let rows = &rows[usize::from(shape.id.table.0)][shape.id.era as usize];
-                Ok::<_, StateBuilderError>(spill.add_run(&sorter::sort(shape, rows)?, to)?)
+                let sorted = sorter::sort(shape, rows)?;
+                runs.entries += sorted.len() as u64;
+                Ok::<_, StateBuilderError>(spill.add_run(&sorted, to)?)
             })
         };
         let sample = || {

@@ -2,7 +2,7 @@
 
 use super::{
     Budget,
-    piece::{Stop, Trie},
+    trie::{Stop, Trie},
 };
 use std::{cmp::Reverse, collections::BinaryHeap};
 use troth_model::{Cursor, Match, Need, Order, Rank, Requirement, Summary, proof};
@@ -18,6 +18,8 @@ pub struct Frontier<'t, 'a> {
     /// For each, what no row below it comes before; and its place in `survey`.
     heap: BinaryHeap<Reverse<(Ranks<'a>, usize)>>,
     summary: Summary<'t>,
+    /// The index that it was last read from.
+    summary_index: u8,
     pub survey: Survey<'t>,
     /// How many rows lie below them all.
     pub rows: u64,
@@ -62,7 +64,8 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
     ) -> Result<Self, Stop> {
         let (heap, survey) = (BinaryHeap::with_capacity(32), Survey(Vec::with_capacity(128)));
         let (summary, spent) = (Summary::default(), Budget { nodes: 0, bytes: 0 });
-        let mut frontier = Self { tries, requirement, order, arena, heap, summary, survey, rows: 0, spent };
+        let mut frontier =
+            Self { tries, requirement, order, arena, heap, summary, summary_index: 0, survey, rows: 0, spent };
         for (n, trie) in tries.iter().enumerate() {
             trie.top.map(|top| frontier.reach(n, top, Match::Some)).transpose()?;
         }
@@ -101,9 +104,15 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
     /// `above` is how much of the node's parent lies in the piece.
     fn reach(&mut self, trie: usize, node: Node<'t>, above: Match) -> Result<(), Stop> {
         self.spent.nodes += proof::weight(node.seal());
+        // Another index's bounds would linger on the columns that this one does not summarise.
+        let index = self.tries[trie].part.index;
+        if std::mem::replace(&mut self.summary_index, index) != index {
+            self.summary = Summary::default();
+        }
         self.tries[trie].read(node, self.requirement, &mut self.summary)?;
         let summary = &self.summary;
-        let in_piece = if above == Match::All { above } else { self.requirement.in_piece(summary) };
+        let in_piece =
+            if above == Match::All { above } else { self.tries[trie].part.in_piece(self.requirement, summary) };
         let mut reached =
             Reached { node, in_piece, rows: summary.count, trie, last_lead: i64::MAX, finding: Finding::Nothing };
         if matches!(

@@ -6,7 +6,8 @@
 use super::{
     Budget,
     frontier::{Finding, Reached, Survey},
-    piece::{Gathered, Stop, Trie},
+    piece::Gathered,
+    trie::{Stop, Trie},
 };
 use troth_model::{
     Match, Need, Place, Requirement, Summary, Value,
@@ -65,7 +66,7 @@ impl<'a> Pruning<'a> {
                 }
                 Finding::Shown(0) | Finding::Nothing => {
                     trie.read(node, requirement, &mut summary)?;
-                    let in_piece = *in_piece.get_or_insert_with(|| requirement.in_piece(&summary));
+                    let in_piece = *in_piece.get_or_insert_with(|| trie.part.in_piece(requirement, &summary));
                     (requirement.need_given(in_piece, trie.layout, &summary), 0)
                 }
             };
@@ -123,7 +124,7 @@ impl<'a> Pruning<'a> {
         let mut row = row::decode(&self.trie.walk.shape().table, bytes)?;
         self.requirement.view_row(&mut row);
         ReadBudget::hold(bytes.len() + row.len() * size_of::<Value>())?;
-        match (self.requirement.place(&row), self.requirement.scan.only_totals()) {
+        match (self.trie.part.place(self.requirement, &row), self.requirement.scan.only_totals()) {
             (Place::Shown, _) => gathered.push(row::values(&row)),
             (Place::Counted, Some(totals)) => gathered.push(totals.key_as_row(&totals.key_of(&row))),
             _ => {}

@@ -3,7 +3,7 @@
 use super::{
     Budget,
     frontier::{Finding, Frontier, Ranks, Survey},
-    piece::{Stop, Trie},
+    trie::{Stop, Trie},
 };
 use std::collections::BinaryHeap;
 use troth_model::{
@@ -52,7 +52,7 @@ pub fn last_within_limit<'t>(
                 frontier.spent.bytes += bytes.len();
                 row::read_columns(columns, &mut Reader(bytes), &mut row)?;
                 requirement.view_row(&mut row);
-                if first.in_piece == Match::All || requirement.place(&row) != Place::Outside {
+                if first.in_piece == Match::All || tries[first.trie].part.place(requirement, &row) != Place::Outside {
                     let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
                     best.offer(Candidate {
                         ranks: Ranks::new(arena.alloc_extend(ranks)),

@@ -1,7 +1,7 @@
 //! Random queries, as a stranger could send them.
 
 use crate::generator::Generator;
-use troth_model::{Condition, Grouping, Height, Link, Moment, Query, Rows, Scan, Timestamp, Totals, Versions};
+use troth_model::{Bucket, Condition, Grouping, Height, Link, Moment, Query, Rows, Scan, Timestamp, Totals, Versions};
 
 impl Generator {
     pub fn query(&mut self) -> Query {
@@ -36,7 +36,7 @@ impl Generator {
     fn totals(&mut self) -> Totals {
         let grouping = |generator: &mut Self| Grouping {
             column: generator.column(),
-            period: generator.one_in(3).then(|| generator.period()),
+            bucket: if generator.one_in(3) { Bucket::Period(generator.period()) } else { Bucket::Value },
         };
         Totals { group_by: self.many(2, grouping), measures: self.many(2, Self::measure) }
     }

@@ -4,6 +4,7 @@ use crate::{
     Bounds, Cell, ColumnId, Comparison, Condition, Cursor, Era, Height, Layout, Match, Scan, Summary, Version,
     Versions, row,
 };
+use std::borrow::Cow;
 
 /// All that decides what one piece of a scan must show.
 #[derive(Clone, Debug)]
@@ -14,7 +15,7 @@ pub struct Requirement<'a> {
     /// The last row that the limit lets in. `None` if all the piece's rows are shown.
     pub last: Option<Cursor>,
     /// What the scan's links and the height add to its condition.
-    implied: Condition,
+    implied: Cow<'a, Condition>,
     /// The last version that exists, if the scan looks into the past.
     horizon: Option<Version>,
 }
@@ -53,7 +54,12 @@ impl<'a> Requirement<'a> {
                 Condition::And([linked, begun].into_iter().chain(not_ended).collect())
             }
         };
-        Self { scan, end: None, last: None, implied, horizon }
+        Self { scan, end: None, last: None, implied: Cow::Owned(implied), horizon }
+    }
+
+    /// The whole of `scan`, with the links and the height of this one. The links' values may be many, and are not copied.
+    pub fn applied_to<'s>(&'s self, scan: &'s Scan) -> Requirement<'s> {
+        Requirement { scan, end: None, last: None, implied: Cow::Borrowed(&self.implied), horizon: self.horizon }
     }
 
     /// The tries that may hold matching rows. A proof covers each.
@@ -108,11 +114,7 @@ impl<'a> Requirement<'a> {
         if matching == Match::None {
             return Match::None;
         }
-        let unseen = self.scan.after.iter().map(|cursor| match cursor.judge(summary) {
-            Match::None => Match::All,
-            Match::Some => Match::Some,
-            Match::All => Match::None,
-        });
+        let unseen = self.scan.after.iter().map(|cursor| !cursor.judge(summary));
         let reached = self.end.iter().map(|end| end.judge(summary));
         unseen.chain(reached).fold(matching.min(self.implied.judge(summary)), Match::min)
     }

@@ -15,6 +15,20 @@ pub enum Match {
     All,
 }
 
+/// How many of them are not.
+impl std::ops::Not for Match {
+    type Output = Self;
+
+    #[inline]
+    fn not(self) -> Self {
+        match self {
+            Self::None => Self::All,
+            Self::Some => Self::Some,
+            Self::All => Self::None,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct TruthSet {
     be_true: bool,

@@ -10,11 +10,19 @@ pub struct Totals {
     pub measures: Vec<Measure>,
 }
 
-/// A column, or the start of the period that its time falls in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grouping {
     pub column: ColumnId,
-    pub period: Option<Period>,
+    pub bucket: Bucket,
+}
+
+/// Which of a column's values fall into one group. The group's key is the least that could.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Bucket {
+    Value,
+    Period(Period),
+    /// The integers from one of these edges up to the next. They ascend.
+    Band(Vec<i64>),
 }
 
 /// Each passes over NULLs.
@@ -43,6 +51,12 @@ pub enum Tally {
 }
 
 impl Totals {
+    /// Roughly how many comparisons and measures it takes at each node.
+    pub fn size(&self) -> usize {
+        let edges = |by: &Grouping| if let Bucket::Band(edges) = &by.bucket { edges.len() } else { 0 };
+        self.group_by.iter().map(|by| 1 + edges(by)).sum::<usize>() + self.measures.len()
+    }
+
     /// The group that `row` belongs to, and what it adds.
     pub fn of_row(&self, row: &[Cell]) -> (Vec<Value>, Group) {
         let tallies = self.measures.iter().map(|measure| measure.of_row(row)).collect();
@@ -75,11 +89,17 @@ impl Totals {
 }
 
 impl Grouping {
-    fn of(self, cell: Cell) -> Cell {
-        self.period.zip(cell.int()).map_or(cell, |(period, seconds)| Cell::Int(period.start(seconds)))
+    fn of<'a>(&self, cell: Cell<'a>) -> Cell<'a> {
+        match (&self.bucket, cell) {
+            (Bucket::Period(period), Cell::Int(seconds)) => Cell::Int(period.start(seconds)),
+            (Bucket::Band(edges), Cell::Int(n)) => {
+                Cell::Int(edges.iter().copied().take_while(|&edge| edge <= n).last().unwrap_or(i64::MIN))
+            }
+            _ => cell,
+        }
     }
 
-    fn of_summary<'a>(self, summary: &Summary<'a>) -> Option<Cell<'a>> {
+    fn of_summary<'a>(&self, summary: &Summary<'a>) -> Option<Cell<'a>> {
         let bounds = summary.bounds(self.column)?;
         let (least, greatest) = (self.of(bounds.least), self.of(bounds.greatest));
         (least == greatest && (bounds.nulls == 0 || least == Cell::Null)).then_some(least)

@@ -65,6 +65,8 @@ impl Catalogue {
     pub fn with_rules(rules: &'static Rules, tables: Vec<Table>) -> Self {
         assert!(tables.starts_with(&system::tables()), "system tables come first");
         assert!(tables.iter().flat_map(|table| &table.indexes).all(Index::is_ready), "the first indexes are ready");
+        let is_partial = |index: &Index| index.condition.is_some();
+        assert!(rules.has_partial_indexes || !tables.iter().flat_map(|table| &table.indexes).any(is_partial));
         let creation_order = added_indexes(&[], &tables);
         Self::assemble(rules, tables, creation_order)
     }

@@ -6,7 +6,10 @@
 use super::declarable::{is_declarable, is_declarable_column};
 use crate::{Catalogue, Column, Hash, IndexState, Reason, RuleKind, Table, TableId, Type, Value, reason::Name, system};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SchemaChange {
@@ -20,6 +23,7 @@ pub enum SchemaEdit {
     /// `id` must be the next free number. Foreign keys name their parents by such numbers.
     CreateTable {
         id: TableId,
+        #[borsh(serialize_with = "write_table", deserialize_with = "read_table")]
         table: Table,
     },
     /// The column is NULL in every row that exists, so it may have neither a default nor NOT NULL.
@@ -31,6 +35,20 @@ pub enum SchemaEdit {
         table: TableId,
         index: u8,
     },
+}
+
+/// A table is encoded without the conditions of its indexes, so those follow it.
+fn write_table(table: &Table, writer: &mut impl io::Write) -> io::Result<()> {
+    table.serialize(writer)?;
+    table.indexes.iter().try_for_each(|index| index.condition.serialize(writer))
+}
+
+fn read_table(reader: &mut impl io::Read) -> io::Result<Table> {
+    let mut table = Table::deserialize_reader(reader)?;
+    for index in &mut table.indexes {
+        index.condition = BorshDeserialize::deserialize_reader(reader)?;
+    }
+    Ok(table)
 }
 
 impl SchemaChange {

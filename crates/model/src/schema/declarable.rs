@@ -38,7 +38,7 @@ pub fn is_declarable_column(column: &Column) -> bool {
     is_name(&column.name) && is_declarable_type
 }
 
-/// The table with each index made anew from its name, its key and the columns that it summarises.
+/// The table with each index made anew from its name, its key, its condition and the columns that it summarises.
 fn rebuilt(table: &Table) -> Option<Table> {
     let summarised = |index: &Index| Vec::from_iter(index.layout(Era::Live).slots.iter().map(|slot| slot.column));
     let mut rebuilt = Table { indexes: Vec::new(), ..table.clone() };
@@ -49,7 +49,14 @@ fn rebuilt(table: &Table) -> Option<Table> {
             return None;
         }
         let in_key = parts.iter().flat_map(|part| part.terms()).map(Term::column);
-        rebuilt.add_index(&index.name, &parts, &Vec::from_iter(in_key.chain(summarised(index))));
+        let summarised = Vec::from_iter(in_key.chain(summarised(index)));
+        match &index.condition {
+            None => rebuilt.add_index(&index.name, &parts, &summarised),
+            Some(condition) if Index::may_have(condition) && is_well_typed(condition, &table.columns) => {
+                rebuilt.add_partial_index(&index.name, &parts, &summarised, condition.clone());
+            }
+            Some(_) => return None,
+        }
     }
     Some(rebuilt)
 }

@@ -1,6 +1,6 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
-use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Term, Type, Value, sorting, wire};
+use crate::{Balance, Cell, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Term, Type, Value, sorting, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A column's place in a row. Every row starts with the two hidden columns that hold its version.
@@ -52,11 +52,14 @@ pub struct Index {
     /// It is encoded in the catalogue's trailer, and not with the table.
     #[borsh(skip)]
     pub state: IndexState,
+    /// A partial index holds only the rows of which this is true. It is encoded in the trailer too.
+    #[borsh(skip)]
+    pub condition: Option<Condition>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum IndexState {
-    /// It holds every row. Only such an index may be searched, or prove anything.
+    /// It holds every row that it should. Only such an index may be searched, or prove anything.
     #[default]
     Ready,
     /// It does not hold every row yet.
@@ -140,7 +143,15 @@ impl Table {
             live,
             history,
             state: IndexState::Ready,
+            condition: None,
         });
+    }
+
+    /// The same, for an index that holds only the rows that meet `condition`. It summarises the columns of that too, so that
+    /// its summaries can show that a scan's own condition holds.
+    pub fn add_partial_index(&mut self, name: &str, key: &[KeyPart], summarised: &[ColumnId], condition: Condition) {
+        self.add_index(name, key, &Vec::from_iter(self.mentioned_by(&condition).chain(summarised.iter().copied())));
+        self.indexes.last_mut().expect("it was just added").condition = Some(condition);
     }
 
     fn slot(&self, id: ColumnId) -> Slot {
@@ -229,10 +240,38 @@ impl Balance {
 }
 
 impl Index {
-    /// Whether its key starts with the `leading` columns, in any order, and its summaries cover the `summarised` ones.
+    /// The greatest [`Condition::size`] of an index's condition. No condition has more nodes than its size.
+    pub const CONDITION_SIZE_MAX: usize = 64;
+    /// The most bytes that it may take when encoded.
+    pub const CONDITION_BYTES_MAX: usize = 1024;
+
+    /// Whether `row` belongs in the index.
+    #[inline]
+    pub fn holds(&self, row: &[Cell]) -> bool {
+        self.condition.as_ref().is_none_or(|condition| condition.selects(row))
+    }
+
+    /// Whether every row that meets all of `conditions` is sure to belong in the index.
+    #[inline]
+    pub fn covers(&self, conditions: &[&Condition]) -> bool {
+        self.condition.as_ref().is_none_or(|condition| condition.follows_from(conditions))
+    }
+
+    /// Whether an index may have `condition`. It may not read a version, since a row changes its `_until` as it is replaced,
+    /// and a query about the past sees another.
+    pub fn may_have(condition: &Condition) -> bool {
+        condition.size() <= Self::CONDITION_SIZE_MAX
+            && wire::encode(condition).len() <= Self::CONDITION_BYTES_MAX
+            && !condition.mentions(ColumnId::SINCE)
+            && !condition.mentions(ColumnId::UNTIL)
+    }
+
+    /// Whether it holds every row, its key starts with the `leading` columns in any order, and its summaries cover the
+    /// `summarised` ones.
     pub fn serves(&self, table: &Table, leading: &[ColumnId], summarised: &[ColumnId]) -> bool {
         let first = Vec::from_iter(self.key(table).iter().flat_map(Key::parts).take(leading.len()));
-        leading.iter().all(|&column| first.contains(&KeyPart::One(Term::Column(column))))
+        self.condition.is_none()
+            && leading.iter().all(|&column| first.contains(&KeyPart::One(Term::Column(column))))
             && summarised.iter().all(|&column| self.live.slot(column).is_some())
     }
 

@@ -1,9 +1,9 @@
-//! The end of a catalogue, which gives each index its state and the permanent numbers of its tries.
+//! The end of a catalogue, which gives each index its state, its condition and the permanent numbers of its tries.
 //!
 //! The trailer lists the indexes of all tables in the order in which they were created. Entry n owns tries 2n and 2n + 1.
 //! Entries are only ever appended, and a dropped index keeps its own, so a number never changes and is never reused.
 
-use crate::{IndexState, Malformed, Table, TableId, wire::Reader};
+use crate::{Condition, Index, IndexState, Malformed, Table, TableId, wire::Reader};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A table, and a place among its indexes.
@@ -14,20 +14,24 @@ pub struct Entry {
     table: TableId,
     index: u8,
     state: IndexState,
-    /// How many further properties of the index follow. No version of the rules defines one yet. An unknown one is refused,
-    /// because it might say that the index holds only some of the rows.
-    attribute_count: u32,
+    attributes: Vec<Attribute>,
+}
+
+/// A further property of an index. An unknown one is refused, because ignoring it might let a server hide rows.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Attribute {
+    Condition(Condition),
 }
 
 pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
     let entry = |&(table, index): &IndexId| {
-        let state = tables[usize::from(table.0)].indexes[usize::from(index)].state;
-        Entry { table, index, state, attribute_count: 0 }
+        let Index { state, condition, .. } = &tables[usize::from(table.0)].indexes[usize::from(index)];
+        Entry { table, index, state: *state, attributes: Vec::from_iter(condition.clone().map(Attribute::Condition)) }
     };
     creation_order.iter().map(entry).collect()
 }
 
-/// Sets the state of every index of `tables`, and fills `creation_order`, which has one place for each of them.
+/// Sets the state and the condition of every index of `tables`, and fills `creation_order`, which has one place for each of them.
 pub fn read(reader: &mut Reader, tables: &mut [Table], creation_order: &mut [IndexId]) -> Result<(), Malformed> {
     const UNSOUND: Malformed = Malformed("catalogue");
     if reader.get::<u32>(UNSOUND.0)? as usize != creation_order.len() {
@@ -39,11 +43,17 @@ pub fn read(reader: &mut Reader, tables: &mut [Table], creation_order: &mut [Ind
         let entry: Entry = reader.get(UNSOUND.0)?;
         let table = tables.get_mut(usize::from(entry.table.0)).ok_or(UNSOUND)?;
         let next = &mut next_indexes[usize::from(entry.table.0)];
-        let is_unready_primary = entry.index == 0 && entry.state != IndexState::Ready;
-        if entry.index != *next || is_unready_primary || entry.attribute_count != 0 {
+        let condition = match &entry.attributes[..] {
+            [] => None,
+            [Attribute::Condition(condition)] if Index::may_have(condition) => Some(condition.clone()),
+            _ => return Err(UNSOUND),
+        };
+        let primary_lacks_rows = entry.index == 0 && (entry.state != IndexState::Ready || condition.is_some());
+        if entry.index != *next || primary_lacks_rows {
             return Err(UNSOUND);
         }
-        table.indexes.get_mut(usize::from(entry.index)).ok_or(UNSOUND)?.state = entry.state;
+        let index = table.indexes.get_mut(usize::from(entry.index)).ok_or(UNSOUND)?;
+        (index.state, index.condition) = (entry.state, condition);
         *next += 1;
         *place = (entry.table, entry.index);
     }

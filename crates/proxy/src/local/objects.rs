@@ -47,6 +47,8 @@ pub struct Index<'a> {
     pub table: (i64, &'a Table),
     /// Each as it is written, with its column's number, or 0 if it is not a plain column.
     pub parts: Vec<(String, i64)>,
+    /// That of a partial index, as SQL.
+    pub condition: Option<String>,
     pub is_primary: bool,
     pub is_unique: bool,
 }
@@ -110,6 +112,7 @@ impl<'a> Objects<'a> {
                 name: &index.name,
                 table: owner,
                 parts,
+                condition: index.condition.as_ref().map(|condition| spell::condition(table, condition)),
                 is_primary: n == 0,
                 is_unique: n == 0,
             });
@@ -223,15 +226,16 @@ impl<'a> Objects<'a> {
 
     /// Of the whole, or of one part, counted from 1.
     pub fn index_definition(&self, oid: Option<i64>, part: Option<i64>) -> Option<String> {
-        let Index { name, table: (_, table), parts, is_unique, .. } =
+        let Index { name, table: (_, table), parts, condition, is_unique, .. } =
             self.indexes.iter().find(|index| Some(index.oid) == oid)?;
         let parts: Vec<_> = parts.iter().map(|(text, _)| text.as_str()).collect();
         if let Some(part @ 1..) = part {
             return parts.get(part as usize - 1).map(|&text| text.into());
         }
+        let condition = condition.as_ref().map_or(String::new(), |condition| format!(" WHERE ({condition})"));
         let unique = if *is_unique { "UNIQUE " } else { "" };
         Some(format!(
-            "CREATE {unique}INDEX {} ON public.{} USING trie ({})",
+            "CREATE {unique}INDEX {} ON public.{} USING trie ({}){condition}",
             quoted(name),
             quoted(&table.name),
             parts.join(", ")

@@ -53,7 +53,7 @@ impl<'a> Binder<'a> {
             source.reads_versions = named.is_dated || source.scan.versions == Versions::All;
         }
         let tables: Vec<_> = self.tables.iter().map(|named| named.table).collect();
-        pushdown::push(&mut plan, tables).map_err(|pushdown::NoKey(source)| {
+        pushdown::push(&mut plan, tables, catalogue.rules()).map_err(|pushdown::NoKey(source)| {
             let join = &select.joins[source - 1];
             let span = join.on.as_ref().map_or(join.source.table.span, |on| on.span);
             span.mistake("this table is not joined to an earlier one on equal columns", "write JOIN b ON b.x = a.y")

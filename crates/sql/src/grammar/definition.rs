@@ -161,10 +161,8 @@ fn index(input: &mut Input) -> Parsed<CreateIndex> {
     // A trie is read from either end, so ASC, DESC and NULLS FIRST change nothing.
     let key = need(bracketed(list(order.map(|order| order.by))), "the key, in brackets").parse_next(input)?;
     let include = include(input)?;
-    if *next(input) == "where" {
-        return Err(next(input).span.mistake("an index holds every row of its table", "drop the WHERE").into());
-    }
-    Ok(CreateIndex { name, if_not_exists, unique, table, key, include })
+    let condition = opt(preceded("where", need(value, "a condition"))).parse_next(input)?;
+    Ok(CreateIndex { name, if_not_exists, unique, table, key, include, condition })
 }
 
 fn include(input: &mut Input) -> Parsed<Vec<Name>> {

@@ -2,10 +2,11 @@
 //!
 //! Rows that agree in every column that anything else reads are alike to the rest of the plan. So a scan may group by
 //! those columns, and each group then goes through joins and filters as one row that counts many times.
+//! A column that is only compared with constants is grouped by the bands between those.
 
-use troth_model::{ColumnId, Grouping, Measure, Period, Table, Totals};
+use troth_model::{Bucket, ColumnId, Grouping, Measure, Period, Rules, Table, Totals, sorting};
 
-use super::Lowering;
+use super::{Lowering, filters};
 use crate::{Aggregate, Aggregation, Formula, Function, Plan, Source};
 
 /// `SELECT DISTINCT a, b` is `GROUP BY a, b`, which summaries can answer.
@@ -22,12 +23,12 @@ pub fn distinct_as_groups(plan: &mut Plan) {
 }
 
 /// One source at most is grouped: that with the most to add up, and of equals the last.
-pub fn want_groups(plan: &mut Plan, tables: &[&Table]) {
+pub fn want_groups(plan: &mut Plan, tables: &[&Table], rules: &Rules) {
     let Some(aggregation) = &plan.aggregation else { return };
     let candidates = plan.sources.iter().zip(tables).enumerate().filter_map(|(n, (source, table))| {
         let mut aggregates = aggregation.aggregates.clone();
-        let totals = totals_for(source, plan, &aggregation.keys, &mut aggregates);
-        let is_grouped_by = |&column: &ColumnId| totals.group_by.contains(&Grouping { column, period: None });
+        let totals = totals_for(source, plan, &aggregation.keys, &mut aggregates, rules);
+        let is_grouped_by = |&column: &ColumnId| totals.group_by.contains(&Grouping { column, bucket: Bucket::Value });
         // Groups of one row each would gain nothing.
         (!table.primary_key.iter().all(is_grouped_by)).then_some((n, totals, aggregates))
     });
@@ -43,18 +44,20 @@ pub fn want_windows(plan: &mut Plan) {
         return;
     }
     let (mut windows, mut totals) = (plan.windows.clone(), Totals::default());
+    let lowering = Lowering(source.slots.clone());
     let follows_from_totals = |aggregate: &mut Aggregate| {
         aggregate.filter == Formula::TRUE
-            && (matches!(aggregate.argument, Formula::Constant(_)) || measure(aggregate, source, &mut totals.measures))
+            && (matches!(aggregate.argument, Formula::Constant(_))
+                || measure(aggregate, lowering.column(&aggregate.argument), &mut totals.measures))
     };
     if windows.iter_mut().map(|window| &mut window.aggregate).all(follows_from_totals) {
         (plan.windows, source.scan.totals) = (windows, Some(totals));
     }
 }
 
-fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [Aggregate]) -> Totals {
-    let mut totals = Totals::default();
-    let mut read = |formula: &Formula| group_by_what_is_read(formula, source, &mut totals.group_by);
+fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [Aggregate], rules: &Rules) -> Totals {
+    let (mut totals, lowering) = (Totals::default(), Lowering(source.slots.clone()));
+    let mut read = |formula: &Formula| group_by_what_is_read(formula, &lowering, rules, &mut totals.group_by);
     keys.iter().chain([&plan.filter]).for_each(&mut read);
     for other in &plan.sources {
         read(&other.join.on);
@@ -65,40 +68,60 @@ fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [
     }
     for aggregate in aggregates {
         read(&aggregate.filter);
-        if !measure(aggregate, source, &mut totals.measures) {
-            read(&aggregate.argument);
+        let column = match &aggregate.argument {
+            Formula::Case(parts) if rules.has_banded_totals => only_column_of(filters::branches(parts).1, &lowering),
+            argument => lowering.column(argument),
+        };
+        match (measure(aggregate, column, &mut totals.measures), &aggregate.argument) {
+            (false, argument) => read(argument),
+            (true, argument) => filters::branches(argument.parts()).0.for_each(&mut read),
         }
     }
     totals
 }
 
-fn group_by_what_is_read(formula: &Formula, source: &Source, group_by: &mut Vec<Grouping>) {
-    let (value, period) = match formula {
-        Formula::StartOf(period, time) => (&**time, Some(*period)),
-        _ => (formula, None),
+/// The column that all the `values` are, apart from the constants.
+fn only_column_of<'f>(values: impl Iterator<Item = &'f Formula>, lowering: &Lowering) -> Option<ColumnId> {
+    let mut columns = values.filter(|value| !matches!(value, Formula::Constant(_))).map(|value| lowering.column(value));
+    columns.next()?.filter(|&first| columns.all(|other| other == Some(first)))
+}
+
+fn group_by_what_is_read(formula: &Formula, lowering: &Lowering, rules: &Rules, group_by: &mut Vec<Grouping>) {
+    let read = match formula {
+        Formula::StartOf(period, time) => lowering.column(time).map(|column| (column, Bucket::Period(*period))),
+        Formula::Slot(_) => lowering.column(formula).map(|column| (column, Bucket::Value)),
+        _ => filters::bands_of(formula, lowering).filter(|_| rules.has_banded_totals),
     };
-    let Some(column) = Lowering(source.slots.clone()).column(value) else {
-        return formula.parts().iter().for_each(|part| group_by_what_is_read(part, source, group_by));
+    let Some((column, bucket)) = read else {
+        return formula.parts().iter().for_each(|part| group_by_what_is_read(part, lowering, rules, group_by));
     };
     match group_by.iter_mut().find(|grouping| grouping.column == column) {
-        None => group_by.push(Grouping { column, period }),
+        None => group_by.push(Grouping { column, bucket }),
         // A group has one value for each column, which must serve both readers.
-        Some(grouping) => grouping.period = common_period(grouping.period, period),
+        Some(grouping) => grouping.bucket = common_bucket(&grouping.bucket, &bucket),
     }
 }
 
-/// The longest period that lies wholly within one of each. `None` is a second.
-fn common_period(a: Option<Period>, b: Option<Period>) -> Option<Period> {
-    use Period::*;
-    let (a, b) = (a?, b?);
-    let (shorter, longer) = if (a as u8) < b as u8 { (a, b) } else { (b, a) };
-    Some(if shorter == Week && longer != Week { Day } else { shorter })
+/// Buckets that each lie wholly within one of `a` and one of `b`.
+fn common_bucket(a: &Bucket, b: &Bucket) -> Bucket {
+    match (a, b) {
+        (&Bucket::Period(a), &Bucket::Period(b)) => {
+            let (shorter, longer) = if (a as u8) < b as u8 { (a, b) } else { (b, a) };
+            Bucket::Period(if shorter == Period::Week && longer != Period::Week { Period::Day } else { shorter })
+        }
+        (Bucket::Band(a), Bucket::Band(b)) if a.len() + b.len() <= filters::SIZE_MAX => {
+            let mut edges = [&a[..], b].concat();
+            sorting::sort(&mut edges);
+            edges.dedup();
+            Bucket::Band(edges)
+        }
+        _ => Bucket::Value,
+    }
 }
 
-/// Has the scan add up the aggregate itself, if it is of one of the source's columns.
-fn measure(aggregate: &mut Aggregate, source: &Source, measures: &mut Vec<Measure>) -> bool {
-    let Some(column) = Lowering(source.slots.clone()).column(&aggregate.argument).filter(|_| !aggregate.distinct)
-    else {
+/// Has the scan add up the aggregate itself, if it is of a `column` of the source.
+fn measure(aggregate: &mut Aggregate, column: Option<ColumnId>, measures: &mut Vec<Measure>) -> bool {
+    let Some(column) = column.filter(|_| !aggregate.distinct) else {
         return false;
     };
     let first = measures.len();

@@ -67,7 +67,7 @@ impl Schema {
             }
             Rule::Unique(names) => {
                 let columns = find_columns(table, names)?;
-                self.add_index(table, None, &plain_key(&columns), &[], *span)?;
+                self.add_index(table, None, &plain_key(&columns), &[], None, *span)?;
                 (vec![RuleKind::Unique(columns.clone())], columns, "key")
             }
             Rule::ForeignKey { columns, table: parent, references } => {
@@ -111,7 +111,7 @@ impl Schema {
     fn index_for(&self, balance: &Balance, table: &mut Table, span: Span) -> Checked<()> {
         let (leading, summarised) = balance.index_columns(table);
         if !table.indexes.iter().any(|index| index.serves(table, &leading, &summarised)) {
-            self.add_index(table, None, &plain_key(&leading), &summarised, span)?;
+            self.add_index(table, None, &plain_key(&leading), &summarised, None, span)?;
         }
         Ok(())
     }

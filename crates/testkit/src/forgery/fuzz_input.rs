@@ -3,8 +3,8 @@
 use super::{Forgery, Insider, Node, specimen};
 use crate::wasm_twin;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Cursor, Grouping, Height, Link, Measure, Moment, Order, Period, Query,
-    Reply, Request, Rows, Scan, Sort, TableId, Timestamp, Totals, Value, Versions, proof::PieceHead, row,
+    Bucket, Cell, ColumnId, Comparison, Condition, Cursor, Grouping, Height, Link, Measure, Moment, Order, Period,
+    Query, Reply, Request, Rows, Scan, Sort, TableId, Timestamp, Totals, Value, Versions, proof::PieceHead, row,
 };
 use troth_verify::{AnswerBudget, AnswerError};
 
@@ -97,8 +97,14 @@ impl<'a, 'b> FuzzInput<'a, 'b> {
             scan.rows = Some(Rows { order, limit: self.below(5).checked_sub(1).map(|limit| limit as u64) });
         }
         if scan.rows.is_none() || self.one_in(3) {
-            let periods = [None, None, Some(Period::Month), Some(Period::Year)];
-            let group_by = (0..self.below(3)).map(|_| Grouping { column: self.column(), period: self.pick(&periods) });
+            let buckets = [
+                Bucket::Value,
+                Bucket::Band(vec![8, 1001]),
+                Bucket::Period(Period::Month),
+                Bucket::Period(Period::Year),
+            ];
+            let group_by = (0..self.below(3))
+                .map(|_| Grouping { column: self.column(), bucket: buckets[self.below(buckets.len())].clone() });
             let (group_by, kinds) = (group_by.collect(), [Measure::Count, Measure::Sum, Measure::Min, Measure::Max]);
             let measures = (0..self.below(3)).map(|_| self.pick(&kinds)(self.column())).collect();
             scan.totals = Some(Totals { group_by, measures });

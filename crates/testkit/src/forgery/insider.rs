@@ -7,8 +7,9 @@ use super::{Forgery, Node, PieceProof, Pruned};
 use crate::TestChain;
 use std::collections::BTreeMap;
 use troth_model::{
-    Cell, ColumnId, Condition, Cursor, Era, Group, Height, Moment, Need, Order, Query, Requirement, Rows, Scan,
-    Summary, TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers, wire::Reader,
+    Cell, ColumnId, Condition, Cursor, Era, Group, Height, Moment, Need, Order, Part, Query, Requirement, Rows, Scan,
+    Split, Summary, TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers,
+    wire::Reader,
 };
 use troth_trie::rule;
 use troth_verify::{Piece, Rejection, ScanResults, Verified};
@@ -42,6 +43,7 @@ impl<'a> Insider<'a> {
             let rows =
                 rows[usize::from(id.table.0)].iter().filter(|_| index.is_ready()).map(|values| row::cells(values));
             let rows = rows.filter(|row| (row::cell(row, ColumnId::UNTIL) == Cell::Null) == (id.era == Era::Live));
+            let rows = rows.filter(|row| index.holds(row));
             let entered = if id.era == Era::Live { ColumnId::SINCE } else { ColumnId::UNTIL };
             let version = |row: &[Cell]| row::cell(row, entered).int().expect("every row has a version");
             let mut keyed: Vec<_> = rows.map(|row| (key.of(&row, id.era), version(&row), row::encode(&row))).collect();
@@ -67,6 +69,15 @@ impl<'a> Insider<'a> {
 
     /// A reply whose pieces have the heads that `choose` gives, and which seals all that the rule then allows.
     pub fn prove(&self, query: &Query, mut choose: impl FnMut(&Scan) -> PieceHead) -> Forgery<'a> {
+        self.prove_split(query, |scan| (choose(scan), None))
+    }
+
+    /// The same, where `choose` may also split a piece, in any way that proves each alternative once.
+    pub fn prove_split(
+        &self,
+        query: &Query,
+        mut choose: impl FnMut(&Scan) -> (PieceHead, Option<Split>),
+    ) -> Forgery<'a> {
         let (mut forgery, as_of) = (self.blank.clone(), self.as_of(query.as_of));
         if let Moment::Time(time) = query.as_of {
             let scan = Scan::last_header_by(time);
@@ -76,7 +87,7 @@ impl<'a> Insider<'a> {
         for scan in &query.scans {
             let (head, past) = (choose(scan), Some(as_of).filter(|&as_of| as_of < forgery.header.height));
             let linked = scan.linked(|source| earlier.get(source).map_or(&[], Vec::as_slice));
-            earlier.push(rows_to_link(scan, self.scan(scan, as_of, &earlier, head.end.clone())));
+            earlier.push(rows_to_link(scan, self.scan(scan, as_of, &earlier, head.0.end.clone())));
             forgery.pieces.push(self.prune(Requirement::new(scan, linked, past), head));
         }
         forgery
@@ -156,25 +167,33 @@ impl<'a> Insider<'a> {
         Piece { rows, groups, end, ..Piece::default() }
     }
 
-    fn prune(&self, mut requirement: Requirement, head: PieceHead) -> PieceProof<'a> {
+    fn prune(&self, mut requirement: Requirement, (mut head, split): (PieceHead, Option<Split>)) -> PieceProof<'a> {
         let order = requirement.scan.rows.as_ref().map(|rows| rows.order.clone());
         requirement.last = order.zip(head.last.clone()).map(|(order, position)| Cursor { order, position });
         requirement.end = head.end.clone();
-        let trie = |&era| {
-            let id = troth_model::TrieId { table: requirement.scan.table, index: head.index, era };
+        let mut parts = vec![Part::whole(head.index)];
+        if let Some(split) = &split {
+            (head.index, parts) = (Split::INDEX, split.parts_of(&requirement.scan.condition).expect("it is sound"));
+        }
+        let trie = |(part, &era): (&Part, _)| {
+            let id = troth_model::TrieId { table: requirement.scan.table, index: part.index, era };
             let (mut trie, mut at) = (self.tries[self.test_chain.catalogue().trie_number(id)].clone(), 0);
             while at < trie.nodes.len() && trie.nodes[at] != Node::Empty {
                 let (seal, mut summary) = (trie.seal_of(at), Summary::default());
                 trie.layout.read(&mut Reader(seal::summary(&seal)), &mut summary).expect("a true seal decodes");
                 requirement.view_summary(era, &mut summary);
-                if matches!(requirement.need(trie.layout, &summary), Need::Nothing | Need::Summary) {
+                if matches!(
+                    requirement.need_given(part.in_piece(&requirement, &summary), trie.layout, &summary),
+                    Need::Nothing | Need::Summary
+                ) {
                     trie.seal(at);
                 }
                 at += 1;
             }
             trie
         };
-        PieceProof { tries: requirement.eras().iter().map(trie).collect(), head }
+        let tries = parts.iter().flat_map(|part| requirement.eras().iter().map(move |era| (part, era)));
+        PieceProof { tries: tries.map(trie).collect(), head, split }
     }
 }
 

@@ -26,7 +26,13 @@ impl<'a> Author<'a> {
         let all_columns = sources.columns.concat();
         // Work is moved into a scan only if it reads one table.
         let columns = || if dice.percent(60) { dice.pick(&sources.columns) } else { all_columns.clone() };
-        let filter = dice.several(0..=dice.pick(&[1, 1, 2]), || self.condition(&columns(), 2));
+        let mut filter = dice.several(0..=dice.pick(&[1, 1, 2]), || self.condition(&columns(), 2));
+        if let ([_], Like::Column(table, _)) = (&sources.columns[..], all_columns[0].like) {
+            for indexed in dice.some_of(0..=1, table.index_conditions.iter().cloned()) {
+                let other = self.condition(&all_columns, 0);
+                filter.push(dice.pick(&[indexed.clone(), indexed.clone(), both!("({} OR {})", indexed, other)]));
+            }
+        }
         let filter = Sql::clause("WHERE", [Sql::join(filter, " AND ")]);
 
         let (mut outputs, mut sortable, mut grouping, mut star) = (Vec::new(), Vec::new(), Sql::default(), 0);
@@ -93,7 +99,13 @@ impl<'a> Author<'a> {
         };
         let integers = totalled.iter().filter(|column| column.kind == Kind::Integer);
         let totalled = Vec::from_iter(integers.cycle().take(totalled.len()).chain(totalled).cloned());
-        let totals = dice.several(1..=4, || self.aggregate(self.term(&totalled), false));
+        let filters = dice.pick(&[0, 0, 30, 100]);
+        let totals = dice.several(1..=4, || {
+            let total = self.aggregate(self.term(&totalled), false);
+            let Some(filter) = dice.maybe(filters, || self.condition(&totalled, 1)) else { return total };
+            self.used.note(Feature::Filter);
+            Term { sql: both!("{} FILTER (WHERE {})", total.sql, filter), ..total }
+        });
         let all = [&keys[..], &totals].concat();
         let having = dice.maybe(25, || self.logic(1, &|| self.test(&dice.pick(&all), &all, true)));
         self.used.note(if keys.is_empty() { Feature::Totals } else { Feature::GroupBy });

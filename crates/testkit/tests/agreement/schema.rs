@@ -17,6 +17,8 @@ pub struct Table {
     pub foreign_key: Option<(Vec<usize>, usize)>,
     /// Rows that it has held, or was offered. Conditions and new rows borrow their values, and so hit something.
     pub known: Vec<Vec<Value>>,
+    /// The conditions of its partial indexes. Queries borrow them, and so can use those indexes.
+    pub index_conditions: Vec<Sql>,
 }
 
 #[derive(Clone)]
@@ -69,7 +71,20 @@ impl Table {
             ((first..columns.len()).collect(), parent)
         });
         columns.iter_mut().enumerate().for_each(|(n, column)| column.name = format!("c{n}"));
-        Self { name: format!("t{}", earlier.len()), columns, primary_key, foreign_key, known: Vec::new() }
+        let (name, known) = (format!("t{}", earlier.len()), Vec::new());
+        let table = Self { name, columns, primary_key, foreign_key, known, index_conditions: Vec::new() };
+        Self { index_conditions: dice.several(0..=2, || table.index_condition(dice)), ..table }
+    }
+
+    /// One that is within the limit on its size, towards which all that follows a `%` counts fourfold.
+    fn index_condition(&self, dice: &Dice) -> Sql {
+        let author = Author::new(dice, 0, false);
+        let columns = author.columns(self, "");
+        let conditions =
+            std::iter::repeat_with(|| author.logic(1, &|| author.test(&dice.pick(&columns), &columns, true)));
+        let is_small =
+            |sql: &Sql| sql.troth.len() < 100 && sql.troth.split('%').skip(1).all(|rest| rest.starts_with('\''));
+        conditions.into_iter().find(is_small).expect("they never run out")
     }
 
     /// It may well break a rule.
@@ -120,12 +135,13 @@ impl Table {
             both!("FOREIGN KEY ({own}) REFERENCES {parent}")
         }));
         let Sql { troth, sqlite } = both!("CREATE TABLE {name} ({})", Sql::join(parts, ", "));
-        let indexes = dice.several(0..=3, || self.index(dice)).concat();
+        let mut indexes = dice.several(0..=3, || self.index(dice, "")).concat();
+        indexes.extend(self.index_conditions.iter().map(|sql| self.index(dice, &format!(" WHERE {}", sql.troth))));
         Sql { troth: format!("{troth};{indexes}"), sqlite: format!("{sqlite} STRICT, WITHOUT ROWID;") }
     }
 
     /// SQLite gets none of these: they may change the cost of an answer, and nothing else.
-    fn index(&self, dice: &Dice) -> String {
+    fn index(&self, dice: &Dice, condition: &str) -> String {
         let term = |column: &Column| match column.domain.kind {
             Kind::Time if dice.percent(50) => format!("{}({})", dice.pick(&PERIODS), column.name),
             Kind::Integer if dice.percent(40) => format!("magnitude({})", column.name),
@@ -136,7 +152,7 @@ impl Table {
             [first, second] if dice.percent(25) => format!("interleave({}, {})", term(first), term(second)),
             _ => term(&dice.pick(&self.columns)),
         });
-        format!("\nCREATE INDEX ON {} ({}){};", self.name, key.join(", "), self.include(dice))
+        format!("\nCREATE INDEX ON {} ({}){}{condition};", self.name, key.join(", "), self.include(dice))
     }
 
     fn include(&self, dice: &Dice) -> String {

@@ -119,7 +119,7 @@ fn state_sync_is_served_by_the_primary_index_even_where_another_would_be_cheaper
     let condition = Condition::Compare(system::receipts::EXPIRY_MS, Comparison::GreaterOrEqual, 1.into());
     let part = Scan { condition, ..every_version(test_chain.catalogue(), system::receipts::TABLE) };
     let found = test_chain.ask(&Query { as_of, scans: vec![part] });
-    assert_eq!((found.pieces[0].cost.index, found.pieces[0].rows.len()), (0, 20));
+    assert_eq!((found.pieces[0].cost.indexes, found.pieces[0].rows.len()), (1 << 0, 20));
 }
 
 #[test]

@@ -25,8 +25,8 @@ fn the_prover_shows_just_what_the_rule_demands() {
             rows.limit = rows.limit.map(|few| 1 + few * dice.random_range(0..40));
         }
         let honest = insider.honest(&query);
-        let mut heads = honest.pieces.iter().map(|piece| piece.head.clone());
-        assert!(honest.encode() == insider.prove(&query, |_| heads.next().unwrap()).encode(), "{query:?}");
+        let mut heads = honest.pieces.iter().map(|piece| (piece.head.clone(), piece.split.clone()));
+        assert!(honest.encode() == insider.prove_split(&query, |_| heads.next().unwrap()).encode(), "{query:?}");
 
         let found = insider.check(&query, &honest.encode()).expect("the truth is believed");
         let proofs = honest.pieces.iter().skip(matches!(query.as_of, Moment::Time(_)).into());

@@ -6,7 +6,9 @@ mod evidence;
 mod exact;
 mod named;
 mod narrow;
+mod partial;
 mod plain;
+mod split;
 mod timely;
 mod unready;
 

@@ -12,7 +12,8 @@ const GRANTS: &str = "
         id BIGINT PRIMARY KEY, note BIGINT REFERENCES notes, parent BIGINT REFERENCES grants, code VARCHAR(9) UNIQUE,
         stage stage NOT NULL DEFAULT 'asked', at TIMESTAMPTZ, amount BIGINT CHECK (amount <> 0),
         FOR EACH (note) CHECK (sum(amount) >= 0));
-    CREATE INDEX grants_by_month ON grants (month(at), interleave(magnitude(amount), at));";
+    CREATE INDEX grants_by_month ON grants (month(at), interleave(magnitude(amount), at));
+    CREATE INDEX paid_grants ON grants (at) WHERE stage = 'paid';";
 
 fn schema_change(network: &Network, sql: &str) -> SchemaChange {
     let statements = network.chain.statements(&format!("PROPOSE 't' AS $$ {sql} $$"));
@@ -36,6 +37,8 @@ fn a_new_table_has_its_indexes_and_constraints_and_was_empty_in_the_past() {
         assert_eq!(network.run(40, &format!("INSERT INTO grants VALUES ({values})")), ending, "{values}");
     }
     assert_eq!(network.run(1, "DELETE FROM notes"), "still_referenced");
+    let (_, grants) = network.chain.catalogue().find("grants").unwrap();
+    assert!(grants.indexes.iter().all(|index| index.condition.is_some() == (index.name == "paid_grants")));
     assert_eq!(network.rows("SELECT code, stage FROM grants WHERE at >= '2026-03-01'"), ["a paid"]);
     assert_eq!(network.rows("SELECT count(*) FROM grants AS OF HEIGHT 1"), ["0"]);
 }
@@ -122,7 +125,7 @@ fn a_table_that_sql_could_not_have_declared_is_rejected() {
     fn rule(table: &mut Table, kind: RuleKind) {
         table.rules.push(Rule { name: "r".into(), kind });
     }
-    let tamperings: [fn(&mut Table); 10] = [
+    let tamperings: [fn(&mut Table); 14] = [
         |table| table.name = "troth_servers".into(),
         |table| table.primary_key.clear(),
         |table| table.indexes.swap(0, 1),
@@ -130,6 +133,10 @@ fn a_table_that_sql_could_not_have_declared_is_rejected() {
         |table| table.columns[8].nullable = false,
         |table| table.columns.push(Column::optional("id", Type::Integer)),
         |table| table.add_index("i", &[KeyPart::One(Term::Column(ColumnId(4)))], &[]),
+        |table| table.indexes[0].condition = Some(Condition::TRUE),
+        |table| table.indexes[1].condition = Some(Condition::TRUE),
+        |table| table.indexes.last_mut().unwrap().condition = Some(Condition::IsNull(ColumnId::UNTIL)),
+        |table| table.indexes.last_mut().unwrap().condition = Some(Condition::IsNull(ColumnId(99))),
         |table| rule(table, RuleKind::System),
         |table| rule(table, RuleKind::Check(Condition::IsNull(ColumnId(99)))),
         |table| {

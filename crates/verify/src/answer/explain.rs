@@ -6,6 +6,7 @@ use std::mem;
 use troth_model::{Catalogue, ColumnId, Condition, Datum, Era, Index, Scan, Table, Type, sorting};
 use troth_sql::{Formula, Heading, Kind, Plan};
 
+use super::advice;
 use crate::Piece;
 
 /// Enough to see how a query goes, without paying for all of a costly one.
@@ -30,14 +31,22 @@ struct Usage {
     rows_sent: usize,
     seals: usize,
     bytes: usize,
+    /// How many rows of the index its pieces have got past, and how many the last one left.
+    rows_passed: u64,
+    rows_ahead: u64,
 }
 
 impl Explanation {
     pub fn new(plan: &Plan, catalogue: &Catalogue) -> Explanation {
         let heading = |kind: Type| move |name: &str| Heading { name: name.to_owned(), kind: Kind::Of(kind.clone()) };
         let (text, number) = (heading(Type::Text { chars_max: None }), heading(Type::Integer));
-        let numbers = ["pieces", "rows_wanted", "rows_sent", "seals", "proof_bytes"].map(number);
-        let headings = ["table", "index"].map(&text).into_iter().chain(numbers).chain([text("why")]).collect();
+        let numbers = ["pieces", "rows_wanted", "rows_sent", "seals", "proof_bytes"].map(&number);
+        let headings = ["table", "index"]
+            .map(&text)
+            .into_iter()
+            .chain(numbers)
+            .chain([text("why"), number("expected_bytes"), text("index_that_would_help")])
+            .collect();
         let usages = plan
             .sources
             .iter()
@@ -48,12 +57,14 @@ impl Explanation {
     pub fn record(&mut self, first_source: usize, pieces: &[Piece]) {
         self.replies += 1;
         for (usage, Piece { rows, cost, .. }) in self.usages[first_source..].iter_mut().zip(pieces) {
-            usage.indexes.insert(cost.index);
+            usage.indexes.extend((0..Catalogue::INDEXES_MAX as u8).filter(|index| cost.indexes >> index & 1 == 1));
             usage.pieces += 1;
             usage.rows_wanted += rows.len();
             usage.rows_sent += cost.rows;
             usage.seals += cost.seals;
             usage.bytes += cost.bytes;
+            usage.rows_passed = usage.rows_passed.saturating_add(cost.rows_passed);
+            usage.rows_ahead = cost.rows_ahead;
         }
     }
 
@@ -72,7 +83,8 @@ impl Explanation {
             let names: Vec<&str> = used.clone().map(|(_, index)| index.name.as_str()).collect();
             let keys: Vec<ColumnId> = source.join.keys.iter().map(|&(column, _)| column).collect();
             let mut reasons: Vec<String> = used.flat_map(|(table, index)| reasons(&source.scan, &keys, table, index)).collect();
-            if reasons.is_empty() && usage.rows_sent + usage.seals > usage.rows_wanted / 2 * 3 + 256 * usage.pieces {
+            let is_wasteful = usage.rows_sent + usage.seals > usage.rows_wanted / 2 * 3 + 256 * usage.pieces;
+            if reasons.is_empty() && is_wasteful {
                 reasons.push("what is asked for lies scattered in this index: one that starts with the columns compared would help".into());
             }
             if plan.filter != Formula::TRUE || source.join.on != Formula::TRUE {
@@ -84,7 +96,11 @@ impl Explanation {
             let why = if reasons.is_empty() { "the index suits the query".to_owned() } else { reasons.join("; ") };
             let numbers = [usage.pieces, usage.rows_wanted, usage.rows_sent, usage.seals, usage.bytes];
             let names = [source.name.clone(), names.join(", ")].map(Datum::Text);
-            names.into_iter().chain(numbers.map(|n| Datum::Integer(n as i128))).chain([Datum::Text(why)]).collect()
+            let rest = if self.cut_short { usage.rows_ahead as f64 / usage.rows_passed.max(1) as f64 } else { 0.0 };
+            let expected_bytes = Datum::Integer(((usage.bytes as f64 * (1.0 + rest)) as i64).into());
+            let advice = usage.table.as_ref().filter(|_| is_wasteful).and_then(|table| advice::index_for(&source.scan, &keys, table));
+            let last = [Datum::Text(why), expected_bytes, advice.map_or(Datum::Null, Datum::Text)];
+            names.into_iter().chain(numbers.map(|n| Datum::Integer(n as i128))).chain(last).collect()
         });
         rows.collect()
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use troth_model::{Group, Operator, Tally, Undefined};
-use troth_sql::{Aggregate, Aggregation, Function, Operand};
+use troth_sql::{Aggregate, Aggregation, Formula, Function, Operand};
 
 use super::{AnswerError, Row, budget};
 
@@ -94,7 +94,8 @@ impl Total {
         if !aggregate.filter.holds(row)? {
             return Ok(0);
         }
-        if let Some(group) = group.filter(|_| !aggregate.measures.is_empty()) {
+        let argument = aggregate.argument.chosen(row)?;
+        if let Some(group) = group.filter(|_| !aggregate.measures.is_empty() && matches!(argument, Formula::Slot(_))) {
             group.tallies[aggregate.measures.clone()].iter().try_for_each(|tally| match tally {
                 Tally::Count(count) => self.count_in(*count),
                 Tally::Sum(sum) => self.take_in(aggregate.function, sum.map_or(Operand::Null, Operand::Int)),
@@ -102,7 +103,7 @@ impl Total {
             })?;
             return Ok(0);
         }
-        let mut value = aggregate.argument.evaluate(row)?;
+        let mut value = argument.evaluate(row)?;
         if value.is_null() {
             return Ok(0);
         }

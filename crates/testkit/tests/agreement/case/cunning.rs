@@ -3,7 +3,7 @@
 use super::Case;
 use crate::coverage::Feature;
 use troth_database::Budget;
-use troth_model::{ColumnId, Cursor, Order, Query, Scan, Sort, Value, proof::PieceHead, row};
+use troth_model::{ColumnId, Cursor, Order, Query, Scan, Sort, Split, Value, proof::PieceHead, row};
 use troth_testkit::forgery::Insider;
 use troth_verify::{ScanResults, Verified};
 
@@ -14,7 +14,15 @@ impl Case {
         let is_small = self.tables.iter().map(|table| table.known.len()).sum::<usize>() < 500;
         let is_plain = query.scans.iter().all(|scan| scan.after.len() < 6);
         let cunning = (is_small && is_plain && self.dice.percent(60)).then(|| self.cunning_page(&query)).flatten();
-        cunning.unwrap_or_else(|| self.test_chain.ask(&query))
+        let page = cunning.unwrap_or_else(|| self.test_chain.ask(&query));
+        for (piece, scan) in page.pieces.iter().zip(&query.scans) {
+            let table = self.test_chain.catalogue().table(scan.table).expect("it is declared");
+            let mut used = table.ready_indexes().filter(|(index, _)| piece.cost.indexes >> index & 1 == 1);
+            let is_partial = used.any(|(_, index)| index.condition.is_some());
+            self.coverage.count(Feature::PiecesFromPartialIndexes, is_partial.into());
+            self.coverage.count(Feature::PiecesFromSeveralIndexes, (piece.cost.indexes.count_ones() > 1).into());
+        }
+        page
     }
 
     /// A random head may promise what the rows do not bear out, so it gets a few tries.
@@ -22,9 +30,29 @@ impl Case {
         let mut test_chain = self.test_chain.clone();
         test_chain.budget = Budget::DEFAULT;
         let insider = Insider::new(&test_chain);
-        let attempt =
-            |_| insider.check(query, &insider.prove(query, |scan| self.any_head(&insider, scan)).encode()).ok();
+        let attempt = |_| {
+            insider
+                .check(
+                    query,
+                    &insider.prove_split(query, |scan| (self.any_head(&insider, scan), self.any_split(scan))).encode(),
+                )
+                .ok()
+        };
         (0..4).find_map(attempt).inspect(|_| self.coverage.count(Feature::HostilePages, 1))
+    }
+
+    /// Deals the alternatives of one OR out among any indexes.
+    fn any_split(&self, scan: &Scan) -> Option<Split> {
+        let (dice, alternatives) = (&self.dice, scan.condition.alternatives());
+        let indexes = self.test_chain.catalogue().table(scan.table).expect("it is declared").indexes.len();
+        let conjunct = dice.some_of(1..=1, (0..alternatives.len()).filter(|&n| alternatives[n].len() > 1)).pop()?;
+        let mut parts = dice.several(2..=3, || (dice.below(indexes) as u8, 0));
+        for alternative in 0..alternatives[conjunct].len().min(Split::ALTERNATIVES_MAX) {
+            let part = dice.below(parts.len());
+            parts[part].1 |= 1 << alternative;
+        }
+        parts.retain(|&(_, taken)| taken != 0);
+        Some(Split { conjunct: conjunct as u8, parts }).filter(|split| split.parts_of(&scan.condition).is_some())
     }
 
     fn any_head(&self, insider: &Insider, scan: &Scan) -> PieceHead {
