@@ -1,7 +1,6 @@
--- For a network that is audited by country and category across all funds. Give this after schema.sql:
+-- For a network whose donations, and not only its payments, are audited by country and category. Give this after schema.sql:
 --     troth cluster up DIR --schema schema.sql --schema countries.sql
--- At 8M rows, a country's total then takes 3.5 KB of replies and not 76 MB.
--- It is not in schema.sql, because a third index adds 70% to the CPU of every write.
--- See journal/2027-01-05-summarise-charity-category-and-amount.md.
+-- It is not in schema.sql, because it holds every row, and so costs a write as much as all five indexes of payments there.
+-- See journal/2027-01-08-indexes-for-audits.md.
 
 CREATE INDEX entries_by_country ON entries (country, category, kind, interleave(magnitude(amount), at)) INCLUDE (fund);

@@ -28,6 +28,7 @@ const PORT: u16 = 7400;
 const MEMBERS: u16 = 40;
 const MEMBER_NAME: &str = "charity";
 const DEFAULT_SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+const DEFAULT_SCHEMA_OF_RULES_1: &str = include_str!("cluster/default_schema_of_rules_1.sql");
 /// A test in `troth-lab` keeps this list true.
 pub const LIAR_KINDS: &str =
     "omitting, altering, stale, another, faking, swallowing, refusing, silent, trickling, endless, slow";
@@ -261,7 +262,7 @@ impl Contents {
 pub fn catalogue(rules: &'static Rules, schema_files: &[PathBuf]) -> Result<Catalogue> {
     let mut schema = Schema::with_rules(rules);
     if schema_files.is_empty() {
-        schema.read(DEFAULT_SCHEMA)?;
+        schema.read(if rules == Rules::V1 { DEFAULT_SCHEMA_OF_RULES_1 } else { DEFAULT_SCHEMA })?;
     }
     for path in schema_files {
         schema.read(&files::text(path)?).with_context(|| path.display().to_string())?;
@@ -278,4 +279,11 @@ pub fn addresses(text: &str) -> Result<Addresses> {
     let (http, peer) = ports.ok_or_else(|| anyhow!("write HOST or HOST:PORT, with a port from 1 to 65485"))?;
     ensure!(!host.is_empty() && !host.contains('/'), "write HOST or HOST:PORT, without http://");
     Ok(Addresses { http: format!("{host}:{http}"), peer: format!("{host}:{peer}") })
+}
+
+/// The hash is that of the catalogue which Troth 0.1.0 gave a network without `--schema`.
+#[test]
+fn the_default_schema_of_rules_1_is_the_released_one() {
+    let catalogue = catalogue(Rules::V1, &[]).unwrap().with_quotas_and_governance();
+    assert_eq!(catalogue.hash().to_string(), "7064ee631a75a54d3fb19a845ff9022a9625494604112fad7045ebd401c1c0b1");
 }

@@ -10,7 +10,8 @@ use troth_trie::DiskStore;
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+/// Memory grows with the number of indexes, and the limit below is for these three.
+const SCHEMA: &str = include_str!("../../cli/src/cluster/default_schema_of_rules_1.sql");
 const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: u64::MAX };
 /// A memo of this length gives its row half the weight of a segment.
 const LONG_MEMO_BYTES: usize = 32_700;

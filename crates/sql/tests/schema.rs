@@ -15,7 +15,7 @@ fn the_example_has_its_audit_index_and_its_rules() {
     let (_, entries) = catalogue.find("entries").unwrap();
     let column = |name| entries.column(name).unwrap();
     let keys: Vec<_> = entries.indexes.iter().map(|index| index_key_text(index, entries)).collect();
-    assert_eq!(keys, ["", "fund, kind, month(at), interleave(magnitude(amount), at)", "party, at"]);
+    assert_eq!(keys[..3], ["", "fund, kind, month(at), interleave(magnitude(amount), at)", "party, at"]);
     assert_eq!(
         entries.indexes[1].key(entries).unwrap().parts().collect::<Vec<_>>(),
         [
@@ -107,7 +107,7 @@ fn a_rule_over_sums_gets_an_index_unless_one_suits() {
     let keys = |more| {
         let catalogue = catalogue(&[include_str!("../../../examples/openhand/schema.sql"), more]);
         let (_, entries) = catalogue.find("entries").unwrap();
-        entries.indexes[3..].iter().map(|index| index_key_text(index, entries)).collect::<Vec<_>>()
+        entries.indexes[9..].iter().map(|index| index_key_text(index, entries)).collect::<Vec<_>>()
     };
     assert_eq!(keys(include_str!("../../../examples/openhand/solvency.sql")), [""; 0]);
     assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (count(*) < 9)"), [""; 0]);
@@ -137,7 +137,9 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("CREATE TABLE u (a INT PRIMARY KEY) PARTITION BY RANGE (a)", "PARTITION", "expected `;`"),
         ("CREATE TABLE troth_more (a INT PRIMARY KEY)", "troth_more", "network's own"),
         ("CREATE TABLE t (a INT PRIMARY KEY)", "t", "exists already"),
-        ("CREATE INDEX ON t (n) WHERE n > 0", "WHERE", "every row"),
+        ("CREATE UNIQUE INDEX ON t (n) WHERE n > 0", "n > 0", "cannot be unique"),
+        ("CREATE INDEX ON t (n) WHERE _until IS NULL", "_until IS NULL", "`_since` or `_until`"),
+        ("CREATE INDEX ON t (n) WHERE s LIKE '%a pattern that is slow'", "s LIKE '%a pattern that is slow'", "short"),
         ("CREATE INDEX ON t USING hash (n)", "hash", "btree"),
         ("CREATE INDEX ON t (lower(s))", "lower(s)", "cannot be ordered"),
         ("CREATE INDEX ON t (month(n))", "n", "TIMESTAMPTZ is needed"),

@@ -1,5 +1,6 @@
 //! Openhand's schema answers audit questions beyond the six classes without sending the rows that they cover.
 
+use troth_database::Budget;
 use troth_testkit::{
     TestChain, openhand,
     workload::{Ledger, Scale},
@@ -42,4 +43,141 @@ fn the_example_questions_are_all_answered() {
     questions.finish();
     let answered = std::iter::from_fn(|| questions.next_statement()).map(|sql| test_chain.select(&sql));
     assert!(answered.filter(|answer| !answer.rows.is_empty()).count() > 10);
+}
+
+/// The rows of `sql`, which must be those of the same question as `plainly` puts it, and the bytes that they took.
+fn bytes_if_same(test_chain: &TestChain, sql: &str, plainly: &str) -> usize {
+    let answer = test_chain.select(sql);
+    assert!(!answer.rows.is_empty(), "{sql}");
+    assert_eq!(answer.rows, test_chain.select(plainly).rows, "{sql}");
+    answer.bytes
+}
+
+/// Arithmetic hides a column from every index.
+fn without_indexes(sql: &str) -> String {
+    ["fund", "party", "amount", "country"].iter().fold(sql.into(), |sql: String, column| {
+        ["=", ">", "<"]
+            .iter()
+            .fold(sql, |sql, sign| sql.replace(&format!("{column} {sign} "), &format!("{column} + 0 {sign} ")))
+    })
+}
+
+fn explained(test_chain: &TestChain, sql: &str) -> Vec<String> {
+    test_chain.select(&format!("EXPLAIN {sql}")).rows[0].iter().map(ToString::to_string).collect()
+}
+
+#[test]
+fn questions_about_payments_take_the_index_with_the_smallest_proof() {
+    let test_chain = ledger(openhand::SCHEMA);
+    for (index, question) in [
+        ("payments_by_country", "count(*) FROM entries WHERE PAID AND country = 42"),
+        ("payments_by_country", "country, sum(amount) FROM entries WHERE PAID GROUP BY 1"),
+        ("payments_by_category", "* FROM entries WHERE PAID AND category = 5 ORDER BY amount DESC LIMIT 20"),
+        ("payments_by_category", "count(*) FROM entries WHERE PAID AND amount > 100000"),
+        ("payments_by_charity_and_country", "country, sum(amount) FROM entries WHERE PAID AND charity = 0 GROUP BY 1"),
+        ("entries_by_day", "day(at), sum(amount) FROM entries WHERE PAID GROUP BY 1"),
+        ("entries_by_day", "* FROM entries WHERE kind = 'donation' ORDER BY at DESC LIMIT 20"),
+        ("entries_by_party", "sum(amount) FROM entries WHERE PAID AND party = 100000077 AND country < 50"),
+    ] {
+        let sql = format!("SELECT {}", question.replace("PAID", "kind = 'payment'"));
+        assert_eq!(explained(&test_chain, &sql)[1], index, "{sql}");
+    }
+}
+
+#[test]
+fn an_or_across_columns_is_proven_from_an_index_for_each_side() {
+    let mut test_chain = ledger(openhand::SCHEMA);
+    let either = "FROM entries WHERE party = 123 OR fund = 7";
+    for sql in [
+        format!("SELECT count(*), sum(amount) {either}"),
+        format!("SELECT * {either} ORDER BY amount DESC LIMIT 10"),
+        format!("SELECT count(*) {either} OR kind = 'payment' AND country = 3"),
+    ] {
+        let bytes = bytes_if_same(&test_chain, &sql, &without_indexes(&sql));
+        assert!(bytes < 40_000, "{bytes} bytes for {sql}");
+    }
+
+    // The fund's 1,700 rows now take several pages, and each repeats the donor's.
+    let (sql, whole) = (format!("SELECT id {either}"), test_chain.select("SELECT id FROM entries").bytes);
+    let mut expected = test_chain.select(&without_indexes(&sql)).rows;
+    test_chain.budget.bytes = 60_000;
+    let mut paged = test_chain.select(&sql);
+    assert!(paged.bytes > 60_000 && paged.bytes < whole / 10, "{} of {whole} bytes", paged.bytes);
+    [&mut expected, &mut paged.rows].into_iter().for_each(|rows| rows.sort_by_key(|row| row[0].to_string()));
+    assert_eq!(paged.rows, expected);
+}
+
+/// Small tables are seldom worth splitting, so the comparison with SQLite has few splits that the real prover made.
+#[test]
+fn any_two_sides_give_the_same_rows_in_any_order_and_any_size_of_page() {
+    let mut test_chain = ledger(openhand::SCHEMA);
+    let sides = ["party = 100000500", "party = 123", "fund = 30", "country = 9", "amount > 500000"];
+    let shapes = [
+        "* FROM entries WHERE ? ORDER BY at DESC LIMIT 50",
+        "* FROM entries WHERE ? ORDER BY amount LIMIT 7",
+        "id, count(*) OVER () FROM entries WHERE ? ORDER BY at LIMIT 20",
+        "category, sum(amount) FROM entries WHERE ? GROUP BY 1",
+    ];
+    let pairs = sides.iter().enumerate().flat_map(|(n, one)| sides[n + 1..].iter().map(move |other| (one, other)));
+    let mut splits = 0;
+    for ((one, other), shape) in pairs.flat_map(|pair| shapes.map(|shape| (pair, shape))) {
+        let sql = format!("SELECT {}", shape.replace('?', &format!("kind = 'payment' AND ({one} OR {other})")));
+        test_chain.budget = Budget::DEFAULT;
+        let expected = test_chain.select(&without_indexes(&sql)).rows;
+        splits += usize::from(explained(&test_chain, &sql)[1].contains(','));
+        for bytes in [Budget::DEFAULT.bytes, 24_000] {
+            test_chain.budget.bytes = bytes;
+            assert_eq!(test_chain.select(&sql).rows, expected, "{sql}");
+        }
+    }
+    assert!(splits >= 16, "only {splits} were split");
+}
+
+#[test]
+fn aggregates_with_filter_or_case_come_from_summaries() {
+    let test_chain = ledger(openhand::SCHEMA);
+    for sql in [
+        "SELECT count(*), sum(amount) FILTER (WHERE amount > 100000) FROM entries WHERE fund = 0",
+        "SELECT sum(amount) FILTER (WHERE kind = 'payment' AND country = 42) FROM entries",
+        "SELECT avg(CASE WHEN kind = 'payment' AND amount > 100000 THEN amount ELSE 0 END) FROM entries WHERE fund = 0",
+        "SELECT CASE WHEN amount > 100000 THEN 'large' ELSE 'small' END, count(*) FROM entries WHERE fund = 0 GROUP BY 1",
+    ] {
+        let bytes = bytes_if_same(&test_chain, sql, &without_indexes(sql));
+        assert!(bytes < 6_000, "{bytes} bytes for {sql}");
+    }
+}
+
+#[test]
+fn explain_foresees_the_bytes_and_names_an_index_that_would_help() {
+    let mut test_chain = ledger(openhand::SCHEMA);
+    test_chain.budget.bytes = 200_000;
+    let sql = "SELECT category, sum(amount) FROM entries WHERE kind = 'donation' AND country = 42 GROUP BY 1";
+    let (said, bytes) = (explained(&test_chain, sql), test_chain.select(sql).bytes);
+    let [proof_bytes, expected_bytes] = [6, 8].map(|column| said[column].parse::<usize>().unwrap());
+    assert!(2 * proof_bytes < bytes && (bytes / 2..2 * bytes).contains(&expected_bytes), "{said:?} of {bytes}");
+    assert_eq!(said[9], "CREATE INDEX ON entries (kind, country, category) INCLUDE (amount)");
+
+    let helped = ledger(&format!("{}{};", openhand::SCHEMA, said[9]));
+    assert!(helped.select(sql).bytes < 4_000);
+    assert_eq!(helped.select(&format!("EXPLAIN {sql}")).rows[0][9], troth_model::Datum::Null);
+}
+
+/// By any other index, the guards would run out of work.
+#[test]
+fn a_write_searches_a_partial_index_only_within_its_condition() {
+    let mut test_chain = ledger(openhand::SCHEMA);
+    let count =
+        |test_chain: &TestChain, rows| test_chain.select(&format!("SELECT count(*) {rows}")).rows[0][0].to_string();
+    let [paid, all] =
+        ["FROM entries WHERE kind = 'payment' AND country = 42", "FROM entries WHERE fund = 9 AND country = 42"];
+    let guards = format!("ASSERT (SELECT count(*) {paid}) = {};", count(&test_chain, paid)).repeat(100);
+    let last = format!("ASSERT (SELECT count(*) {all}) = {}", count(&test_chain, all));
+    assert_eq!(test_chain.write(0, &(guards + &last)), troth_model::Ending::Committed);
+}
+
+#[test]
+fn the_further_indexes_can_be_added_to_the_schema() {
+    let more = ledger(&[openhand::SCHEMA, include_str!("../../../../examples/openhand/more-indexes.sql")].concat());
+    let sql = "SELECT day(at), sum(amount) FROM entries WHERE fund = 0 AND kind = 'donation' GROUP BY 1";
+    assert_eq!(explained(&more, sql)[1], "entries_by_fund_and_day");
 }

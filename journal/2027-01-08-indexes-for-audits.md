@@ -1,0 +1,64 @@
+# Partial indexes, split proofs and a planner that prices bytes
+
+## The problem
+
+An independent review asked 51 audit questions of 80M rows. Only 14 stayed within their result and 50 KB, and 23 took over 1 MB. No index had a country or a category, and one that held every row cost a write 20 to 41% more.
+An OR across columns read the whole table. With more indexes, the planner missed the best by up to 54 times.
+
+## Partial indexes
+
+The condition is an attribute in the catalogue's trailer. A proposal's table is encoded without a trailer, so its conditions follow it.
+
+The verifier decides the implication itself. Trying both sides of every AND against every OR takes exponential time, and a stranger writes the query. So each node of the index's condition has a bit, and one pass over the query computes which of them follow.
+It reasons about "true" and "false" and never "not true", which keeps NULLs out. Tests compare it with every pair of comparisons, and with random trees, on every row that could tell them apart.
+
+Execution uses a partial index too, unless its condition has arithmetic: a row for which that is undefined is not in the index, and so could not fail the statement as it would by any other. A partial index cannot be unique, since that needs a new kind of constraint.
+
+## The server splits an OR
+
+The review proposed that the client ask two scans. That was not built, for three reasons. The client has no counts, so it cannot know whether a split pays, nor which side is the larger, which must come first.
+Its reader, joins, read sets and saved answers all assume one scan for a table. And a limit would be filled once for each side.
+
+So a piece may come in parts, much as it comes in eras. The server names which alternatives go to which index, and the verifier makes the parts' conditions from its own scan.
+The first release would call such a proof a lie, so only networks of rules 2 get one. A cursor cannot say that one part is finished, so each page repeats the later parts, and a split is made only if those fit in half a page.
+
+The comparison with SQLite passed while an honest split with a limit was wrong: the search reused one decoded summary for two layouts. Small tables are seldom worth splitting, so nearly all its splits were the hostile prover's.
+A measurement found it, and `answers/audits` now tries the real prover's splits.
+
+## FILTER and CASE
+
+A scan for each filter would have had the same faults as a split on the client. Instead a column that is only compared with constants is grouped by the bands between them, and a band's least value stands for it, as a period's start does.
+This changes the scans of a query, under rules 2 only. **Whoever builds the upgrade of a network from rules 1 must plan a query again when its first reply shows newer rules,** or a saved answer from that moment will not verify.
+
+## The planner
+
+| Option | Outcome |
+|---|---|
+| Fit the old estimate of rows to bytes | Not built. It stops above the segments, where a ragged edge and a scattered column look alike |
+| Prove the scan in every index, under growing budgets | Not built. It is exact, but a costly query would read the disk once for each index |
+| **Descend all indexes by the real rule, sample wide levels, and always advance the cheapest** | Chosen |
+
+For a limit it first finds the page's last row, which is the same in every index. Execution keeps the old estimate under both versions of the rules, and the benchmark's six classes are still chosen from the schema alone.
+
+With 16 indexes over the payments of 33M rows, it was never over twice the best on 92 questions. Choosing then took up to 5 ms. Counting a quarter of a path for each open subtree, and taking at once an index that needs under 2 KB, were added after that, and were not measured apart.
+With the nine indexes of the schema at 8M rows, it was within 1.1 times the best on 111 questions. Choosing took 0.07 ms at the median, 1 ms at the 90th percentile and 2.7 ms at most, which is often five to ten times the proof itself.
+
+## Which indexes
+
+Twelve candidates were loaded together, and 92 questions about payments were proven in each. Of those, 35 were the review's, and the rest were written for this by kind: a filter or two, a range of time or amount, and a total, groups or a page.
+Every set of candidates was then scored by how many questions stayed within their result and 50 KB.
+
+| Indexes of payments, beside that by day | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|
+| Questions, of 92 | 51 | 61 | 70 | 74 | 76 | 77 |
+
+Five also just fit the 275 bytes a row that the disk may take. Interleaving category with country lost to two plain orders. An index by payee gained nothing by this measure, since `entries_by_party` sends one payee's 600 rows in 42 KB, and one by amount alone gained little. Both are in `more-indexes.sql`.
+The index by charity and country then got days in place of a quadtree, which took a charity's week from 356 KB to 57 KB.
+
+[Performance](../docs/performance.md#audit-questions) has the figures of the chosen set. The benchmark's six classes took the same bytes, and the same time within the noise.
+A network with quotas and proposals now has over 32 tries, though, so each of its proofs has one more hash of 32 bytes.
+
+## What is not done
+
+- The greatest groups, a `LIKE '%text%'`, donations by country, and a busy fund's days stay costly.
+- The caller cannot set a budget of bytes. Each piece already proves how many rows it has passed and how many may remain, which `EXPLAIN` uses, and which could show progress without trusting a server's estimate.
