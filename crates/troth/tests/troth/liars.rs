@@ -51,7 +51,10 @@ fn each_lie_is_caught_and_an_honest_server_then_answers() {
 
 async fn catch(sandbox: &Sandbox, ledger: &Ledger, lie: Lie, sql: &str, n: u64) {
     let honest = &sandbox.network().servers[0].url;
-    let liar = Liar::start(lie, honest, openhand::catalogue(openhand::Rules::Solvent).into()).await.unwrap();
+    let liar =
+        Liar::start(lie, honest, openhand::catalogue(openhand::Rules::Solvent).with_quotas_and_governance().into())
+            .await
+            .unwrap();
     let light_client = light_client(sandbox, &[liar.url(), honest]);
 
     // The liar hears the query, and then the phone sees a newer block.
@@ -77,7 +80,7 @@ fn a_liar_alone_gets_nothing_accepted() {
         let liar = Liar::start(
             Lie::OmitRow,
             &sandbox.network().servers[0].url,
-            openhand::catalogue(openhand::Rules::Solvent).into(),
+            openhand::catalogue(openhand::Rules::Solvent).with_quotas_and_governance().into(),
         )
         .await;
         let liar = liar.unwrap();

@@ -65,7 +65,9 @@ impl Levers {
         let mut network = sandbox.network().clone();
         let phone = LightClient::new(&Servers::new(&network)?, Limits::default());
         let url = &mut network.servers[LYING_SERVER].url;
-        let liar = Liar::start(LIES[0], url, openhand::catalogue(Rules::Safeguarded).into()).await?;
+        let liar =
+            Liar::start(LIES[0], url, openhand::catalogue(Rules::Safeguarded).with_quotas_and_governance().into())
+                .await?;
         liar.switch(None);
         *url = liar.url().into();
         Ok((Self { liar, phone, key: sandbox.keys().of(OWNER).clone() }, network))

@@ -134,8 +134,12 @@ impl<'a> Story<'a> {
     /// The liar hears the query once before the payment, so that it has an old answer to repeat.
     async fn dupe(&self, (lie, deed): (Lie, &'static str), server: usize) -> Result<Dupe> {
         let mut network = self.sandbox.network().clone();
-        let liar =
-            Liar::start(lie, &network.servers[server].url, openhand::catalogue(Rules::Safeguarded).into()).await?;
+        let liar = Liar::start(
+            lie,
+            &network.servers[server].url,
+            openhand::catalogue(Rules::Safeguarded).with_quotas_and_governance().into(),
+        )
+        .await?;
         network.servers[server].url = liar.url().into();
         let dupe = Dupe { deed, liar, server, phone: self.phone(&network)? };
         self.hear(&dupe).await?;
