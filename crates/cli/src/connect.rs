@@ -31,6 +31,9 @@ pub struct Args {
     /// Fail a query whose rows are older than this when the last has come. A long answer is otherwise as old as it took
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     max_answer_age: Option<Duration>,
+    /// Give up on a server that has sent this many MiB of proof without a row, and on the query after a few [default: 256]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    max_proof: Option<u32>,
     // This spares the servers: nginx answered 98 of 100 like queries by itself. It is off because a reply that is too
     // old costs a second round trip, and because a phone whose clocks have both stopped can then be shown an old state.
     // Turn it on behind a cache, where many clients ask the same and their clocks keep running. See journal/mirrors.md
@@ -57,7 +60,15 @@ impl Args {
     /// `usual` has the limits that these options do not set.
     pub fn light_client(&self, usual: Limits) -> Result<LightClient> {
         let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
-        let limits = Limits { timeout, max_age, max_answer_age: self.max_answer_age, cached: self.cached, ..usual };
+        let max_proof_bytes = self.max_proof.map_or(usual.max_proof_bytes, |mib| u64::from(mib) << 20);
+        let limits = Limits {
+            timeout,
+            max_age,
+            max_proof_bytes,
+            max_answer_age: self.max_answer_age,
+            cached: self.cached,
+            ..usual
+        };
         Ok(LightClient::new(&Servers::new(&self.network()?)?, limits).with_home(&self.home()?)?)
     }
 }

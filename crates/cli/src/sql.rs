@@ -2,6 +2,7 @@
 
 mod complete;
 pub mod describe;
+mod progress;
 mod runner;
 mod script;
 mod shell;

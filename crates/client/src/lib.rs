@@ -36,7 +36,7 @@ pub use native::{
     Transacted, Transaction, WIRE_VERSION_HEADER, tls_provider,
 };
 pub use now::Now;
-pub use paging::{KeptReply, Page, PageRequest, PagedQuery};
+pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
 pub use platform::{Platform, SharedClient};
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use trust::{

@@ -15,11 +15,13 @@
 //! says how long the whole answer may take.
 
 mod byte_budget;
+mod progress;
 mod requests;
 mod time_budget;
 
 use crate::{Accepted, Failure, Fault, Warrant};
 use byte_budget::ByteBudget;
+pub use progress::Progress;
 pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use time_budget::TimeBudget;
@@ -49,6 +51,8 @@ pub struct PagedQuery {
     page: Page,
     /// Roughly the memory of its rows.
     page_bytes: usize,
+    /// See [`Progress::remaining_bytes`].
+    remaining_bytes: u64,
     /// Covers every page, also those of attempts that came to nothing.
     warrant: Option<Warrant>,
     /// Whether a page has been asked for again, after every server had refused it.
@@ -134,6 +138,7 @@ impl PagedQuery {
             requests: Vec::new(),
             page: Page::default(),
             page_bytes: 0,
+            remaining_bytes: 0,
             warrant: None,
             has_retried: false,
             first_catalogue: None,
@@ -197,6 +202,21 @@ impl PagedQuery {
         self.shared.answer.columns()
     }
 
+    pub fn progress(&self) -> Progress {
+        let remaining_bytes = if self.is_complete() { 0 } else { self.remaining_bytes };
+        Progress { received_bytes: self.warrant.as_ref().map_or(0, |warrant| warrant.wire_bytes), remaining_bytes }
+    }
+
+    /// Call it before any reply has come.
+    fn limit_proof(&mut self, proof_bytes: u64) {
+        let budget = AnswerBudget { proof_bytes, ..self.shared.answer.budget() };
+        if budget != self.shared.answer.budget() {
+            let shared = Arc::make_mut(&mut self.shared);
+            shared.answer = shared.answer.clone().within(budget);
+            self.shares.budget = budget;
+        }
+    }
+
     pub fn is_complete(&self) -> bool {
         self.shared.answer.next_query().is_none()
     }
@@ -251,6 +271,9 @@ impl PagedQuery {
             let bytes = reply.to_reply(first);
             let bytes = if let Some(Spool(store)) = &self.spool { store(bytes) } else { bytes };
             attempt.replies.push(KeptReply { warrant: reply.warrant.clone(), bytes });
+        }
+        if self.shares.leader().is_none_or(|leader| leader == server) {
+            self.remaining_bytes = progress::remaining_bytes(&reply.value.pieces);
         }
         let ending = attempt.answer.accept(reply.value);
 
@@ -328,7 +351,7 @@ impl PagedQuery {
 
     /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up. It has no `handover` if it is complete.
     fn place(&mut self, server: usize, attempt: Attempt, handover: Option<Handover>) {
-        let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
+        let (memory_bytes, proof_bytes) = (AnswerBudget::default().memory_bytes, attempt.answer.budget().proof_bytes);
         let (yield_bytes, evidence_bytes) = (attempt.answer.final_bytes(), attempt.evidence_bytes());
         let is_shared = handover.is_none_or(|handover| match handover {
             // Otherwise liars could spend the budget on padding, and leave honest servers none.

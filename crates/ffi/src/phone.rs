@@ -43,6 +43,10 @@ pub struct Options {
     /// Fail a query whose rows are older than this when the last has come. A long answer is otherwise as old as it took.
     #[uniffi(default = None)]
     pub max_answer_age: Option<Duration>,
+    /// Give up on a server that has sent this much proof without a row, and on the query after a few. Unless given, it is
+    /// 8 MiB on Android and iOS, and 256 MiB elsewhere.
+    #[uniffi(default = None)]
+    pub max_proof_bytes: Option<u64>,
 }
 
 /// `network` is the text of network.json: all that the phone takes on trust. In the folder `home` it keeps the newest
@@ -95,7 +99,21 @@ impl Options {
         if ![timeout, max_age].iter().chain(&self.max_answer_age).all(|wait| WAITS.contains(wait)) {
             return Err(invalid("a timeout or an age must lie between a millisecond and a year"));
         }
-        Ok(Limits { timeout, max_age, max_answer_age: self.max_answer_age, strict: self.strict, ..usual })
+        let is_phone = cfg!(any(target_os = "android", target_os = "ios"));
+        let max_proof_bytes = match self.max_proof_bytes {
+            Some(0) => return Err(invalid("the limit on bytes of proof must be above 0")),
+            Some(bytes) => bytes,
+            None if is_phone => Limits::PHONE_PROOF_BYTES,
+            None => usual.max_proof_bytes,
+        };
+        Ok(Limits {
+            timeout,
+            max_age,
+            max_proof_bytes,
+            max_answer_age: self.max_answer_age,
+            strict: self.strict,
+            ..usual
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tokio::sync::Mutex;
-use troth_client::{Action, PagedQuery, Session};
+use troth_client::{Action, PagedQuery, Progress, Session};
 
 /// Every row is proven, and so is that none is missing.
 #[derive(uniffi::Record)]
@@ -28,6 +28,10 @@ pub struct Page {
     pub rest: Option<Arc<Rest>>,
     /// Only the last page has this. Until then, the rows are not the whole answer.
     pub warrant: Option<Warrant>,
+    /// The bytes of all replies so far.
+    pub received_bytes: u64,
+    /// A guess at the bytes that are still to come. Nothing proves it, and it can be far too high.
+    pub remaining_bytes: u64,
 }
 
 /// The way to the next page. It serves once, and comes only with a page, so a page that is lost to a cancelled call
@@ -36,6 +40,7 @@ pub struct Page {
 pub struct Rest {
     phone: Arc<Phone>,
     reading: Mutex<Option<PagedQuery>>,
+    empty_pages: bool,
 }
 
 #[uniffi::export]
@@ -51,10 +56,10 @@ impl Phone {
         .await
     }
 
-    /// For an answer of any size.
-    #[uniffi::method(default(parameters = []))]
-    pub async fn first_page(self: Arc<Self>, sql: String, parameters: Vec<Cell>) -> Result<Page> {
-        background::run(async move { page(self.reading(&sql, parameters).await?, self).await }).await
+    /// For an answer of any size. With `empty_pages` each reply gives a page, so that a long total can show its progress.
+    #[uniffi::method(default(parameters = [], empty_pages = false))]
+    pub async fn first_page(self: Arc<Self>, sql: String, parameters: Vec<Cell>, empty_pages: bool) -> Result<Page> {
+        background::run(async move { page(self.reading(&sql, parameters).await?, self, empty_pages).await }).await
     }
 }
 
@@ -63,7 +68,7 @@ impl Rest {
     pub async fn next_page(&self) -> Result<Page> {
         let reading = self.reading.lock().await.take();
         let reading = reading.ok_or_else(|| invalid("this page was asked for already; start the query again"))?;
-        background::run(page(reading, self.phone.clone())).await
+        background::run(page(reading, self.phone.clone(), self.empty_pages)).await
     }
 }
 
@@ -83,17 +88,20 @@ impl Phone {
     }
 }
 
-async fn page(mut reading: PagedQuery, phone: Arc<Phone>) -> Result<Page> {
-    let mut rows = Vec::new();
-    while rows.is_empty() && !reading.is_complete() {
-        rows = value::rows(phone.core.next_page(&mut reading).await?.rows);
-    }
+async fn page(mut reading: PagedQuery, phone: Arc<Phone>, empty_pages: bool) -> Result<Page> {
+    let rows = loop {
+        let rows = value::rows(phone.core.next_page(&mut reading).await?.rows);
+        if empty_pages || !rows.is_empty() || reading.is_complete() {
+            break rows;
+        }
+    };
+    let Progress { received_bytes, remaining_bytes } = reading.progress();
     let columns = columns(&reading);
     let (rest, warrant) = match reading.is_complete() {
-        false => (Some(Arc::new(Rest { phone, reading: Some(reading).into() })), None),
+        false => (Some(Arc::new(Rest { phone, reading: Some(reading).into(), empty_pages })), None),
         true => (None, Some(reading.finish().into())),
     };
-    Ok(Page { columns, rows, rest, warrant })
+    Ok(Page { columns, rows, rest, warrant, received_bytes, remaining_bytes })
 }
 
 fn columns(reading: &PagedQuery) -> Vec<Column> {

@@ -133,6 +133,18 @@ class Reading(WithPhone):
         self.assertLess(pages[-1].warrant.as_of, late.height)
         await self.refuses(pages[0].rest.next_page(), "start the query again")
 
+    async def test_a_long_total_shows_its_progress_and_is_refused_past_the_budget(self):
+        total = "SELECT count(*) FROM entries WHERE memo LIKE '%e%'"
+        page = await self.phone.first_page(total, empty_pages=True)
+        self.assertEqual(page.rows, [])
+        expected = page.received_bytes + page.remaining_bytes
+        while page.rest:
+            page = await page.rest.next_page()
+        self.assertEqual((len(page.rows), page.remaining_bytes), (1, 0))
+        self.assertTrue(page.received_bytes / 3 < expected < page.received_bytes * 3, (expected, page.received_bytes))
+        frugal = await connect(max_proof_bytes=100_000)
+        await self.refuses(frugal.query(total), "over 100000 bytes of proof")
+
     async def test_an_empty_answer_is_one_page(self):
         for sql in ["SELECT * FROM funds WHERE false", "SELECT * FROM funds LIMIT 0"]:
             page = await self.phone.first_page(sql)

@@ -62,7 +62,7 @@ pub struct Answer {
 pub enum AnswerError {
     #[error(
         "the query took over {0} bytes of proof without yielding a row, which is this client's budget; \
-         narrow it by indexed columns, or use EXPLAIN to see why it is costly"
+         narrow it by indexed columns, use EXPLAIN to see why it is costly, or raise the limit on bytes of proof"
     )]
     TooCostly(u64),
     #[error(
@@ -155,6 +155,10 @@ impl Answer {
             Some(Query { as_of: Moment::Height(height), .. }) => answer.pinned_at(height),
             _ => answer,
         })
+    }
+
+    pub fn budget(&self) -> AnswerBudget {
+        self.budget
     }
 
     #[must_use]

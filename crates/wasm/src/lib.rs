@@ -32,6 +32,7 @@ pub struct Core {
 impl Core {
     /// `network` is `network.json`, parsed. The host knows the addresses of `servers` servers.
     #[wasm_bindgen(constructor)]
+    #[expect(clippy::too_many_arguments, reason = "reading an object would add to the download")]
     pub fn new(
         network: &JsValue,
         host: Host,
@@ -40,13 +41,22 @@ impl Core {
         max_age_ms: Option<u32>,
         strict: bool,
         max_answer_age_ms: Option<u32>,
+        max_proof_bytes: Option<f64>,
     ) -> Result<Core, Thrown> {
         let network = network::read(network).ok_or_else(|| invalid("this is not a network's file"))?;
         let certifier = Arc::new(Certifier::new(&network).map_err(invalid)?);
         let (usual, millis) = (Limits::default(), |ms: u32| Duration::from_millis(ms.into()));
         let (timeout, max_age) = (timeout_ms.map_or(usual.timeout, millis), max_age_ms.map_or(usual.max_age, millis));
         let platform = Script { host, certifier: certifier.clone() };
-        let limits = Limits { timeout, max_age, max_answer_age: max_answer_age_ms.map(millis), strict, ..usual };
+        let max_proof_bytes = max_proof_bytes.map_or(usual.max_proof_bytes, |bytes| bytes as u64);
+        let limits = Limits {
+            timeout,
+            max_age,
+            max_proof_bytes,
+            max_answer_age: max_answer_age_ms.map(millis),
+            strict,
+            ..usual
+        };
         let light_client = LightClientOn::on(platform, certifier.clone(), servers, limits);
         Ok(Self { light_client: light_client.into(), certifier, first_catalogue: network.founding.catalogue })
     }

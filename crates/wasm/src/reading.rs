@@ -6,7 +6,7 @@ use crate::{
 };
 use js_sys::{Array, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc};
-use troth_client::TransactionBuilder;
+use troth_client::{Progress, TransactionBuilder};
 use troth_sql::Command;
 use wasm_bindgen::prelude::*;
 
@@ -51,7 +51,7 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{columns, rows, replies, planner, failures, warrant, date}`, of which only the last page has the last two.
+    /// Gives `{columns, rows, replies, planner, failures, progress, warrant, date}`, of which only the last page has the last two.
     /// It has `columns` only if they have changed, since making them takes many calls into JavaScript.
     pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let light_client = &self.core.light_client;
@@ -66,6 +66,9 @@ impl Reading {
         let rows = rows::pack(&page.rows);
         let replies: Array = page.replies.iter().map(|reply| Uint8Array::from(&*reply.bytes)).collect();
         let failures = values::failures(&page.failures);
+        let Progress { received_bytes, remaining_bytes } = reading.progress();
+        let progress = [("receivedBytes", received_bytes), ("remainingBytes", remaining_bytes)];
+        let progress = object(&progress.map(|(name, bytes)| (name, (bytes as f64).into())));
         let warrant = match &self.draft {
             _ if !reading.is_complete() => {
                 self.reading = Some(reading);
@@ -86,6 +89,7 @@ impl Reading {
             ("replies", replies.into()),
             ("planner", troth_sql::PLANNER_VERSION.into()),
             ("failures", failures),
+            ("progress", progress),
             ("warrant", warrant),
             ("date", date),
         ]))

@@ -1,7 +1,7 @@
 // The only way in which a view reads the ledger. An answer comes with its age, and is asked again while it is in sight.
 
 import { useLayoutEffect, useState } from "preact/hooks";
-import { type Sql, sql, type Warrant } from "troth";
+import { type PageOptions, type Progress, type Sql, sql, TrothError, type Warrant } from "troth";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
 import { rememberServer } from "./head-start";
@@ -29,6 +29,8 @@ export interface Checked<T> {
   isPartial?: boolean;
   /** Why the last try failed. An older answer may still be there. */
   error?: unknown;
+  /** Set while a statement that takes several replies is on its way. */
+  progress?: Progress;
 }
 
 /** An answer from an earlier epoch is not current, however young: the phone may have slept or lost its link since. */
@@ -73,7 +75,8 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
         update((old) => (old.answer && old.answer.askedMs !== askedMs ? old : { ...old, answer, isPartial: true }));
       }
       try {
-        const answer = answerOf(await question(atOneHeight(warrants, stop.signal), show));
+        const onProgress = (progress: Progress) => update((old) => ({ ...old, progress }));
+        const answer = answerOf(await question(atOneHeight(warrants, { signal: stop.signal, onProgress }), show));
         update(() => ({ answer }));
         if (warrants.length) answered();
         dueMs = elapsedMs() + REFRESH_MS;
@@ -83,10 +86,12 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
         update((old) =>
           answer && (old.isPartial || old.answer?.extent !== extent)
             ? { answer, isPartial: true, error }
-            : { ...old, error },
+            : { ...old, error, progress: undefined },
         );
         isOver = true;
-        dueMs = elapsedMs() + RETRY_MS;
+        // Asking again would spend the phone's data on the same refusal.
+        const isTooCostly = error instanceof TrothError && error.message.includes("this client's budget");
+        dueMs = isTooCostly ? Infinity : elapsedMs() + RETRY_MS;
       }
     }
     if (!document.hidden) check();
@@ -101,11 +106,11 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
 }
 
 /** The first statement is about the present. The others wait for it, and are about its height. */
-function atOneHeight(warrants: Warrant[], signal: AbortSignal): Ask {
+function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
   let first: Promise<Warrant> | undefined;
   async function query<Row>(statement: (asOf: Sql) => Sql, height?: bigint) {
     const asOf = height === undefined ? sql`` : sql`FOR SYSTEM_TIME AS OF HEIGHT ${height}`;
-    const answer = await witness(trusted.phone.query<Row>(statement(asOf), { signal }));
+    const answer = await witness(trusted.phone.query<Row>(statement(asOf), options));
     if (answer.warrant.asOf !== (height ?? answer.warrant.asOf)) throw new Error("this view's parts are of two blocks");
     warrants.push(answer.warrant);
     if (height === undefined) noteLedgerTime(answer.warrant.time);

@@ -9,6 +9,8 @@ import type { Storage } from "./storage.js";
 export * from "./common.js";
 export { indexedDbStorage };
 
+const PHONE_PROOF_BYTES = 8 << 20;
+
 let compiled: Promise<WebAssembly.Module> | undefined;
 let compiledRest: Promise<WebAssembly.Module> | undefined;
 let remote: Promise<Remote | undefined> | undefined;
@@ -33,7 +35,8 @@ export async function connect(network: string | object, options: Options = {}): 
   const storage = options.storage ?? indexedDbStorage();
   const [worker] = await Promise.all([options.storage || options.fetch ? undefined : sharedWorker(module), module]);
   const engine = worker?.newEngine() ?? (await engineInPage(await module, storage, options));
-  const phone = await Phone.open(engine, network, { ...options, storage });
+  const maxProofBytes = options.maxProofBytes ?? PHONE_PROOF_BYTES;
+  const phone = await Phone.open(engine, network, { ...options, storage, maxProofBytes });
   resumeOnWaking(new WeakRef(phone));
   return phone;
 }

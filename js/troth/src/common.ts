@@ -1,7 +1,7 @@
 export { type ErrorKind, TrothError } from "./error.js";
 export { generateKey, importKey, type Key, provePossession } from "./key.js";
 export type { Options, Phone } from "./phone.js";
-export type { QueryOptions } from "./reading.js";
+export type { PageOptions, QueryOptions } from "./reading.js";
 export { type Parameter, Sql, sql } from "./sql.js";
 export { type Change, memoryStorage, type Storage } from "./storage.js";
 export type { Transaction } from "./transaction.js";

@@ -8,7 +8,7 @@ import type { PackedRows } from "./rows.js";
 import type { Sql } from "./sql.js";
 import { inTime, type Storage } from "./storage.js";
 import type { Instance } from "./trap.js";
-import type { Column, Failure, Outcome, Warrant } from "./types.js";
+import type { Column, Failure, Outcome, Progress, Warrant } from "./types.js";
 
 export interface Settings {
   file: object;
@@ -16,6 +16,7 @@ export interface Settings {
   timeoutMs?: number;
   maxAgeMs?: number;
   maxAnswerAgeMs?: number;
+  maxProofBytes?: number;
   strict: boolean;
 }
 
@@ -30,6 +31,7 @@ export interface Step {
   columns: Column[];
   rows: PackedRows;
   failures: Failure[];
+  progress: Progress;
   /** Only the last step has one. */
   warrant?: Warrant;
   /** Those that have become part of the answer, if they are kept. */
@@ -59,10 +61,10 @@ export class LocalEngine {
   }
 
   /** It must be called first. Gives the network's id. */
-  async open({ file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict }: Settings): Promise<string> {
+  async open({ file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, maxProofBytes, strict }: Settings): Promise<string> {
     const { Core, trapListeners } = this.#instance;
     this.#host = new Host(servers, this.#storage, this.#fetch, trapListeners);
-    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs);
+    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs, maxProofBytes);
     this.#host.network = this.#core.network;
     await this.#core.recall(await inTime(this.#host.experience(), timeoutMs));
     return this.#host.network;

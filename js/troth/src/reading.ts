@@ -3,9 +3,14 @@ import type { Engine, Step } from "./engine.js";
 import { toHex } from "./hex.js";
 import { unpack } from "./rows.js";
 import { Sql } from "./sql.js";
-import type { Answer, Cancellable, Failure, Page } from "./types.js";
+import type { Answer, Cancellable, Failure, Page, Progress } from "./types.js";
 
-export interface QueryOptions extends Cancellable {
+export interface PageOptions extends Cancellable {
+  /** It is called after each reply but the last, so never for an answer of one reply. */
+  onProgress?: (progress: Progress) => void;
+}
+
+export interface QueryOptions extends PageOptions {
   // With this, anyone can check the answer again later, without a server. It is off because all the replies must then
   // be kept, and dating them can take one more request. Neither the gain nor that cost was measured. Turn it on for an
   // answer that will be shown to others. See journal/2027-01-05-evidence-names-its-query-and-date.md.
@@ -28,10 +33,10 @@ export async function inTransaction<Row>(engine: Engine, draft: number, statemen
 export async function* inPages<Row>(
   engine: Engine,
   statement: Sql,
-  { signal }: Cancellable,
+  { signal, onProgress }: PageOptions,
 ): AsyncGenerator<Page<Row>> {
   const untold: Failure[] = [];
-  for await (const step of steps(engine, statement, { signal })) {
+  for await (const step of steps(engine, statement, { signal, onProgress })) {
     const { columns, failures, warrant } = step;
     untold.push(...failures);
     if (step.rows.count === 0 && !warrant) continue;
@@ -50,7 +55,8 @@ async function allSteps(engine: Engine, statement: Sql, options: StepOptions): P
 /** Frees the query behind pages that their reader dropped without ending them. */
 const abandoned = new FinalizationRegistry<[Engine, number]>(([engine, handle]) => tell(engine.close(handle)));
 
-async function* steps(engine: Engine, statement: Sql, { signal, draft, keepProof = false }: StepOptions) {
+async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
+  const { signal, draft, keepProof = false, onProgress } = options;
   const spelt = { ...Sql.spell(statement), draft, keepProof };
   const handle = newHandle();
   let step: Step | undefined;
@@ -60,6 +66,7 @@ async function* steps(engine: Engine, statement: Sql, { signal, draft, keepProof
     while (step) {
       yield step;
       if (step.warrant) return;
+      onProgress?.(step.progress);
       step = await callUnless(signal, (cancelled) => engine.next(handle, cancelled));
     }
   } finally {

@@ -1,6 +1,6 @@
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { connect, memoryStorage, sql } from "troth";
+import { connect, memoryStorage, type Progress, sql } from "troth";
 import { expect, test } from "vitest";
 import { troth } from "../../testing/troth.js";
 import {
@@ -86,6 +86,18 @@ test("pages show one height while others write, and grow older, and only the las
   expect(ids).toEqual(Array.from({ length: LINES }, (_, id) => BigInt(id)));
   expect(warrants.length).toBeGreaterThan(1);
   expect(warrants.indexOf(true)).toBe(warrants.length - 1);
+});
+
+test("a long total reports its progress, and is refused past the caller's budget", async () => {
+  const total = sql`SELECT count(*) FROM lines WHERE words LIKE '%x%'`;
+  const seen: Progress[] = [];
+  const { warrant } = await (await phone()).query(total, { onProgress: (progress) => seen.push(progress) });
+  const { receivedBytes, remainingBytes } = seen[0] as Progress;
+  expect(receivedBytes + remainingBytes).toBeGreaterThan(warrant.wireBytes / 2);
+  expect(receivedBytes + remainingBytes).toBeLessThan(warrant.wireBytes * 2);
+
+  await expect((await phone({ maxProofBytes: 100_000 })).query(total)).rejects.toThrow("over 100000 bytes of proof");
+  await expect(phone({ maxProofBytes: Number.NaN })).rejects.toThrow("above 0");
 });
 
 test.each([

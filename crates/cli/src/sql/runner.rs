@@ -1,6 +1,6 @@
 //! Runs one statement after another on a phone.
 
-use super::script::Script;
+use super::{progress::Meter, script::Script};
 use crate::{
     show::{self, Format, Report, Sheet, Style},
     verify::Archive,
@@ -135,12 +135,14 @@ impl Runner {
             None => None,
         };
         draft.iter().for_each(|draft| draft.keep_replies_of(&mut reading));
+        let mut meter = Meter::default();
         while !reading.is_complete() {
             let page = match self.wait(self.light_client.next_page(&mut reading)) {
                 Some(Ok(page)) => page,
                 Some(Err(error)) => return Ok(error.into()),
                 None => return Ok(Report::Cancelled),
             };
+            meter.update(reading.progress());
             if let Some(draft) = &mut draft {
                 page.replies.into_iter().try_for_each(|reply| draft.add(&reply.bytes))?;
             }

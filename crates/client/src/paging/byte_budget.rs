@@ -67,7 +67,8 @@ const MEMORY_HALVINGS: u8 = 3;
 pub(super) struct ByteBudget {
     /// Of all replies, accepted or not.
     bytes: u64,
-    /// Of the attempts that were given up.
+    pub budget: AnswerBudget,
+    /// Of the attempts that were given up, each counting for at most one budget.
     failed_bytes: u64,
     /// The size of the largest page so far, from any server.
     largest_page: u64,
@@ -471,15 +472,16 @@ impl ByteBudget {
     pub fn give_up(&mut self, server: usize, error: AnswerError) {
         let share = self.of(server);
         share.is_given_up = true;
-        self.failed_bytes += std::mem::take(&mut share.attempt_bytes);
+        // Its last reply may have gone far past a small budget, and f liars must not pass for f + 1.
+        self.failed_bytes += std::mem::take(&mut share.attempt_bytes).min(self.budget.proof_bytes);
         self.failure = Some(error);
     }
 
     /// A query that is too costly fails with every server, and a whole budget for each would be gigabytes. So once failed
     /// attempts have taken more budgets than there can be faulty validators, the remaining servers split one more.
     pub fn may_go_on(&mut self, server: usize) -> bool {
-        let budget = AnswerBudget::default().proof_bytes;
-        let most = LARGEST_REPLY.max(budget / self.servers.len() as u64);
+        let budget = self.budget.proof_bytes.max(1);
+        let most = LARGEST_REPLY.min(budget / 8).max(budget / self.servers.len() as u64);
         let is_spent = self.failed_bytes / budget > self.faults as u64 && self.servers[server].attempt_bytes > most;
         if let Some(failure) = self.failure.clone().filter(|_| is_spent) {
             self.give_up(server, failure);

@@ -41,6 +41,9 @@ impl PagedQuery {
         if self.is_too_old {
             return Err(Error::Timeout(self.failures()));
         }
+        if self.replies() == 0 {
+            self.limit_proof(client.limits.max_proof_bytes);
+        }
         self.shares.compare_speeds();
         if let Some(server) = self.shares.restart_outdated_leader() {
             self.attempts.retain(|(owner, _)| *owner != server);

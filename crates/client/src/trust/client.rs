@@ -3,6 +3,7 @@
 use crate::{Certifier, Now, TrustedState, selector::ServerSelector, trust::clock::Clock};
 use std::{sync::Arc, time::Duration};
 use troth_model::{Timestamp, Transaction};
+use troth_verify::AnswerBudget;
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
 const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
@@ -31,6 +32,9 @@ pub struct Limits {
     /// An answer about the present fails if the state that it shows is older than this when its last page comes. Without
     /// it, only each page's header must be within `max_age`, so an answer of many pages is as old as it took.
     pub max_answer_age: Option<Duration>,
+    /// The most proof that one server may send without a row of the answer becoming final. A query that needs more is
+    /// refused once f + 1 servers have each spent this, so no liar can have an honest answer refused.
+    pub max_proof_bytes: u64,
     // With this, a state sync or a repair finishes while the chain stands still. No figure was measured. It is off
     // because a liar could then pass off a state of any age. Turn it on only in a caller that decides by itself which
     // heights it takes. See journal/bugs/2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md.
@@ -69,6 +73,7 @@ impl Default for Limits {
             timeout: Duration::from_secs(20),
             max_age: Duration::from_secs(10),
             max_answer_age: None,
+            max_proof_bytes: AnswerBudget::default().proof_bytes,
             undated: false,
             strict: false,
             cached: false,
@@ -81,6 +86,9 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// [`Self::max_proof_bytes`] for a mobile link. It takes about seven seconds at 10 Mbit/s.
+    pub const PHONE_PROOF_BYTES: u64 = 8 << 20;
+
     /// Short of what servers allow, since their newest block is dated a little before now.
     pub const LIFE_MAX: Duration = Transaction::LIFE_MAX.saturating_sub(Duration::from_secs(600));
 

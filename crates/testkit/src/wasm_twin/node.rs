@@ -44,7 +44,7 @@ impl Core {
         IS_WANTED.then(|| {
             let [timeout, max_age] =
                 [limits.timeout, limits.max_age].map(|time: Duration| time.as_millis().min(u32::MAX.into()) as u32);
-            let making = json!([network, servers, timeout, max_age, limits.strict, seed]);
+            let making = json!([network, servers, timeout, max_age, limits.strict, seed, limits.max_proof_bytes]);
             Self { name: blake3::hash(making.to_string().as_bytes()).to_hex()[..16].into(), making: making.into() }
         })
     }

@@ -18,7 +18,7 @@ use troth_testkit::{
     workload::{Ledger, Scale},
 };
 use troth_trie::MemoryStore;
-use troth_verify::Handover;
+use troth_verify::{AnswerError, Handover};
 
 const TURN: Duration = Duration::from_millis(1500);
 pub const ENTRIES: TableId = TableId(4);
@@ -77,10 +77,20 @@ impl Traffic {
 fn select(
     sql: &str,
     servers: usize,
+    serve: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
+) -> (Result<Vec<Vec<Datum>>, Error>, Traffic) {
+    select_within(Limits::default().max_proof_bytes, sql, servers, serve)
+}
+
+fn select_within(
+    max_proof_bytes: u64,
+    sql: &str,
+    servers: usize,
     mut serve: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
 ) -> (Result<Vec<Vec<Datum>>, Error>, Traffic) {
     // The clocks move with each call, and these tests make no blocks.
-    let mut phone = TestClient::new(&LEDGER, servers, Limits { max_age: Duration::MAX, ..Limits::default() });
+    let mut phone =
+        TestClient::new(&LEDGER, servers, Limits { max_age: Duration::MAX, max_proof_bytes, ..Limits::default() });
     let mut traffic = Traffic::default();
     phone.prefer(0);
     let rows = phone.select(sql, |server, request, time| {
@@ -167,6 +177,27 @@ fn each_liar_costs_at_most_one_largest_reply_and_a_multiple_of_the_honest_bytes(
         assert!(traffic.bytes(|_| true) <= honest_bytes + liars * (Reply::BYTES_MAX + 16 * honest_bytes), "{sql}");
         assert!(traffic.bytes(|server| server >= liars) <= 2 * honest_bytes, "{sql}: {traffic:?}");
     }
+}
+
+#[test]
+fn liars_that_overrun_a_small_budget_cannot_have_an_answer_refused_that_fits_it() {
+    let (truth, usual) = honestly(LONG_TOTAL);
+    let mut next_cursor = creeping_cursors();
+    let (budget, liars) = (usual.bytes(|_| true) as u64 * 4 / 3, LEDGER.network.founding.committee.faults());
+    let (rows, _) = select_within(budget, LONG_TOTAL, 12, |server, request, time| match server < liars {
+        true => padded_page(request, time, next_cursor()),
+        false => honest(request, time),
+    });
+    assert_eq!(rows.unwrap(), truth);
+}
+
+#[test]
+fn a_total_is_refused_past_the_callers_budget_and_an_export_is_not() {
+    let within = |sql| select_within(100_000, sql, 12, |_, request, time| honest(request, time));
+    let (refusal, traffic) = within(LONG_TOTAL);
+    assert!(matches!(refusal, Err(Error::Answer(AnswerError::TooCostly(100_000)))), "{refusal:?}");
+    assert!(traffic.replies.len() <= 12, "{traffic:?}");
+    assert_eq!(within(EXPORT).0.unwrap(), honestly(EXPORT).0);
 }
 
 /// An order that is as long as can be, and new each time. A few of them make a request too large to answer.

@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import type { Warrant } from "troth";
+import type { Progress, Warrant } from "troth";
 import { useCell } from "../cell";
 import { type Checked, checkAgain, epoch, isIdle, judge } from "../checked";
 import { grouped } from "../money";
@@ -50,7 +50,7 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
               why ? (
                 `${why} Nothing can be checked until it is back.`
               ) : (
-                "Asking a server for proof…"
+                asking(of.progress)
               )
             ) : (
               <>
@@ -97,4 +97,11 @@ function Grounds({ warrants }: { warrants: readonly Warrant[] }) {
       </dl>
     </>
   );
+}
+
+function asking(progress: Progress | undefined) {
+  if (!progress) return "Asking a server for proof…";
+  const megabytes = (bytes: number) => Math.ceil(bytes / 1e6);
+  const { receivedBytes, remainingBytes } = progress;
+  return `This is a large answer: ${megabytes(receivedBytes)} of about ${megabytes(receivedBytes + remainingBytes)} MB so far…`;
 }

@@ -18,7 +18,7 @@ export class Phone {
   #sleeps = new Set();
   #ending;
 
-  constructor(network, servers, timeoutMs, maxAgeMs, strict, seed) {
+  constructor(network, servers, timeoutMs, maxAgeMs, strict, seed, maxProofBytes) {
     const host = {
       wall: () => this.#wall,
       steady: () => this.#steady,
@@ -28,7 +28,7 @@ export class Phone {
       update: (change) => ({ next: async () => this.#store(change(this.#stored)), cancel() {} }),
       keepExperience() {},
     };
-    this.#core = new Core(network, host, servers, timeoutMs, maxAgeMs, strict);
+    this.#core = new Core(network, host, servers, timeoutMs, maxAgeMs, strict, undefined, maxProofBytes);
   }
 
   prefer(server) {

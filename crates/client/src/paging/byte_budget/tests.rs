@@ -133,13 +133,18 @@ fn an_honest_attempt_never_waits_for_a_second_opinion() {
 
 /// The bytes received until the answer is complete or refused. The `liars` go on until their budgets are spent.
 fn within_budgets(liars: usize, honest_bytes: u64) -> Result<u64, u64> {
-    let budget = AnswerBudget::default().proof_bytes;
+    within_budgets_of(AnswerBudget::default().proof_bytes, MIB, liars, honest_bytes)
+}
+
+fn within_budgets_of(budget: u64, liars_page: u64, liars: usize, honest_bytes: u64) -> Result<u64, u64> {
     let mut shares = ByteBudget::default();
+    shares.budget.proof_bytes = budget;
     let mut sent = [0; 12];
     while let Ok(Some(turns)) = shares.turns(sent.len(), 3) {
         let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
-        sent[server] += MIB;
-        shares.count(server, MIB);
+        let page = if server < liars { liars_page } else { MIB };
+        sent[server] += page;
+        shares.count(server, page);
         if server >= liars && sent[server] >= honest_bytes {
             return Ok(sent.iter().sum());
         } else if sent[server] > budget {
@@ -158,6 +163,15 @@ fn liars_that_spend_their_budgets_do_not_spend_that_of_an_honest_server() {
     let too_costly = within_budgets(0, u64::MAX).unwrap_err();
     println!("a query that is too costly was refused after {} MiB", too_costly / MIB);
     assert!(too_costly < 6 * AnswerBudget::default().proof_bytes);
+}
+
+#[test]
+fn a_phones_budget_ends_a_costly_query_early_and_liars_that_overrun_it_count_once() {
+    let budget = crate::Limits::PHONE_PROOF_BYTES;
+    assert!(within_budgets_of(budget, 7 * MIB, 3, 8 * MIB).is_ok());
+    let too_costly = within_budgets_of(budget, MIB, 0, u64::MAX).unwrap_err();
+    println!("a phone refused a query after {} MiB", too_costly / MIB);
+    assert!(too_costly < 7 * budget);
 }
 
 /// The liar's second opinions take turns: one breaks off when it has filled its room, and the next is true and small.
