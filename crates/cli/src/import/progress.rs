@@ -13,8 +13,8 @@ use super::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use troth_model::Version;
 
-/// Only a batch of a single group may be larger.
-const BATCH_MAX: Size = Size { rows: 2000, bytes: 200 << 10 };
+/// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
+const BATCH_MAX: Size = Size { rows: 1500, bytes: 200 << 10 };
 /// The file is read on while there are at most so many batches. The last is still being filled.
 const BATCHES_AHEAD: usize = 8;
 /// Each holds a connection.

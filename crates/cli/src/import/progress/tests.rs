@@ -8,6 +8,22 @@ fn single(line: u64) -> Gathered {
     Gathered { first_line: line, readable, unreadable_lines: 0 }
 }
 
+/// A rejected batch is sent again in parts, which doubles the work.
+#[test]
+fn a_full_batch_of_payments_leaves_room_for_the_longer_paths_of_a_large_table() {
+    let catalogue = crate::cluster::catalogue(troth_model::Rules::NEWEST, &[]).unwrap();
+    let entries = catalogue.find("entries").unwrap().0;
+    let payment = |n: i64| {
+        let id = n.wrapping_mul(0x1e37_79b9_7f4a_7c15) & i64::MAX;
+        let numbers = [id, 0, n % 50, 1, id % 99_991, 1_800_000_000 + n * 900, id % 997, n % 12, id % 61];
+        Vec::from_iter(numbers.map(Value::Int).into_iter().chain(["".into()]))
+    };
+    let rows = Vec::from_iter((0..BATCH_MAX.rows as i64 * 4 / 3).map(payment));
+    let rehearsal = troth_database::Rehearsal::new(catalogue, entries).unwrap();
+    assert!(!rehearsal.is_too_much_work(&rows).unwrap());
+    assert!(rehearsal.is_too_much_work(&Vec::from_iter((0..5000).map(payment))).unwrap());
+}
+
 #[test]
 fn a_line_that_was_rejected_before_an_earlier_one_committed_is_tried_again() {
     let mut progress = Progress::default();
