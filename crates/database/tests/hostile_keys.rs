@@ -10,23 +10,26 @@ use troth_trie::DiskStore;
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-/// Memory grows with the number of indexes, and the limit below is for these three.
-const SCHEMA: &str = include_str!("../../cli/src/cluster/default_schema_of_rules_1.sql");
+/// Each schema, and how many of its indexes hold a payment.
+const SCHEMAS: [(&str, u8); 2] = [
+    (include_str!("../../cli/src/cluster/default_schema_of_rules_1.sql"), 3),
+    (include_str!("../../../examples/openhand/schema.sql"), 9),
+];
 const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: u64::MAX };
 /// A memo of this length gives its row half the weight of a segment.
 const LONG_MEMO_BYTES: usize = 32_700;
 /// A large row counts as one ordinary row for every so many bytes.
 const BYTES_PER_ROW: usize = 128;
-/// This is the aim for honest rows, with their tails.
-const FIXED_BYTES_PER_ROW_MAX: f64 = 25.0;
+/// The aim for honest rows, with their tails, is 25 bytes in three indexes.
+const FIXED_BYTES_PER_ROW_AND_INDEX_MAX: f64 = 25.0 / 3.0;
 const GROUPS: i64 = 40;
 
 /// An entry's id, and the length of its memo.
 type Entry = (i64, usize);
 
-/// Every other column is the same in all rows, so the ids shape all three indexes alike.
+/// A payment, which every index holds. Every other column is the same in all rows, so the ids shape all indexes alike.
 fn row((id, memo_bytes): Entry) -> Vec<Value> {
-    let numbers = [id, 0, 0, 0, 1, 1_700_000_000, 0, 0, 0].map(Value::Int);
+    let numbers = [id, 0, 0, 1, 1, 1_700_000_000, 0, 0, 0].map(Value::Int);
     numbers.into_iter().chain(["a".repeat(memo_bytes).as_str().into()]).collect()
 }
 
@@ -40,9 +43,9 @@ fn teeth(bits: std::ops::Range<i64>) -> Vec<Entry> {
 }
 
 /// Writes `group` under each of some prefixes, and returns the memory that cannot be parked, for each row.
-fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
+fn fixed_bytes_per_row(schema_sql: &str, name: &str, group: &[Entry]) -> f64 {
     let mut schema = troth_sql::Schema::new();
-    schema.read(SCHEMA).unwrap();
+    schema.read(schema_sql).unwrap();
     let catalogue = schema.finish().with_quotas();
     let [funds, entries] = ["funds", "entries"].map(|name| catalogue.find(name).unwrap().0);
     let folder = tempfile::tempdir().unwrap();
@@ -95,8 +98,11 @@ fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
     );
     assert!(heap_bytes <= counted_bytes + counted_bytes / 8, "{name}: the budget counts too little");
     let (charged, disk_bytes) = (state.used_quota(0).unwrap(), file_bytes() - file_before);
-    println!("{name}: {charged} bytes of quota took {fixed_bytes} of memory and {disk_bytes} of the disk");
-    assert!(fixed_bytes <= state.most_memory_for(charged), "{name}: a quota takes more memory than a server expects");
+    let most = state.most_memory_for(charged);
+    println!(
+        "{name}: {charged} bytes of quota took {fixed_bytes} of at most {most} in memory, and {disk_bytes} on disk"
+    );
+    assert!(fixed_bytes <= most, "{name}: a quota takes more memory than a server expects");
     assert!(
         disk_bytes <= charged * Quota::DISK_BYTES_PER_BYTE,
         "{name}: a quota takes more disk than a server expects"
@@ -121,8 +127,11 @@ fn no_choice_of_keys_takes_much_more_memory_than_ordinary_rows_may() {
         ("teeth of 52 rows", [full, thick_teeth(52)].concat()),
         ("combs just too short to be stored as one", pair),
     ];
-    let measured = groups.map(|(name, group)| (name, fixed_bytes_per_row(name, &group)));
-    for (name, per_row) in measured {
-        assert!(per_row <= FIXED_BYTES_PER_ROW_MAX, "{name}: {per_row:.1} bytes a row");
+    for (schema, indexes) in SCHEMAS {
+        let measured = groups.each_ref().map(|(name, group)| (name, fixed_bytes_per_row(schema, name, group)));
+        for (name, per_row) in measured {
+            let most = FIXED_BYTES_PER_ROW_AND_INDEX_MAX * f64::from(indexes);
+            assert!(per_row <= most, "{name}: {per_row:.1} bytes a row in {indexes} indexes");
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! SELECTs from text to final rows, against a real database and through the real verifier.
 
 mod audits;
+mod audits_at_random;
 mod claims;
 mod costs;
 mod history;
