@@ -58,7 +58,26 @@ The index by charity and country then got days in place of a quadtree, which too
 [Performance](../docs/performance.md#audit-questions) has the figures of the chosen set. The benchmark's six classes took the same bytes, and the same time within the noise.
 A network with quotas and proposals now has over 32 tries, though, so each of its proofs has one more hash of 32 bytes.
 
+## An independent review
+
+It found no way to hide, repeat or miscount a row. `answers/audits_at_random` is its comparison with a network of rules 1, over past heights and rows that move in and out of the partial indexes.
+
+Before it saw the indexes, it wrote [50 questions](../examples/openhand/more-audits.sql) from the table's columns. At 8M rows with random ids, 41 stayed within their result and 50 KB, and six more within 90 KB.
+The others were one fund's greatest payees (385 KB), the total of all reversals (787 KB), and the donations to one country, which were refused. They were not run at 80M rows.
+
+The documents' limits had been scaled, so it measured them at 8M rows with random ids and the solvency rule:
+
+| | Three indexes | Nine indexes |
+|---|--:|--:|
+| Work units of a one-row transaction, in blocks of 1,250 | 270 | 340 |
+| Its bytes of quota | 851 | 1,078 |
+| Work units for each row of a large insert: the usual mix, and payments alone | 133 and 141 | 183 and 320 |
+| The same for an update | 560 and 565 | 812 and 1,373 |
+| Bytes of crowns and filters for each row | 5.3 | 8.3 |
+
+So `limits.work_per_s` carries 6,200 rows a second and not 7,700, which is still above the peak. But an import's batch of 2,000 payments could exceed the limit on work, and would then be rejected and sent again in parts. A batch now has at most 1,500 rows.
+
 ## What is not done
 
 - The greatest groups, a `LIKE '%text%'`, donations by country, and a busy fund's days stay costly.
-- The caller cannot set a budget of bytes. Each piece already proves how many rows it has passed and how many may remain, which `EXPLAIN` uses, and which could show progress without trusting a server's estimate.
+- A partial index cannot be added to a table that has rows. `State::with_catalogue` checks a finished index by its count, which a partial one would fail.

@@ -13,7 +13,7 @@ const QUOTA_MB_PER_DAY: u64 = 1_000;
 pub struct Quotas {
     /// How much each member, or the one named, may make every server store at once. May be repeated [default: 50000]
     ///
-    /// A write of one short row counts for about 1,000 bytes. docs/quotas.md says how to size quotas, disks and memory.
+    /// A write of one short row counts for about 1,200 bytes. docs/quotas.md says how to size quotas, disks and memory.
     #[arg(long, value_name = "[MEMBER=]MB", value_delimiter = ',')]
     quota: Vec<Figure>,
     /// How much of its used quota each member, or the one named, gets back in a day. May be repeated [default: 1000]
