@@ -30,7 +30,7 @@ fn main() {
                 |one| troth_ed25519::is_signed(&one[0].0, &one[0].1, &one[0].2),
             ],
         );
-        for len in [4, 9, 100, 400] {
+        for len in [12, 30, 100, 400] {
             report(
                 len,
                 [

@@ -8,7 +8,7 @@ use std::array;
 use super::{
     Claim,
     digits::{self, DIGIT_BITS, SCALAR_DIGITS},
-    field::{LANES, Mask},
+    field::{Field, LANES, Mask},
     point::{Addend, Addends, DIGIT_MAX, Points},
 };
 
@@ -19,9 +19,9 @@ pub struct Table(Vec<[[Addend; DIGIT_MAX + 1]; LANES]>);
 
 impl Table {
     /// `None` if the point is not on the curve.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn new(point: &[u8; 32]) -> Option<Self> {
-        let mut points = Points::decompress([point; LANES])?;
+    #[inline(always)]
+    pub fn new<F: Field>(token: F::Token, point: &[u8; 32]) -> Option<Self> {
+        let mut points = Points::<F>::decompress(token, [point; LANES])?;
         for lane in 1..LANES {
             points = points.blend(Mask::MAX << lane, &points.shift(PLACES_PER_LANE * DIGIT_BITS));
         }
@@ -35,22 +35,22 @@ impl Table {
     }
 
     /// Adds the point times `scalar` to the sum of the lanes of `sum`.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn add_product(&self, mut sum: Points, scalar: &Scalar) -> Points {
+    #[inline(always)]
+    fn add_product<F: Field>(&self, token: F::Token, mut sum: Points<F>, scalar: &Scalar) -> Points<F> {
         let digits = digits::of_scalar(scalar);
         for (step, entries) in self.0.iter().enumerate() {
             let digits: [_; LANES] = array::from_fn(|lane| digits[lane * PLACES_PER_LANE + step]);
             let entries = array::from_fn(|lane| &entries[lane][usize::from(digits[lane].unsigned_abs())]);
-            sum = sum.add(&Addends::from_lanes(entries).with_signs_of(digits));
+            sum = sum.add(&Addends::from_lanes(token, entries).with_signs_of(digits));
         }
         sum
     }
 }
 
 /// `key` is the table of the claim's key.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn holds(Claim { r, s, k, .. }: &Claim, key: &Table, base: &Table) -> bool {
-    let Some(r) = Points::decompress([r; LANES]) else { return false };
-    let sum = Points::identity().blend(1, &r);
-    base.add_product(key.add_product(sum, k), &-s).sum_has_small_order()
+#[inline(always)]
+pub fn holds<F: Field>(token: F::Token, Claim { r, s, k, .. }: &Claim, key: &Table, base: &Table) -> bool {
+    let Some(r) = Points::<F>::decompress(token, [r; LANES]) else { return false };
+    let sum = Points::identity(token).blend(1, &r);
+    base.add_product(token, key.add_product(token, sum, k), &-s).sum_has_small_order()
 }

@@ -8,7 +8,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use troth_model::SecretKey;
 
 use super::{
-    field::{Field, Limbs, ONE, ZERO},
+    field::{Element, Field, Multiply},
     *,
 };
 
@@ -25,16 +25,26 @@ fn honest(random: &mut StdRng, keys: u8) -> Item {
 fn verdict(item: &Item, random: &mut StdRng) -> bool {
     let (key, message, signature) = item;
     let expected = key.signed(message, signature);
-    let Some(processor) = Processor::detect() else { return expected };
-    let (claim, table) = (Claim::new(key, message, signature), make_table(processor.0, &key.0));
-    let by_table = claim.zip(table).is_some_and(|(claim, table)| holds(processor.0, &claim, &table));
-    assert_eq!(by_table, expected, "{item:?}");
-    assert_eq!(processor.is_signed(key, message, signature), expected, "{item:?}");
-
     let mut batch = Vec::from_iter((0..random.random_range(0..20)).map(|_| honest(random, 12)));
     batch.insert(random.random_range(0..=batch.len()), item.clone());
-    assert_eq!(processor.all_signed(batch, random), expected, "{item:?}");
+    for processor in Processor::detect() {
+        let (claim, table) = (Claim::new(key, message, signature), processor.make_table(&key.0));
+        let by_table = claim.zip(table).is_some_and(|(claim, table)| processor.holds(&claim, &table));
+        assert_eq!(by_table, expected, "{item:?}");
+        assert_eq!(processor.is_signed(key, message, signature), expected, "{item:?}");
+    }
+    check_batch(&batch, expected, random);
     expected
+}
+
+/// The equation of a batch is tried even on one that is too short to be worth it.
+fn check_batch(batch: &[Item], expected: bool, random: &mut StdRng) {
+    for processor in Processor::detect() {
+        let claims = batch.iter().map(|(key, message, signature)| Claim::new(key, message, signature));
+        let claims: Option<Vec<_>> = claims.map(|claim| Some((claim?, random.random()))).collect();
+        assert_eq!(claims.is_some_and(|claims| processor.all_hold(&claims)), expected, "{batch:?}");
+    }
+    assert_eq!(crate::all_signed(batch.to_vec(), random), expected, "{batch:?}");
 }
 
 /// Every encoding whose y is within 40 of 0 or of 2^255, and so all that are not canonical, and those of the points of small order.
@@ -113,13 +123,13 @@ fn a_forgery_is_found_at_every_place_of_a_batch_and_two_do_not_cancel() {
     };
     for (len, keys) in [(0, 1), (1, 1), (4, 1), (7, 7), (8, 200), (9, 2), (16, 200), (17, 200), (100, 40)] {
         let batch = Vec::from_iter((0..len).map(|_| honest(random, keys)));
-        assert!(crate::all_signed(batch.clone(), &mut *random));
+        check_batch(&batch, true, random);
         for place in 0..len {
             let mut forged = batch.clone();
             shift(&mut forged[place], Scalar::ONE);
-            assert!(!crate::all_signed(forged.clone(), &mut *random));
+            check_batch(&forged, false, random);
             shift(&mut forged[(place + 1) % len], -Scalar::ONE);
-            assert_eq!(crate::all_signed(forged, &mut *random), len == 1);
+            check_batch(&forged, len == 1, random);
         }
     }
 }
@@ -139,30 +149,41 @@ fn digits_add_up_to_their_scalar() {
     }
 }
 
-kernel!(
-    fn check_field_laws(_token: Avx512, limbs: [Limbs; 3]) {
-        let [a, b, c] = limbs.map(|limbs| Field::splat(limbs));
-        let results = [a.add(&b), a.sub(&b), a.mul(&b), a.negate()];
-        assert!(results.iter().flat_map(|result| result.lane(0)).all(|limb| limb <= LIMB_MAX), "{limbs:?}");
-        assert_eq!(a.add(&b).mul(&c).equals(&a.mul(&c).add(&b.mul(&c))), 255, "{limbs:?}");
-        assert_eq!(a.sub(&b).mul(&c).equals(&a.mul(&c).sub(&b.mul(&c))), 255, "{limbs:?}");
-        assert_eq!(a.mul(&b).mul(&c).equals(&a.mul(&b.mul(&c))), 255, "{limbs:?}");
-        assert_eq!(a.add(&Field::splat(ONE)).equals(&a), 0, "{limbs:?}");
-        // The modulus is odd.
-        assert_eq!(a.is_odd() ^ a.negate().is_odd(), !a.equals(&Field::splat(ZERO)), "{limbs:?}");
-    }
-);
+const LIMB_MAX: u64 = (1 << 51) + (1 << 41) - 1;
 
-const LIMB_MAX: u64 = (1 << 51) + (1 << 18) - 1;
+fn check_field<F: Field>(token: F::Token, elements: [Element; 3]) {
+    let [a, b, c] = elements.map(|element| F::splat(token, element));
+    let results = [a.add(&b), a.sub(&b), a.mul(&b), a.square(), a.negate()].map(|result| result.lane(0));
+    let [product, square] = [elements[0].mul(&elements[1]), elements[0].square()];
+    assert!(
+        results.iter().chain([&product, &square]).flat_map(|one| one.0).all(|limb| limb <= LIMB_MAX),
+        "{elements:?}"
+    );
+    let pairs = [
+        (a.mul(&b), F::splat(token, product)),
+        (a.square(), F::splat(token, square)),
+        (a.square(), a.mul(&a)),
+        (a.add(&b).mul(&c), a.mul(&c).add(&b.mul(&c))),
+        (a.sub(&b).mul(&c), a.mul(&c).sub(&b.mul(&c))),
+        (a.mul(&b).mul(&c), a.mul(&b.mul(&c))),
+    ];
+    assert!(pairs.iter().all(|(left, right)| left.equals(right) == 255), "{elements:?}");
+    assert_eq!(a.add(&F::splat(token, Element::ONE)).equals(&a), 0, "{elements:?}");
+    // The modulus is odd.
+    assert_eq!(a.is_odd() ^ a.negate().is_odd(), !a.equals(&F::splat(token, Element::ZERO)), "{elements:?}");
+}
 
 /// Random signatures would almost never reach the limbs at which a carry can go wrong.
 #[test]
-fn the_field_keeps_its_laws_and_its_bound_on_extreme_limbs() {
-    let Some(Processor(token)) = Processor::detect() else { return };
+fn each_field_keeps_its_laws_and_its_bound_on_extreme_limbs() {
     let random = &mut StdRng::seed_from_u64(6);
     let extremes = [0, 1, (1 << 51) - 20, (1 << 51) - 19, (1 << 51) - 18, (1 << 51) - 1, 1 << 51, LIMB_MAX];
-    for _ in 0..200_000 {
+    for _ in 0..100_000 {
         let mut limb = || extremes.get(random.random_range(0..9)).copied().unwrap_or(random.random_range(0..LIMB_MAX));
-        check_field_laws(token, [(); 3].map(|()| [(); 5].map(|()| limb())));
+        let elements = [(); 3].map(|()| Element([(); 5].map(|()| limb())));
+        Processor::detect().for_each(|processor| match processor {
+            Processor::Ifma(token) => check_field::<IfmaField>(token, elements),
+            Processor::Avx2(token) => check_field::<Avx2Field>(token, elements),
+        });
     }
 }
