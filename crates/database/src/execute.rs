@@ -6,6 +6,7 @@ mod claims;
 mod conflict;
 mod effort;
 mod governance;
+mod harmless;
 mod junk;
 mod keys;
 mod members;

@@ -26,6 +26,8 @@ pub struct Rules {
     pub has_split_proofs: bool,
     /// Whether clients ask for totals by bands of values, which the first release's servers cannot read.
     pub has_banded_totals: bool,
+    /// Whether a group goes unread, and uncharged, if a transaction's change to it cannot break its rule over sums.
+    pub skips_harmless_sums: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -58,6 +60,7 @@ impl Rules {
         has_partial_indexes: false,
         has_split_proofs: false,
         has_banded_totals: false,
+        skips_harmless_sums: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -77,6 +80,7 @@ impl Rules {
         has_partial_indexes: true,
         has_split_proofs: true,
         has_banded_totals: true,
+        skips_harmless_sums: true,
         ..*Self::V1
     };
 

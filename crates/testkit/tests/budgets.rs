@@ -90,6 +90,32 @@ fn a_tables_rules_are_charged_at_every_row_that_is_written() {
     assert!(work_of_sql(&mut test_chain, &format!("INSERT INTO t (id, n) VALUES {rows}")) > 1000 * 50 * 2);
 }
 
+#[test]
+fn a_donation_reads_no_sums_but_still_counts_for_the_payments_of_its_block() {
+    let entry = |id: u64, kind: &str, amount: i64| {
+        format!("INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ({id}, 1, 7, '{kind}', {amount}, 0)")
+    };
+    let [mut plain, mut solvent] = [SCHEMA.into(), [SCHEMA, SOLVENCY].concat()].map(|schema: String| {
+        let mut test_chain = TestChain::new(&schema);
+        let opening = format!("INSERT INTO funds (id, charity) VALUES (7, 1); {}", entry(1, "donation", 100));
+        assert_eq!(test_chain.write(1, &opening), Ending::Committed);
+        test_chain
+    });
+    let mut work_of_rule = |sql: String| work_of_sql(&mut solvent, &sql) - work_of_sql(&mut plain, &sql);
+    let [donation, reversal, payment] =
+        [("donation", 5), ("donation", -5), ("payment", 5)].map(|(kind, amount)| work_of_rule(entry(2, kind, amount)));
+    assert!(donation + 20 < reversal.min(payment), "{donation}, {reversal}, {payment}");
+
+    let steps = [("donation", 50), ("payment", 151), ("donation", 10), ("payment", 160), ("donation", -1)];
+    let block = Vec::from_iter((2..).zip(steps).map(|(id, (kind, amount))| {
+        let statements = solvent.statements(&entry(id, kind, amount));
+        solvent.sign(&TestChain::key(1), statements)
+    }));
+    solvent.commit(&block);
+    let committed = block.iter().map(|one| solvent.receipt(one.id()).unwrap().ending == Ending::Committed);
+    assert_eq!(Vec::from_iter(committed), [true, false, true, true, false]);
+}
+
 /// A key of ones in which only `bit` is clear. The keys of one `chain` make a path with a node for each.
 fn deep_key(chain: u8, bit: usize) -> Vec<u8> {
     [vec![chain], vec![0xff; bit / 8], vec![!(0x80 >> (bit % 8))]].concat()

@@ -2,13 +2,14 @@
 
 use super::{
     Failure, ahead,
+    harmless::is_harmless,
     search::{self, Search},
     tables::{Tables, pinned_primary_key},
     work::{self, Work},
 };
 use crate::{State, choose::Sought, price};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet};
 use troth_model::{
     Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Reason, RuleKind, Scalar, Table, TableId, Tally,
     Transaction, Unmet, Value,
@@ -41,6 +42,11 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
 /// So a hot fund costs no more than a quiet one, and no trie has to be brought up to date in the middle of the block.
 #[derive(Default)]
 pub struct Balances {
+    /// Whether every group of the parent state is known to keep its rule, so that a harmless change needs no check.
+    skips_harmless: bool,
+    /// The figures in the parent state, of the groups that have been checked.
+    before: BTreeMap<GroupName, Vec<i128>>,
+    /// What the block's committed transactions have added.
     committed: BTreeMap<GroupName, Figures>,
     /// What the current transaction has added.
     changes: BTreeMap<GroupName, Figures>,
@@ -71,8 +77,12 @@ impl Balances {
     /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
     pub fn foresee(parent: &State, candidates: &[&Transaction]) -> Self {
         let (tables, mut touched) = (parent.catalogue().tables(), BTreeSet::new());
+        let skips_harmless = parent.rules().skips_harmless_sums;
         for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
-            touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).map(|(name, _)| name));
+            let needs_check = |(_, Balance { figures, claim, .. }): &(_, &Balance)| {
+                !skips_harmless || !is_harmless(claim, &Vec::from_iter(figures.iter().map(|one| one.share_of(&row))))
+            };
+            touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).filter(needs_check).map(|(name, _)| name));
         }
         let touched = Vec::from_iter(touched.into_iter().take(GROUPS_FORESEEN));
         let foresee = |name| {
@@ -89,7 +99,7 @@ impl Balances {
                 spent += took;
             }
         }
-        Self { foreseen, ..Self::default() }
+        Self { skips_harmless, foreseen, ..Self::default() }
     }
 
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
@@ -113,21 +123,19 @@ impl Balances {
             let table = &parent.catalogue().tables()[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };
-            let before = match self.committed.entry(name.clone()) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => {
-                    let values = match self.foreseen.remove(name) {
-                        Some((values, took)) => work.charge(took).map(|()| values)?,
-                        None => figures_before(parent, name, work)?,
-                    };
-                    place.insert(Figures { values, rows_added: 0 })
-                }
-            };
-            values.iter_mut().zip(&before.values).for_each(|(value, before)| *value += before);
-            *rows_added += before.rows_added;
+            let is_skipped = self.skips_harmless && is_harmless(&balance.claim, values);
+            if let Some(earlier) = self.committed.get(name) {
+                values.iter_mut().zip(&earlier.values).for_each(|(value, earlier)| *value += earlier);
+                *rows_added += earlier.rows_added;
+            }
+            if is_skipped {
+                continue;
+            }
+            let before = self.before(parent, name, work)?;
+            let now = Vec::from_iter(values.iter().zip(before).map(|(added, before)| Scalar::Int(before + added)));
             let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
-            if let Err(unmet) = balance.claim.check(&Vec::from_iter(values.iter().copied().map(Scalar::Int)))
+            if let Err(unmet) = balance.claim.check(&now)
                 && (*rows_added > 0 || add_up(&Figure { condition: Condition::TRUE, measure: None })? + *rows_added > 0)
             {
                 let mut like = row::Cells::from_elem(Cell::Null, table.columns.len());
@@ -144,6 +152,18 @@ impl Balances {
         }
         self.committed.extend(changed);
         Ok(())
+    }
+
+    /// The first transaction that needs them pays for them.
+    fn before(&mut self, parent: &State, name: &GroupName, work: &mut Work) -> Result<&[i128], Failure> {
+        if !self.before.contains_key(name) {
+            let values = match self.foreseen.remove(name) {
+                Some((values, took)) => work.charge(took).map(|()| values)?,
+                None => figures_before(parent, name, work)?,
+            };
+            self.before.insert(name.clone(), values);
+        }
+        Ok(&self.before[name])
     }
 }
 
@@ -210,7 +230,7 @@ mod tests {
         let sql = format!(
             "CREATE TABLE t (id BIGINT PRIMARY KEY, fund BIGINT NOT NULL, memo TEXT NOT NULL);
             CREATE INDEX by_fund ON t (fund);
-            ALTER TABLE t ADD CONSTRAINT few FOR EACH (fund) CHECK (count(*) FILTER (WHERE memo = '{}') < 9)",
+            ALTER TABLE t ADD CONSTRAINT few FOR EACH (fund) CHECK (count(*) FILTER (WHERE memo <> '{}') < 9)",
             "a".repeat(1200)
         );
         schema.read(&sql).unwrap();
