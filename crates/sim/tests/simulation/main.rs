@@ -5,6 +5,7 @@ mod certification;
 mod clocks;
 mod gate;
 mod gossip;
+mod idle;
 mod known_issues;
 mod leaders;
 mod load;
