@@ -1,9 +1,12 @@
 # Eight signatures at once, and sums that need no check
 
-**The aim was half of the release's CPU for a row, and it was missed.** With these changes a row takes about 70% of it.
+**The aim was half of the release's CPU for a row, and it was missed.** With both changes below a row took about 70% of it, but only one is in the product.
 
-**Decision.** Servers check transactions' signatures and peers' stamps with [code of our own](../crates/ed25519), which works on
-eight curve points at once. Clients keep the library. Under rules 2, a write that cannot break a rule over sums does not add up its group.
+**Decision.** Under rules 2, a write that cannot break a rule over sums does not add up its group.
+
+**Signatures stay with the library.** Code of our own, which works on eight curve points at once, saved a validator on AVX2 at most 11 µs of 157 for a row, together with the sums.
+That is about 3% of the main benchmark. It was 1,000 lines of curve arithmetic, in one version for each kind of processor, and it decided whether a block is valid. One wrong carry could divide the validators, and no test would be likely to find it.
+The commits "Check signatures eight curve operations at a time" and "Check signatures on AVX2 vectors too" have it, and "Leave signatures to the library" removes it. The figures below include it.
 
 ## The problem
 

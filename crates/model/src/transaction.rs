@@ -181,6 +181,12 @@ impl SignedTransaction {
         self.signer().signed(&self.id().message(), &self.0.signature)
     }
 
+    /// Checks many at once. If the answer is no, [`Self::is_signed`] tells which.
+    pub fn all_signed<'a>(all: impl IntoIterator<Item = &'a Self>, random: impl rand_core::CryptoRng) -> bool {
+        let items = all.into_iter().map(|Self(one)| (one.signer, one.id.message(), one.signature));
+        PublicKey::all_signed(items, random)
+    }
+
     /// What a header's `body` holds: the hash of each transaction's hash and signature, in order.
     pub fn body_hash(transactions: &[Self]) -> Hash {
         let mut bytes = Vec::with_capacity(96 * transactions.len());

@@ -75,14 +75,14 @@ impl Intake {
     /// before the transaction joins a queue or counts against a share. A forgery then costs about what a query does.
     pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
         let Some(screened @ Screened { signer, .. }) = self.screen(&transaction)? else {
-            let is_signed = self.mempool.holds(&transaction) || signatures::is_signed(&transaction);
+            let is_signed = self.mempool.holds(&transaction) || transaction.is_signed();
             return if is_signed { Ok(()) } else { Err(Refusal::BadSignature) };
         };
         if self.mempool.is_backed_up(signer) {
             let proof = self.prove_backlog(signer, transaction.signer()).unwrap_or_default();
             return Err(Refusal::Overloaded { proof });
         }
-        if !signatures::is_signed(&transaction) {
+        if !transaction.is_signed() {
             return Err(Refusal::BadSignature);
         }
         signatures::check_well_formed(&transaction)?;

@@ -16,15 +16,6 @@ const BATCH_LEN_MAX: usize = 512;
 /// block's execution in the thread pool, nor takes every core from the queries.
 const SERIAL_BATCHES_MAX: usize = 2;
 
-/// The verdict of [`SignedTransaction::is_signed`], as quickly as this machine can reach it.
-pub fn is_signed(transaction: &SignedTransaction) -> bool {
-    troth_ed25519::is_signed(&transaction.signer(), &transaction.id().message(), transaction.signature())
-}
-
-fn all_signed<'a>(batch: impl IntoIterator<Item = &'a SignedTransaction>, random: StdRng) -> bool {
-    troth_ed25519::all_signed(batch.into_iter().map(|one| (one.signer(), one.id().message(), *one.signature())), random)
-}
-
 /// Whether each transaction's signature is good. None is checked that a block has had checked already.
 pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random: &mut impl CryptoRng) -> Vec<bool> {
     let mut verdicts = Vec::from_iter(transactions.iter().map(|one| mempool.is_vouched(one)));
@@ -37,7 +28,7 @@ pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random:
 /// Whether every transaction is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
 pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
     let batches = into_batches(transactions, random);
-    batches.into_par_iter().all(|(batch, random)| all_signed(batch, random))
+    batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
         && transactions.par_iter().with_min_len(16).all(|transaction| check_well_formed(transaction).is_ok())
 }
 
@@ -62,8 +53,8 @@ fn turn_to_decode(transaction: &SignedTransaction) -> Option<MutexGuard<'static,
 fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
     let batches = into_batches(transactions, random);
     let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
-        let all_good = batch.len() > 1 && all_signed(batch.iter().copied(), random);
-        let is_good = |one: &&SignedTransaction| (all_good || is_signed(one)) && check_well_formed(one).is_ok();
+        let all_good = batch.len() > 1 && SignedTransaction::all_signed(batch.iter().copied(), random);
+        let is_good = |one: &&SignedTransaction| (all_good || one.is_signed()) && check_well_formed(one).is_ok();
         batch.iter().map(is_good).collect::<Vec<_>>()
     };
     if batches.len() <= SERIAL_BATCHES_MAX {

@@ -217,7 +217,7 @@ impl Timekeeper {
         // A client would blame this server for passing on a bad signature. One that is not needed is not checked.
         let voter = &self.committee.0[usize::from(server)];
         let message = || self.domain.message(root, time, stamp.header_age_ms, stamp.coverage);
-        let is_forged = round.is_open() && !troth_ed25519::is_signed(voter, &message(), &stamp.signature);
+        let is_forged = round.is_open() && !voter.signed(&message(), &stamp.signature);
         // A client goes by the stamp that covers least, so one liar's would have it refuse every header.
         let is_unfit = is_forged || !self.clock_check.covers_enough(&stamp, self.status.certified_time(), clock);
         if is_unfit || !round.is_plausible(time) {
