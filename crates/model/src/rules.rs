@@ -28,9 +28,6 @@ pub struct Rules {
     pub has_banded_totals: bool,
     /// Whether a group goes unread, and uncharged, if a transaction's change to it cannot break its rule over sums.
     pub skips_harmless_sums: bool,
-    /// Whether blocks become rarer while nothing is written. No header depends on it, but a validator that knows only older
-    /// rules would give such rounds up.
-    pub slows_when_idle: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -64,7 +61,6 @@ impl Rules {
         has_split_proofs: false,
         has_banded_totals: false,
         skips_harmless_sums: false,
-        slows_when_idle: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -85,7 +81,6 @@ impl Rules {
         has_split_proofs: true,
         has_banded_totals: true,
         skips_harmless_sums: true,
-        slows_when_idle: true,
         ..*Self::V1
     };
 

@@ -296,10 +296,10 @@ impl ConsensusContext {
         [certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
     ) -> Handle<()> {
         let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
-        let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone(), application.orderer.clone());
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
+        let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone());
         let (to_log, watch) = log::finalizations::Finalizations::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
         let config = simplex::Config {

@@ -6,14 +6,12 @@
 
 mod back_pressure;
 mod block_shares;
-mod idleness;
 mod suspensions;
 pub(crate) mod validity;
 mod watermark;
 
 pub use back_pressure::BackPressure;
 pub use block_shares::BlockShares;
-pub use idleness::{Idleness, lingering_time};
 pub use watermark::Watermark;
 
 use commonware_actor::Feedback;
@@ -99,7 +97,6 @@ struct Shared {
     mempool: Mempool,
     certified: Watermark,
     back_pressure: BackPressure,
-    idleness: Idleness,
     shares: Mutex<BlockShares>,
     suspensions: Mutex<Suspensions>,
     throttles: Mutex<BTreeMap<Signer, Throttle>>,
@@ -137,7 +134,6 @@ impl Orderer {
             mempool,
             certified,
             back_pressure,
-            idleness: Idleness::new(rules, limits.empty_blocks_until_idle),
             shares,
             suspensions: Mutex::default(),
             throttles: Mutex::default(),
@@ -151,14 +147,6 @@ impl Orderer {
             room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         };
         (Self(Arc::new(shared)), final_blocks)
-    }
-
-    pub fn idleness(&self) -> &Idleness {
-        &self.0.idleness
-    }
-
-    pub fn has_pending(&self) -> bool {
-        self.0.mempool.len() > 0
     }
 
     /// Waits until a child of the newest block of `ancestry` may hold transactions. Returns those that it must leave out:
@@ -301,7 +289,6 @@ impl Reporter for Orderer {
             let block = block.inner();
             self.0.mempool.note_final(block.head().height, block.transactions());
             self.0.mempool.expire(block.head().time);
-            self.0.idleness.note_final(block);
             self.0.delivered.fetch_max(block.head().height.0, Ordering::Release);
         }
         if let Update::Tip(round, height, _) = &update {

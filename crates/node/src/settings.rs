@@ -15,7 +15,7 @@ const BLOCK_BYTES_MAX: usize = BODY_BYTES_MAX - SignedTransaction::BYTES_MAX - s
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timing {
-    /// The time between blocks. After 1,200 empty ones it is up to 3.6 times as long, until something is written.
+    /// The time between blocks, idle or not.
     pub block_interval_ms: u32,
     /// A round is given up if its leader has proposed nothing by then.
     pub leader_timeout_ms: u32,
@@ -105,9 +105,6 @@ pub struct Limits {
     /// The log is trimmed a file at a time. Only a test changes this: a log cannot be read with another size.
     #[serde(skip)]
     pub blocks_per_file: NonZeroU64,
-    /// After so many empty blocks in a row, blocks become rarer. Only a test changes this, since voters must expect it.
-    #[serde(skip)]
-    pub empty_blocks_until_idle: u64,
     /// Clients' connections, as far as the limit on open files allows. One more evicts an idle one.
     pub connections: usize,
     /// The memory of those connections. `docs/overload.md` says what each is charged.
@@ -135,8 +132,6 @@ impl Default for Limits {
             feed_bytes: 64 << 20,
             // About an hour's. Every file is kept open.
             blocks_per_file: NZU64!(1 << 14),
-            // Five minutes' worth. A network that is merely quiet keeps its usual timeouts.
-            empty_blocks_until_idle: 1200,
             connections: 65_536,
             connection_bytes: 1 << 30,
             large_message_bytes: 256 << 20,

@@ -14,7 +14,7 @@ use crate::{
     Runtime, Timing,
     block::{Block, Slot},
     clock_check::ClockCheck,
-    ordering::{Orderer, lingering_time},
+    ordering::Orderer,
     runtime::WallClock,
     settings::millis,
 };
@@ -50,9 +50,6 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         // Never more than one interval, or a leader who dates its block ahead could make the next one time out.
         let wait = parent.inner().head().time.after(interval).since(self.agreed_time(&runtime).await);
         runtime.sleep(wait.min(interval)).await;
-        if self.orderer.idleness().may_linger(&slot, parent.inner()) {
-            self.linger(&runtime, parent.inner().head().time.after(interval)).await;
-        }
 
         // The rest of the voters' patience is left for the block to reach them.
         let window_wait = millis(self.timing.leader_timeout_ms - self.timing.block_interval_ms) * 3 / 5;
@@ -91,16 +88,6 @@ impl Application {
             self.orderer.wait_for_window(block.inner()).await;
         }
         Some(is_valid)
-    }
-
-    /// Puts off a block that was due at `due`, for as long as there is nothing to put in it and voters will wait.
-    async fn linger(&self, clock: &impl WallClock, due: Timestamp) {
-        let time_max = lingering_time(&self.timing);
-        let left = due.after(time_max).since(self.agreed_time(clock).await).min(time_max);
-        let end = clock.current() + left;
-        while clock.current() < end && !self.orderer.has_pending() {
-            clock.sleep_until(end.min(clock.current() + millis(self.timing.gossip_interval_ms))).await;
-        }
     }
 
     /// Waits while fewer than a quorum are in reach, when no block could become final anyway.

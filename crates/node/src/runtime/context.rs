@@ -181,11 +181,7 @@ impl<E: Engine, M: Machine> Clock for Context<E, M> {
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
-        self.engine.sleep(
-            self.dilation
-                .as_ref()
-                .map_or(duration, |dilation| dilation.time_to_advance(duration, self.machine.monotonic_time())),
-        )
+        self.engine.sleep(self.dilation.as_ref().map_or(duration, |dilation| dilation.lengthen(duration)))
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E, M> {

@@ -42,19 +42,6 @@ impl Dilation {
         setting.shown += timeout - timeout * Self::NONE / setting.applied_percent();
     }
 
-    /// Stops the clock for `duration`, or until the next [`Self::set`]. Its follower goes on.
-    pub fn stop_for(&self, duration: Duration, now: impl FnOnce() -> SystemTime) {
-        let mut setting = self.0.lock();
-        let real = now();
-        (setting.shown, setting.real) = (setting.shown_at(real), real + duration);
-    }
-
-    /// How long it takes from now until this clock has advanced by `duration`.
-    pub fn time_to_advance(&self, duration: Duration, now: SystemTime) -> Duration {
-        let stopped_for = self.0.lock().real.duration_since(now).unwrap_or_default();
-        if duration.is_zero() { duration } else { self.lengthen(duration).saturating_add(stopped_for) }
-    }
-
     /// A second clock, which gets each [`Self::set`] of this one, and which [`Self::set_least`] can slow further.
     pub fn follower(&self) -> Self {
         self.0.lock().follower.get_or_insert_default().clone()
@@ -74,7 +61,7 @@ impl Dilation {
         setting.shown_at(real())
     }
 
-    /// How long it takes this clock to advance by `duration`, while it runs.
+    /// How long it takes this clock to advance by `duration`.
     pub fn lengthen(&self, duration: Duration) -> Duration {
         duration.saturating_mul(self.percent()) / Self::NONE
     }

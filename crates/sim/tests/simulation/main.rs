@@ -5,7 +5,6 @@ mod certification;
 mod clocks;
 mod gate;
 mod gossip;
-mod idle;
 mod known_issues;
 mod leaders;
 mod load;

@@ -29,7 +29,6 @@ use std::{
 
 use crate::{
     consensus::{ConsensusContext, Scheme},
-    ordering::{Orderer, lingering_time},
     runtime::{Dilation, WallClock},
     settings::millis,
 };
@@ -48,7 +47,6 @@ pub struct Timeouts {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     round_trip: Arc<dyn Fn() -> Duration + Send + Sync>,
     is_behind_chain: Arc<dyn Fn() -> bool + Send + Sync>,
-    is_idle: Arc<dyn Fn() -> bool + Send + Sync>,
     seat: Arc<ConsensusContext>,
     rounds: Arc<Mutex<Rounds>>,
 }
@@ -65,7 +63,7 @@ struct Rounds {
 
 impl Timeouts {
     /// `clock` must not be stretched.
-    pub fn new(clock: impl WallClock, seat: ConsensusContext, orderer: Orderer) -> Self {
+    pub fn new(clock: impl WallClock, seat: ConsensusContext) -> Self {
         let rounds = Rounds::new(millis(seat.timing.round_timeout_ms), seat.faults, clock.current());
         let clock = Arc::new(clock);
         let round_trip = {
@@ -80,13 +78,12 @@ impl Timeouts {
             clock: Arc::new(move || clock.current()),
             round_trip: Arc::new(round_trip),
             is_behind_chain: Arc::new(is_behind_chain),
-            is_idle: Arc::new(move || orderer.idleness().must_allow_lingering()),
             seat: Arc::new(seat),
             rounds: Arc::new(rounds.into()),
         }
     }
 
-    fn note_end(&self, view: u64, has_block: bool) {
+    fn note_end(&self, view: u64) {
         let ConsensusContext { dilation, routes, chain, timing, .. } = &*self.seat;
         let mut rounds = self.rounds.lock();
         if view <= rounds.view {
@@ -103,10 +100,6 @@ impl Timeouts {
         dilation.set(new, &*self.clock);
         if routes.is_absent(chain.leader_number(view + 1)) {
             dilation.exempt(millis(timing.leader_timeout_ms));
-        } else if has_block && (self.is_idle)() {
-            // The next leader may linger, which is no sign of slowness either.
-            dilation.stop_for(lingering_time(timing), &*self.clock);
-            rounds.ended += lingering_time(timing);
         }
         let [old, new] = [old, new].map(|percent| (percent / Dilation::NONE).ilog2());
         if new > old {
@@ -151,7 +144,7 @@ impl Reporter for Timeouts {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         // The engine leaves a round on these. A notarised block may still keep it waiting, for as long as its leader chooses.
         if let Activity::Certification(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
-            self.note_end(activity.view().get(), !matches!(activity, Activity::Nullification(_)));
+            self.note_end(activity.view().get());
         }
         Feedback::Ok
     }
@@ -243,7 +236,6 @@ mod tests {
             clock: Arc::new(move || *clock.lock()),
             round_trip: Arc::new(Duration::default),
             is_behind_chain: Arc::new(|| false),
-            is_idle: Arc::new(|| false),
             seat,
             rounds,
         };
