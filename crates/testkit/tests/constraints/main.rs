@@ -3,3 +3,4 @@
 mod arithmetic;
 mod catalogue;
 mod nul;
+mod sums;
