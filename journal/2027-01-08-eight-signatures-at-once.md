@@ -49,6 +49,10 @@ With 20,000 keys, tables do not help, and a single check takes about 5 to 15% lo
 ## Sums
 
 85% of the rows are donations, and none can make a fund insolvent. Skipping them leaves the outcome of every transaction as it was, but lowers its charge, so it needs rules 2.
+
+At first such a group cost nothing beyond its row's own charge. An independent review found that the block still holds it, so a table with 80 such rules
+let a full block take 135 MB and 2.1 s, against 34 MB and 0.6 s under rules 1 (*measured* once, on a busy machine). Each unread group now costs 10 units once a block, which brought that back to 34 MB and 0.7 s.
+
 A cache of each fund's sums would also spare the payments. But a charge may not depend on what a server remembers, so the cache would have to be part of the state.
 
 ## What a whole validator gained

@@ -104,7 +104,7 @@ fn a_donation_reads_no_sums_but_still_counts_for_the_payments_of_its_block() {
     let mut work_of_rule = |sql: String| work_of_sql(&mut solvent, &sql) - work_of_sql(&mut plain, &sql);
     let [donation, reversal, payment] =
         [("donation", 5), ("donation", -5), ("payment", 5)].map(|(kind, amount)| work_of_rule(entry(2, kind, amount)));
-    assert!(donation + 20 < reversal.min(payment), "{donation}, {reversal}, {payment}");
+    assert!(2 * donation < reversal.min(payment), "{donation}, {reversal}, {payment}");
 
     let steps = [("donation", 50), ("payment", 151), ("donation", 10), ("payment", 160), ("donation", -1)];
     let block = Vec::from_iter((2..).zip(steps).map(|(id, (kind, amount))| {

@@ -35,6 +35,8 @@ genes! {
     /// A CHECK is a LIKE with a pattern this long, or arithmetic if this is 0.
     CheckPattern "check_pattern" 200,
     Balances "balances" 80,
+    /// Whether an insert plainly cannot break those rules, so that their groups go unread.
+    Harmless "harmless" 1,
     /// Whether rules over sums and foreign keys go by the text, and not by an integer.
     ByText "by_text" 1,
     ForeignKeys "foreign_keys" 80,

@@ -159,9 +159,9 @@ fn declarations(case: &Case) -> Vec<String> {
     let child = |n| format!("CREATE TABLE child{n} (id BIGINT PRIMARY KEY, up {key_type} REFERENCES t (id));");
     all.push(String::from_iter((0..case[Children].min(1000 - case[Tables])).map(child)));
     let group = if case[ByText] == 0 { "id" } else { "id, body" };
-    all.extend(
-        (0..case[Balances]).map(|n| format!("ALTER TABLE t ADD FOR EACH ({group}) CHECK (count(*) > -{n} - 1)")),
-    );
+    let figure = if case[Harmless] == 0 { "count(*) * 1" } else { "count(*)" };
+    let balance = |n| format!("ALTER TABLE t ADD FOR EACH ({group}) CHECK ({figure} > -{n} - 1)");
+    all.extend((0..case[Balances]).map(balance));
     all
 }
 

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{State, choose::Sought, price};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
     Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Reason, RuleKind, Scalar, Table, TableId, Tally,
     Transaction, Unmet, Value,
@@ -44,9 +44,7 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
 pub struct Balances {
     /// Whether every group of the parent state is known to keep its rule, so that a harmless change needs no check.
     skips_harmless: bool,
-    /// The figures in the parent state, of the groups that have been checked.
-    before: BTreeMap<GroupName, Vec<i128>>,
-    /// What the block's committed transactions have added.
+    /// The figures after the block's committed transactions.
     committed: BTreeMap<GroupName, Figures>,
     /// What the current transaction has added.
     changes: BTreeMap<GroupName, Figures>,
@@ -63,11 +61,25 @@ const GROUPS_FORESEEN: usize = (work::BLOCK_MAX / WORK_FORESEEN) as usize;
 const WORK_FORESEEN_ON_AVERAGE: u64 = 200;
 /// The work is added up after each batch, so that what is foreseen does not depend on the threads.
 const GROUPS_IN_BATCH: usize = 64;
+/// A group that goes unread is still held until its block ends. This is about the least that adding one up costs.
+const WORK_PER_UNREAD_GROUP: u64 = 10;
 
 struct Figures {
     values: Vec<i128>,
     /// Beyond those of the parent state, which are counted only if the group may have none left.
     rows_added: i128,
+    /// Until a check needs the parent state's figures, `values` holds only what has been added to them.
+    includes_parent: bool,
+}
+
+impl Figures {
+    fn none(count: usize) -> Self {
+        Self { values: vec![0; count], rows_added: 0, includes_parent: false }
+    }
+
+    fn add(&mut self, values: &[i128]) {
+        self.values.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+    }
 }
 
 /// A table, the number of one of its rules, and the values that the rule groups by.
@@ -105,8 +117,8 @@ impl Balances {
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
     pub fn note(&mut self, id: TableId, table: &Table, row: &[Cell], sign: i128) {
         for (name, Balance { figures, .. }) in groups_of(id, table, row) {
-            let none = || Figures { values: vec![0; figures.len()], rows_added: 0 };
-            let Figures { values, rows_added } = self.changes.entry(name).or_insert_with(none);
+            let none = || Figures::none(figures.len());
+            let Figures { values, rows_added, .. } = self.changes.entry(name).or_insert_with(none);
             values.iter_mut().zip(figures).for_each(|(value, figure)| *value += sign * figure.share_of(row));
             *rows_added += sign;
         }
@@ -119,23 +131,35 @@ impl Balances {
     /// Checks every group that the transaction touched. Only if all hold are its changes kept.
     pub fn settle(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
         let mut changed = std::mem::take(&mut self.changes);
-        for (name @ (id, number, group), Figures { values, rows_added }) in &mut changed {
+        for (name @ (id, number, group), figures) in &mut changed {
             let table = &parent.catalogue().tables()[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };
-            let is_skipped = self.skips_harmless && is_harmless(&balance.claim, values);
-            if let Some(earlier) = self.committed.get(name) {
-                values.iter_mut().zip(&earlier.values).for_each(|(value, earlier)| *value += earlier);
-                *rows_added += earlier.rows_added;
+            let is_skipped = self.skips_harmless && is_harmless(&balance.claim, &figures.values);
+            let earlier = match self.committed.entry(name.clone()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => {
+                    work.charge(if is_skipped { WORK_PER_UNREAD_GROUP } else { 0 })?;
+                    place.insert(Figures::none(figures.values.len()))
+                }
+            };
+            if !is_skipped && !earlier.includes_parent {
+                earlier.add(&match self.foreseen.remove(name) {
+                    Some((values, took)) => work.charge(took).map(|()| values)?,
+                    None => figures_before(parent, name, work)?,
+                });
+                earlier.includes_parent = true;
             }
+            figures.add(&earlier.values);
+            figures.rows_added += earlier.rows_added;
+            figures.includes_parent = earlier.includes_parent;
             if is_skipped {
                 continue;
             }
-            let before = self.before(parent, name, work)?;
-            let now = Vec::from_iter(values.iter().zip(before).map(|(added, before)| Scalar::Int(before + added)));
+            let Figures { values, rows_added, .. } = &*figures;
             let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
-            if let Err(unmet) = balance.claim.check(&now)
+            if let Err(unmet) = balance.claim.check(&Vec::from_iter(values.iter().copied().map(Scalar::Int)))
                 && (*rows_added > 0 || add_up(&Figure { condition: Condition::TRUE, measure: None })? + *rows_added > 0)
             {
                 let mut like = row::Cells::from_elem(Cell::Null, table.columns.len());
@@ -152,18 +176,6 @@ impl Balances {
         }
         self.committed.extend(changed);
         Ok(())
-    }
-
-    /// The first transaction that needs them pays for them.
-    fn before(&mut self, parent: &State, name: &GroupName, work: &mut Work) -> Result<&[i128], Failure> {
-        if !self.before.contains_key(name) {
-            let values = match self.foreseen.remove(name) {
-                Some((values, took)) => work.charge(took).map(|()| values)?,
-                None => figures_before(parent, name, work)?,
-            };
-            self.before.insert(name.clone(), values);
-        }
-        Ok(&self.before[name])
     }
 }
 
