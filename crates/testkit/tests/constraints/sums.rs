@@ -33,7 +33,10 @@ fn term(dice: &mut Dice) -> &'static str {
 fn rule(dice: &mut Dice) -> String {
     let mut left = pick(dice, FIGURES).to_owned();
     for _ in 0..dice.below(3) {
-        left = format!("{left} {} {}", pick(dice, &["+", "+", "+", "-", "-", "-", "*"]), term(dice));
+        left = match dice.below(7) {
+            0 => format!("{left} * {}", pick(dice, FIGURES)),
+            _ => format!("{left} {} {}", pick(dice, &["+", "-"]), term(dice)),
+        };
     }
     let (mut left, mut right) = (left.as_str(), term(dice));
     if dice.percent(50) {
@@ -84,10 +87,11 @@ fn endings(test_chain: &mut TestChain, block: &[String]) -> Vec<Ending> {
     Vec::from_iter(block.iter().map(|one| test_chain.receipt(one.id()).unwrap().ending))
 }
 
+/// `TROTH_SCHEMAS` sets how many are tried.
 #[test]
 fn every_transaction_ends_as_it_would_if_all_its_groups_were_added_up() {
     let (mut refused_at_genesis, mut committed, mut violations) = (0, 0, 0);
-    for seed in 0..150 {
+    for seed in 0..std::env::var("TROTH_SCHEMAS").map_or(150, |count| count.parse().unwrap()) {
         let dice = &mut Dice::resume(seed);
         let rules = String::from_iter((0..dice.within(1..3)).map(|_| rule(dice)));
         let schema = format!("CREATE TABLE t (id BIGINT PRIMARY KEY, g BIGINT, h BIGINT, a BIGINT, b BIGINT); {rules}");
