@@ -26,7 +26,7 @@ pub struct Rules {
     pub has_split_proofs: bool,
     /// Whether clients ask for totals by bands of values, which the first release's servers cannot read.
     pub has_banded_totals: bool,
-    /// Whether a group goes unread, and uncharged, if a transaction's change to it cannot break its rule over sums.
+    /// Whether a group goes unread if a transaction's change to it cannot break its rule over sums.
     pub skips_harmless_sums: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
