@@ -7,6 +7,7 @@ mod conflict;
 mod effort;
 mod epochs;
 mod governance;
+mod harmless;
 mod junk;
 mod keys;
 mod members;

@@ -8,7 +8,7 @@ import type { PackedRows } from "./rows.js";
 import type { Sql } from "./sql.js";
 import { inTime, type Storage } from "./storage.js";
 import type { Instance } from "./trap.js";
-import type { Column, Failure, Outcome, Warrant } from "./types.js";
+import type { Column, Failure, Outcome, Progress, Warrant } from "./types.js";
 
 export interface Settings {
   file: object;
@@ -18,6 +18,7 @@ export interface Settings {
   timeoutMs?: number;
   maxAgeMs?: number;
   maxAnswerAgeMs?: number;
+  maxProofBytes?: number;
   strict: boolean;
 }
 
@@ -32,6 +33,7 @@ export interface Step {
   columns: Column[];
   rows: PackedRows;
   failures: Failure[];
+  progress: Progress;
   /** Only the last step has one. */
   warrant?: Warrant;
   /** Those that have become part of the answer, if they are kept. */
@@ -62,7 +64,7 @@ export class LocalEngine {
 
   /** It must be called first. Gives the network's id. */
   async open(settings: Settings): Promise<string> {
-    const { file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict, learnsAddresses } = settings;
+    const { file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, maxProofBytes, strict, learnsAddresses } = settings;
     const { Core, trapListeners } = this.#instance;
     this.#host = new Host(servers, this.#storage, this.#fetch, trapListeners);
     this.#core = new Core(
@@ -73,6 +75,7 @@ export class LocalEngine {
       maxAgeMs,
       strict,
       maxAnswerAgeMs,
+      maxProofBytes,
       learnsAddresses,
     );
     this.#host.network = this.#core.network;

@@ -2,6 +2,7 @@
 
 use super::{
     Failure, ahead,
+    harmless::is_harmless,
     search::{self, Search},
     tables::{Tables, pinned_primary_key},
     work::{self, Work},
@@ -41,6 +42,9 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
 /// So a hot fund costs no more than a quiet one, and no trie has to be brought up to date in the middle of the block.
 #[derive(Default)]
 pub struct Balances {
+    /// Whether every group of the parent state is known to keep its rule, so that a harmless change needs no check.
+    skips_harmless: bool,
+    /// The figures after the block's committed transactions.
     committed: BTreeMap<GroupName, Figures>,
     /// What the current transaction has added.
     changes: BTreeMap<GroupName, Figures>,
@@ -57,11 +61,25 @@ const GROUPS_FORESEEN: usize = (work::BLOCK_MAX / WORK_FORESEEN) as usize;
 const WORK_FORESEEN_ON_AVERAGE: u64 = 200;
 /// The work is added up after each batch, so that what is foreseen does not depend on the threads.
 const GROUPS_IN_BATCH: usize = 64;
+/// A group that goes unread is still held until its block ends. This is about the least that adding one up costs.
+const WORK_PER_UNREAD_GROUP: u64 = 10;
 
 struct Figures {
     values: Vec<i128>,
     /// Beyond those of the parent state, which are counted only if the group may have none left.
     rows_added: i128,
+    /// Until a check needs the parent state's figures, `values` holds only what has been added to them.
+    includes_parent: bool,
+}
+
+impl Figures {
+    fn none(count: usize) -> Self {
+        Self { values: vec![0; count], rows_added: 0, includes_parent: false }
+    }
+
+    fn add(&mut self, values: &[i128]) {
+        self.values.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+    }
 }
 
 /// A table, the number of one of its rules, and the values that the rule groups by.
@@ -71,8 +89,12 @@ impl Balances {
     /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
     pub fn foresee(parent: &State, candidates: &[&Transaction]) -> Self {
         let (tables, mut touched) = (parent.catalogue().tables(), BTreeSet::new());
+        let skips_harmless = parent.rules().skips_harmless_sums;
         for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
-            touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).map(|(name, _)| name));
+            let needs_check = |(_, Balance { figures, claim, .. }): &(_, &Balance)| {
+                !skips_harmless || !is_harmless(claim, &Vec::from_iter(figures.iter().map(|one| one.share_of(&row))))
+            };
+            touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).filter(needs_check).map(|(name, _)| name));
         }
         let touched = Vec::from_iter(touched.into_iter().take(GROUPS_FORESEEN));
         let foresee = |name| {
@@ -89,14 +111,14 @@ impl Balances {
                 spent += took;
             }
         }
-        Self { foreseen, ..Self::default() }
+        Self { skips_harmless, foreseen, ..Self::default() }
     }
 
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
     pub fn note(&mut self, id: TableId, table: &Table, row: &[Cell], sign: i128) {
         for (name, Balance { figures, .. }) in groups_of(id, table, row) {
-            let none = || Figures { values: vec![0; figures.len()], rows_added: 0 };
-            let Figures { values, rows_added } = self.changes.entry(name).or_insert_with(none);
+            let none = || Figures::none(figures.len());
+            let Figures { values, rows_added, .. } = self.changes.entry(name).or_insert_with(none);
             values.iter_mut().zip(figures).for_each(|(value, figure)| *value += sign * figure.share_of(row));
             *rows_added += sign;
         }
@@ -109,22 +131,32 @@ impl Balances {
     /// Checks every group that the transaction touched. Only if all hold are its changes kept.
     pub fn settle(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
         let mut changed = std::mem::take(&mut self.changes);
-        for (name @ (id, number, group), Figures { values, rows_added }) in &mut changed {
+        for (name @ (id, number, group), figures) in &mut changed {
             let table = &parent.catalogue().tables()[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };
-            let before = match self.committed.entry(name.clone()) {
+            let is_skipped = self.skips_harmless && is_harmless(&balance.claim, &figures.values);
+            let earlier = match self.committed.entry(name.clone()) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(place) => {
-                    let values = match self.foreseen.remove(name) {
-                        Some((values, took)) => work.charge(took).map(|()| values)?,
-                        None => figures_before(parent, name, work)?,
-                    };
-                    place.insert(Figures { values, rows_added: 0 })
+                    work.charge(if is_skipped { WORK_PER_UNREAD_GROUP } else { 0 })?;
+                    place.insert(Figures::none(figures.values.len()))
                 }
             };
-            values.iter_mut().zip(&before.values).for_each(|(value, before)| *value += before);
-            *rows_added += before.rows_added;
+            if !is_skipped && !earlier.includes_parent {
+                earlier.add(&match self.foreseen.remove(name) {
+                    Some((values, took)) => work.charge(took).map(|()| values)?,
+                    None => figures_before(parent, name, work)?,
+                });
+                earlier.includes_parent = true;
+            }
+            figures.add(&earlier.values);
+            figures.rows_added += earlier.rows_added;
+            figures.includes_parent = earlier.includes_parent;
+            if is_skipped {
+                continue;
+            }
+            let Figures { values, rows_added, .. } = &*figures;
             let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
             if let Err(unmet) = balance.claim.check(&Vec::from_iter(values.iter().copied().map(Scalar::Int)))
@@ -210,7 +242,7 @@ mod tests {
         let sql = format!(
             "CREATE TABLE t (id BIGINT PRIMARY KEY, fund BIGINT NOT NULL, memo TEXT NOT NULL);
             CREATE INDEX by_fund ON t (fund);
-            ALTER TABLE t ADD CONSTRAINT few FOR EACH (fund) CHECK (count(*) FILTER (WHERE memo = '{}') < 9)",
+            ALTER TABLE t ADD CONSTRAINT few FOR EACH (fund) CHECK (count(*) FILTER (WHERE memo <> '{}') < 9)",
             "a".repeat(1200)
         );
         schema.read(&sql).unwrap();
