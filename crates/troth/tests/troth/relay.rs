@@ -40,11 +40,16 @@ pub fn relay(respond: impl Fn(Exchange) -> Option<Response> + Send + Sync + 'sta
 
 /// The URL of a server that passes on only the requests for `path`. Unlike [`relay`], it keeps a validator's credential.
 pub fn only_path(path: &'static str, upstream: String) -> String {
+    only_paths([path], upstream)
+}
+
+pub fn only_paths<const N: usize>(paths: [&'static str; N], upstream: String) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let pass = move |mut socket: TcpStream| {
         let (head, body) = read(&socket).ok()?;
-        head.split(' ').nth(1)?.strip_prefix(path)?;
+        let target = head.split(' ').nth(1)?;
+        paths.iter().find(|&path| target.starts_with(path))?;
         let mut server = TcpStream::connect(upstream.trim_start_matches("http://")).ok()?;
         server.write_all(&[head.as_bytes(), &body].concat()).ok()?;
         let (head, body) = read(&server).ok()?;

@@ -325,7 +325,9 @@ fn a_state_of_an_earlier_epoch_is_repaired_with_and_without_certificates() {
         crate::following::enact_when_ready(site, &format!("ADD SERVER '{key}'"));
     };
     for path in ["/v1/query", "/v1/repair"] {
-        assert_repairs_after(add_a_server, |peers| peers.map(|peer| crate::relay::only_path(path, peer)));
+        // Server 0 has no peers in its own epoch, so it pulls the block that meets the damage.
+        let paths = [path, "/v1/epochs", "/v1/blocks"];
+        assert_repairs_after(add_a_server, |peers| peers.map(|peer| crate::relay::only_paths(paths, peer)));
     }
 }
 
