@@ -161,7 +161,8 @@ impl ConsensusContext {
             4],
     ) -> Result<[Handle<()>; 3], Error> {
         let vote_tracker = self.vote_tracker.clone();
-        vote_tracker.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
+        let journal = runtime.child("journal").behind(log.wal());
+        vote_tracker.read_journal(&journal, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let record = match runtime.vote_record() {
             // It would otherwise pass for a server that has never run.
             VoteRecord::Missing if self.has_fetched_first_state => VoteRecord::Doubtful,
@@ -246,9 +247,16 @@ impl ConsensusContext {
                 }
                 clock_check.note_rejoined_at(silent_through);
             });
-            let recorder = fence.clone();
-            let record_vote = move |vote| recorder.record_vote(vote, silent_through);
-            seat.scheme = seat.scheme.fenced(move || fence.is_open());
+            let (recorder, wal) = (fence.clone(), log.wal());
+            let record_vote = move |vote| {
+                wal.note_sending();
+                recorder.record_vote(vote, silent_through)
+            };
+            let wal = log.wal();
+            seat.scheme = seat.scheme.fenced(move || {
+                wal.note_signing();
+                fence.is_open()
+            });
             let votes =
                 (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
             let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
@@ -336,7 +344,7 @@ impl ConsensusContext {
             fetch_retry_delay: FETCH_RETRY,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        let runtime = runtime.child("simplex").dilated(self.dilation.clone());
+        let runtime = runtime.child("simplex").dilated(self.dilation.clone()).behind(log.wal());
         simplex::Engine::new(runtime, config).start(votes, certificates, missing)
     }
 

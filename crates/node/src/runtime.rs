@@ -8,10 +8,13 @@ mod context;
 mod dilation;
 mod disk;
 mod log_failure;
+mod logged;
+mod wal;
 
 pub use context::{Context, Engine, Machine, PeerSockets};
 pub(crate) use dilation::Dilation;
 pub use log_failure::{LogFailure, panic_message};
+pub(crate) use wal::{Partitions, Wal};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};
 use rand::CryptoRng;

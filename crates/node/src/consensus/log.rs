@@ -31,10 +31,16 @@ use std::{num::NonZeroUsize, sync::Arc};
 use troth_model::{Height, Timestamp};
 
 use super::{
-    ConsensusContext, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES, Scheme,
-    VIEWS_KEPT, double_sign::vote_tracker::Finalization,
+    ConsensusContext, FETCH_RETRY, JOURNAL, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES,
+    Scheme, VIEWS_KEPT, double_sign::vote_tracker::Finalization,
 };
-use crate::{Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, settings::millis};
+use crate::{
+    Context, Engine, Error, Machine, PeerKey,
+    block::Block,
+    ordering::Orderer,
+    runtime::{Partitions, Wal},
+    settings::millis,
+};
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
@@ -48,6 +54,7 @@ pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
 pub struct Log {
     mailbox: Mailbox,
     hedge_watch: HedgeWatch,
+    wal: Wal,
     /// The first and last height of each unbroken run of blocks that it held when it was opened.
     runs_at_start: Arc<[(u64, u64)]>,
 }
@@ -94,7 +101,9 @@ impl Log {
             max_pending_acks: UNACKNOWLEDGED_BLOCKS_MAX,
             strategy: Sequential,
         };
-        let init = marshal::core::Actor::init(runtime.child("marshal").reading_log(), certificates, blocks, config);
+        let wal = Wal::open(runtime.child("wal"), small_files(seat), runtime.log_failure().clone()).await?;
+        let context = runtime.child("marshal").reading_log().behind(wal.clone());
+        let init = marshal::core::Actor::init(context, certificates, blocks, config);
         let (marshal, mailbox, _) = runtime.log_failure().catch_damage(Box::pin(init)).await;
 
         let config = resolver::p2p::Config {
@@ -119,7 +128,7 @@ impl Log {
 
         let (follower, acknowledge) = Deliveries::new(follower);
         runtime.child("deliveries").spawn(|_| acknowledge);
-        Ok((Self { mailbox, hedge_watch: watch, runs_at_start }, marshal.start(follower, proposed, backfill)))
+        Ok((Self { mailbox, hedge_watch: watch, wal, runs_at_start }, marshal.start(follower, proposed, backfill)))
     }
 
     pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
@@ -170,9 +179,23 @@ impl Log {
         self.hedge_watch.clone()
     }
 
+    /// It also holds the engine's votes.
+    pub(super) fn wal(&self) -> Wal {
+        self.wal.clone()
+    }
+
     pub(super) fn mailbox(&self) -> Mailbox {
         self.mailbox.clone()
     }
+}
+
+/// The library chooses most of these names. If it changed one, those files would only go back to the disk.
+fn small_files(seat: &ConsensusContext) -> Partitions {
+    let caches = ["notarizations", "finalizations"]
+        .into_iter()
+        .flat_map(|cache| ["key", "value", "metadata"].map(|part| format!("marshal-cache-cache-0-{cache}-{part}")));
+    let others = caches.chain(["marshal-application-metadata".into()]).map(|name| seat.partition(&name));
+    Partitions { own: seat.partition("votes-wal"), votes: seat.partition(JOURNAL), others: others.collect() }
 }
 
 pub(super) fn archive<C>(seat: &ConsensusContext, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {

@@ -19,7 +19,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::{Dilation, LogFailure, Processor, WallClock};
+use super::{Dilation, LogFailure, Processor, Wal, WallClock};
 use crate::{Step, VoteRecord};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
@@ -92,11 +92,12 @@ pub struct Context<E, M> {
     log_failure: LogFailure,
     reads_log: bool,
     dilation: Option<Dilation>,
+    wal: Option<Wal>,
 }
 
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
-        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, dilation: None }
+        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, dilation: None, wal: None }
     }
 
     pub fn machine(&self) -> &M {
@@ -117,6 +118,15 @@ impl<E: Engine, M: Machine> Context<E, M> {
     /// A sleep keeps the length that it began with. The engine's loops work theirs out again after every event.
     pub(crate) fn dilated(self, dilation: Dilation) -> Self {
         Self { dilation: Some(dilation), ..self }
+    }
+
+    /// Has `wal` hold the small files of this context and of its children.
+    pub(crate) fn behind(self, wal: Wal) -> Self {
+        Self { wal: Some(wal), ..self }
+    }
+
+    pub(super) fn wal(&self) -> Option<&Wal> {
+        self.wal.as_ref()
     }
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
@@ -224,6 +234,7 @@ impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
             log_failure: self.log_failure.clone(),
             reads_log: self.reads_log,
             dilation: self.dilation.clone(),
+            wal: self.wal.clone(),
         }
     }
 
@@ -247,9 +258,9 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { engine, machine, log_failure, reads_log, dilation } = self;
+        let Self { engine, machine, log_failure, reads_log, dilation, wal } = self;
         engine.spawn(move |engine| {
-            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation });
+            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation, wal });
             if !reads_log {
                 return Either::Left(task);
             }

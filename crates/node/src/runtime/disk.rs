@@ -8,7 +8,7 @@ use commonware_runtime::{Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, Re
 use futures::future;
 use std::{io::ErrorKind, ops::RangeInclusive};
 
-use super::{Context, Engine, LogFailure, Machine};
+use super::LogFailure;
 use crate::metrics::{LOG_SYNC_SECONDS, timed};
 
 pub struct File<B> {
@@ -16,33 +16,36 @@ pub struct File<B> {
     failure: LogFailure,
 }
 
-impl<E: Engine, M: Machine> Storage for Context<E, M> {
-    type Blob = File<<M::Disk as Storage>::Blob>;
+pub struct Disk<'a, D> {
+    pub storage: &'a D,
+    pub failure: &'a LogFailure,
+}
 
-    async fn open_versioned(
+impl<D: Storage> Disk<'_, D> {
+    pub async fn open(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let failure = self.log_failure();
-        let (blob, len, version) = guard(failure, || self.disk().open_versioned(partition, name, versions)).await?;
+    ) -> Result<(File<D::Blob>, u64, BlobVersion), Error> {
+        let failure = self.failure;
+        let (blob, len, version) = guard(failure, || self.storage.open_versioned(partition, name, versions)).await?;
         Ok((File { blob, failure: failure.clone() }, len, version))
     }
 
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+    pub async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         let remove = || async {
-            let removed = self.disk().remove(partition, name).await;
+            let removed = self.storage.remove(partition, name).await;
             let (Err(Error::BlobMissing(..)), Some(name)) = (&removed, name) else { return removed };
             // The real runtime says "missing" of any file that it fails to remove. One that is really gone was not needed.
-            let is_left = self.disk().scan(partition).await?.iter().any(|left| left == name);
+            let is_left = self.storage.scan(partition).await?.iter().any(|left| left == name);
             if is_left { Err(Error::WriteFailed) } else { Ok(()) }
         };
-        guard(self.log_failure(), remove).await
+        guard(self.failure, remove).await
     }
 
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        guard(self.log_failure(), || self.disk().scan(partition)).await
+    pub async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        guard(self.failure, || self.storage.scan(partition)).await
     }
 }
 

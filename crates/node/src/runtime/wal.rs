@@ -1,0 +1,238 @@
+//! One write-ahead log with group commit, in place of the engine's many small files.
+//!
+//! On its own the engine makes a file for each round and syncs after each message, which is eight syncs in a row for a
+//! round. Here those files are in memory, and a sync of one returns at once. Their changes reach the disk in the order in
+//! which they were made, so a crash leaves all of them as they were at one moment, shortly before it.
+//!
+//! A server that goes back to such a moment has only missed some messages, unless it has acted on them for good. It can
+//! do that in two ways, and each waits for the log: by sending a vote, and by removing one of its files on the disk.
+//! Blocks are not kept here, and their syncs are real.
+
+mod files;
+mod writer;
+
+use commonware_runtime::Error as EngineError;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::{Notify, watch};
+
+use super::LogFailure;
+use crate::{Error, Runtime};
+use files::{Change, Contents, Edit, Files};
+use writer::Writer;
+
+/// A change for which nobody waits is written after this long.
+const DELAY_MAX: Duration = Duration::from_millis(400);
+
+#[derive(Clone)]
+pub struct Wal(Arc<Shared>);
+
+/// The names of the engine's sets of files.
+pub struct Partitions {
+    /// Of the log itself.
+    pub own: String,
+    pub votes: String,
+    /// Those that the log holds beside the votes.
+    pub others: Vec<String>,
+}
+
+struct Shared {
+    partitions: Partitions,
+    state: Mutex<State>,
+    /// How many of the changes are durable.
+    durable: watch::Sender<u64>,
+    changed: Notify,
+    wanted: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    files: Files,
+    unwritten: Vec<Change>,
+    /// How many changes there have been since the start, and how many of those somebody has waited for.
+    changes: u64,
+    wanted: u64,
+    vote: Vote,
+    /// The partitions of which the disk is known to hold no files.
+    adopted: BTreeSet<String>,
+}
+
+/// The engine signs a vote, journals it, syncs, and then sends it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Vote {
+    #[default]
+    Sent,
+    Signed,
+    Synced,
+}
+
+pub struct File {
+    wal: Wal,
+    partition: String,
+    name: Vec<u8>,
+    contents: Contents,
+}
+
+impl Wal {
+    /// The log is written by a task of `runtime`, which must not itself be behind a log.
+    pub async fn open(runtime: impl Runtime, partitions: Partitions, failure: LogFailure) -> Result<Self, Error> {
+        let opened = Writer::open(runtime.child("journal"), partitions.own.clone()).await;
+        let (writer, files) = opened.map_err(|cause| Error::DamagedLog(unusable(cause)))?;
+        let wal = Self(Arc::new(Shared {
+            partitions,
+            state: State { files, ..State::default() }.into(),
+            durable: watch::Sender::new(0),
+            changed: Notify::new(),
+            wanted: Notify::new(),
+        }));
+        let own = wal.clone();
+        runtime.spawn(async move |runtime| failure.note_damage(unusable(own.keep_writing(&runtime, writer).await)));
+        Ok(wal)
+    }
+
+    async fn keep_writing<R: Runtime>(&self, runtime: &R, mut writer: Writer<R>) -> writer::Damage {
+        let Shared { state, durable, changed, wanted, .. } = &*self.0;
+        loop {
+            while state.lock().unwritten.is_empty() {
+                changed.notified().await;
+            }
+            let is_wanted = async {
+                while state.lock().wanted <= *durable.borrow() {
+                    wanted.notified().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = is_wanted => {}
+                () = async { runtime.sleep(DELAY_MAX).await } => {}
+            }
+            let (batch, changes) = {
+                let state = &mut *state.lock();
+                let unwritten = std::mem::take(&mut state.unwritten);
+                (if writer.wants_snapshot() { state.files.snapshot() } else { unwritten }, state.changes)
+            };
+            writer = match writer.write(&batch).await {
+                Ok(writer) => writer,
+                Err(damage) => return damage,
+            };
+            durable.send_replace(changes);
+        }
+    }
+
+    /// Returns once every change so far is durable. It never returns if the disk fails.
+    pub async fn flush(&self) {
+        let changes = {
+            let state = &mut *self.0.state.lock();
+            state.wanted = state.changes;
+            state.changes
+        };
+        self.0.wanted.notify_one();
+        let _ = self.0.durable.subscribe().wait_for(|&durable| durable >= changes).await; // `self` holds the sender.
+    }
+
+    /// Call this before each vote is signed. Syncs of the votes are real from then until it has been sent.
+    pub fn note_signing(&self) {
+        self.0.state.lock().vote = Vote::Signed;
+    }
+
+    pub fn note_sending(&self) {
+        let vote = &mut self.0.state.lock().vote;
+        if *vote == Vote::Synced {
+            *vote = Vote::Sent;
+        }
+    }
+
+    pub(super) fn holds(&self, partition: &str) -> bool {
+        let Partitions { votes, others, .. } = &self.0.partitions;
+        votes == partition || others.iter().any(|other| other == partition)
+    }
+
+    /// Returns true the first time that it is asked of a partition.
+    pub(super) fn begin_adoption(&self, partition: &str) -> bool {
+        self.0.state.lock().adopted.insert(partition.into())
+    }
+
+    /// Takes over a partition's files, all at once. If it has that partition already, its own are the newer.
+    pub(super) fn adopt(&self, partition: &str, files: Vec<(Vec<u8>, Vec<u8>)>) {
+        let state = &mut *self.0.state.lock();
+        if state.files.names(partition).is_none() {
+            let writes = files.into_iter().map(|(name, bytes)| Edit::Write { name, offset: 0, bytes });
+            [Edit::Clear].into_iter().chain(writes).for_each(|edit| self.change(state, partition, edit));
+        }
+    }
+
+    /// Makes the file if there is none.
+    pub(super) fn open_file(&self, partition: &str, name: &[u8]) -> File {
+        let state = &mut *self.0.state.lock();
+        if state.files.get(partition, name).is_none() {
+            self.change(state, partition, Edit::Resize { name: name.into(), len: 0 });
+        }
+        let contents = state.files.get(partition, name).expect("it has just been made").clone();
+        File { wal: self.clone(), partition: partition.into(), name: name.into(), contents }
+    }
+
+    pub(super) fn remove(&self, partition: &str, name: Option<&[u8]>) {
+        let edit = name.map_or(Edit::Clear, |name| Edit::Remove { name: name.into() });
+        self.change(&mut self.0.state.lock(), partition, edit);
+    }
+
+    pub(super) fn names(&self, partition: &str) -> Vec<Vec<u8>> {
+        self.0.state.lock().files.names(partition).unwrap_or_default()
+    }
+
+    fn change(&self, state: &mut State, partition: &str, edit: Edit) {
+        let change = Change { partition: partition.into(), edit };
+        state.files.apply(&change);
+        state.unwritten.push(change);
+        state.changes += 1;
+        self.0.changed.notify_one();
+    }
+}
+
+impl File {
+    pub fn len(&self) -> u64 {
+        self.contents.lock().len() as u64
+    }
+
+    pub fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, EngineError> {
+        let contents = self.contents.lock();
+        let bytes = usize::try_from(offset).ok().and_then(|offset| contents.get(offset..)?.get(..len));
+        bytes.map(Vec::from).ok_or(EngineError::BlobInsufficientLength)
+    }
+
+    pub fn write(&self, offset: u64, bytes: Vec<u8>) -> Result<(), EngineError> {
+        let offset = offset.try_into().map_err(|_| EngineError::OffsetOverflow)?;
+        self.edit(Edit::Write { name: self.name.clone(), offset, bytes });
+        Ok(())
+    }
+
+    pub fn resize(&self, len: u64) -> Result<(), EngineError> {
+        let len = len.try_into().map_err(|_| EngineError::OffsetOverflow)?;
+        self.edit(Edit::Resize { name: self.name.clone(), len });
+        Ok(())
+    }
+
+    /// It waits only for the sake of a vote.
+    pub async fn sync(&self) {
+        let Shared { partitions, state, .. } = &*self.wal.0;
+        if self.partition == partitions.votes && state.lock().vote != Vote::Sent {
+            state.lock().vote = Vote::Synced;
+            self.wal.flush().await;
+        }
+    }
+
+    /// A file that has been removed must not come back.
+    fn edit(&self, edit: Edit) {
+        let state = &mut *self.wal.0.state.lock();
+        if state.files.get(&self.partition, &self.name).is_some_and(|contents| Arc::ptr_eq(contents, &self.contents)) {
+            self.wal.change(state, &self.partition, edit);
+        }
+    }
+}
+
+fn unusable(cause: writer::Damage) -> String {
+    format!("the write-ahead log of votes cannot be used: {cause}")
+}
+
+#[cfg(test)]
+mod tests;
