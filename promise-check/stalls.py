@@ -50,6 +50,21 @@ def grown_timeouts(run: "Run") -> None:
         run.cluster.start(dead)
 
 
+def one_slow_disk(run: "Run") -> None:
+    """One server's syncs take about 500 ms for five minutes, and then three other servers are killed."""
+    run.start()
+    slow, *dead = run.rng.sample(SERVERS, 4)
+    with run.fault(f"a sync takes about 500 ms on {slow}, and later {dead} are killed", [slow, *dead], bearable=True):
+        run.set_sync_time([slow], 500)
+        run.wait(300)
+        run.say(f"it lags by {run.cluster[slow].status().get('lag_ms')} ms")
+        run.cluster.kill(dead)
+        for _ in range(12):
+            run.record.probe(10, "a block is made in every 10 s", blocks_within(run, 10) > 0, slow)
+        run.set_sync_time([slow], 0)
+        run.cluster.start(dead)
+
+
 def entry_point(run: "Run") -> None:
     """As in a container, `chmod` and `chown` run before each start. Then all machines lose power."""
     script = 'chmod 700 "$1" && chown -R 0:0 "$1" && shift && exec "$@"'
@@ -62,3 +77,4 @@ def entry_point(run: "Run") -> None:
 # `scenario` has no annotations, so as a decorator it would erase those of these functions.
 for function in (lost_route, grown_timeouts, entry_point):
     scenario("further")(function)
+scenario("further", liars=0, long=0, rows_per_s=100, readers=4, writers=5)(one_slow_disk)

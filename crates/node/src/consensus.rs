@@ -71,7 +71,7 @@ pub type Scheme = double_sign::guard::GuardedScheme;
 
 const JOURNAL: &str = "votes-epoch-0";
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
-/// The engine syncs its journal for each certificate, and skips to the newest finalization only once its mailbox is full.
+/// The engine waits for the disk before each vote, and skips to the newest finalization only once its mailbox is full.
 /// With a long one, a server whose disk is slow would stay hundreds of rounds behind.
 const ENGINE_MAILBOX_SIZE: NonZeroUsize = NZUsize!(8);
 const SMALL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
@@ -205,7 +205,8 @@ impl ConsensusContext {
         let certificates =
             (certificates.0, Leased::new(certificates.1, Carrying::Certificates(servers), lease.clone()));
         let missing = (missing.0, Leased::new(missing.1, Carrying::Fetches(servers), lease.clone()));
-        let (for_grants, to_grantors) = ((self.clone(), takeovers.clone(), lease.clone()), inquiries.0.clone());
+        let (for_grants, to_grantors) =
+            ((self.clone(), takeovers.clone(), lease.clone(), log.wal()), inquiries.0.clone());
         let rejoin = Rejoin {
             lease: lease.clone(),
             seconds: seconds.clone(),
@@ -280,10 +281,10 @@ impl ConsensusContext {
             runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, rejoin_check, decide, for_rejoin));
         let log_failure = runtime.log_failure().clone();
         let noting = runtime.child("noting").spawn(async move |runtime| {
-            let (seat, takeovers, lease) = for_grants;
+            let (seat, takeovers, lease, wal) = for_grants;
             tokio::select! {
                 biased;
-                () = double_sign::lease::keep_granting(&seat, &takeovers, to_grantors.clone()) => {}
+                () = double_sign::lease::keep_granting(runtime.child("grants"), wal, &seat, &takeovers, to_grantors.clone()) => {}
                 () = lease.renew(runtime.child("lease"), to_grantors) => {}
                 () = vote_store.keep(runtime, log_failure) => {}
                 () = saving => {}
@@ -308,7 +309,7 @@ impl ConsensusContext {
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
         let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone());
-        let (to_log, watch) = log::finalizations::Finalizations::new(deferred.clone(), log.clone());
+        let (to_log, watch) = log::certificates::Certificates::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
         let config = simplex::Config {
             scheme,

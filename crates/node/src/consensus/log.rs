@@ -1,9 +1,9 @@
 //! The block log. A block is on disk here before this server's final vote, so it is also the state's write-ahead log.
 
 pub(crate) mod archives;
+pub(crate) mod certificates;
 pub(crate) mod deliveries;
 pub(crate) mod fetch_timeout;
-pub(crate) mod finalizations;
 pub(crate) mod hedged_fetch;
 pub mod proposal_buffer;
 mod reply_budget;

@@ -5,15 +5,15 @@
 //! which they were made, so a crash leaves all of them as they were at one moment, shortly before it.
 //!
 //! A server that goes back to such a moment has only missed some messages, unless it has acted on them for good. It can
-//! do that in two ways, and each waits for the log: by sending a vote, and by removing one of its files on the disk.
-//! Blocks are not kept here, and their syncs are real.
+//! do that in three ways, and each waits for the log: by sending a vote, by granting a lease for a view, and by removing
+//! one of its files on the disk. Blocks are not kept here, and their syncs are real.
 
 mod files;
 mod writer;
 
 use commonware_runtime::Error as EngineError;
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future, sync::Arc, time::Duration};
 use tokio::sync::{Notify, watch};
 
 use super::LogFailure;
@@ -121,13 +121,27 @@ impl Wal {
 
     /// Returns once every change so far is durable. It never returns if the disk fails.
     pub async fn flush(&self) {
-        let changes = {
-            let state = &mut *self.0.state.lock();
-            state.wanted = state.changes;
-            state.changes
+        self.flush_after(future::ready(())).await;
+    }
+
+    /// The same, but until `patience` ends it leaves the write to others, so that one sync may serve them all.
+    pub async fn flush_after(&self, patience: impl Future<Output = ()>) {
+        let Shared { state, durable, wanted, .. } = &*self.0;
+        let (changes, mut durable) = (state.lock().changes, durable.subscribe());
+        let insist = async {
+            patience.await;
+            {
+                let state = &mut *state.lock();
+                state.wanted = state.wanted.max(changes);
+            }
+            wanted.notify_one();
+            future::pending().await
         };
-        self.0.wanted.notify_one();
-        let _ = self.0.durable.subscribe().wait_for(|&durable| durable >= changes).await; // `self` holds the sender.
+        tokio::select! {
+            biased;
+            _ = durable.wait_for(|&durable| durable >= changes) => {}
+            () = insist => {}
+        }
     }
 
     /// Call this before each vote is signed. Syncs of the votes are real from then until it has been sent.

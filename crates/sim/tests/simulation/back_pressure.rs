@@ -145,6 +145,20 @@ fn a_crash_does_not_stop_writes_beside_a_server_with_a_slow_disk() {
     }
 }
 
+/// The slow server must neither fall behind while it is not needed, nor hold up each round for long once it is.
+#[test]
+fn twelve_servers_go_on_when_one_disk_has_long_been_slow_and_three_others_crash() {
+    Simulation::run(90, 12, async |simulation| {
+        simulation.set_sync_time(11, Duration::from_millis(500));
+        commit(simulation, 0, 1).await;
+        simulation.wait(60 * SECOND).await;
+        simulation.crash(&[2, 5, 8], 0.0).await;
+        for id in 2..6 {
+            assert!(commits_within(10 * SECOND, simulation, id).await, "write {id}");
+        }
+    });
+}
+
 /// Servers 5 and 6 miss a minute of heavy work. Server 5 replays it while server 6 still lags, and is then needed.
 #[test]
 fn a_server_does_not_hold_the_blocks_that_it_replays_against_their_leaders() {

@@ -5,7 +5,7 @@ use troth_node::DiskError;
 use troth_sim::LogFault;
 
 /// Words from the names of the journals that a running server writes to.
-const WRITTEN: [&str; 5] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "application"];
+const WRITTEN: [&str; 4] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache"];
 /// These are written only after a start, and while a round drags on.
 const SELDOM_WRITTEN: [&str; 2] = ["gate", "seen"];
 

@@ -264,9 +264,7 @@ fn writes_finish_in_time_when_four_disks_of_twelve_turn_slow() {
     assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
 }
 
-/// What is left of P15. Real servers also sync their state and their record of votes, and fail at 500 ms.
 #[test]
-#[should_panic(expected = "which is over a client's timeout")]
 fn writes_finish_in_time_when_four_disks_of_twelve_turn_slower_still() {
     let slowest = slowest_write_after_disks_turn_slow(&[3, 7, 8, 9], 2 * SECOND);
     assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");

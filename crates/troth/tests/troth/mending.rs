@@ -6,6 +6,7 @@ use crate::{
 };
 use rustix::process::Signal;
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::Write,
     net::TcpStream,
@@ -20,7 +21,7 @@ const HEAD: Range<usize> = 0..4096;
 const BODY: Range<usize> = 4096..usize::MAX;
 const DAMAGED: &str = "the log of blocks and votes is damaged";
 /// Words from the names of the log's folders.
-const KINDS: [&str; 7] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "application", "gate", "seen"];
+const KINDS: [&str; 6] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "gate", "seen"];
 
 /// Spoils one byte in 50, in place.
 fn damage(path: &Path, bytes: Range<usize>) {
@@ -206,13 +207,14 @@ fn a_full_disk_stops_the_server_with_one_error_and_it_resumes() {
 
 /// P12. The engine panicked when it came to delete such a file itself.
 #[test]
-fn a_running_server_bears_the_loss_of_old_files_of_votes() {
+fn a_running_server_bears_the_loss_of_old_files_of_proposals() {
     let mut site = site();
     site.kill([0]);
     site.serve_aloud(0);
-    await_blocks(&site, 12);
-    let mut files = log_files(&site, "votes-epoch");
-    files.sort();
+    // These hold the blocks of 64 rounds each.
+    let files = || Vec::from_iter(BTreeSet::from_iter(log_files(&site, "verified-value")));
+    until("it has an old file", || files().len() > 1);
+    let mut files = files();
     let newest = files.pop().unwrap();
     assert!(files.iter().filter(|file| fs::remove_file(file).is_ok()).count() > 0);
     until("it has deleted a later file", || !newest.exists() || site.read("said-0").contains("error:"));

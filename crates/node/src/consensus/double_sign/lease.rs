@@ -4,7 +4,7 @@
 //! only once enough peers have *granted* that. A grant shows the [takeover](super::takeovers) that the peer holds for this
 //! server, and the [fence](super::fence) sees that first. There are two kinds:
 //!
-//! - Each peer sends one unasked whenever it gets a newer certificate. If that is for view c, the grant covers views up to
+//! - Each peer sends one unasked whenever it has saved a newer certificate. If that is for view c, the grant covers views up to
 //!   c + 1. It travels beside the peer's own votes in that view, so a healthy chain seldom waits for it.
 //! - If a message is still held back after a moment, this server asks for a renewal, with a nonce. The answers cover every
 //!   message that came before the question. A peer answers however far behind it is, and whether or not it votes.
@@ -15,7 +15,7 @@
 use commonware_codec::{Decode, DecodeExt, RangeCfg};
 use commonware_consensus::Viewable;
 use commonware_p2p::{Message as Received, Receiver, Recipients, Sender};
-use commonware_runtime::IoBuf;
+use commonware_runtime::{Clock, IoBuf};
 use commonware_utils::Participant;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -32,11 +32,13 @@ use super::{
     takeovers::Takeovers,
     vote_tracker::{Certificate, Vote},
 };
-use crate::{PeerKey, Runtime, consensus::ConsensusContext};
+use crate::{PeerKey, Runtime, consensus::ConsensusContext, runtime::Wal};
 
 /// How long a message waits for the grants that come unasked.
 const ASK_AFTER: Duration = Duration::from_millis(100);
 const ASK_AGAIN_EVERY: Duration = Duration::from_millis(250);
+/// A vote usually follows a certificate within this time, and its sync then serves the grant too.
+const VOTE_WAIT: Duration = Duration::from_millis(10);
 /// For each peer and channel. The oldest is dropped, as a network might have.
 const HELD_MESSAGES_MAX: usize = 64;
 
@@ -171,15 +173,18 @@ pub fn grant(certified_view: u64, takeovers: &Takeovers, peer: Participant, nonc
     Message::Grant(certified_view, nonce, takeovers.saved(peer)).encode()
 }
 
-/// Sends every peer a grant whenever this server has a newer certificate. It never returns.
+/// Sends every peer a grant whenever a newer certificate is on this server's disk. It never returns.
 pub async fn keep_granting(
+    clock: impl Clock,
+    wal: Wal,
     seat: &ConsensusContext,
     takeovers: &Takeovers,
     mut to_peers: impl Sender<PublicKey = PeerKey>,
 ) {
-    let mut view = seat.vote_tracker.certified_view();
     loop {
-        view = seat.vote_tracker.until_certified_after(view).await;
+        let view = seat.vote_tracker.until_certified_after(seat.vote_tracker.durable_view()).await;
+        wal.flush_after(clock.sleep(VOTE_WAIT)).await;
+        seat.vote_tracker.note_durable(view);
         for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
             to_peers.send(Recipients::One(peer.clone()), grant(view, takeovers, Participant::new(number), None), true);
         }

@@ -238,7 +238,7 @@ impl Rejoin {
                     }
                 }
                 (Some(Message::Renewal(nonce)), _) => {
-                    let grant = lease::grant(self.vote_tracker.certified_view(), &self.takeovers, number, Some(nonce));
+                    let grant = lease::grant(self.vote_tracker.durable_view(), &self.takeovers, number, Some(nonce));
                     to_peers.send(Recipients::One(peer), grant, true);
                 }
                 (Some(Message::Grant(view, nonce, held)), None) => {

@@ -31,6 +31,7 @@ pub struct VoteTracker(Arc<Mutex<Seen>>, Arc<Notify>);
 #[derive(Default)]
 struct Seen {
     highest: Option<Certificate>,
+    durable_view: u64,
     finalized: Option<Finalization>,
     signed_by: BTreeMap<Participant, Certificate>,
     voted_by: BTreeMap<Participant, Vote>,
@@ -73,6 +74,7 @@ impl VoteTracker {
                 Artifact::Certification(..) => {}
             }
         }
+        self.note_durable(self.certified_view());
         Ok(())
     }
 
@@ -92,7 +94,16 @@ impl VoteTracker {
         self.0.lock().highest.as_ref().map_or(0, |highest| highest.view().get())
     }
 
-    /// Waits until that is after `view`, and returns it.
+    /// The newest round whose certificate would outlast a crash.
+    pub fn durable_view(&self) -> u64 {
+        self.0.lock().durable_view
+    }
+
+    pub fn note_durable(&self, view: u64) {
+        self.0.lock().durable_view = view;
+    }
+
+    /// Waits until a round after `view` has ended, and returns the newest.
     pub async fn until_certified_after(&self, view: u64) -> u64 {
         loop {
             let (has_risen, certified_view) = (self.1.notified(), self.certified_view());
