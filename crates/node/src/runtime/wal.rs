@@ -14,7 +14,7 @@ mod writer;
 use commonware_runtime::Error as EngineError;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, future, sync::Arc, time::Duration};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use super::LogFailure;
 use crate::{Error, Runtime};
@@ -39,19 +39,20 @@ pub struct Partitions {
 struct Shared {
     partitions: Partitions,
     state: Mutex<State>,
-    /// How many of the changes are durable.
-    durable: watch::Sender<u64>,
     changed: Notify,
     wanted: Notify,
+    /// A `watch` would wake its waiters in a random order, and a simulation could then not be replayed.
+    written: Notify,
 }
 
 #[derive(Default)]
 struct State {
     files: Files,
     unwritten: Vec<Change>,
-    /// How many changes there have been since the start, and how many of those somebody has waited for.
+    /// How many changes there have been since the start, how many somebody has waited for, and how many are durable.
     changes: u64,
     wanted: u64,
+    durable: u64,
     vote: Vote,
     /// The partitions of which the disk is known to hold no files.
     adopted: BTreeSet<String>,
@@ -81,9 +82,9 @@ impl Wal {
         let wal = Self(Arc::new(Shared {
             partitions,
             state: State { files, ..State::default() }.into(),
-            durable: watch::Sender::new(0),
             changed: Notify::new(),
             wanted: Notify::new(),
+            written: Notify::new(),
         }));
         let own = wal.clone();
         runtime.spawn(async move |runtime| failure.note_damage(unusable(own.keep_writing(&runtime, writer).await)));
@@ -91,13 +92,13 @@ impl Wal {
     }
 
     async fn keep_writing<R: Runtime>(&self, runtime: &R, mut writer: Writer<R>) -> writer::Damage {
-        let Shared { state, durable, changed, wanted, .. } = &*self.0;
+        let Shared { state, changed, wanted, written, .. } = &*self.0;
         loop {
             while state.lock().unwritten.is_empty() {
                 changed.notified().await;
             }
             let is_wanted = async {
-                while state.lock().wanted <= *durable.borrow() {
+                while !state.lock().is_write_wanted() {
                     wanted.notified().await;
                 }
             };
@@ -115,7 +116,8 @@ impl Wal {
                 Ok(writer) => writer,
                 Err(damage) => return damage,
             };
-            durable.send_replace(changes);
+            state.lock().durable = changes;
+            written.notify_waiters();
         }
     }
 
@@ -126,8 +128,17 @@ impl Wal {
 
     /// The same, but until `patience` ends it leaves the write to others, so that one sync may serve them all.
     pub async fn flush_after(&self, patience: impl Future<Output = ()>) {
-        let Shared { state, durable, wanted, .. } = &*self.0;
-        let (changes, mut durable) = (state.lock().changes, durable.subscribe());
+        let Shared { state, wanted, written, .. } = &*self.0;
+        let changes = state.lock().changes;
+        let is_durable = async {
+            loop {
+                let written = written.notified();
+                if state.lock().durable >= changes {
+                    return;
+                }
+                written.await;
+            }
+        };
         let insist = async {
             patience.await;
             {
@@ -139,7 +150,7 @@ impl Wal {
         };
         tokio::select! {
             biased;
-            _ = durable.wait_for(|&durable| durable >= changes) => {}
+            () = is_durable => {}
             () = insist => {}
         }
     }
@@ -200,6 +211,12 @@ impl Wal {
         state.unwritten.push(change);
         state.changes += 1;
         self.0.changed.notify_one();
+    }
+}
+
+impl State {
+    fn is_write_wanted(&self) -> bool {
+        self.wanted > self.durable
     }
 }
 
