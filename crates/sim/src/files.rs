@@ -10,6 +10,7 @@ use commonware_runtime::{
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
+    future,
     io::{self, ErrorKind},
     sync::Arc,
     time::Duration,
@@ -32,6 +33,8 @@ pub enum LogFault {
     Full,
     /// As on Linux, the writes that were to be synced never will be, and the next sync succeeds.
     Sync,
+    /// A sync never ends.
+    Hang,
     Read,
 }
 
@@ -217,6 +220,9 @@ impl Blob for OpenFile {
     }
 
     async fn sync(&self) -> Result<(), Error> {
+        if self.strikes(LogFault::Hang) {
+            return future::pending().await;
+        }
         let time = *self.drive.sync_time.lock();
         self.drive.context.sleep(time).await;
         self.finish_sync()

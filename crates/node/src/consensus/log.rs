@@ -70,11 +70,14 @@ impl Log {
         proposed: ProposalBuffer,
         missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(Self, Handle<()>), Error> {
+        let wal = Wal::open(runtime.child("wal"), small_files(seat), runtime.log_failure().clone()).await?;
+        // The archives are on the disk, but remove no file before the cursor that has passed it is durable.
+        let logged = |name| runtime.child(name).behind(wal.clone());
         let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
         let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
-        let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
+        let certificates = prunable::Archive::init(logged("certificates"), config).await.map_err(unreadable)?;
         let config = archive(seat, "blocks", seat.chain.clone());
-        let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
+        let blocks = prunable::Archive::init(logged("blocks"), config).await.map_err(unreadable)?;
         let runs_at_start: Arc<[_]> = blocks.ranges().collect();
         // A file of blocks from another time can hold a whole block of another height. The log would loop for ever over a gap
         // that ends in one.
@@ -101,9 +104,7 @@ impl Log {
             max_pending_acks: UNACKNOWLEDGED_BLOCKS_MAX,
             strategy: Sequential,
         };
-        let wal = Wal::open(runtime.child("wal"), small_files(seat), runtime.log_failure().clone()).await?;
-        let context = runtime.child("marshal").reading_log().behind(wal.clone());
-        let init = marshal::core::Actor::init(context, certificates, blocks, config);
+        let init = marshal::core::Actor::init(logged("marshal").reading_log(), certificates, blocks, config);
         let (marshal, mailbox, _) = runtime.log_failure().catch_damage(Box::pin(init)).await;
 
         let config = resolver::p2p::Config {

@@ -15,6 +15,7 @@ fn assert_is_reported_as(fault: LogFault, failure: &Error) {
         LogFault::Full => matches!(cause, DiskError::Full(_)),
         LogFault::Sync => matches!(cause, DiskError::Sync(_)),
         LogFault::Read => matches!(cause, DiskError::Io(_)),
+        LogFault::Hang => false,
     };
     assert!(is_right, "{fault:?} was reported as: {failure}");
 }
@@ -88,4 +89,26 @@ fn a_damaged_block_is_reported_as_damage_when_a_peer_asks_for_it() {
         let failure = simulation.failure(0).await;
         assert!(matches!(failure, Error::DamagedLog(_)), "{failure}");
     });
+}
+
+/// After a crash the log would go back to a cursor before its first block, and wait for blocks that its peers may lack too.
+#[test]
+fn no_old_block_is_removed_before_the_cursor_that_has_passed_it_is_durable() {
+    for hangs in [false, true] {
+        Simulation::run_unstarted(2, 4, async |simulation| {
+            for server in 0..3 {
+                simulation.start(server).await;
+            }
+            simulation.service(0).states.reached(Height(400)).await;
+            let limits = Limits { blocks_kept: Some(64), blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
+            simulation.start_with(3, limits).await;
+            if hangs {
+                simulation.fail_log(3, "votes-wal", LogFault::Hang);
+            }
+            simulation.wait(20 * SECOND).await;
+            let (saved, files) = (simulation.saved_height(3).0, simulation.log_files(3, "3-blocks-values").len());
+            assert!(saved >= 128, "it has saved only block {saved}");
+            assert_eq!(64 * files as u64 > saved, hangs, "it has {files} files at height {saved}");
+        });
+    }
 }
