@@ -113,6 +113,12 @@ impl Lease {
         }
     }
 
+    /// Takes in an answer to this server's questions at its start. The peer may not have synced the certificate that it
+    /// shows, so that grants only its own view, whose signers have synced the one before.
+    pub fn hear_answer(&self, peer: Participant, certified_view: u64) {
+        self.hear(peer, certified_view.saturating_sub(1), None);
+    }
+
     /// Returns once the engine may be shown a certificate for `view` that this server has already.
     pub async fn wait_for(&self, view: u64) {
         if let Some(ticket) = self.ticket(view) {
@@ -341,6 +347,13 @@ mod tests {
             channel.lease.hear(Participant::new(2), 11, None);
             assert_eq!(passed(&mut channel), [12]);
         }
+    }
+
+    #[test]
+    fn an_answer_grants_no_view_after_the_certificate_that_a_crash_could_make_its_peer_forget() {
+        let mut channel = channel(Carrying::Votes, [11, 10], 1);
+        channel.lease.hear_answer(Participant::new(0), 10);
+        assert_eq!(passed(&mut channel), [10]);
     }
 
     #[test]

@@ -217,7 +217,7 @@ impl Rejoin {
                     }
                     let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
                     rejoin_check.hear(number, *last_votes, is_voting, &mut runtime);
-                    self.lease.hear(number, certified_view, None);
+                    self.lease.hear_answer(number, certified_view);
                     recalled = rejoin_check.finalized().cloned();
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
