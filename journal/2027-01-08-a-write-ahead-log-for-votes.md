@@ -40,6 +40,11 @@ Three syncs would need the record and the journal to be synced together. A power
 - **Votes are not the only promise that rests on the journal.** The proof of the lease needs a peer never to forget a certificate whose view it has granted. A grant now waits for the log, which the next vote's sync usually covers.
 - **A `tokio::sync::watch` wakes its waiters in a random order,** so two simulations of one seed differed. A `Notify` does not.
 
+## What an independent review found
+
+- **The removal of old blocks did not wait for the log,** because their archives were opened outside it. After a power cut the cursor could lie before the first block. A simulation whose log never finishes a sync now shows that the blocks stay.
+- **An answer to a starting validator is a grant too,** and it showed certificates that were not synced. A peer that then lost power could leave the copy's bound one view short. An answer now grants one view less, which needs nothing of that peer's disk.
+
 ## Measured
 
 `scripts/check-promises one-slow-disk` ran once, with a debug build on a crowded machine. After five minutes the slow server lagged by 6.6 s. With three others dead, the chain made 40 blocks in 120 s, and at least one in every 10 s.

@@ -22,6 +22,33 @@ fn v1_servers_that_were_killed_keep_everything_and_go_on() {
     assert_resumes("v1/folders/killed.tar.xz");
 }
 
+/// Validators that all lacked their last votes would abstain, and the chain would halt.
+#[test]
+fn v1_votes_outlast_a_crash_while_they_move_into_the_write_ahead_log() {
+    let (mut site, expected) = unpack("v1/folders/killed.tar.xz");
+    move_to_own_ports(&site, &expected);
+    succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..]].concat());
+    for (server, folder) in VALIDATORS.into_iter().enumerate() {
+        let old = site.path(&format!("{folder}/data/log/server-{server}-votes-epoch-0"));
+        let files = fs::read_dir(&old).unwrap().map(|file| file.unwrap().path());
+        let oldest = files.min().unwrap();
+        let bytes = fs::read(&oldest).unwrap();
+        site.serve_aloud(server);
+        until("the old files are gone", || !old.exists());
+        site.kill([server]);
+        // The crash came before the last of them was removed.
+        fs::create_dir(&old).unwrap();
+        fs::write(oldest, bytes).unwrap();
+    }
+    (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
+    for server in 0..VALIDATORS.len() as u16 {
+        assert_has_every_row(&site, server, &expected);
+        let log = said(&site, server);
+        assert!(!log.contains("sits some out") && !log.contains("snapshot"), "{log}");
+    }
+    site.sql("UPDATE funds SET budget = 9").expect("committed");
+}
+
 fn assert_resumes(archive: &str) {
     let (mut site, expected) = unpack(archive);
     start_validators(&mut site, &expected);
