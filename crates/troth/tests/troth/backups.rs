@@ -1,10 +1,12 @@
 //! A network whose newest data is gone starts again from its backups, as `docs/restoring.md` says.
 
 use crate::{
-    harness::{Site, payment, until},
+    faulty_machine::Fault,
+    harness::{Site, payment, signal, until},
     mirrors::{said, status, wait_for_blocks},
     restores::{shell, until_ready},
 };
+use rustix::process::Signal;
 use serde_json::json;
 use std::{fs, ops::Range, thread, time::Duration};
 
@@ -279,11 +281,34 @@ fn data_is_rebuilt_on_the_volumes_that_held_it() {
     site.kill(0..4);
 }
 
+fn wait_for_votes(site: &Site, server: usize, views: u64) {
+    let last_view = || {
+        let entries = fs::read_dir(site.path(format!("net/server-{server}/voted"))).unwrap().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.split('-').next()?.parse::<u64>().ok()).max()
+    };
+    // A listing can miss the record while it is renamed.
+    let wanted = std::iter::repeat_with(last_view).flatten().next().map(|view| view + views);
+    until("it has voted in later views", || last_view() >= wanted);
+}
+
 /// K27. A server can be stopped after it has saved a finalization, and before that block has come. Here its journal is
-/// from later than the rest of its backup, which has the same effect.
+/// from later than the rest of its backup, which has the same effect. The block log's cursor is in the same file, so
+/// hanging saves hold that still.
 #[test]
 fn a_backup_that_knows_of_a_final_block_which_it_lacks_will_do() {
     let mut site = with_rolling_backups();
+    (0..3).for_each(|server| site.serve(server));
+    site.serve_on_faulty_machine(3);
+    until_ready(&site, 3);
+    site.set_fault(3, Fault::SavesHang, 1);
+    wait_for_blocks(&site, 80);
+    wait_for_votes(&site, 3, 4);
+    signal(site.pid(3), Signal::STOP);
+    shell(&site, "rm -r backup-3; cp -a net/server-3 backup-3");
+    signal(site.pid(3), Signal::CONT);
+    wait_for_blocks(&site, 8);
+    wait_for_votes(&site, 3, 4);
+    site.kill(0..4);
     shell(&site, "rm -r backup-3/data/log/*-votes-*; cp -a net/server-3/data/log/*-votes-* backup-3/data/log");
     restore(&site, 0..4);
     allow_second_history(&site, 0..4);
@@ -296,5 +321,5 @@ fn a_backup_that_knows_of_a_final_block_which_it_lacks_will_do() {
     rebuild(&site, 0..4, "backup-3/data");
     allow_second_history(&site, 0..4);
     (0..4).for_each(|server| site.serve(server));
-    assert_goes_on_from_payment(&site, 0..4, 4);
+    assert_goes_on_from_payment(&site, 0..4, 5);
 }
