@@ -44,6 +44,7 @@ Three syncs would need the record and the journal to be synced together. A power
 
 - **The removal of old blocks did not wait for the log,** because their archives were opened outside it. After a power cut the cursor could lie before the first block. A simulation whose log never finishes a sync now shows that the blocks stay.
 - **An answer to a starting validator is a grant too,** and it showed certificates that were not synced. A peer that then lost power could leave the copy's bound one view short. An answer now grants one view less, which needs nothing of that peer's disk.
+- **The cursor now travels with the votes.** A log of votes from later than the blocks beside it is therefore refused as a mixed folder. A test had used such a mix to stage a lacking block, and now holds the cursor still.
 
 ## Measured
 
@@ -51,3 +52,6 @@ Three syncs would need the record and the journal to be synced together. A power
 None of 35,011 requests from clients that reach all servers failed, and the slowest took 13.6 s. Of 16,287 from clients that reach only one server, 24 failed.
 
 The simulation of four slow disks with syncs of 2 s, which was an expected failure, now passes.
+
+The review ran `slow-disks` once, with a debug build on four cores. Syncs of 300 ms on four servers left 25 blocks in 40 s, where earlier checks had 10, and the slowest request took 7 s.
+In a variant, syncs of 500 ms on four left 15 blocks in 40 s, twice, and none of 5,954 requests failed, though the slowest took 15 s. Syncs of 1 s left 8 blocks, and two strict reads timed out.

@@ -53,3 +53,5 @@ With two of seven killed at a round trip of 1.2 s it took 6 to 13 s, against 9 t
 Faulty leaders were tried only in a model of the timeouts, with 4 to 31 servers. They never started the shortcut, and the timeouts always came down again after two slow rounds.
 The peak that they could make of those was higher than stated above: 15 s among 31, and 16 s among 12 whose honest rounds take 0.9 s, where it was 3 s and 7 s before the fix.
 The test that lost its mark is otherwise unchanged, and the new expected failure fails for its reason, with a write of 54 s.
+
+**Later.** [A write-ahead log](../2027-01-08-a-write-ahead-log-for-votes.md) cut a round to four syncs, and the simulation with syncs of 2 s now passes. One with syncs of 5 s is the expected failure, with a write of 75 s.

@@ -270,6 +270,14 @@ fn writes_finish_in_time_when_four_disks_of_twelve_turn_slower_still() {
     assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
 }
 
+/// What is left of P15. Real servers also sync their state and their record of votes, and fail at 1 s.
+#[test]
+#[should_panic(expected = "which is over a client's timeout")]
+fn writes_finish_in_time_when_four_disks_of_twelve_take_seconds_to_sync() {
+    let slowest = slowest_write_after_disks_turn_slow(&[3, 7, 8, 9], 5 * SECOND);
+    assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
+}
+
 /// Of 30 strict time readings, for which server 0 is asked a second apart.
 fn readings_refused_with_one_of_four_away(round_trip: Duration) -> usize {
     Simulation::run(88, 4, async |simulation| {
