@@ -44,6 +44,7 @@ Three syncs would need the record and the journal to be synced together. A power
 
 - **The removal of old blocks did not wait for the log,** because their archives were opened outside it. After a power cut the cursor could lie before the first block. A simulation whose log never finishes a sync now shows that the blocks stay.
 - **An answer to a starting validator is a grant too,** and it showed certificates that were not synced. A peer that then lost power could leave the copy's bound one view short. An answer now grants one view less, which needs nothing of that peer's disk.
+- **A server passed on certificates that it could still forget.** In one of 24 storms of lost disks among twelve, two restarted servers therefore voted one block behind a finalization that their peers had sent. A certificate now leaves once it is durable, which adds no sync.
 - **The cursor now travels with the votes.** A log of votes from later than the blocks beside it is therefore refused as a mixed folder. A test had used such a mix to stage a lacking block, and now holds the cursor still.
 
 ## Measured

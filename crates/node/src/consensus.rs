@@ -311,6 +311,8 @@ impl ConsensusContext {
         let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone());
         let (to_log, watch) = log::certificates::Certificates::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
+        let (to_peers, send) = double_sign::journalled::JournalledSender::new(certificates.0, log.wal());
+        runtime.child("journalled").spawn(|_| send);
         let config = simplex::Config {
             scheme,
             elector: RoundRobin::<Blake3>::default(),
@@ -346,7 +348,7 @@ impl ConsensusContext {
             forward: simplex::ForwardPolicy::Disabled,
         };
         let runtime = runtime.child("simplex").dilated(self.dilation.clone()).behind(log.wal());
-        simplex::Engine::new(runtime, config).start(votes, certificates, missing)
+        simplex::Engine::new(runtime, config).start(votes, (to_peers, certificates.1), missing)
     }
 
     /// Names a set of the engine's files.

@@ -3,6 +3,7 @@
 mod both_copies;
 pub mod fence;
 pub mod guard;
+pub mod journalled;
 pub mod lease;
 pub mod rejoin;
 pub mod rejoin_check;

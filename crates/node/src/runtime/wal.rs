@@ -5,7 +5,7 @@
 //! which they were made, so a crash leaves all of them as they were at one moment, shortly before it.
 //!
 //! A server that goes back to such a moment has only missed some messages, unless it has acted on them for good. It can
-//! do that in three ways, and each waits for the log: by sending a vote, by granting a lease for a view, and by removing
+//! do that in three ways, and each waits for the log: by sending a vote or a certificate, by granting a lease, and by removing
 //! one of its files on the disk. Blocks are not kept here, and their syncs are real.
 
 mod files;
@@ -128,17 +128,8 @@ impl Wal {
 
     /// The same, but until `patience` ends it leaves the write to others, so that one sync may serve them all.
     pub async fn flush_after(&self, patience: impl Future<Output = ()>) {
-        let Shared { state, wanted, written, .. } = &*self.0;
-        let changes = state.lock().changes;
-        let is_durable = async {
-            loop {
-                let written = written.notified();
-                if state.lock().durable >= changes {
-                    return;
-                }
-                written.await;
-            }
-        };
+        let Shared { state, wanted, .. } = &*self.0;
+        let changes = self.changes();
         let insist = async {
             patience.await;
             {
@@ -150,8 +141,24 @@ impl Wal {
         };
         tokio::select! {
             biased;
-            () = is_durable => {}
+            () = self.until_durable(changes) => {}
             () = insist => {}
+        }
+    }
+
+    /// How many there have been since the start.
+    pub fn changes(&self) -> u64 {
+        self.0.state.lock().changes
+    }
+
+    /// Returns once so many are durable, without hastening that.
+    pub async fn until_durable(&self, changes: u64) {
+        loop {
+            let written = self.0.written.notified();
+            if self.0.state.lock().durable >= changes {
+                return;
+            }
+            written.await;
         }
     }
 
