@@ -29,7 +29,7 @@ fn v1_votes_outlast_a_crash_while_they_move_into_the_write_ahead_log() {
     move_to_own_ports(&site, &expected);
     succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..]].concat());
     for (server, folder) in VALIDATORS.into_iter().enumerate() {
-        let old = site.path(&format!("{folder}/data/log/server-{server}-votes-epoch-0"));
+        let old = site.path(format!("{folder}/data/log/server-{server}-votes-epoch-0"));
         let files = fs::read_dir(&old).unwrap().map(|file| file.unwrap().path());
         let oldest = files.min().unwrap();
         let bytes = fs::read(&oldest).unwrap();
