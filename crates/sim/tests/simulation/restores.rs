@@ -64,6 +64,8 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         let confirmed = commit(simulation, 0, 2).await;
 
         simulation.crash(&Vec::from_iter(0..restored.end), 0.0).await;
+        // A certificate that was still on its way would give the first history away, and so prevent any fork.
+        simulation.wait(SECOND).await;
         for server in behind.clone() {
             simulation.reconnect(server).await;
         }
