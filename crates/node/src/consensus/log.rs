@@ -1,9 +1,9 @@
 //! The block log. A block is on disk here before this server's final vote, so it is also the state's write-ahead log.
 
 pub(crate) mod archives;
+pub(crate) mod certificates;
 pub(crate) mod deliveries;
 pub(crate) mod fetch_timeout;
-pub(crate) mod finalizations;
 pub(crate) mod hedged_fetch;
 pub mod proposal_buffer;
 mod reply_budget;
@@ -31,13 +31,14 @@ use std::{num::NonZeroUsize, sync::Arc};
 use troth_model::{Height, Timestamp};
 
 use super::{
-    ConsensusContext, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES, Scheme,
-    VIEWS_KEPT, double_sign::vote_tracker::Finalization,
+    ConsensusContext, FETCH_RETRY, JOURNAL, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES,
+    Scheme, VIEWS_KEPT, double_sign::vote_tracker::Finalization,
 };
 use crate::{
     Context, Engine, Error, Machine, PeerKey,
     block::{Block, Chain},
     ordering::Orderer,
+    runtime::{Partitions, Wal},
     settings::millis,
 };
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
@@ -55,6 +56,7 @@ pub struct Log {
     /// It turns the engine's heights into the chain's. Those are the only ones that leave this module.
     chain: Chain,
     hedge_watch: HedgeWatch,
+    wal: Wal,
     /// The first and last height of each unbroken run of blocks that it held when it was opened.
     runs_at_start: Arc<[(u64, u64)]>,
 }
@@ -70,11 +72,14 @@ impl Log {
         proposed: ProposalBuffer,
         missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(Self, Handle<()>), Error> {
+        let wal = Wal::open(runtime.child("wal"), small_files(seat), runtime.log_failure().clone()).await?;
+        // The archives are on the disk, but remove no file before the cursor that has passed it is durable.
+        let logged = |name| runtime.child(name).behind(wal.clone());
         let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
         let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
-        let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
+        let certificates = prunable::Archive::init(logged("certificates"), config).await.map_err(unreadable)?;
         let config = archive(seat, "blocks", seat.chain.clone());
-        let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
+        let blocks = prunable::Archive::init(logged("blocks"), config).await.map_err(unreadable)?;
         let chain = seat.chain.clone();
         let runs_at_start: Arc<[_]> =
             blocks.ranges().map(|(first, last)| (chain.base.0 + first, chain.base.0 + last)).collect();
@@ -103,7 +108,7 @@ impl Log {
             max_pending_acks: UNACKNOWLEDGED_BLOCKS_MAX,
             strategy: Sequential,
         };
-        let init = marshal::core::Actor::init(runtime.child("marshal").reading_log(), certificates, blocks, config);
+        let init = marshal::core::Actor::init(logged("marshal").reading_log(), certificates, blocks, config);
         let (marshal, mailbox, _) = runtime.log_failure().catch_damage(Box::pin(init)).await;
 
         let config = resolver::p2p::Config {
@@ -128,7 +133,10 @@ impl Log {
 
         let (follower, acknowledge) = Deliveries::new(follower);
         runtime.child("deliveries").spawn(|_| acknowledge);
-        Ok((Self { mailbox, chain, hedge_watch: watch, runs_at_start }, marshal.start(follower, proposed, backfill)))
+        Ok((
+            Self { mailbox, chain, hedge_watch: watch, wal, runs_at_start },
+            marshal.start(follower, proposed, backfill),
+        ))
     }
 
     /// The block from which a later epoch begins is not the chain's block of that height, so it is not given.
@@ -182,9 +190,23 @@ impl Log {
         self.hedge_watch.clone()
     }
 
+    /// It also holds the engine's votes.
+    pub(super) fn wal(&self) -> Wal {
+        self.wal.clone()
+    }
+
     pub(super) fn mailbox(&self) -> Mailbox {
         self.mailbox.clone()
     }
+}
+
+/// The library chooses most of these names. If it changed one, those files would only go back to the disk.
+fn small_files(seat: &ConsensusContext) -> Partitions {
+    let caches = ["notarizations", "finalizations"]
+        .into_iter()
+        .flat_map(|cache| ["key", "value", "metadata"].map(|part| format!("marshal-cache-cache-0-{cache}-{part}")));
+    let others = caches.chain(["marshal-application-metadata".into()]).map(|name| seat.partition(&name));
+    Partitions { own: seat.partition("votes-wal"), votes: seat.partition(JOURNAL), others: others.collect() }
 }
 
 pub(super) fn archive<C>(seat: &ConsensusContext, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
