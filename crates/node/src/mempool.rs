@@ -35,6 +35,8 @@ const REMEMBERED_BLOCKS: usize = 4;
 const EXECUTED_BLOCKS_REMEMBERED: usize = 6;
 /// It is screened again if more blocks of any kind were executed meanwhile.
 pub const SCREENING_BLOCKS_MAX: u64 = 32;
+/// Of all that a server's lane holds, only one can commit. The others go into blocks in vain, and no quota pays for that.
+const ANNOUNCEMENTS_MAX: usize = 2;
 
 #[derive(Clone)]
 pub struct Mempool(Arc<Mutex<Queue>>);
@@ -428,7 +430,8 @@ impl Queue {
     /// A lane may hold as much as is left free: half of all if it is alone, a third each for two, and so on. So
     /// nothing that was taken ever has to be thrown out for a newcomer.
     fn has_space(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
-        self.lanes.get(&signer).map_or(0, |lane| lane.bytes) + 2 * transaction.bytes().len() <= self.bytes_free
+        let (held, bytes) = self.lanes.get(&signer).map_or((0, 0), |lane| (lane.by_arrival.len(), lane.bytes));
+        bytes + 2 * transaction.bytes().len() <= self.bytes_free && (!signer.is_server() || held < ANNOUNCEMENTS_MAX)
     }
 
     /// Without an `arrival` of its own, it goes last.

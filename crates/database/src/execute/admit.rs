@@ -49,9 +49,7 @@ pub enum Inadmissible {
     BlockFull,
     #[error("a server's key can sign nothing but an announcement")]
     NotAnnouncement,
-    #[error(
-        "the server has announced itself a moment ago, or since this was signed, or as often as its proposer has paid for"
-    )]
+    #[error("the server has announced itself a moment ago, or since this was signed, or as often as it may")]
     AnnouncedTooOften,
     /// Even the member's account for rejections is used up.
     #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]

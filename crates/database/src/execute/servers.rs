@@ -86,7 +86,7 @@ pub(super) fn announce(tables: &mut Tables, key: PublicKey, announcement: &Annou
     let record = ServerRecord {
         announcement: Announcement { takeover, ..announcement.clone() },
         announced_at: Some(tables.seconds()),
-        announcements_left: (old.announcements_left - 1).max(0),
+        announcements_left: old.announcements_left_at(tables.seconds()) - 1,
         ..old
     };
     store(tables, ids, Some(bytes), &record)
@@ -138,7 +138,8 @@ pub(super) fn apply(tables: &mut Tables, ids: EpochTables, change: &EpochChange)
             tables.revoked.push(key);
             tables.remove(ids.servers, &bytes)?;
         } else {
-            store(tables, ids, Some(bytes), &ServerRecord { is_validator: true, announcements_left: 0, ..record })?;
+            let record = ServerRecord { is_validator: true, announcements_left: Announcement::SAVED_MAX, ..record };
+            store(tables, ids, Some(bytes), &record)?;
         }
     }
     Ok(())

@@ -39,7 +39,7 @@ pub struct ServerRecord {
     pub announcement: Announcement,
     /// In seconds since 1970.
     pub announced_at: Option<i64>,
-    /// How many more announcements the proposer of a candidate has paid for.
+    /// How many more it could make at `announced_at`. A candidate's proposer has paid for those, and a validator earns more.
     pub announcements_left: i64,
 }
 
@@ -56,8 +56,11 @@ impl Announcement {
     pub const ADDRESS_BYTES_MAX: usize = 270;
     /// The most that a transaction which a server signs may take.
     pub const TRANSACTION_BYTES_MAX: usize = 768;
-    /// A server has no quota, so this pause between its announcements bounds what it can make the others store.
     pub const INTERVAL_MIN: Duration = Duration::from_secs(10);
+    /// A validator has no quota, so this bounds what it can make the others store: it earns one announcement in each such time.
+    pub const EARNED_EVERY: Duration = Duration::from_secs(3600);
+    /// How many a validator can save up, and how many it starts with.
+    pub const SAVED_MAX: i64 = 100;
     /// A candidate counts as ready for this long after an announcement.
     pub const LIFE: Duration = Duration::from_secs(3600);
 
@@ -126,7 +129,15 @@ impl ServerRecord {
 
     /// Whether a block dated `now` may hold an announcement of this server's.
     pub fn may_announce(&self, now: i64) -> bool {
-        self.silence(now) >= Announcement::INTERVAL_MIN && (self.is_validator || self.announcements_left > 0)
+        self.silence(now) >= Announcement::INTERVAL_MIN && self.announcements_left_at(now) > 0
+    }
+
+    pub fn announcements_left_at(&self, now: i64) -> i64 {
+        if !self.is_validator {
+            return self.announcements_left;
+        }
+        let earned = self.silence(now).as_secs() / Announcement::EARNED_EVERY.as_secs();
+        self.announcements_left.saturating_add_unsigned(earned).min(Announcement::SAVED_MAX)
     }
 
     /// Whether a candidate may become a validator at `now`.

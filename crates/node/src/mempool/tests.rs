@@ -162,3 +162,11 @@ fn two_leaders_in_a_row_that_allow_no_work_cannot_send_a_transaction_to_the_back
             == [victim, later]
     );
 }
+
+#[test]
+fn a_servers_key_gets_no_members_share() {
+    let mempool = Mempool::new(bytes(1000), usize::MAX);
+    let server = Signer::of_server(&SecretKey::from_seed([1; 32]).public());
+    assert_eq!(offer(&mempool, server, 0..100), ANNOUNCEMENTS_MAX);
+    assert_eq!(offer(&mempool, member(0), 100..200), 100);
+}

@@ -148,3 +148,19 @@ fn the_proposer_pays_for_a_candidates_announcements() {
     network.propose(&format!("ADD SERVER '{}'", TestChain::newcomer_key(0).public()));
     assert!(network.chain.state().used_quota(0).unwrap() > 3_000_000);
 }
+
+#[test]
+fn a_validator_that_never_stops_announcing_is_held_to_once_an_hour() {
+    let mut network = Network::new();
+    let server = network.validator(0);
+    let taken_in_a_burst = |network: &mut Network| {
+        let is_taken = |_: &i64| {
+            network.wait(Announcement::INTERVAL_MIN);
+            network.announce(&server, at("one.example")).is_ok()
+        };
+        (0..Announcement::SAVED_MAX + 5).filter(is_taken).count() as i64
+    };
+    assert_eq!(taken_in_a_burst(&mut network), Announcement::SAVED_MAX);
+    network.wait(2 * Announcement::EARNED_EVERY);
+    assert_eq!(taken_in_a_burst(&mut network), 2);
+}
