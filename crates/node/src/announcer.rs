@@ -23,16 +23,21 @@ pub struct Advertised {
     pub peer_address: Option<String>,
 }
 
-/// `takeover` gives the takeover to commit, if there is one. It never returns.
+/// `takeover` gives the takeover to commit, if there is one. It returns once a copy of the folder has replaced this one, or
+/// the two would keep undoing each other's addresses.
 pub async fn run(
     service: Service,
     key: SecretKey,
     advertised: Advertised,
     takeover: impl Fn() -> Option<u64>,
+    is_replaced: impl Fn() -> bool,
     clock: impl Clock,
 ) {
     loop {
         clock.sleep(LOOK_EVERY).await;
+        if is_replaced() {
+            return;
+        }
         announce_if_due(&service, &key, &advertised, takeover());
     }
 }

@@ -94,6 +94,8 @@ pub struct ConsensusContext {
     pub handover: Handover,
     /// The takeover in this server's row of `troth_servers`, in the state that it starts from.
     pub committed_takeover: Option<u64>,
+    /// Whether that row may have changed since the epoch began. A folder that enters the epoch then finds an older one.
+    pub is_row_of_this_epoch: bool,
     /// Whether the epoch's start has used up an operator's word.
     pub is_vouched_for: bool,
     pub chain: Chain,
@@ -134,6 +136,7 @@ impl ConsensusContext {
             epoch: epoch.clone(),
             handover: Handover::default(),
             committed_takeover: None,
+            is_row_of_this_epoch: false,
             is_vouched_for: false,
             faults: committee.faults(),
             takeover_key: TakeoverKey::new(epoch.founding(), key),
@@ -330,7 +333,8 @@ impl ConsensusContext {
             fence.hear_takeover(committed);
         }
         let (record, known) = (runtime.machine().vote_record(), runtime.known_takeover());
-        if is_takeover_lost(&self.epoch, record, known, self.committed_takeover) && fence.is_open() {
+        let committed = self.committed_takeover.filter(|_| !self.is_row_of_this_epoch);
+        if is_takeover_lost(&self.epoch, record, known, committed) && fence.is_open() {
             tracing::warn!(
                 "the committee changed before the chain had noted this folder's takeover, so it sits some rounds out"
             );

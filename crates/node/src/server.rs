@@ -233,7 +233,10 @@ impl EpochRun {
         >,
         Queues { news, wishes }: Queues,
     ) -> Result<State, Error> {
-        self.seat.committed_takeover = self.saved.server(&self.key.public())?.and_then(|own| own.announcement.takeover);
+        let (own, base) = (self.saved.server(&self.key.public())?, self.seat.epoch.base());
+        self.seat.is_row_of_this_epoch =
+            self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
+        self.seat.committed_takeover = own.and_then(|own| own.announcement.takeover);
         let Self { seat, key, timing, limits, .. } = &*self;
         let (timing, limits, epoch) = (*timing, *limits, &seat.epoch);
         let (header, saved, database) = (self.header.clone(), self.saved.clone(), self.database.clone());
@@ -442,7 +445,12 @@ impl EpochRun {
         // Until it has voted, an earlier folder may not have heard of its takeover.
         let takeover = move || machine.known_takeover().filter(|_| status.has_voted());
         let (service, key, advertised) = (self.service.clone(), self.key.clone(), self.advertised.clone());
-        runtime.child("announcer").spawn(|clock| announcer::run(service, key, advertised, takeover, clock));
+        let is_fence_shut = self.seat.handover.is_fence_shut.clone();
+        // An open fence is locked while a vote goes to the disk.
+        let is_replaced = move || is_fence_shut.try_lock().is_some_and(|is_shut| *is_shut);
+        runtime
+            .child("announcer")
+            .spawn(|clock| announcer::run(service, key, advertised, takeover, is_replaced, clock));
     }
 }
 

@@ -280,3 +280,60 @@ fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
         assert_all_take_part(simulation, &[0, 1, 2, 3, 4], 1).await;
     });
 }
+
+/// An earlier folder would enter the epoch with the state that ended the last, and not with this snapshot.
+#[test]
+fn a_takeover_that_may_have_been_committed_after_the_boundary_does_not_count() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..4).await;
+        let proposal = simulation.agree_on(1, &[4], &[], None).await;
+        take_over(simulation).await;
+        simulation.wait(15 * SECOND).await;
+        simulation.kill(3).await;
+        enact(simulation, 1, proposal).await;
+        join(simulation, 4).await;
+        commit(simulation, 1, 1).await;
+        simulation.announce(1, 3, Rules::NEWEST.version).await;
+        simulation.wait(SECOND).await;
+
+        simulation.take_snapshot(3, 1);
+        assert!(simulation.recorded_view(3).is_some());
+        simulation.start(3).await;
+        simulation.wait(20 * MOMENT).await;
+        assert_eq!(simulation.recorded_view(3), None);
+        assert_all_take_part(simulation, &[0, 1, 2, 3, 4], 1).await;
+    });
+}
+
+/// The original lacks only the last certificate when it is paused. Its copy then takes over in the next epoch.
+#[test]
+fn a_paused_original_that_wakes_at_the_boundary_casts_no_vote_beside_its_copy() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..3).await;
+        let start_copy = simulation.start_before_a_copy(3).await;
+        let proposal = simulation.agree_on(1, &[4], &[], None).await;
+        simulation.meddle(Some(NetworkFault::NoHeadersTo(3)));
+        enact(simulation, 1, proposal).await;
+        join(simulation, 4).await;
+        simulation.wait(3 * SECOND).await;
+        assert_eq!(simulation.epoch_of(3), 0);
+        let originals_view = simulation.recorded_view(3);
+
+        simulation.route(|_, _| false);
+        simulation.meddle(None);
+        let copy = start_copy(simulation, troth_sim::Disk::in_doubt);
+        while simulation.last_vote(3).view >> u32::BITS < 1 {
+            simulation.wait(MOMENT).await;
+        }
+        assert!(copy.status.restore().is_none());
+
+        // It crosses, and hears the whole chain, but nothing of the takeover.
+        simulation.route(|_, is_inquiry| !is_inquiry);
+        simulation.wait(10 * SECOND).await;
+        assert_eq!((simulation.epoch_of(3), simulation.recorded_view(3)), (1, originals_view));
+        simulation.route(|_, _| true);
+        simulation.wait(20 * SECOND).await;
+        commit(simulation, 0, 1).await;
+        assert_eq!(simulation.violations(), []);
+    });
+}
