@@ -274,9 +274,12 @@ impl Storm<'_> {
             self.simulation.set_disk_full(server, false);
             self.simulation.machines[server].disk.log.fail(None);
         }
+        let faults_ended = self.simulation.now();
         self.finish_changes().await;
         let must_go_on = !self.loses_many() || self.recover().await;
-        let (healed, honest) = (self.simulation.now(), self.honest());
+        // The last change of epoch counts towards the time to recover.
+        let healed = if self.changes.is_some() { faults_ended } else { self.simulation.now() };
+        let honest = self.honest();
         let recovery_max = if self.age == Some(Age::Old) { OLD_RECOVERY_MAX } else { RECOVERY_MAX };
         let mut waiting =
             Vec::from_iter(honest.iter().map(|&server| (server, self.simulation.last_vote(server), None)));
