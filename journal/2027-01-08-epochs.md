@@ -32,6 +32,8 @@ A first version also put a folder in doubt if the epoch had ended before the vie
 - The first storms of changes had 9 of 20 seeds stall. Their newcomers started cold and their leavers stopped at once, so nobody had the blocks of two epochs before. Real newcomers are mirrors that have caught up, and the storms now model that.
 - Two of 200 further storms then stalled for a minute. Their slowest machine was still executing the relayed approvals of 45 members, which took the others 4 to 40 s at the storms' speeds. Those networks now have four members.
 - An engine trims only its own log, so each epoch would have left a day's blocks behind. Logs before the last two epochs are deleted.
+- An independent review found three more. A pause of 10 s alone let a faulty validator add 17 MB a day to every disk (computed), so validators now earn one announcement an hour. Each candidate had a member's share of the mempool, which leaders would log in vain.
+  And a takeover that was committed just after a boundary counted for a folder that started from a later snapshot, although an earlier folder enters the epoch without it.
 
 ## The upgrade from the first release
 
