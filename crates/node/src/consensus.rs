@@ -73,7 +73,7 @@ pub type Scheme = double_sign::guard::GuardedScheme;
 const JOURNAL: &str = "votes-epoch-0";
 const TAKEOVERS: &str = "takeovers";
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
-/// The engine syncs its journal for each certificate, and skips to the newest finalization only once its mailbox is full.
+/// The engine waits for the disk before each vote, and skips to the newest finalization only once its mailbox is full.
 /// With a long one, a server whose disk is slow would stay hundreds of rounds behind.
 const ENGINE_MAILBOX_SIZE: NonZeroUsize = NZUsize!(8);
 const SMALL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
@@ -94,6 +94,8 @@ pub struct ConsensusContext {
     pub handover: Handover,
     /// The takeover in this server's row of `troth_servers`, in the state that it starts from.
     pub committed_takeover: Option<u64>,
+    /// Whether that row may have changed since the epoch began. A folder that enters the epoch then finds an older one.
+    pub is_row_of_this_epoch: bool,
     /// Whether the epoch's start has used up an operator's word.
     pub is_vouched_for: bool,
     pub chain: Chain,
@@ -134,6 +136,7 @@ impl ConsensusContext {
             epoch: epoch.clone(),
             handover: Handover::default(),
             committed_takeover: None,
+            is_row_of_this_epoch: false,
             is_vouched_for: false,
             faults: committee.faults(),
             takeover_key: TakeoverKey::new(epoch.founding(), key),
@@ -174,7 +177,8 @@ impl ConsensusContext {
             4],
     ) -> Result<[Handle<()>; 3], Error> {
         let vote_tracker = self.vote_tracker.clone();
-        vote_tracker.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
+        let journal = runtime.child("journal").behind(log.wal());
+        vote_tracker.read_journal(&journal, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let is_second_history = runtime.allows_second_history();
         let is_shut = self.handover.is_fence_shut.clone();
         let fence = Arc::new(Fence::new(runtime.child("recorder"), status.clone(), self.clock_check.clone(), is_shut));
@@ -235,7 +239,8 @@ impl ConsensusContext {
         let certificates =
             (certificates.0, Leased::new(certificates.1, Carrying::Certificates(servers), lease.clone()));
         let missing = (missing.0, Leased::new(missing.1, Carrying::Fetches(servers), lease.clone()));
-        let (for_grants, to_grantors) = ((self.clone(), takeovers.clone(), lease.clone()), inquiries.0.clone());
+        let (for_grants, to_grantors) =
+            ((self.clone(), takeovers.clone(), lease.clone(), log.wal()), inquiries.0.clone());
         let rejoin = Rejoin {
             lease: lease.clone(),
             seconds: seconds.clone(),
@@ -276,9 +281,16 @@ impl ConsensusContext {
                 }
                 clock_check.note_rejoined_at(silent_through);
             });
-            let recorder = fence.clone();
-            let record_vote = move |vote| recorder.record_vote(vote, silent_through);
-            seat.scheme = seat.scheme.fenced(move || fence.is_open());
+            let (recorder, wal) = (fence.clone(), log.wal());
+            let record_vote = move |vote| {
+                wal.note_sending();
+                recorder.record_vote(vote, silent_through)
+            };
+            let wal = log.wal();
+            seat.scheme = seat.scheme.fenced(move || {
+                wal.note_signing();
+                fence.is_open()
+            });
             let votes =
                 (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
             let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
@@ -302,10 +314,10 @@ impl ConsensusContext {
             runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, rejoin_check, decide, for_rejoin));
         let log_failure = runtime.log_failure().clone();
         let noting = runtime.child("noting").spawn(async move |runtime| {
-            let (seat, takeovers, lease) = for_grants;
+            let (seat, takeovers, lease, wal) = for_grants;
             tokio::select! {
                 biased;
-                () = double_sign::lease::keep_granting(&seat, &takeovers, to_grantors.clone()) => {}
+                () = double_sign::lease::keep_granting(runtime.child("grants"), wal, &seat, &takeovers, to_grantors.clone()) => {}
                 () = lease.renew(runtime.child("lease"), to_grantors) => {}
                 () = vote_store.keep(runtime, log_failure) => {}
                 () = saving => {}
@@ -321,7 +333,8 @@ impl ConsensusContext {
             fence.hear_takeover(committed);
         }
         let (record, known) = (runtime.machine().vote_record(), runtime.known_takeover());
-        if is_takeover_lost(&self.epoch, record, known, self.committed_takeover) && fence.is_open() {
+        let committed = self.committed_takeover.filter(|_| !self.is_row_of_this_epoch);
+        if is_takeover_lost(&self.epoch, record, known, committed) && fence.is_open() {
             tracing::warn!(
                 "the committee changed before the chain had noted this folder's takeover, so it sits some rounds out"
             );
@@ -347,8 +360,10 @@ impl ConsensusContext {
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
         let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone());
-        let (to_log, watch) = log::finalizations::Finalizations::new(deferred.clone(), log.clone());
+        let (to_log, watch) = log::certificates::Certificates::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
+        let (to_peers, send) = double_sign::journalled::JournalledSender::new(certificates.0, log.wal());
+        runtime.child("journalled").spawn(|_| send);
         let config = simplex::Config {
             scheme,
             elector: RoundRobin::<Blake3>::default(),
@@ -383,8 +398,8 @@ impl ConsensusContext {
             fetch_retry_delay: FETCH_RETRY,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        let runtime = runtime.child("simplex").dilated(self.dilation.clone());
-        simplex::Engine::new(runtime, config).start(votes, certificates, missing)
+        let runtime = runtime.child("simplex").dilated(self.dilation.clone()).behind(log.wal());
+        simplex::Engine::new(runtime, config).start(votes, (to_peers, certificates.1), missing)
     }
 
     /// Names a set of the engine's files.

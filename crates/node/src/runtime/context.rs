@@ -19,7 +19,7 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-use super::{Dilation, LogFailure, Processor, WallClock};
+use super::{Dilation, LogFailure, Processor, Wal, WallClock};
 use crate::{Epoch, Step, VoteRecord, last_vote::StepOrigin};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
@@ -97,6 +97,7 @@ pub struct Context<E, M> {
     log_failure: LogFailure,
     reads_log: bool,
     dilation: Option<Dilation>,
+    wal: Option<Wal>,
     origin: StepOrigin,
     /// Each task of an epoch holds a sender until it has ended.
     tasks: Option<mpsc::WeakSender<()>>,
@@ -117,7 +118,7 @@ impl EpochTasks {
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
         let (machine, origin) = (Arc::new(machine), StepOrigin::default());
-        Self { engine, machine, log_failure, reads_log: false, dilation: None, origin, tasks: None }
+        Self { engine, machine, log_failure, reads_log: false, dilation: None, wal: None, origin, tasks: None }
     }
 
     /// A child for the parts of one epoch. It reads and writes the vote record in the terms of that epoch's engine.
@@ -146,6 +147,15 @@ impl<E: Engine, M: Machine> Context<E, M> {
     /// A sleep keeps the length that it began with. The engine's loops work theirs out again after every event.
     pub(crate) fn dilated(self, dilation: Dilation) -> Self {
         Self { dilation: Some(dilation), ..self }
+    }
+
+    /// Has `wal` hold the small files of this context and of its children.
+    pub(crate) fn behind(self, wal: Wal) -> Self {
+        Self { wal: Some(wal), ..self }
+    }
+
+    pub(super) fn wal(&self) -> Option<&Wal> {
+        self.wal.as_ref()
     }
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
@@ -260,6 +270,7 @@ impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
             log_failure: self.log_failure.clone(),
             reads_log: self.reads_log,
             dilation: self.dilation.clone(),
+            wal: self.wal.clone(),
             origin: self.origin,
             tasks: self.tasks.clone(),
         }
@@ -285,11 +296,11 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { engine, machine, log_failure, reads_log, dilation, origin, tasks } = self;
+        let Self { engine, machine, log_failure, reads_log, dilation, wal, origin, tasks } = self;
         let running = tasks.as_ref().and_then(mpsc::WeakSender::upgrade);
         engine.spawn(move |engine| {
             let context =
-                Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation, origin, tasks };
+                Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation, wal, origin, tasks };
             let task = Box::pin(task(context));
             // A tuple drops its fields in order, so the task's files are closed before it counts as ended.
             let mut held = (task, running);

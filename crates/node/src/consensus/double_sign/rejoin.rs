@@ -217,7 +217,7 @@ impl Rejoin {
                     }
                     let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
                     rejoin_check.hear(number, *last_votes, is_voting, &mut runtime);
-                    self.lease.hear(number, certified_view, None);
+                    self.lease.hear_answer(number, certified_view);
                     recalled = rejoin_check.finalized().cloned();
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
@@ -238,7 +238,7 @@ impl Rejoin {
                     }
                 }
                 (Some(Message::Renewal(nonce)), _) => {
-                    let grant = lease::grant(self.vote_tracker.certified_view(), &self.takeovers, number, Some(nonce));
+                    let grant = lease::grant(self.vote_tracker.durable_view(), &self.takeovers, number, Some(nonce));
                     to_peers.send(Recipients::One(peer), grant, true);
                 }
                 (Some(Message::Grant(view, nonce, held)), None) => {
