@@ -8,5 +8,6 @@ pub mod listener;
 pub mod newcomers;
 pub mod policy;
 pub mod pool;
+pub mod port;
 pub mod scheduler;
 pub mod syn_filter;

@@ -6,7 +6,7 @@ use axum::{
     http::{Method, StatusCode},
     response::IntoResponse,
 };
-use std::{io, pin::pin, sync::Arc};
+use std::{io, pin::pin, sync::Arc, time::Instant};
 use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
         connection_table::{ConnectionTable, Slot},
         fair_queue::{Class, Source},
         listener::{self, Listener},
+        policy::PROMPT_WAIT,
         scheduler::{Caller, Scheduler},
     },
     balancer::{Balancer, Placement},
@@ -167,8 +168,9 @@ impl Connection {
     /// Waits for the connection's first turn, and spends it on the handshake.
     async fn open(&self, stream: &mut Stream) -> io::Result<()> {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
+        let began = Instant::now();
         let turn = unless_hung_up(stream, self.caller.turn_or_refusal()).await?;
-        counted.end_wait(turn.is_ok());
+        counted.end_wait(began.elapsed() <= PROMPT_WAIT || !self.thread.scheduler.is_saturated());
         if turn.is_err() {
             listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
             return Err(io::ErrorKind::ConnectionRefused.into());

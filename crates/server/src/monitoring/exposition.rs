@@ -112,6 +112,11 @@ impl Exposition {
         self.counter("troth_connections_accepted", "Connections that were given a place", connections.accepted);
         self.counter("troth_connections_evicted", "Connections that were closed to make room", connections.evicted);
         self.counter("troth_connections_refused", "Connections that were reset in an overload", connections.refused);
+        self.counter(
+            "troth_port_paused_milliseconds",
+            "Time in which the port refused all connections",
+            connections.paused_ms,
+        );
         if let Some(days) = *certificate_days_left {
             self.gauge("troth_certificate_days_left", "Whole days until its TLS certificate expires", days as f64);
         }

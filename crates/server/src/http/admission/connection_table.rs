@@ -56,6 +56,10 @@ pub struct ConnectionCounts {
     pub evicted: u64,
     /// Those that were reset before their handshake, because the processor or the link had no room for them.
     pub refused: u64,
+    /// For how long the port has refused all new connections. Those are not counted.
+    #[serde(default)]
+    #[schema(required)]
+    pub paused_ms: u64,
     /// Requests that were refused with the status 429.
     pub busy_replies: u64,
 }
@@ -138,6 +142,7 @@ impl ConnectionTable {
             accepted: self.accepted.load(Relaxed),
             evicted: self.evicted.load(Relaxed),
             refused: self.newcomers.refused.load(Relaxed),
+            paused_ms: self.newcomers.paused_us.load(Relaxed) / 1000,
             busy_replies: self.busy_replies.load(Relaxed),
         }
     }

@@ -20,7 +20,9 @@ use std::{
 
 use super::{
     address_prefix::AddressPrefix,
-    policy::{ADDRESSES, ALLOWANCE, BURST, QUERY_WAIT_MAX, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION, WAIT_MAX},
+    policy::{
+        ADDRESSES, ALLOWANCE, BURST, NEWCOMER_WAIT_MAX, QUERY_WAIT_MAX, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION,
+    },
 };
 
 /// Addresses share this many counts by chance, so that no number of addresses takes more memory.
@@ -89,7 +91,7 @@ impl Class {
         match self {
             Self::Write | Self::FirstQuery => None,
             Self::UrgentQuery | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
-            Self::NewConnection => Some(WAIT_MAX),
+            Self::NewConnection => Some(NEWCOMER_WAIT_MAX),
             Self::Hedge => Some(BURST),
         }
     }

@@ -1,6 +1,6 @@
-//! Takes clients' connections, and resets those that the server has no room for.
+//! Takes clients' connections, and pauses the [`Port`] while the server has no room for them.
 
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::SockRef;
 use std::{
     collections::BTreeMap,
     io,
@@ -10,18 +10,17 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
-    task::coop::consume_budget,
+    net::TcpStream,
+    task::{coop::consume_budget, yield_now},
     time::sleep,
 };
 
-#[cfg(target_os = "linux")]
-use super::policy::STALL_TIME_MAX;
 use super::{
     address_prefix::AddressPrefix,
     link_throttle::LinkThrottle,
     newcomers::Newcomers,
-    policy::{BACKLOG, BYSTANDER_MEMORY, FLOODER_MEMORY, THROTTLE_STEP},
+    policy::{BYSTANDER_MEMORY, FLOODER_MEMORY, PAUSE_MIN, SEARCH_INTERVAL, SEARCH_TIME, THROTTLE_STEP},
+    port::Port,
     syn_filter,
 };
 use crate::tls::Acceptor;
@@ -30,11 +29,12 @@ use crate::tls::Acceptor;
 const RECHECK: Duration = Duration::from_millis(2);
 /// Compiling a filter takes long, and among many flooders a few others stand out by chance at every moment.
 const FILTER_LIFE_MIN: Duration = Duration::from_millis(100);
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Listener {
-    socket: TcpListener,
+    port: Port,
+    phase: Phase,
+    /// How many connections it has returned since the runtime could last notice their first bytes.
+    unnoticed: usize,
     acceptor: Acceptor,
     /// Whose connection attempts the kernel drops.
     ignored: Vec<AddressPrefix>,
@@ -45,35 +45,34 @@ pub struct Listener {
     bystander_seen_at: Option<Instant>,
     /// Who that was. Every burst from one address begins as a bystander, and is no reason to turn itself away.
     bystander: Option<AddressPrefix>,
+    /// When it last began to act as if there were a bystander. A paused port would never hear of one.
+    searched_at: Option<Instant>,
     throttle: LinkThrottle,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    Listening,
+    /// It takes what the kernel has accepted already, since resetting that would cost much and gain nothing.
+    Draining,
+    Paused {
+        since: Instant,
+    },
+}
+
 impl Listener {
-    /// It must be called in a runtime.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        // Every connection inherits these.
-        socket.set_tcp_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        socket.set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
-        // The kernel would otherwise take megabytes of a reply that nobody reads, and no limit of ours would count them.
-        #[cfg(target_os = "linux")]
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
-        socket.bind(&address.into())?;
-        socket.listen(BACKLOG)?;
-        // A connection's first bytes are then acknowledged by the reply to them. Listening would undo this.
-        #[cfg(target_os = "linux")]
-        socket.set_tcp_quickack(false)?;
         Ok(Self {
-            socket: TcpListener::from_std(socket.into())?,
+            port: Port::bind(address)?,
+            phase: Phase::Listening,
+            unnoticed: 0,
             acceptor: Acceptor::Plain,
             ignored: Vec::new(),
             filtered_at: Instant::now(),
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
             bystander: None,
+            searched_at: None,
             throttle: LinkThrottle::new(|| false),
         })
     }
@@ -92,70 +91,91 @@ impl Listener {
 
     #[cfg(test)]
     pub fn address(&self) -> SocketAddr {
-        self.socket.local_addr().unwrap()
+        self.port.socket().local_addr().unwrap().as_socket().unwrap()
     }
 
-    /// Has the current runtime watch the socket, so that a new connection wakes no other thread. If that fails, the
-    /// runtime that watched it so far goes on doing so.
+    /// Has the current runtime watch the socket, so that a new connection wakes no other thread.
     pub fn move_to_this_runtime(&mut self) {
-        if let Ok(socket) = SockRef::from(&self.socket).try_clone().and_then(|copy| TcpListener::from_std(copy.into()))
-        {
-            self.socket = socket;
-        }
+        self.port.forget_runtime();
     }
 
     /// Returns the next connection that the server has room for.
     ///
     /// While enough newcomers wait for a turn, a mere burst stays in the kernel's queue. Once the thread `is_saturated`,
-    /// further connections are reset, so that their clients turn elsewhere at once and the kernel's queue never overflows.
+    /// the port pauses, so that further clients turn elsewhere at once and the kernel's queue never overflows.
     pub async fn accept(
         &mut self,
         newcomers: &Newcomers,
         is_saturated: impl Fn() -> bool,
     ) -> (TcpStream, AddressPrefix) {
-        let mut due = Instant::now();
-        let mut has_room = true;
         loop {
-            // Turning a connection away changes nothing that the verdict depends on, and must stay cheap.
-            if Instant::now() >= due {
-                has_room = self.regulate(newcomers);
-                if !has_room && !is_saturated() && !newcomers.are_short_of_places() {
-                    sleep(RECHECK).await;
-                    continue;
+            let accepted = match self.phase {
+                Phase::Listening => self.listen(newcomers, is_saturated()).await,
+                Phase::Draining => self.drain(newcomers),
+                Phase::Paused { since } => {
+                    self.refuse(since, newcomers).await;
+                    None
                 }
-                due = Instant::now() + RECHECK;
-            }
-            if !has_room {
-                self.refuse_next(newcomers).await;
-                continue;
-            }
-            let accepted = tokio::select! {
-                biased;
-                accepted = self.socket.accept() => accepted,
-                () = sleep(RECHECK), if !self.ignored.is_empty() => continue,
-                () = sleep(THROTTLE_STEP), if self.throttle.is_active() => continue,
             };
-            let Ok((socket, from)) = accepted else {
-                // Most likely it is out of files, until some connection closes.
-                sleep(RECHECK).await;
-                continue;
-            };
+            let Some((socket, from)) = accepted else { continue };
             if self.admits(from.ip(), newcomers) {
+                self.unnoticed += 1;
                 return (socket, from.ip().into());
             }
             reset_on_close(&socket, newcomers);
         }
     }
 
-    /// Resets the next connection in the kernel's queue, without the cost of registering it with the runtime.
-    async fn refuse_next(&mut self, newcomers: &Newcomers) {
-        let Ok((socket, from)) = SockRef::from(&self.socket).accept() else { return sleep(RECHECK).await };
-        if let Some(from) = from.as_socket() {
-            self.note_attempt(from.ip().into(), newcomers);
+    async fn listen(&mut self, newcomers: &Newcomers, is_saturated: bool) -> Option<(TcpStream, SocketAddr)> {
+        if self.regulate(newcomers) > self.unnoticed {
+            let accepted = tokio::select! {
+                biased;
+                accepted = self.port.accept() => accepted,
+                () = sleep(RECHECK), if !self.ignored.is_empty() => return None,
+                () = sleep(THROTTLE_STEP), if self.throttle.is_active() => return None,
+            };
+            if accepted.is_err() {
+                // Most likely it is out of files, until some connection closes.
+                sleep(RECHECK).await;
+            }
+            return accepted.ok();
         }
-        reset_on_close(&socket, newcomers);
-        drop(socket);
-        consume_budget().await;
+        if self.unnoticed > 0 {
+            yield_now().await;
+            self.unnoticed = 0;
+        } else if !is_saturated && !newcomers.are_short_of_places() {
+            sleep(RECHECK).await;
+        } else if !self.has_bystanders() && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL) {
+            self.searched_at = Some(Instant::now());
+        } else {
+            self.phase = Phase::Draining;
+        }
+        None
+    }
+
+    fn drain(&mut self, newcomers: &Newcomers) -> Option<(TcpStream, SocketAddr)> {
+        let accepted = newcomers.can_hold(self.unnoticed).then(|| self.port.try_accept().ok()).flatten();
+        if accepted.is_none() {
+            self.port.pause();
+            self.phase = Phase::Paused { since: Instant::now() };
+            self.unnoticed = 0;
+        }
+        accepted
+    }
+
+    /// Waits for a moment, and ends the pause once half of the places are free.
+    async fn refuse(&mut self, since: Instant, newcomers: &Newcomers) {
+        // Some systems cannot pause a port.
+        while let Ok((socket, _)) = self.port.try_accept() {
+            reset_on_close(&socket, newcomers);
+            consume_budget().await;
+        }
+        sleep(RECHECK).await;
+        let has_room = 2 * self.regulate(newcomers) > newcomers.places();
+        if has_room && since.elapsed() >= PAUSE_MIN && self.port.resume().is_ok() {
+            self.phase = Phase::Listening;
+            newcomers.paused_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
+        }
     }
 
     fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
@@ -179,13 +199,14 @@ impl Listener {
         }
     }
 
-    /// Updates whom the kernel ignores, and returns whether there is room for a visitor's connection to wait.
-    fn regulate(&mut self, newcomers: &Newcomers) -> bool {
+    /// Updates whom the kernel ignores, and returns how many more visitors' connections may wait.
+    fn regulate(&mut self, newcomers: &Newcomers) -> usize {
         if let Some(flooders) = newcomers.flooders() {
             self.ignore(flooders);
         }
         self.throttle.step(Instant::now());
-        if self.has_bystanders() { !newcomers.are_enough_visitors(&self.ignored) } else { !newcomers.are_enough() }
+        let waiting = if self.has_bystanders() { newcomers.visitors(&self.ignored) } else { newcomers.total() };
+        newcomers.places().saturating_sub(waiting)
     }
 
     /// Whenever a flooder is heard again, a round trip's worth of its attempts comes in at once. That is wasteful, so
@@ -198,9 +219,7 @@ impl Listener {
             flooders.clear();
         }
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();
-        if flooders != self.ignored
-            && !is_too_soon
-            && syn_filter::ignore(SockRef::from(&self.socket), &flooders).is_ok()
+        if flooders != self.ignored && !is_too_soon && syn_filter::ignore(self.port.socket().into(), &flooders).is_ok()
         {
             (self.ignored, self.filtered_at) = (flooders, now);
         }
@@ -208,6 +227,7 @@ impl Listener {
 
     fn has_bystanders(&self) -> bool {
         self.bystander_seen_at.is_some_and(|seen_at| seen_at.elapsed() <= BYSTANDER_MEMORY)
+            || self.searched_at.is_some_and(|at| at.elapsed() <= SEARCH_TIME)
     }
 }
 

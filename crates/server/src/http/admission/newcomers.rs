@@ -1,8 +1,7 @@
 //! Counts the new connections that wait for their first turn, so that the [listener](super::listener) knows when it has
 //! accepted enough, and from whom.
 //!
-//! A connection that waits in vain costs several times as much as one that is reset on arrival. So each such connection
-//! takes away a place to wait, and each that is served gives one back.
+//! Each connection that a saturated thread keeps waiting for long takes away a place to wait, and each other gives one back.
 
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::atomic::AtomicU64, time::Instant};
@@ -20,6 +19,8 @@ pub struct Newcomers {
     counts: Mutex<Counts>,
     /// How many have been reset for want of room.
     pub refused: AtomicU64,
+    /// For how long the kernel has refused all of them.
+    pub paused_us: AtomicU64,
 }
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub struct Counted<'a> {
 impl Newcomers {
     pub fn new(places_max: usize) -> Self {
         let counts = Counts { places: places_max, ..Counts::default() };
-        Self { places_max, counts: counts.into(), refused: AtomicU64::new(0) }
+        Self { places_max, counts: counts.into(), refused: AtomicU64::new(0), paused_us: AtomicU64::new(0) }
     }
 
     pub fn count(&self, address_prefix: AddressPrefix) -> Counted<'_> {
@@ -84,22 +85,30 @@ impl Newcomers {
         is_turned_away
     }
 
-    /// Whether newcomers have lately waited in vain.
+    /// Whether newcomers have lately waited for long.
     pub fn are_short_of_places(&self) -> bool {
         self.counts.lock().places < self.places_max
     }
 
-    pub fn are_enough(&self) -> bool {
-        let counts = self.counts.lock();
-        counts.total >= counts.places
+    pub fn places(&self) -> usize {
+        self.counts.lock().places
+    }
+
+    /// Whether there is memory for one more to wait, beside `unnoticed` that have yet to be counted.
+    pub fn can_hold(&self, unnoticed: usize) -> bool {
+        self.total() + unnoticed < self.places_max
+    }
+
+    pub fn total(&self) -> usize {
+        self.counts.lock().total
     }
 
     /// The same, apart from those of the `ignored` and of frequent addresses.
-    pub fn are_enough_visitors(&self, ignored: &[AddressPrefix]) -> bool {
+    pub fn visitors(&self, ignored: &[AddressPrefix]) -> usize {
         let counts = self.counts.lock();
         let ignored = ignored.iter().filter_map(|address_prefix| counts.by_address_prefix.get(address_prefix));
         let of_ignored: usize = ignored.map(|waiting| waiting.total - waiting.frequent).sum();
-        counts.total - counts.frequent - of_ignored >= counts.places
+        counts.total - counts.frequent - of_ignored
     }
 
     /// Returns who has far more than its share of a full queue, or `None` if the last verdict should stand. It stands
@@ -138,10 +147,10 @@ impl Counts {
 }
 
 impl Counted<'_> {
-    pub fn end_wait(self, is_served: bool) {
+    pub fn end_wait(self, is_prompt: bool) {
         let places_max = self.newcomers.places_max;
         let places = &mut self.newcomers.counts.lock().places;
-        *places = if is_served { *places + 1 } else { places.saturating_sub(1).max(NEWCOMERS_MIN) }.min(places_max);
+        *places = if is_prompt { *places + 1 } else { places.saturating_sub(1).max(NEWCOMERS_MIN) }.min(places_max);
     }
 }
 

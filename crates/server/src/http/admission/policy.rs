@@ -13,10 +13,16 @@ pub const SATURATION: Duration = Duration::from_millis(250);
 /// long, a fifth of that work saturates it.
 pub const SLOW_SATURATION: Duration = Duration::from_millis(500);
 
-/// How long a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
-pub const WAIT_MAX: Duration = Duration::from_millis(80);
+/// A new connection that waits longer than this in a saturated queue shows that too many were accepted.
+pub const PROMPT_WAIT: Duration = Duration::from_millis(80);
 
-/// The same for a query. It gets longer, because refusing it makes its client open a connection to another server.
+/// How long it may wait there. Most of its cost has been paid by then, and a reset would only bring its client back.
+pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// Listening again takes the kernel a step for each open connection, so the port pauses for at least this long.
+pub const PAUSE_MIN: Duration = Duration::from_millis(20);
+
+/// How long a query may wait in a saturated queue. Refusing it makes its client open a connection to another server.
 pub const QUERY_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// The same for a query that waits for a thread to read the disk.
@@ -74,6 +80,10 @@ pub const REMEMBERED_PER_NEWCOMER: usize = 8;
 
 /// Others count as wanting to connect for this long after one of them did.
 pub const BYSTANDER_MEMORY: Duration = Duration::from_secs(2);
+
+/// While none is known, a server that would pause its port looks for such others for so long in each interval.
+pub const SEARCH_TIME: Duration = Duration::from_millis(100);
+pub const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// While its link is full, a server admits an ever smaller share of the attempts to connect, and revises it this often.
 pub const THROTTLE_STEP: Duration = Duration::from_millis(100);

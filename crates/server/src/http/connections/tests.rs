@@ -211,7 +211,8 @@ fn a_saturated_thread_resets_newcomers_and_refuses_queries_but_keeps_their_conne
     let server = Server::start(Limits::default());
     let mut new = server.connect_from(1);
     let [query, hedge] = [1; 2].map(|address| server.open_from(address));
-    let writers = [1; 12].map(|address| server.open_from(address));
+    // They take longer than a new connection may wait.
+    let writers = [1; 36].map(|address| server.open_from(address));
     server.hold(|| {
         send(&new, "/v1/query?new");
         send(&query, "/v1/query?query");
@@ -226,7 +227,7 @@ fn a_saturated_thread_resets_newcomers_and_refuses_queries_but_keeps_their_conne
         send(client, "/v1/query");
         assert_eq!(reply(client).unwrap().0[0], "HTTP/1.1 200 OK");
     }
-    assert_eq!(*server.served.lock(), ["slow"; 12]);
+    assert_eq!(*server.served.lock(), ["slow"; 36]);
     assert_eq!((server.table.counts().refused, server.table.counts().busy_replies), (1, 2));
 }
 

@@ -105,10 +105,10 @@ fn only_a_saturated_queue_sheds_and_never_a_write_or_the_query_that_follows_a_ha
     let start = Instant::now();
     let classes = [Write, FirstQuery, UrgentQuery, Query, NewConnection, Hedge];
     let _places = classes.map(|class| queue.push(ONE, class, class.wait_max(), class, start));
-    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [], "a pause of the machine is no overload");
+    assert_eq!(queue.shed(start + 2 * NEWCOMER_WAIT_MAX), [], "a pause of the machine is no overload");
     queue.charge(ONE, 2 * SATURATION);
-    assert_eq!(queue.shed(start + WAIT_MAX), [Hedge]);
-    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [UrgentQuery, Query, NewConnection]);
+    assert_eq!(queue.shed(start + 2 * BURST), [Hedge]);
+    assert_eq!(queue.shed(start + 2 * NEWCOMER_WAIT_MAX), [UrgentQuery, Query, NewConnection]);
     assert_eq!(drain(&queue, start), [Write, FirstQuery]);
     add(&queue, ONE, Query, Query, start);
     assert!(!queue.is_saturated(start), "the overload ended when the queue drained");

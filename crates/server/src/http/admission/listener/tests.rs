@@ -1,9 +1,11 @@
 //! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
 
 use super::{
-    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD},
+    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD, STALL_TIME_MAX},
+    super::port::UNSENT_BYTES_MAX,
     *,
 };
+use socket2::{Domain, Socket, Type};
 use std::{
     collections::VecDeque,
     io::{Read, Write},
@@ -18,6 +20,29 @@ fn connect(from: IpAddr, listener: &Listener) -> Option<TcpStream> {
     let socket = Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::new(from, 0).into()).unwrap();
     socket.connect_timeout(&to.into(), Duration::from_millis(500)).ok().map(|()| socket.into())
+}
+
+fn has_room(listener: &mut Listener, newcomers: &Newcomers) -> bool {
+    listener.regulate(newcomers) > 0
+}
+
+/// Runs the listener until it has paused its port, and returns whom it accepted meanwhile.
+async fn run_until_paused(listener: &mut Listener, newcomers: &Newcomers, is_saturated: bool) -> Vec<AddressPrefix> {
+    let mut accepted = Vec::new();
+    while !matches!(listener.phase, Phase::Paused { .. }) {
+        accepted.extend(timeout(RECHECK, listener.accept(newcomers, || is_saturated)).await.map(|(_, from)| from));
+    }
+    accepted
+}
+
+async fn run_until_listening(listener: &mut Listener, newcomers: &Newcomers) {
+    while listener.phase != Phase::Listening {
+        assert!(timeout(2 * RECHECK, listener.accept(newcomers, || false)).await.is_err());
+    }
+}
+
+fn assert_refused_at_once(listener: &Listener) {
+    assert_eq!(TcpStream::connect(listener.address()).unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
 }
 
 fn local(last_byte: u8) -> IpAddr {
@@ -56,34 +81,70 @@ async fn a_burst_waits_in_the_kernel_and_a_saturated_server_resets_it_and_no_att
     assert!(timeout(10 * RECHECK, listener.accept(&newcomers, || false)).await.is_err());
     assert_eq!(newcomers.refused.load(Relaxed), 0);
 
-    while newcomers.refused.load(Relaxed) < 120 {
-        assert!(timeout(10 * RECHECK, listener.accept(&newcomers, || true)).await.is_err());
-    }
+    assert_eq!(run_until_paused(&mut listener, &newcomers, true).await, []);
+    assert_refused_at_once(&listener);
     for mut client in burst {
         assert_eq!(client.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }
 
     drop(crowd);
+    run_until_listening(&mut listener, &newcomers).await;
+    assert!(newcomers.paused_us.load(Relaxed) >= PAUSE_MIN.as_micros() as u64);
     let _visitor = connect(local(200), &listener).unwrap();
     assert_eq!(listener.accept(&newcomers, || true).await.1, local(200).into());
 }
 
 #[tokio::test]
-async fn newcomers_that_wait_in_vain_leave_fewer_places_until_as_many_have_been_served() {
+async fn newcomers_that_wait_for_long_leave_fewer_places_until_as_many_have_been_served() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
     let crowd = |size: usize| Vec::from_iter((0..size as u32).map(|n| newcomers.count(AddressPrefix::V4(n))));
     crowd(ENOUGH).into_iter().for_each(|newcomer| newcomer.end_wait(false));
     let _waiting = crowd(NEWCOMERS_MIN);
-    let mut refused = connect(local(2), &listener).unwrap();
-    while newcomers.refused.load(Relaxed) == 0 {
-        assert!(timeout(10 * RECHECK, listener.accept(&newcomers, || false)).await.is_err());
-    }
-    assert_eq!(refused.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
-    assert!(!listener.regulate(&newcomers) && listener.ignored.is_empty(), "a few visitors are no flooders");
+    let _queued = connect(local(2), &listener).unwrap();
+    let accepted = run_until_paused(&mut listener, &newcomers, false).await;
+    assert_eq!(accepted, [local(2).into()], "what the kernel has accepted already is not wasted");
+    assert_refused_at_once(&listener);
+    assert!(!has_room(&mut listener, &newcomers) && listener.ignored.is_empty(), "a few visitors are no flooders");
 
     crowd(ENOUGH).into_iter().for_each(|newcomer| newcomer.end_wait(true));
-    assert!(listener.regulate(&newcomers) && !newcomers.are_short_of_places());
+    assert!(has_room(&mut listener, &newcomers) && !newcomers.are_short_of_places());
+}
+
+#[tokio::test]
+async fn a_paused_port_keeps_its_connections_and_its_options_and_nobody_else_can_take_it() {
+    let address = Listener::bind((local(1), 0).into()).unwrap().address();
+    let mut listener = Listener::bind(address).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    for _ in 0..3 {
+        let mut client = connect(local(2), &listener).unwrap();
+        let mut accepted = listener.accept(&newcomers, || false).await.0.into_std().unwrap();
+        assert!(accepted.nodelay().unwrap() && !SockRef::from(&accepted).tcp_quickack().unwrap());
+
+        let crowd = Vec::from_iter((0..ENOUGH as u32).map(|address| newcomers.count(AddressPrefix::V4(address))));
+        run_until_paused(&mut listener, &newcomers, true).await;
+        assert_eq!(Listener::bind(address).err().unwrap().kind(), io::ErrorKind::AddrInUse);
+        accepted.set_nonblocking(false).unwrap();
+        client.write_all(b"still open").unwrap();
+        accepted.read_exact(&mut [0; 10]).unwrap();
+        drop(crowd);
+        run_until_listening(&mut listener, &newcomers).await;
+    }
+    drop(listener);
+    Listener::bind(address).expect("a restart need not wait for the old connections");
+}
+
+#[tokio::test]
+async fn a_flooder_cannot_keep_the_port_paused_for_a_visitor_that_it_has_yet_to_hear_of() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let _flood = Vec::from_iter((0..ENOUGH).map(|_| newcomers.count(local(1).into())));
+    assert!(listener.listen(&newcomers, true).await.is_none());
+    // The search has begun, and lasts here however slow the machine is.
+    listener.searched_at = listener.searched_at.map(|at| at + Duration::from_secs(3600));
+    let _visitor = connect(local(2), &listener).unwrap();
+    assert_eq!(listener.accept(&newcomers, || true).await.1, local(2).into());
+    assert_eq!((listener.phase, listener.ignored), (Phase::Listening, vec![local(1).into()]));
 }
 
 #[tokio::test]
@@ -94,7 +155,7 @@ async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of
     let mut earlier = connect(flooder, &listener).unwrap();
     let mut accepted = listener.accept(&newcomers, || false).await.0.into_std().unwrap();
     let mut flood = Vec::from_iter((1..ENOUGH).map(|_| newcomers.count(flooder.into())));
-    assert!(listener.regulate(&newcomers) && listener.ignored.is_empty(), "there is still room");
+    assert!(has_room(&mut listener, &newcomers) && listener.ignored.is_empty(), "there is still room");
 
     flood.push(newcomers.count(flooder.into()));
     let _bystander = connect(local(2), &listener);
@@ -107,7 +168,7 @@ async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of
     accepted.read_exact(&mut [0; 31]).unwrap();
 
     flood.truncate(ENOUGH / 2);
-    listener.regulate(&newcomers);
+    has_room(&mut listener, &newcomers);
     assert!(connect(flooder, &listener).is_some());
 }
 
@@ -118,12 +179,12 @@ async fn a_flooder_is_held_back_as_a_crowd_is_until_somebody_else_connects() {
     let fill = || Vec::from_iter((0..ENOUGH).map(|_| newcomers.count(local(1).into())));
     for (from, is_ignored) in [(1, false), (2, true)] {
         let flood = fill();
-        assert!(!listener.regulate(&newcomers));
+        assert!(!has_room(&mut listener, &newcomers));
         drop(flood);
         let _client = connect(local(from), &listener);
         listener.accept(&newcomers, || false).await;
         let _flood = fill();
-        assert_eq!((listener.regulate(&newcomers), !listener.ignored.is_empty()), (is_ignored, is_ignored));
+        assert_eq!((has_room(&mut listener, &newcomers), !listener.ignored.is_empty()), (is_ignored, is_ignored));
     }
 }
 
@@ -135,7 +196,7 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     }
     let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
     let can_connect = |ignored: &[AddressPrefix]| {
-        syn_filter::ignore(SockRef::from(&listener.socket), ignored).unwrap();
+        syn_filter::ignore(listener.port.socket().into(), ignored).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
     let others = [AddressPrefix::V4(0), AddressPrefix::V6(1), AddressPrefix::V6(1 << 32)];
@@ -157,7 +218,7 @@ async fn a_flood_from_a_hundred_addresses_leaves_room_for_new_clients() {
         waiting.pop_front();
         waiting.push_back(next);
         listener.bystander_seen_at = Some(Instant::now());
-        is_accepting = listener.regulate(&newcomers);
+        is_accepting = has_room(&mut listener, &newcomers);
     }
     assert!(is_accepting, "the flood keeps new clients out, and {} addresses are ignored", listener.ignored.len());
 }
@@ -173,7 +234,7 @@ async fn a_thousand_frequent_addresses_are_turned_away_from_a_full_queue_and_a_v
         waiting.pop_front();
         waiting.push_back(next);
     }
-    assert!(!listener.regulate(&newcomers), "while nobody else connects, they are held back as a crowd is");
+    assert!(!has_room(&mut listener, &newcomers), "while nobody else connects, they are held back as a crowd is");
 
     let [mut flooder, _visitor] = [address(7), local(2)].map(|from| connect(from, &listener).unwrap());
     listener.bystander_seen_at = Some(Instant::now() + Duration::from_secs(3600));
@@ -220,5 +281,5 @@ async fn two_bursts_do_not_keep_each_other_out() {
     }
     assert_eq!(listener.bystander_seen_at, seen_at);
     sleep(BYSTANDER_MEMORY).await;
-    assert!(!listener.has_bystanders() && !listener.regulate(&newcomers), "they are held back as a crowd is");
+    assert!(!listener.has_bystanders() && !has_room(&mut listener, &newcomers), "they are held back as a crowd is");
 }
