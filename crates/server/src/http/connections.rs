@@ -278,6 +278,8 @@ async fn unless_hung_up<T>(stream: &mut Stream, work: impl Future<Output = T>) -
 fn class(head: &Head, is_first: bool) -> Class {
     let flags = head.target.query();
     match head.target.path() {
+        "/v1/query" if super::admission::is_off("classes") => Class::Query,
+        "/v1/query" if is_first && super::admission::is_off("first-hedge") => Class::FirstQuery,
         "/v1/query" if has_flag(flags, "hedge") => Class::Hedge,
         "/v1/query" | "/v1/blocks" if is_first => Class::FirstQuery,
         "/v1/query" if has_flag(flags, "again") => Class::UrgentQuery,

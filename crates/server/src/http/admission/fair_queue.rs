@@ -90,6 +90,8 @@ impl Class {
     pub fn wait_max(self) -> Option<Duration> {
         match self {
             Self::Write | Self::FirstQuery => None,
+            Self::UrgentQuery | Self::Query | Self::BusyConnection if super::is_off("429") => None,
+            Self::NewConnection if super::is_off("long-wait") => Some(super::policy::PROMPT_WAIT),
             Self::UrgentQuery | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
             Self::NewConnection => Some(NEWCOMER_WAIT_MAX),
             Self::Hedge => Some(BURST),
@@ -256,7 +258,7 @@ impl<T> State<T> {
 
 fn take_next<T>(line: &mut Line<T>, now: Instant) -> Option<(Ticket, Waiting<T>)> {
     let (&(class, _), oldest) = line.first_key_value()?;
-    if now.duration_since(oldest.since) <= BURST {
+    if now.duration_since(oldest.since) <= BURST || super::is_off("lifo") {
         return line.pop_first();
     }
     let (&newest, _) = line.range(..(class, u64::MAX)).next_back()?;

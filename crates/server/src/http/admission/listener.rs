@@ -119,7 +119,7 @@ impl Listener {
             };
             let Some((socket, from)) = accepted else { continue };
             if self.admits(from.ip(), newcomers) {
-                self.unnoticed += 1;
+                self.unnoticed += usize::from(!super::is_off("unnoticed"));
                 return (socket, from.ip().into());
             }
             reset_on_close(&socket, newcomers);
@@ -145,7 +145,10 @@ impl Listener {
             self.unnoticed = 0;
         } else if !is_saturated && !newcomers.are_short_of_places() {
             sleep(RECHECK).await;
-        } else if !self.has_bystanders() && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL) {
+        } else if !super::is_off("search")
+            && !self.has_bystanders()
+            && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL)
+        {
             self.searched_at = Some(Instant::now());
         } else {
             self.phase = Phase::Draining;
@@ -154,9 +157,13 @@ impl Listener {
     }
 
     fn drain(&mut self, newcomers: &Newcomers) -> Option<(TcpStream, SocketAddr)> {
-        let accepted = newcomers.can_hold(self.unnoticed).then(|| self.port.try_accept().ok()).flatten();
+        let accepted = (newcomers.can_hold(self.unnoticed) && !super::is_off("drain"))
+            .then(|| self.port.try_accept().ok())
+            .flatten();
         if accepted.is_none() {
-            self.port.pause();
+            if !super::is_off("pause") {
+                self.port.pause();
+            }
             self.phase = Phase::Paused { since: Instant::now() };
             self.unnoticed = 0;
         }

@@ -150,7 +150,12 @@ impl Counted<'_> {
     pub fn end_wait(self, is_prompt: bool) {
         let places_max = self.newcomers.places_max;
         let places = &mut self.newcomers.counts.lock().places;
-        *places = if is_prompt { *places + 1 } else { places.saturating_sub(1).max(NEWCOMERS_MIN) }.min(places_max);
+        *places = if is_prompt || super::is_off("places") {
+            *places + 1
+        } else {
+            places.saturating_sub(1).max(NEWCOMERS_MIN)
+        }
+        .min(places_max);
     }
 }
 
