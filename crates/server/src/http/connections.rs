@@ -6,7 +6,7 @@ use axum::{
     http::{Method, StatusCode},
     response::IntoResponse,
 };
-use std::{io, pin::pin, sync::Arc, time::Instant};
+use std::{io, pin::pin, sync::Arc};
 use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
 
 use super::{
@@ -15,12 +15,11 @@ use super::{
         connection_table::{ConnectionTable, Slot},
         fair_queue::{Class, Source},
         listener::{self, Listener},
-        policy::PROMPT_WAIT,
         scheduler::{Caller, Scheduler},
     },
     balancer::{Balancer, Placement},
     bodies::{self, UNCHARGED_BYTES_MAX},
-    cors, has_flag,
+    cors,
     head::{Framing, Head, Persistence},
     metrics::RequestTimer,
     problem::Refused,
@@ -150,9 +149,8 @@ impl Connection {
         if is_new {
             Box::pin(self.open(stream)).await?;
         }
-        let (here, mut is_first) = (placement.thread, is_new);
-        while Box::pin(self.exchange(stream, is_first)).await? != Persistence::Close {
-            is_first = false;
+        let here = placement.thread;
+        while Box::pin(self.exchange(stream)).await? != Persistence::Close {
             if stream.buffer_bytes() == 0 {
                 self.slot.note_idle();
                 stream.readable().await?;
@@ -168,9 +166,8 @@ impl Connection {
     /// Waits for the connection's first turn, and spends it on the handshake.
     async fn open(&self, stream: &mut Stream) -> io::Result<()> {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
-        let began = Instant::now();
         let turn = unless_hung_up(stream, self.caller.turn_or_refusal()).await?;
-        counted.end_wait(began.elapsed() <= PROMPT_WAIT || !self.thread.scheduler.is_saturated());
+        counted.end_wait(turn.is_ok());
         if turn.is_err() {
             listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
             return Err(io::ErrorKind::ConnectionRefused.into());
@@ -180,9 +177,9 @@ impl Connection {
     }
 
     /// Reads one request and sends its response.
-    async fn exchange(&self, stream: &mut Stream, is_first: bool) -> io::Result<Persistence> {
+    async fn exchange(&self, stream: &mut Stream) -> io::Result<Persistence> {
         let (response, persistence) = match self.receive_head(stream).await? {
-            Ok(head) => self.respond(stream, head, is_first).await?,
+            Ok(head) => self.respond(stream, head).await?,
             Err(status) => (Response::empty(status), Persistence::Close),
         };
         if !response.status.is_success() {
@@ -212,8 +209,8 @@ impl Connection {
         }
     }
 
-    async fn respond(&self, stream: &mut Stream, head: Head, is_first: bool) -> io::Result<(Response, Persistence)> {
-        let admission = self.admit(&head, is_first);
+    async fn respond(&self, stream: &mut Stream, head: Head) -> io::Result<(Response, Persistence)> {
+        let admission = self.admit(&head);
         let body = match self.receive_body(stream, &head).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 return Ok((Response::empty(StatusCode::BAD_REQUEST), Persistence::Close));
@@ -232,12 +229,12 @@ impl Connection {
         Ok((response, persistence))
     }
 
-    fn admit(&self, head: &Head, is_first: bool) -> Admission {
+    fn admit(&self, head: &Head) -> Admission {
         let Self { thread, caller, slot, .. } = self;
         let credential = thread.validators.as_ref().zip(head.authorization.as_ref());
         let validator = credential.and_then(|(validators, credential)| validators.authenticate(credential));
         slot.note_request(validator);
-        caller.begin(class(head, is_first));
+        caller.begin(class(head));
         // A connection stays exempt from one write to the next, for as long as each is new.
         if validator.is_some() || head.target.path() != "/v1/submit" {
             caller.set_exempt(validator.is_some());
@@ -275,16 +272,10 @@ async fn unless_hung_up<T>(stream: &mut Stream, work: impl Future<Output = T>) -
     }
 }
 
-fn class(head: &Head, is_first: bool) -> Class {
-    let flags = head.target.query();
+fn class(head: &Head) -> Class {
     match head.target.path() {
-        "/v1/query" if super::admission::is_off("classes") => Class::Query,
-        "/v1/query" if is_first && super::admission::is_off("first-hedge") => Class::FirstQuery,
-        "/v1/query" if has_flag(flags, "hedge") => Class::Hedge,
-        "/v1/query" | "/v1/blocks" if is_first => Class::FirstQuery,
-        "/v1/query" if has_flag(flags, "again") => Class::UrgentQuery,
         "/v1/query" => Class::Query,
-        "/v1/blocks" => Class::UrgentQuery,
+        "/v1/blocks" => Class::Blocks,
         _ => Class::Write,
     }
 }

@@ -17,7 +17,7 @@ use troth_trie::{ReadBudget, Shortage};
 use super::{
     admission::{
         fair_queue::{Class, FairQueue, Source},
-        policy::{CHEAP_PAGES, COLD_WAIT_MAX, FEW_ROWS, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
+        policy::{CHEAP_PAGES, FEW_ROWS, QUERY_WAIT_MAX, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
         scheduler::Caller,
     },
     threads::Handles,
@@ -68,7 +68,7 @@ impl WorkerPools {
         let (outcome, work) = match attempt(ReadBudget { pages, may_wait: false }, &work) {
             Err(Shortage::Disk) => {
                 let again = move || (attempt(ReadBudget { pages, may_wait: true }, &work), work);
-                let wait_max = caller.is_query().then_some(COLD_WAIT_MAX);
+                let wait_max = caller.is_query().then_some(QUERY_WAIT_MAX);
                 self.cold.run_within(caller.source, caller.class(), wait_max, again).await?
             }
             outcome => (outcome, work),

@@ -20,9 +20,7 @@ use std::{
 
 use super::{
     address_prefix::AddressPrefix,
-    policy::{
-        ADDRESSES, ALLOWANCE, BURST, NEWCOMER_WAIT_MAX, QUERY_WAIT_MAX, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION,
-    },
+    policy::{ADDRESSES, ALLOWANCE, BURST, QUERY_WAIT_MAX, SATURATION, SHEDDING_INTERVAL, SLOW_SATURATION, WAIT_MAX},
 };
 
 /// Addresses share this many counts by chance, so that no number of addresses takes more memory.
@@ -33,15 +31,11 @@ const SOURCES: usize = 1 << 14;
 pub enum Class {
     /// Writes, and the few other requests that are not queries.
     Write,
-    /// The first on its connection. Refusing it would waste the handshake.
-    FirstQuery,
-    /// One that its client has made here before, or a mirror's request for blocks.
-    UrgentQuery,
+    /// A mirror's request for blocks, on which all its clients depend.
+    Blocks,
     Query,
     /// A handshake costs as much as three queries, and brings more of them.
     NewConnection,
-    /// A query that another server is working on too.
-    Hedge,
     /// Any request on a connection that has used more than its allowance. Otherwise a flood would shut out everyone
     /// who shares its address.
     BusyConnection,
@@ -89,12 +83,9 @@ impl Class {
     /// How long such work may wait in a saturated queue. It is `None` for work that is never refused.
     pub fn wait_max(self) -> Option<Duration> {
         match self {
-            Self::Write | Self::FirstQuery => None,
-            Self::UrgentQuery | Self::Query | Self::BusyConnection if super::is_off("429") => None,
-            Self::NewConnection if super::is_off("long-wait") => Some(super::policy::PROMPT_WAIT),
-            Self::UrgentQuery | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
-            Self::NewConnection => Some(NEWCOMER_WAIT_MAX),
-            Self::Hedge => Some(BURST),
+            Self::Write => None,
+            Self::Blocks | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
+            Self::NewConnection => Some(WAIT_MAX),
         }
     }
 }
@@ -258,7 +249,7 @@ impl<T> State<T> {
 
 fn take_next<T>(line: &mut Line<T>, now: Instant) -> Option<(Ticket, Waiting<T>)> {
     let (&(class, _), oldest) = line.first_key_value()?;
-    if now.duration_since(oldest.since) <= BURST || super::is_off("lifo") {
+    if now.duration_since(oldest.since) <= BURST {
         return line.pop_first();
     }
     let (&newest, _) = line.range(..(class, u64::MAX)).next_back()?;

@@ -9,11 +9,7 @@ use std::{
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
-use tokio::{
-    net::TcpStream,
-    task::{coop::consume_budget, yield_now},
-    time::sleep,
-};
+use tokio::{net::TcpStream, task::coop::consume_budget, time::sleep};
 
 use super::{
     address_prefix::AddressPrefix,
@@ -33,8 +29,6 @@ const FILTER_LIFE_MIN: Duration = Duration::from_millis(100);
 pub struct Listener {
     port: Port,
     phase: Phase,
-    /// How many connections it has returned since the runtime could last notice their first bytes.
-    unnoticed: usize,
     acceptor: Acceptor,
     /// Whose connection attempts the kernel drops.
     ignored: Vec<AddressPrefix>,
@@ -54,7 +48,9 @@ pub struct Listener {
 enum Phase {
     Listening,
     /// It takes what the kernel has accepted already, since resetting that would cost much and gain nothing.
-    Draining,
+    Draining {
+        room: usize,
+    },
     Paused {
         since: Instant,
     },
@@ -65,7 +61,6 @@ impl Listener {
         Ok(Self {
             port: Port::bind(address)?,
             phase: Phase::Listening,
-            unnoticed: 0,
             acceptor: Acceptor::Plain,
             ignored: Vec::new(),
             filtered_at: Instant::now(),
@@ -111,7 +106,7 @@ impl Listener {
         loop {
             let accepted = match self.phase {
                 Phase::Listening => self.listen(newcomers, is_saturated()).await,
-                Phase::Draining => self.drain(newcomers),
+                Phase::Draining { room } => self.drain(room),
                 Phase::Paused { since } => {
                     self.refuse(since, newcomers).await;
                     None
@@ -119,7 +114,6 @@ impl Listener {
             };
             let Some((socket, from)) = accepted else { continue };
             if self.admits(from.ip(), newcomers) {
-                self.unnoticed += usize::from(!super::is_off("unnoticed"));
                 return (socket, from.ip().into());
             }
             reset_on_close(&socket, newcomers);
@@ -127,7 +121,7 @@ impl Listener {
     }
 
     async fn listen(&mut self, newcomers: &Newcomers, is_saturated: bool) -> Option<(TcpStream, SocketAddr)> {
-        if self.regulate(newcomers) > self.unnoticed {
+        if self.regulate(newcomers) > 0 {
             let accepted = tokio::select! {
                 biased;
                 accepted = self.port.accept() => accepted,
@@ -140,34 +134,26 @@ impl Listener {
             }
             return accepted.ok();
         }
-        if self.unnoticed > 0 {
-            yield_now().await;
-            self.unnoticed = 0;
-        } else if !is_saturated && !newcomers.are_short_of_places() {
+        if !is_saturated && !newcomers.are_short_of_places() {
             sleep(RECHECK).await;
-        } else if !super::is_off("search")
-            && !self.has_bystanders()
-            && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL)
-        {
+        } else if !self.has_bystanders() && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL) {
             self.searched_at = Some(Instant::now());
         } else {
-            self.phase = Phase::Draining;
+            self.phase = Phase::Draining { room: newcomers.room_in_memory() };
         }
         None
     }
 
-    fn drain(&mut self, newcomers: &Newcomers) -> Option<(TcpStream, SocketAddr)> {
-        let accepted = (newcomers.can_hold(self.unnoticed) && !super::is_off("drain"))
-            .then(|| self.port.try_accept().ok())
-            .flatten();
-        if accepted.is_none() {
-            if !super::is_off("pause") {
-                self.port.pause();
-            }
-            self.phase = Phase::Paused { since: Instant::now() };
-            self.unnoticed = 0;
+    fn drain(&mut self, room: usize) -> Option<(TcpStream, SocketAddr)> {
+        if room > 0
+            && let Ok(accepted) = self.port.try_accept()
+        {
+            self.phase = Phase::Draining { room: room - 1 };
+            return Some(accepted);
         }
-        accepted
+        self.port.pause();
+        self.phase = Phase::Paused { since: Instant::now() };
+        None
     }
 
     /// Waits for a moment, and ends the pause once half of the places are free.

@@ -1,7 +1,8 @@
 //! Counts the new connections that wait for their first turn, so that the [listener](super::listener) knows when it has
 //! accepted enough, and from whom.
 //!
-//! Each connection that a saturated thread keeps waiting for long takes away a place to wait, and each other gives one back.
+//! A connection that waits in vain costs far more than one that the kernel refuses. So each such connection
+//! takes away a place to wait, and each that is served gives one back.
 
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::atomic::AtomicU64, time::Instant};
@@ -85,7 +86,7 @@ impl Newcomers {
         is_turned_away
     }
 
-    /// Whether newcomers have lately waited for long.
+    /// Whether newcomers have lately waited in vain.
     pub fn are_short_of_places(&self) -> bool {
         self.counts.lock().places < self.places_max
     }
@@ -94,9 +95,9 @@ impl Newcomers {
         self.counts.lock().places
     }
 
-    /// Whether there is memory for one more to wait, beside `unnoticed` that have yet to be counted.
-    pub fn can_hold(&self, unnoticed: usize) -> bool {
-        self.total() + unnoticed < self.places_max
+    /// How many more could wait, if an overload had taken no places away.
+    pub fn room_in_memory(&self) -> usize {
+        self.places_max.saturating_sub(self.total())
     }
 
     pub fn total(&self) -> usize {
@@ -147,15 +148,10 @@ impl Counts {
 }
 
 impl Counted<'_> {
-    pub fn end_wait(self, is_prompt: bool) {
+    pub fn end_wait(self, is_served: bool) {
         let places_max = self.newcomers.places_max;
         let places = &mut self.newcomers.counts.lock().places;
-        *places = if is_prompt || super::is_off("places") {
-            *places + 1
-        } else {
-            places.saturating_sub(1).max(NEWCOMERS_MIN)
-        }
-        .min(places_max);
+        *places = if is_served { *places + 1 } else { places.saturating_sub(1).max(NEWCOMERS_MIN) }.min(places_max);
     }
 }
 

@@ -13,20 +13,14 @@ pub const SATURATION: Duration = Duration::from_millis(250);
 /// long, a fifth of that work saturates it.
 pub const SLOW_SATURATION: Duration = Duration::from_millis(500);
 
-/// A new connection that waits longer than this in a saturated queue shows that too many were accepted.
-pub const PROMPT_WAIT: Duration = Duration::from_millis(80);
-
-/// How long it may wait there. Most of its cost has been paid by then, and a reset would only bring its client back.
-pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How long a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
+pub const WAIT_MAX: Duration = Duration::from_millis(80);
 
 /// Listening again takes the kernel a step for each open connection, so the port pauses for at least this long.
 pub const PAUSE_MIN: Duration = Duration::from_millis(20);
 
-/// How long a query may wait in a saturated queue. Refusing it makes its client open a connection to another server.
-pub const QUERY_WAIT_MAX: Duration = Duration::from_millis(250);
-
-/// The same for a query that waits for a thread to read the disk.
-pub const COLD_WAIT_MAX: Duration = Duration::from_millis(500);
+/// How long a query may wait in a saturated queue. It gets long, because a refused client must then connect elsewhere.
+pub const QUERY_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// How often a saturated queue looks for what has waited too long.
 pub const SHEDDING_INTERVAL: Duration = Duration::from_millis(10);

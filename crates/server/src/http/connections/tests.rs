@@ -146,11 +146,10 @@ fn validators_and_writes_come_before_queries_and_new_connections_last() {
 }
 
 #[test]
-fn a_repeated_query_comes_before_a_plain_one_and_a_hedge_after_it() {
+fn a_mirrors_request_for_blocks_comes_before_a_query() {
     let server = Server::start(Limits::default());
-    let [hedge, plain, again] = [1; 3].map(|address| server.open_from(address));
-    let requests = [(&hedge, "/v1/query?hedge"), (&plain, "/v1/query?plain"), (&again, "/v1/query?again")];
-    assert_eq!(server.order_of(&requests), ["again", "plain", "hedge"]);
+    let [query, blocks] = [1; 2].map(|address| server.open_from(address));
+    assert_eq!(server.order_of(&[(&query, "/v1/query?query"), (&blocks, "/v1/blocks?blocks")]), ["blocks", "query"]);
 }
 
 #[test]
@@ -211,8 +210,8 @@ fn a_saturated_thread_resets_newcomers_and_refuses_queries_but_keeps_their_conne
     let server = Server::start(Limits::default());
     let mut new = server.connect_from(1);
     let [query, hedge] = [1; 2].map(|address| server.open_from(address));
-    // They take longer than a new connection may wait.
-    let writers = [1; 36].map(|address| server.open_from(address));
+    // They take longer than a query may wait.
+    let writers = [1; 60].map(|address| server.open_from(address));
     server.hold(|| {
         send(&new, "/v1/query?new");
         send(&query, "/v1/query?query");
@@ -227,7 +226,7 @@ fn a_saturated_thread_resets_newcomers_and_refuses_queries_but_keeps_their_conne
         send(client, "/v1/query");
         assert_eq!(reply(client).unwrap().0[0], "HTTP/1.1 200 OK");
     }
-    assert_eq!(*server.served.lock(), ["slow"; 36]);
+    assert_eq!(*server.served.lock(), ["slow"; 60]);
     assert_eq!((server.table.counts().refused, server.table.counts().busy_replies), (1, 2));
 }
 

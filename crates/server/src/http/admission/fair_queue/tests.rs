@@ -100,16 +100,16 @@ fn work_whose_client_hangs_up_leaves_nothing_behind() {
 }
 
 #[test]
-fn only_a_saturated_queue_sheds_and_never_a_write_or_the_query_that_follows_a_handshake() {
+fn only_a_saturated_queue_sheds_and_never_a_write() {
     let queue = FairQueue::new();
     let start = Instant::now();
-    let classes = [Write, FirstQuery, UrgentQuery, Query, NewConnection, Hedge];
+    let classes = [Write, Blocks, Query, NewConnection];
     let _places = classes.map(|class| queue.push(ONE, class, class.wait_max(), class, start));
-    assert_eq!(queue.shed(start + 2 * NEWCOMER_WAIT_MAX), [], "a pause of the machine is no overload");
+    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [], "a pause of the machine is no overload");
     queue.charge(ONE, 2 * SATURATION);
-    assert_eq!(queue.shed(start + 2 * BURST), [Hedge]);
-    assert_eq!(queue.shed(start + 2 * NEWCOMER_WAIT_MAX), [UrgentQuery, Query, NewConnection]);
-    assert_eq!(drain(&queue, start), [Write, FirstQuery]);
+    assert_eq!(queue.shed(start + 2 * WAIT_MAX), [NewConnection]);
+    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [Blocks, Query]);
+    assert_eq!(drain(&queue, start), [Write]);
     add(&queue, ONE, Query, Query, start);
     assert!(!queue.is_saturated(start), "the overload ended when the queue drained");
     queue.charge(ONE, SATURATION / 2);

@@ -95,7 +95,7 @@ async fn a_burst_waits_in_the_kernel_and_a_saturated_server_resets_it_and_no_att
 }
 
 #[tokio::test]
-async fn newcomers_that_wait_for_long_leave_fewer_places_until_as_many_have_been_served() {
+async fn newcomers_that_wait_in_vain_leave_fewer_places_until_as_many_have_been_served() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
     let crowd = |size: usize| Vec::from_iter((0..size as u32).map(|n| newcomers.count(AddressPrefix::V4(n))));
