@@ -99,6 +99,9 @@ pub struct Failure {
 pub enum Fault {
     #[error("could not be reached ({0})")]
     Unreachable(String),
+    /// The connection was refused, or JavaScript's `fetch` failed. The server may be dead, or may have no room.
+    #[error("could not be reached ({0})")]
+    NotConnected(String),
     /// An overloaded server does that.
     #[error("closed the connection without replying")]
     Dropped,
@@ -212,14 +215,9 @@ impl Fault {
         self.is_lie() || self.is_other_version()
     }
 
-    /// Whether the server seems to have too much to do, as all the others then may.
+    /// Whether the server is known to be in reach, but seems to have too much to do.
     pub(crate) fn is_busy(&self) -> bool {
         matches!(self, Self::Refused { status: 429, .. } | Self::Dropped)
-    }
-
-    /// Whether every honest server may reply so in an overload, or while the chain stands still.
-    pub(crate) fn may_be_overload(&self) -> bool {
-        self.is_busy() || matches!(self, Self::Refused { status: 503, .. } | Self::TooOld { .. })
     }
 
     /// Whether the server did as it was asked, and may be asked again at once.

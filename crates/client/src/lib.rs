@@ -17,6 +17,7 @@ mod native;
 mod now;
 mod paging;
 mod platform;
+mod reaction;
 mod request;
 mod selector;
 #[cfg(test)]

@@ -68,6 +68,7 @@ pub struct RequestTask<Q> {
     lagging: Vec<usize>,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
+    first_server: Option<usize>,
     /// It ends once this many servers have lied, or refused for good.
     refusals_max: usize,
     failed_probes: usize,
@@ -124,7 +125,7 @@ struct Attempt {
     /// A server has none if it was passed over as behind, or if its first call must be repeated on a new connection or
     /// with a nonce. It is still owed its turn.
     tries: u32,
-    is_spare: bool,
+    is_hedge: bool,
     is_probe: bool,
     is_first: bool,
     page_halvings: u8,
@@ -194,7 +195,8 @@ impl<Q: Question> RequestTask<Q> {
         let limits = Limits { timeout, ..client.limits };
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
-        let schedule = CallSchedule::new(expected, &client.selector, &limits, now.steady);
+        let mut schedule = CallSchedule::new(expected, &client.selector, &limits, now.steady);
+        schedule.is_write = question.writer().is_some();
         Self {
             question,
             routes: Vec::new(),
@@ -209,6 +211,7 @@ impl<Q: Question> RequestTask<Q> {
             unlinked: None,
             lagging: Vec::new(),
             attempts: Vec::new(),
+            first_server: None,
             refusals_max: client.selector.servers(),
             failed_probes: 0,
             is_link_slow: false,
@@ -342,7 +345,7 @@ impl<Q: Question> RequestTask<Q> {
         };
         // Once f + 1 servers have been slow, an honest one has, and so the link is.
         if !self.schedule.is_arriving
-            || self.failed_probes >= faults(client).max(1)
+            || self.failed_probes >= client.selector.faults.max(1)
             || self.attempts.iter().any(has_turn)
         {
             return None;
@@ -357,11 +360,16 @@ impl<Q: Question> RequestTask<Q> {
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
         let tries = |server| self.tries(server, now);
-        let is_spare = self.schedule.is_spare(now.steady);
+        let is_hedge = self.schedule.is_hedge(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
-        let was_busy = |server| {
-            let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
-            self.attempts.iter().any(|attempt| attempt.server == server && is_busy(attempt))
+        // Once many are busy, those that were not are the better hope.
+        let is_overloaded = client.selector.is_overloaded(now.steady);
+        let goes_first = |server| {
+            let is_promising = |attempt: &Attempt| {
+                let was_busy = attempt.fault.as_ref().is_some_and(Fault::is_busy);
+                if is_overloaded && attempt.tries > 0 { !was_busy } else { was_busy }
+            };
+            self.attempts.iter().any(|attempt| attempt.server == server && is_promising(attempt))
         };
         // One that was cut off may be a liar, so all others have their turns before its next. But if it sent the last page,
         // pages have only grown too large.
@@ -372,7 +380,7 @@ impl<Q: Question> RequestTask<Q> {
         };
         let place = |server| {
             let round = 2 * tries(server)? + u32::from(was_slow(server));
-            Some((round, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))))
+            Some((round, 2 * self.turn_of(server).rank(is_hedge)? + u32::from(!goes_first(server))))
         };
         let Some(server) = client.selector.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
@@ -385,26 +393,27 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
-        let is_spare = !is_probe && self.schedule.is_spare(now.steady);
+        let is_hedge = !is_probe && self.schedule.is_hedge(now.steady);
         let (request, mut terms) =
             client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
-        let passes_max = faults(client).min(client.selector.servers() - 1);
+        let passes_max = client.selector.faults.min(client.selector.servers() - 1);
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
-        let is_hedge = self.is_waiting();
+        self.first_server.get_or_insert(server);
+        let overlaps = self.is_waiting();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let is_first = earlier.is_none();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
         // An honest page can exceed its server's share. Once all others have had their turns, only that server is left.
         let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
-        let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
+        let is_last_left = fault == Some(Fault::OverShare) && !is_hedge && self.attempts.iter().all(has_had_its_turn);
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
         let page_halvings = self.routes.get(server).map_or(self.page_halvings, |route| route.page_halvings);
         // The replies that it overlaps may be liars', and leave it a fraction of the link.
         let page_halvings =
-            if self.is_link_slow && is_hedge && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
+            if self.is_link_slow && overlaps && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
         let request = Request { page_halvings, ..request };
         let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let detour = terms.detour();
@@ -412,7 +421,7 @@ impl<Q: Question> RequestTask<Q> {
         self.attempts.push(Attempt {
             server,
             tries: tries + 1,
-            is_spare,
+            is_hedge,
             is_probe,
             is_first,
             page_halvings,
@@ -435,7 +444,7 @@ impl<Q: Question> RequestTask<Q> {
         };
         let unasked = self.unasked(client);
         // A server that is behind refuses every first call, so that it is used only when no other will do.
-        let mark = match (!is_first, is_hedge) {
+        let mark = match (!is_first, overlaps) {
             (false, false) => "",
             (false, true) => "?hedge",
             (true, false) => "?again",
@@ -468,8 +477,13 @@ impl<Q: Question> RequestTask<Q> {
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
         let Attempt { called_at, page_halvings, .. } = self.attempts[place];
-        if self.attempts.iter().any(|attempt| attempt.is_spare) && self.schedule.is_late(now.steady - called_at) {
-            client.selector.spared_in_vain(now.steady);
+        if self.schedule.expected == Expected::Short && self.attempts.iter().any(|attempt| attempt.is_hedge) {
+            if self.schedule.is_late(now.steady - called_at) {
+                client.selector.doubt_favourite(now.steady);
+            } else if self.first_server != Some(server) {
+                // Another server answered promptly, so the first was at fault, and there was room for the hedges.
+                client.selector.budget.refill();
+            }
         }
         // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
         self.attempts[place].fault.take_if(|fault| fault.is_blameless());
@@ -480,7 +494,7 @@ impl<Q: Question> RequestTask<Q> {
                 server,
                 called_at,
                 (now.steady - called_at).saturating_sub(detour),
-                self.schedule.is_trial,
+                self.schedule.has_doubt,
             );
         }
         client.selector.answered(server, now.steady);
@@ -575,7 +589,8 @@ impl<Q: Question> RequestTask<Q> {
         if fault == Fault::Silent && is_superseded && !self.schedule.upload.is_zero() {
             return;
         }
-        self.schedule.failed(&fault, self.unasked(client), now.steady);
+        let unasked = self.unasked(client);
+        self.schedule.failed(&client.selector, &fault, self.attempts[place].is_hedge, unasked, now.steady);
         if self.is_backlogged {
             self.schedule.rest(Some(now.steady + BACKLOG_PAUSE));
         }
@@ -606,10 +621,6 @@ impl<Q: Question> RequestTask<Q> {
 fn upload_time(body: &[u8]) -> Duration {
     let bytes = if body.len() > SMALL_UPLOAD_BYTES { body.len() as u64 } else { 0 };
     Duration::from_millis(bytes * 1000 / UPLOAD_BYTES_PER_SECOND)
-}
-
-fn faults(client: &Client) -> usize {
-    client.certifier.trust().committee().faults()
 }
 
 impl Attempt {

@@ -1,12 +1,14 @@
-//! Which server to ask, how long it should take, and whether a second may be asked as well.
+//! The one ranking of servers: which to ask, how long it should take, and whether a second may be asked as well.
 //!
 //! A client stays with the server that answered it last: the connection is open, and that server is never behind the
 //! client. Each client draws its own, which spreads the load, and draws again if that one fails or loses to a hedge.
 //! It does not look for a quicker server, since a handshake costs as much as three queries.
 
+mod budget;
 mod stored;
 
-use crate::Fault;
+use crate::{Fault, reaction::Cause};
+use budget::HedgeBudget;
 use std::time::Duration;
 
 const AVOID_AFTER_LIE: Duration = Duration::from_secs(600);
@@ -14,17 +16,16 @@ const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const AVOID_AFTER_PAGE: Duration = Duration::from_secs(1);
 const PAGE_BYTES_MIN: usize = 16 << 10;
 
-/// A client puts its server on trial at most once in this time.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(60);
+/// For how long a failure counts towards [`ServerSelector::is_widespread`].
+const FAILURE_LIFE: Duration = Duration::from_secs(20);
+/// Failures of so many servers are not widespread in any network, so a small one is searched at once.
+const FEW_SERVERS: usize = 3;
+/// A client doubts its server at most once in this time.
+const DOUBT_INTERVAL: Duration = Duration::from_secs(60);
 /// On a new connection, TCP, TLS and the request each take one.
 const NEW_ROUND_TRIPS: u32 = 3;
 /// A connection is taken to be open for this long after its last reply.
 const OPEN_FOR: Duration = Duration::from_secs(60);
-
-/// A spare call puts the phone in debt for this long, and each answer pays off a tenth of that. It may owe for two.
-/// A new phone starts with that debt, or the whole crowd would multiply its load as soon as replies were late.
-const SPARE_CALL: Duration = Duration::from_secs(10);
-const ANSWERS_PER_SPARE_CALL: u32 = 10;
 
 /// All times are by the monotonic clock.
 #[derive(Debug)]
@@ -34,11 +35,12 @@ pub(crate) struct ServerSelector {
     /// The least that a short answer has taken on an open connection. Were it a mean, a server could teach the client
     /// to wait by slowing down little by little.
     pace: Option<Duration>,
-    in_debt_until: Duration,
-    /// See [`Self::leave_the_crowd`].
-    earns_by_time: bool,
-    wants_trial: bool,
-    no_trial_until: Duration,
+    /// How many servers may be faulty.
+    pub faults: usize,
+    pub budget: HedgeBudget,
+    /// See [`Self::doubt_favourite`].
+    has_doubt: bool,
+    no_doubt_until: Duration,
     random: fastrand::Rng,
 }
 
@@ -47,6 +49,8 @@ struct Standing {
     open_until: Duration,
     /// An avoided server is still asked, but last.
     avoided_until: Duration,
+    /// Why it last failed, and until when that counts.
+    failure: Option<(Cause, Duration)>,
     /// How many requests that have called it have yet to end.
     open_tasks: u32,
     /// An earlier run ended while it was asking this server, whose reply may be what hung that run. The server comes
@@ -57,25 +61,16 @@ struct Standing {
 }
 
 impl ServerSelector {
-    pub fn new(servers: usize, seed: u64) -> Self {
-        let (standings, random) = (vec![Standing::default(); servers], fastrand::Rng::with_seed(seed));
+    pub fn new(servers: usize, faults: usize, seed: u64) -> Self {
         Self {
             favourite: None,
-            standings,
+            standings: vec![Standing::default(); servers],
             pace: None,
-            in_debt_until: 2 * SPARE_CALL,
-            earns_by_time: false,
-            wants_trial: false,
-            no_trial_until: Duration::ZERO,
-            random,
-        }
-    }
-
-    /// Few clients fetch a state or an answer of several pages, and a handshake is little beside those. So their first
-    /// debt is forgiven, and time pays off later ones too.
-    pub fn leave_the_crowd(&mut self) {
-        if !std::mem::replace(&mut self.earns_by_time, true) {
-            self.in_debt_until = Duration::ZERO;
+            faults,
+            budget: HedgeBudget::default(),
+            has_doubt: false,
+            no_doubt_until: Duration::ZERO,
+            random: fastrand::Rng::with_seed(seed),
         }
     }
 
@@ -113,38 +108,36 @@ impl ServerSelector {
         (0..self.servers()).any(|server| self.is_open(server, now))
     }
 
-    pub fn can_spare_a_call(&self, now: Duration) -> bool {
-        self.in_debt_until <= self.paid_by_time(now) + SPARE_CALL
+    /// Whether more servers have lately failed for this cause than can be faulty.
+    pub fn is_widespread(&self, cause: Cause, now: Duration) -> bool {
+        let failures = self.standings.iter().filter_map(|standing| standing.failure);
+        failures.filter(|&(theirs, until)| theirs == cause && now < until).count() > self.faults.max(FEW_SERVERS)
     }
 
-    pub fn spare_a_call(&mut self, now: Duration) {
-        self.in_debt_until = self.in_debt_until.max(self.paid_by_time(now)) + SPARE_CALL;
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        self.is_widespread(Cause::Load, now)
     }
 
-    fn paid_by_time(&self, now: Duration) -> Duration {
-        if self.earns_by_time { now } else { Duration::ZERO }
+    pub fn may_hedge(&self, now: Duration) -> bool {
+        self.budget.has_hedge(now) && !self.is_overloaded(now) && !self.is_widespread(Cause::Chain, now)
     }
 
-    #[cfg(test)]
-    pub fn earn_spare_calls(&mut self) {
-        self.in_debt_until = Duration::ZERO;
-    }
-
-    /// A second server was asked, and the answer that came first was late even so.
-    pub fn spared_in_vain(&mut self, now: Duration) {
-        self.wants_trial = now >= self.no_trial_until;
-    }
-
-    /// Whether the next query puts the favourite on trial. Its last answer was late, but not late enough for a hedge to
-    /// win, since that had to connect first. So this time two others start almost with it, whatever the budget.
+    /// An answer was late, but not late enough for a hedge to win, since that had to connect first. So the next query
+    /// hedges almost at once, and the budget is refilled for that.
     ///
-    /// The favourite is still asked. If the fault lay in the link or in a queue of handshakes, it wins before the
-    /// others have cost their servers anything. Simply moving to another server would feed an overload with handshakes.
-    pub fn begin_trial(&mut self, now: Duration) -> bool {
-        if self.wants_trial {
-            self.no_trial_until = now + TRIAL_INTERVAL;
+    /// The favourite is still asked. If the fault lay in the link, it wins before the others have cost their servers
+    /// anything. Simply moving to another server would feed an overload with handshakes.
+    pub fn doubt_favourite(&mut self, now: Duration) {
+        self.has_doubt = now >= self.no_doubt_until;
+    }
+
+    /// Returns whether the query that begins `now` is the one after [`Self::doubt_favourite`].
+    pub fn take_doubt(&mut self, now: Duration) -> bool {
+        if self.has_doubt {
+            self.no_doubt_until = now + DOUBT_INTERVAL;
+            self.budget.refill();
         }
-        std::mem::take(&mut self.wants_trial)
+        std::mem::take(&mut self.has_doubt)
     }
 
     /// Forgets what was held against `server`.
@@ -170,10 +163,10 @@ impl ServerSelector {
     }
 
     /// A short answer, asked for at `called_at`, came after `took`. Report this before [`Self::answered`].
-    pub fn timed(&mut self, server: usize, called_at: Duration, took: Duration, was_trial: bool) {
+    pub fn timed(&mut self, server: usize, called_at: Duration, took: Duration, had_doubt: bool) {
         let took = if self.is_open(server, called_at) { took } else { took / NEW_ROUND_TRIPS };
         // If not even the best of three servers keeps the old pace, the link has become slower.
-        self.pace = Some(self.pace.filter(|_| !was_trial).map_or(took, |pace| pace.min(took)));
+        self.pace = Some(self.pace.filter(|_| !had_doubt).map_or(took, |pace| pace.min(took)));
     }
 
     pub fn answered(&mut self, server: usize, now: Duration) {
@@ -181,7 +174,7 @@ impl ServerSelector {
             self.favourite = Some(server);
         }
         self.standings[server].open_until = now + OPEN_FOR;
-        self.in_debt_until = self.in_debt_until.saturating_sub(SPARE_CALL / ANSWERS_PER_SPARE_CALL);
+        self.budget.credit_answer();
     }
 
     /// Whether a call that was dropped after `took` may only have met a connection that its server had closed as idle.
@@ -194,13 +187,15 @@ impl ServerSelector {
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
         self.standings[server].open_until = Duration::ZERO;
+        if let cause @ (Cause::Load | Cause::Chain) = Cause::of(fault) {
+            self.standings[server].failure = Some((cause, now + FAILURE_LIFE));
+        }
         self.avoid(server, now + if fault.disqualifies() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE });
     }
 
     /// A server could make an answer last for ever without lying: one row a page, padded or not with seals that nobody
     /// needs. So each page is asked of another server, and one that sends very little has failed.
     pub fn cut_short(&mut self, server: usize, bytes: usize, now: Duration) {
-        self.leave_the_crowd();
         self.avoid(server, now + if bytes < PAGE_BYTES_MIN { AVOID_AFTER_FAILURE } else { AVOID_AFTER_PAGE });
     }
 
@@ -221,7 +216,7 @@ mod tests {
 
     /// Who sends 100 pages in a row, if each server's pages take `bytes`.
     fn senders(bytes: impl Fn(usize) -> usize) -> Vec<usize> {
-        let mut selector = ServerSelector::new(4, 0);
+        let mut selector = ServerSelector::new(4, 1, 0);
         let page = |_| {
             let server = selector.pick(Duration::ZERO, &|_| Some((0, 0))).unwrap();
             selector.cut_short(server, bytes(server), Duration::ZERO);
@@ -232,7 +227,7 @@ mod tests {
 
     #[test]
     fn an_answer_to_an_earlier_call_does_not_undo_a_preference() {
-        let (mut selector, now) = (ServerSelector::new(2, 0), Duration::ZERO);
+        let (mut selector, now) = (ServerSelector::new(2, 0, 0), Duration::ZERO);
         let first = selector.pick(now, &|_| Some((0, 0))).unwrap();
         selector.prefer(1 - first);
         selector.answered(first, now);

@@ -128,7 +128,7 @@ async fn receive(
     promised: &AtomicUsize,
     heard: &AtomicUsize,
 ) -> Result<Delivery, Fault> {
-    let next = async || exchange.next().await.map_err(|why| Fault::Unreachable(why.as_string().unwrap_or_default()));
+    let next = async || exchange.next().await.map_err(|why| Fault::NotConnected(why.as_string().unwrap_or_default()));
     let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Body::default());
     promised.store(next().await?.as_f64().unwrap_or_default() as usize, Ordering::Relaxed);
     while let Some(piece) = Some(next().await?).filter(|piece| !piece.is_undefined()).map(Uint8Array::unchecked_from_js)

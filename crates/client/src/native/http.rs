@@ -149,13 +149,14 @@ fn explain_handshake(mut error: &(dyn Error + 'static)) -> Option<String> {
     Some(format!("TLS handshake failed: {reason}"))
 }
 
-/// The fault, if the server ignored the connection or closed it before a reply began, as one does in an overload.
+/// The fault, if the server ignored or refused the connection, or closed it before a reply began, as one does in an overload.
 fn unanswered(error: &(dyn Error + 'static)) -> Option<Fault> {
-    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, TimedOut, UnexpectedEof};
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionRefused, ConnectionReset, TimedOut, UnexpectedEof};
     let is_closed = |http: &hyper::Error| http.is_incomplete_message() || http.is_canceled();
     match error.downcast_ref::<io::Error>() {
         Some(io) => match io.kind() {
             TimedOut => Some(Fault::Silent),
+            ConnectionRefused => Some(Fault::NotConnected(io.to_string())),
             BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof => Some(Fault::Dropped),
             _ => unanswered(io.get_ref()?),
         },

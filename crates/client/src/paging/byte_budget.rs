@@ -388,6 +388,10 @@ impl ByteBudget {
         let is_wasteful = share.lost_bytes > ROOM_MIN + share.depth
             || share.lost_millis > LOST_TIME_FREE.as_millis() as u64 + share.sent_millis / 2;
         let strikes = if is_wasteful { STRIKES } else { 1 };
+        // The page that wins may be a liar's tiny one, which shows nothing about the link.
+        if *fault == Fault::TooSlow {
+            self.link_halvings.get_or_insert(0);
+        }
         // An honest page can be this large, so its server keeps the lead, and is given more room next time.
         if *fault == Fault::OverShare {
             self.largest_page = LARGEST_REPLY;

@@ -7,8 +7,8 @@
 //! Each server may waste two turns free of charge, and is passed over once it has wasted one. Otherwise enough lying
 //! mirrors could use up the time before an honest server is asked.
 //!
-//! On a slow link the same goes for servers that fail. Pages are small there, so one page cannot earn back the time that
-//! it took to find a server that sends it.
+//! The same goes for servers that fail. A page may be small, on a slow link or from a liar, and then cannot earn back the
+//! time that it took to find a server that sends it.
 
 use crate::{Accepted, Error, Failure, Failures, Fault, request::TURN};
 use std::{mem, ops::Range, time::Duration};
@@ -28,7 +28,7 @@ pub(super) struct TimeBudget {
     /// When the latest page came.
     charged_until: Duration,
     turn: Duration,
-    /// How long small pages have waited for other servers' calls, less what progress has earned beyond `used`.
+    /// How long pages have waited for other servers' calls, less what progress has earned beyond `used`.
     excused: Duration,
     servers: u32,
     /// Each server that has sent a page, and how much longer its pages took than they earned.
@@ -79,13 +79,11 @@ impl TimeBudget {
         let turn = if reply.call.page_halvings > 0 { SLOW_LINK_TURNS * self.turn } else { self.turn };
         let free = (2 * turn).saturating_sub(*wasted).min(took.saturating_sub(earned));
         *wasted = wasted.saturating_add(took).saturating_sub(earned);
-        let mut charged = waited.saturating_sub(free);
-        if reply.call.page_halvings > 0 {
-            let excusable = (2 * turn * self.servers.saturating_sub(1)).saturating_sub(self.excused);
-            let excused = charged.min(took.saturating_sub(reply.call.took)).min(excusable);
-            (charged, self.excused) = (charged - excused, self.excused + excused);
-        }
-        self.used = self.used.saturating_add(charged);
+        let charged = waited.saturating_sub(free);
+        let excusable = (2 * SLOW_LINK_TURNS * self.turn * self.servers.saturating_sub(1)).saturating_sub(self.excused);
+        let excused = charged.min(took.saturating_sub(reply.call.took)).min(excusable);
+        self.excused += excused;
+        self.used = self.used.saturating_add(charged - excused);
         self.excused = self.excused.saturating_sub(earned.saturating_sub(self.used));
         self.used = self.used.saturating_sub(earned);
         Timing { took, is_stalling: *wasted > turn }

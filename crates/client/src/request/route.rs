@@ -32,7 +32,7 @@ pub(crate) enum Turn {
     Next {
         bytes_max: usize,
     },
-    /// It has had its share. It gets no spare call, or a quick liar could win every page from a slower honest server.
+    /// It has had its share. It gets no hedge, or a quick liar could win every page from a slower honest server.
     LastResort {
         bytes_max: usize,
     },
@@ -44,11 +44,11 @@ impl Turn {
     pub const USUAL: Self = Self::First { bytes_max: Reply::BYTES_MAX };
 
     /// Lower ranks are asked first. `None` if the server may not get this call.
-    pub fn rank(self, is_spare: bool) -> Option<u32> {
+    pub fn rank(self, is_hedge: bool) -> Option<u32> {
         match self {
             Self::First { .. } => Some(0),
             Self::Next { .. } => Some(1),
-            Self::LastResort { .. } if !is_spare => Some(2),
+            Self::LastResort { .. } if !is_hedge => Some(2),
             Self::LastResort { .. } | Self::Never => None,
         }
     }

@@ -1,28 +1,27 @@
 //! When a request makes its next call.
 //!
-//! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
-//! server is enough. Any earlier call is *spare*: it may add to an overload, so a client must earn it with answers.
-//! - One is made when a reply is late, or when a server is busy.
-//! - One follows the second call of a client that has no open connection, since it may have drawn two bad servers.
+//! A call is *owed* when the last one has failed, or has had its whole turn. Those calls are always made, so one honest
+//! server is enough. [`crate::reaction`] says how soon one follows a failure. Any earlier call is a *hedge*, which is made
+//! when a reply is late, and only if the client's budget allows it. A client that has no open connection makes two at once,
+//! since it may draw a second bad server.
 //!
-//! The more servers are late, the likelier it is that all are, and that no call can help. So turns are long for the first
-//! half of the time, and only then do the remaining servers get short ones. At the end the first two are called again,
-//! since the client's own link may have been down.
-//!
-//! Each call to a further server is a handshake, so the schedule is bounded however quickly its calls fail. Among twelve
-//! silent servers a query calls at 0, 5 and 10 s, and 14 times in all. See `docs/overload.md`.
+//! An overloaded server refuses at once, so silence means a bad server, and the first f + 1 servers are asked quickly.
+//! If they are all silent, a link is at fault and no call can help. So turns are then long for the first half of the time,
+//! and only after that do the remaining servers get short ones. At the end the first few are called again, since the
+//! client's own link may have been down. See `docs/overload.md`.
 
+use crate::reaction::{Cause, Reaction, Situation};
 use crate::{Expected, Fault, Limits, selector::ServerSelector};
 use std::time::Duration;
 
-/// How long a server has to itself when no call can be spared.
+/// How long a server has to itself when there is no hedge.
 pub const TURN: Duration = Duration::from_millis(1500);
-/// The same for a query's first reply. Through a full link that can take seconds, since lost packets must be sent again.
+/// The same once a query has gone to more than f servers. Through a full link a reply can take seconds.
 const QUERY_TURN: Duration = Duration::from_secs(5);
-/// A server on trial that is as near as most answers within this time, and no other is called.
-const TRIAL_HEAD_START: Duration = Duration::from_millis(60);
-/// Time for the second server of a late write to prove a backlog, before a spare call goes to a third.
-const BACKLOG_WAIT: Duration = Duration::from_millis(400);
+/// When a server that is in doubt is hedged. See [`ServerSelector::doubt_favourite`].
+const DOUBTED_PATIENCE: Duration = Duration::from_millis(60);
+/// A reset may mean an overload. So a new client then puts off its third call, as far as its target of 600 ms allows.
+const RESET_GRACE: Duration = Duration::from_millis(40);
 /// One write in 22 draws two of three bad servers, and should still take under 4 s. So its second turn is short.
 const SECOND_WRITE_TURN: Duration = Duration::from_millis(1200);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
@@ -32,9 +31,6 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 const FIRST_ROUND: Duration = Duration::from_secs(20);
 /// A query keeps time for so many further calls. They go to servers that were busy, or else to those asked first.
 const SECOND_CALLS: u32 = 2;
-/// So many failures of a kind that an overload causes each bring the next call at once. The next one cuts a turn to
-/// [`TURN`], and any more leave the schedule as it is.
-const QUICK_RETRIES: u32 = 2;
 /// The time between further calls, once every server has been asked. The least is about one block.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -62,21 +58,17 @@ pub(super) struct CallSchedule {
     /// How many of [`SECOND_CALLS`] are still to come.
     second_calls: u32,
     has_asked_all: bool,
-    /// How many calls have failed as they would in an overload.
-    overloads: u32,
-    /// Whether a server has lied, claimed another version, or shown a header far older than the newest. A slow network
-    /// causes none of these, so the spare call that follows need not be earned.
-    has_met_faulty: bool,
-    called_at: Duration,
+    faults: u32,
     /// Whether it fetches a state, or a later page of an answer. Few requests do, and they meet every bad server in turn.
     /// So their turns are short, and any failure brings the next call.
     pub is_bulk: bool,
+    pub is_write: bool,
     may_double: bool,
     /// How long a large write takes to send on a slow link.
     pub upload: Duration,
     hedging: bool,
-    /// See [`ServerSelector::begin_trial`].
-    pub is_trial: bool,
+    /// See [`ServerSelector::doubt_favourite`].
+    pub has_doubt: bool,
 }
 
 impl CallSchedule {
@@ -103,10 +95,9 @@ impl CallSchedule {
             calls: 0,
             second_calls: if expected == Expected::Held { 0 } else { SECOND_CALLS },
             has_asked_all: false,
-            overloads: 0,
-            has_met_faulty: false,
-            called_at: now,
+            faults: selector.faults as u32,
             is_bulk: limits.undated,
+            is_write: false,
             may_double: match expected {
                 Expected::Short => !selector.is_connected(now),
                 // Two at once would each take twice as long.
@@ -115,7 +106,7 @@ impl CallSchedule {
             },
             upload: Duration::ZERO,
             hedging: limits.hedging,
-            is_trial: false,
+            has_doubt: false,
         }
     }
 
@@ -143,57 +134,60 @@ impl CallSchedule {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_due = now >= self.owed_at || self.hedging && (self.is_free() || selector.can_spare_a_call(now));
+        let is_due = now >= self.owed_at || self.is_worth_hedging() && selector.may_hedge(now);
         if !is_due {
             self.late_at = self.owed_at;
         }
         is_due
     }
 
-    fn is_free(&self) -> bool {
-        self.calls < 3 && (self.is_trial || self.has_met_faulty)
-    }
-
-    /// Whether a short answer that took this long was late. A long one or a receipt may take its time.
     pub fn is_late(&self, took: Duration) -> bool {
-        self.expected == Expected::Short && took > self.patience
+        took > self.patience
     }
 
-    pub fn is_spare(&self, now: Duration) -> bool {
+    pub fn is_hedge(&self, now: Duration) -> bool {
         now < self.owed_at
     }
 
     /// A call was made, after which `unasked` servers have yet to be asked.
     pub fn called(&mut self, selector: &mut ServerSelector, patience: Duration, unasked: usize, now: Duration) {
-        if self.is_spare(now) && !self.is_free() {
-            selector.spare_a_call(now);
+        if self.is_hedge(now) {
+            selector.budget.spend(now);
+            // This call too may fall into a time when the client's link is down.
+            self.second_calls += u32::from(!self.is_bulk);
         }
         if self.calls == 0 && self.expected == Expected::Short {
-            self.is_trial = selector.begin_trial(now);
-            self.may_double |= self.is_trial;
+            self.has_doubt = selector.take_doubt(now);
+            self.may_double |= self.has_doubt;
         }
         self.calls += 1;
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
         self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
-        self.called_at = now;
         self.patience = patience;
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
         if self.expected == Expected::Held && self.calls == 2 && self.may_double {
             self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
         }
-        self.late_at = match self.expected {
-            _ if unasked == 0 => self.owed_at,
-            _ if self.calls == 1 && self.is_trial => now + TRIAL_HEAD_START,
+        self.late_at = match self.calls {
+            _ if unasked == 0 || self.expected == Expected::Held => self.owed_at,
+            1 if self.has_doubt => now + DOUBTED_PATIENCE,
             // If the first call failed at once, the second has time to answer alone.
-            Expected::Held if self.calls == 2 && self.may_double => self.first_late_at.max(now + BACKLOG_WAIT),
-            _ if self.calls == 2 && self.may_double => self.first_late_at.max(now),
-            Expected::Held => self.owed_at,
-            Expected::Short | Expected::Long => now.saturating_add(patience),
+            2 if self.may_double => self.first_late_at.max(now),
+            _ => now.saturating_add(patience),
         };
         if self.calls == 1 {
             self.first_late_at = self.late_at;
         }
+    }
+
+    /// A write waits for a block wherever it is sent. And once more than f servers have been asked, an honest one has.
+    fn is_worth_hedging(&self) -> bool {
+        self.hedging && self.expected != Expected::Held && self.has_short_turns()
+    }
+
+    fn has_short_turns(&self) -> bool {
+        self.is_bulk || self.expected == Expected::Held || self.calls <= self.faults.max(2)
     }
 
     /// How long the latest call has to itself.
@@ -205,7 +199,7 @@ impl CallSchedule {
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
         if unasked > 0 {
             let half = (self.turns_end - self.began) / 2;
-            let least = if self.is_bulk || self.expected == Expected::Held { TURN } else { QUERY_TURN };
+            let least = if self.has_short_turns() { TURN } else { QUERY_TURN };
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
             let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
             least.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
@@ -221,29 +215,27 @@ impl CallSchedule {
         }
     }
 
-    pub fn failed(&mut self, fault: &Fault, unasked: usize, now: Duration) {
+    pub fn failed(&mut self, selector: &ServerSelector, fault: &Fault, was_hedge: bool, unasked: usize, now: Duration) {
+        let cause = Cause::of(fault);
         match fault {
-            Fault::WasIdle => self.calls -= 1,
-            _ => self.may_double &= !fault.is_blameless(),
+            Fault::WasIdle => self.calls = self.calls.saturating_sub(1),
+            Fault::Dropped => self.first_late_at = self.first_late_at.saturating_add(RESET_GRACE),
+            _ => self.may_double &= cause != Cause::Nobody,
         }
-        self.has_met_faulty |= fault.disqualifies() || matches!(fault, Fault::Lagging { .. });
         self.bytes_heard = 0;
-        if unasked == 0 && !fault.is_blameless() {
-            self.owed_at = self.owed_at.min(now + self.turn(unasked, now));
-            self.late_at = self.owed_at;
-        } else {
-            self.overloads += u32::from(fault.may_be_overload());
-            let turn_end = now + self.turn(unasked, now);
-            let has_time = self.turns_end - self.began >= QUERY_TURN;
-            self.owed_at = self.owed_at.min(match fault {
-                _ if (self.is_bulk || !has_time) && !fault.is_busy() => now,
-                Fault::Silent if self.calls > 1 && self.upload.is_zero() => turn_end,
-                _ if !fault.may_be_overload() || self.overloads <= QUICK_RETRIES => now,
-                _ if self.overloads == QUICK_RETRIES + 1 => turn_end.min(self.called_at + TURN),
-                _ => turn_end,
-            });
-            self.late_at = now;
-        }
+        // A server puts a write ahead of the crowd, but only once it has a connection.
+        let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
+        // Such a refusal has cost its server a handshake, so fewer are followed up at once.
+        let is_third_busy = self.calls > 2 && matches!(fault, Fault::Refused { status: 429, .. });
+        let reaction = cause.reaction(Situation {
+            is_widespread: is_third_busy || selector.is_widespread(cause, now),
+            was_hedge,
+            is_hurried: self.is_bulk || self.turns_end - self.began < QUERY_TURN || is_write_shut_out,
+            was_alone: self.calls <= 1 || !self.upload.is_zero(),
+        });
+        let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
+        self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
+        self.late_at = if reaction == Reaction::Hedge && unasked > 0 { now } else { self.owed_at };
     }
 
     /// There is nobody to call before `until`, or at all.

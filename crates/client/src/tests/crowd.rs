@@ -16,7 +16,7 @@ fn usual() -> Scenario<'static> {
         conduct: &|_, _| Honest,
         chain_lag: 300 * MS,
         round_trip: 50 * MS,
-        shedding: Shedding::Ignore,
+        shedding: Shedding::Refuse,
         limits: Limits::default(),
     }
 }
@@ -67,23 +67,13 @@ fn meets_targets_within(more_ms: u128, [first, later]: [u128; 2]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "later queries wait too long")]
 fn healthy_servers_cause_no_hedges() {
-    assert_no_hedges(0);
-}
-
-#[test]
-fn healthy_servers_cause_no_hedges_and_only_the_wait_for_a_time_reading() {
-    assert_no_hedges(READING_MS);
-}
-
-fn assert_no_hedges(more_ms: u128) {
     let records = usual().run();
     let [first, later] = waits(&records, 10..40);
     let calls = calls_per_query(&records, 10..40);
     println!("p99 {first} and {later} ms; {calls:.3} calls");
     assert!(first <= 300 && calls < 1.01);
-    assert!(later <= 150 + more_ms, "later queries wait too long");
+    assert!(later <= 150, "later queries wait too long");
 }
 
 /// They turn bad in the middle of the run. Two misses are known, and are held to what they are today. A visitor whose
@@ -95,31 +85,40 @@ fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_
 }
 
 #[test]
-#[should_panic(expected = "new visitors wait too long")]
 fn three_bad_servers_leave_the_waits_near_their_targets_with_a_time_reading_in_each() {
     assert_three_bad_are_borne(READING_MS);
 }
 
-/// Visitors send no hedged requests, since they cannot tell a silent server from a full link.
 #[test]
-fn three_bad_servers_fail_no_query_and_only_silent_ones_cost_whole_turns() {
+fn three_bad_servers_fail_no_query_and_cost_few_calls() {
     let slow = Slow(200 * MS);
     for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
-        let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
-        let records = Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run();
+        let records = among_three_bad(bad);
         let ([first, later], calls) = (waits(&records, 25..50), calls_per_query(&records, 12..50));
         println!("{bad:?}: p99 {first} and {later} ms; {calls:.2} calls");
-        let silent = bad.iter().filter(|&&conduct| conduct == Silent).count() as u128;
-        assert!(first <= 600 + 5000 * silent.min(2) && later <= 400 && calls < 1.2, "{bad:?}");
+        // A visitor that draws a slow server hedges twice in its first query, and twice more to leave that server.
+        let calls_max = if bad == [slow; 3] { 1.3 } else { 1.2 };
+        assert!(first <= 600 && later <= 400 && calls < calls_max, "{bad:?}");
         assert!(records.iter().all(|record| record.answer.is_some()), "{bad:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "too many calls")]
+fn three_slow_servers_cost_as_few_calls_as_other_bad_ones() {
+    let calls = calls_per_query(&among_three_bad([Slow(200 * MS); 3]), 12..50);
+    assert!(calls < 1.2, "too many calls: {calls:.2}");
+}
+
+fn among_three_bad(bad: [Conduct; 3]) -> Vec<Record> {
+    let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
+    Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run()
 }
 
 fn assert_three_bad_are_borne(reading_ms: u128) {
     let slow = Slow(200 * MS);
     for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
-        let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
-        let records = Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run();
+        let records = among_three_bad(bad);
         let [turning, after] = [10..12, 12..50].map(|seconds| waits(&records, seconds));
         let calls = calls_per_query(&records, 12..50);
         println!("{bad:?}: p99 {turning:?} ms while they turn, and then {after:?}; {calls:.2} calls");
@@ -154,7 +153,7 @@ fn assert_three_bad_are_borne(reading_ms: u128) {
 #[should_panic(expected = "the overload lasts too long")]
 fn an_overload_is_no_worse_for_hedging_and_ends_soon_after_its_cause() {
     use Shedding::*;
-    let cases = [(Ignore, 1.5, 0.8, 10), (Ignore, 3.0, 0.6, 10), (Close, 1.5, 0.8, 12), (Close, 3.0, 0.4, 12)];
+    let cases = [(Refuse, 1.5, 0.8, 10), (Refuse, 3.0, 0.6, 10), (Close, 1.5, 0.8, 12), (Close, 3.0, 0.4, 12)];
     for (shedding, load, goodput_min, recovery_max) in cases {
         let [with, without] = [true, false].map(|hedging| {
             let load = |second| if (10..40).contains(&second) { load } else { usual_load(second) };
@@ -177,11 +176,12 @@ fn an_overload_is_no_worse_for_hedging_and_ends_soon_after_its_cause() {
 #[test]
 fn an_overload_still_leaves_much_of_the_capacity() {
     use Shedding::*;
-    for (shedding, load, goodput_min) in [(Ignore, 1.5, 0.6), (Ignore, 3.0, 0.4), (Close, 1.5, 0.7), (Close, 3.0, 0.4)]
+    for (shedding, load, goodput_min) in [(Refuse, 1.5, 0.6), (Refuse, 3.0, 0.4), (Close, 1.5, 0.7), (Close, 3.0, 0.4)]
     {
         let load = |second| if (10..40).contains(&second) { load } else { usual_load(second) };
         let records = Scenario { seconds: 40, load: &load, shedding, ..usual() }.run();
         let goodput = goodput(&records, 20..40);
+        println!("{shedding:?}, {}: goodput {goodput:.2}", load(20));
         assert!(goodput >= goodput_min, "{shedding:?}: {goodput:.2}");
     }
 }
@@ -199,19 +199,29 @@ fn with_a_time_reading_in_each_query_the_recovery_from_an_outage_takes_two_secon
     assert_recovery_from_an_outage(2);
 }
 
-/// At 0.6 of the capacity it takes three minutes. Most handshakes go to old queries, whose visitors then leave.
 #[test]
 fn at_half_of_the_capacity_the_crowd_that_an_outage_leaves_is_gone_in_45_seconds() {
+    assert_crowd_is_gone(0.5, 45);
+}
+
+/// Queries from the outage go on calling until their timeouts, and a server cannot tell their connections from others.
+#[test]
+#[should_panic(expected = "normal after")]
+fn the_crowd_that_an_outage_leaves_is_gone_once_its_queries_have_timed_out() {
+    assert_crowd_is_gone(0.6, 20);
+}
+
+fn assert_crowd_is_gone(load_max: f64, recovery_max: u64) {
+    let load = |second| usual_load(second).min(load_max);
     let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
-    let load = |second| usual_load(second).min(0.5);
     let records = Scenario { seconds: 100, load: &load, conduct: &conduct, ..usual() }.run();
     let recovery = recovery_seconds(&records, 40);
-    assert!(recovery <= 45, "normal after {recovery} s");
+    assert!(recovery <= recovery_max, "normal after {recovery} s");
     assert!(records.iter().filter(|record| record.due.as_secs() >= 40).all(|record| record.calls <= SERVERS + 2));
 }
 
 fn assert_recovery_from_an_outage(more_s: u64) {
-    for (shedding, recovery_max) in [(Shedding::Ignore, 13), (Shedding::Close, 12)] {
+    for (shedding, recovery_max) in [(Shedding::Refuse, 13), (Shedding::Close, 12)] {
         let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
         let records = Scenario { seconds: 65, conduct: &conduct, shedding, ..usual() }.run();
         let recovery = recovery_seconds(&records, 40);

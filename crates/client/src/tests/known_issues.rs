@@ -2,6 +2,7 @@
 //! further server is a handshake.
 
 use super::stage::*;
+use crate::{Call, Client, Fault, Limits};
 use std::time::Duration;
 
 /// What a new client's query costs on average, if all servers are honest and their replies take `delay`.
@@ -17,12 +18,40 @@ fn calls_per_query(delay: impl Fn(Duration) -> Duration) -> f64 {
     (0..20).map(calls).sum::<usize>() as f64 / 20.0
 }
 
-/// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls.
+/// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls. A server
+/// refuses what has queued for 150 ms, and a reply that is later than that is hedged twice at most.
 #[test]
 fn full_queues_do_not_make_new_clients_call_more_servers() {
     assert_eq!(calls_per_query(|_| Duration::from_millis(150)), 1.0);
+    let calls = calls_per_query(|_| Duration::from_millis(150 + 150));
+    assert!(calls < 1.5, "late replies multiply the load by {calls}");
+    assert_eq!(calls_per_query(|_| Duration::from_secs(1)), 3.0);
+}
+
+/// A new client cannot tell a late reply from a silent server, which it must leave within 600 ms.
+#[test]
+#[should_panic(expected = "late replies multiply the load")]
+fn replies_that_take_a_second_do_not_make_new_clients_call_more_servers() {
     let calls = calls_per_query(|_| Duration::from_secs(1));
     assert!(calls < 1.5, "late replies multiply the load by {calls}");
+}
+
+#[test]
+#[should_panic(expected = "hedges were not earned")]
+fn hedges_are_earned_by_answers_and_not_by_time() {
+    let stage = Stage::new();
+    let limits = Limits { max_age: Duration::from_secs(600), ..Limits::default() };
+    let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+    let late = |_: &Call, _| (Duration::from_millis(1400), stage.honest(1).1);
+    let calls = (0..12).map(|n| run_from(n * Duration::from_secs(30), &mut client, query(), late).asked.len());
+    assert_eq!(Vec::from_iter(calls), [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 1], "hedges were not earned");
+}
+
+#[test]
+#[should_panic(expected = "too many calls")]
+fn a_query_among_silent_servers_makes_fourteen_calls() {
+    let calls = run(&mut Stage::new().client(SERVERS, 0), short_query(), |_, _| silent()).asked.len();
+    assert!(calls <= SERVERS + 2, "too many calls: {calls}");
 }
 
 /// Twelve servers must be tried within a timeout of 20 s. An even pace would make four calls in the first 6 s.
@@ -37,7 +66,7 @@ fn a_stall_of_six_seconds_does_not_send_a_query_to_every_server() {
 #[test]
 #[should_panic(expected = "an unanswered query costs more than an answered one")]
 fn a_query_that_no_server_answers_takes_no_more_packets_than_one_that_is_answered() {
-    let ignored = |_: &crate::Call, _| (crate::Call::CONNECT_TIME_MAX, Err(crate::Fault::Silent));
+    let ignored = |_: &Call, _| (Call::CONNECT_TIME_MAX, Err(Fault::Silent));
     let calls = run(&mut Stage::new().client(SERVERS, 0), short_query(), ignored).asked.len();
     assert!(calls <= 7, "an unanswered query costs more than an answered one: {calls} calls");
 }
@@ -45,7 +74,6 @@ fn a_query_that_no_server_answers_takes_no_more_packets_than_one_that_is_answere
 /// J6 was one write that took 23 s. This looks for such a wait in the client's own schedule.
 #[test]
 fn three_faulty_servers_in_a_row_hold_a_write_for_under_half_of_its_timeout() {
-    use crate::{Call, Fault};
     let stage = Stage::new();
     let faults = [
         silent(),

@@ -20,7 +20,7 @@ use troth_verify::Verified;
 
 pub const START: Timestamp = Timestamp(1_800_000_000_000);
 pub const SERVERS: usize = 12;
-/// How long a time reading takes in the models of waiting. The targets for a phone's later queries do not allow for one.
+/// How long a time reading takes in the models of waiting. The targets for later queries among bad servers do not allow for one.
 /// That is a known issue, so the tests that hold them to those targets are expected to fail, and each has a twin that does.
 pub const READING_MS: u128 = 90;
 
@@ -78,13 +78,6 @@ impl Stage {
 
     pub fn client(&self, servers: usize, seed: u64) -> Client {
         Client::new(self.certifier().into(), servers, Limits::default(), secret(seed))
-    }
-
-    /// It knows nothing of the servers, but has earned two spare calls.
-    pub fn hedging_client(&self) -> Client {
-        let mut client = self.client(SERVERS, 0);
-        client.selector.earn_spare_calls();
-        client
     }
 
     /// It has a time reading, and asks server 0 first.

@@ -1,7 +1,7 @@
 //! How long phones wait among bad servers, in simulated time. Run with `--nocapture` for the table in `journal/choice.md`.
 //!
 //! The link takes 50 ms, and connecting with TLS twice as much again. A time reading takes 90 ms. An honest server takes up to 20 ms,
-//! and for one query in 200 another 100.
+//! and for one query in 200 another 100. It does that work while it waits for the reading.
 
 use super::stage::*;
 use crate::{Call, Client, Fault, Limits, Now};
@@ -47,7 +47,7 @@ fn simulate(kinds: &[Kind]) -> Tally {
             let ran = run_from(n * GAP, &mut client, short_query(), |call: &Call, _: Now| {
                 let link = if is_open[call.server] { 50 * MS } else { 150 * MS };
                 let has_nonce = Request::decode(&call.body).unwrap().freshness.nonce().is_some();
-                let work = random.u32(..20) + 100 * u32::from(random.u32(..200) == 0) + 90 * u32::from(has_nonce);
+                let work = (random.u32(..20) + 100 * u32::from(random.u32(..200) == 0)).max(90 * u32::from(has_nonce));
                 let honest = (link + work * MS, truth.clone());
                 match kinds.get(call.server).filter(|_| n >= bad_from).unwrap_or(&Kind::Honest) {
                     Kind::Honest => honest,
@@ -91,50 +91,21 @@ fn percentile(waits: &[Duration], percent: usize) -> u128 {
 }
 
 #[test]
-#[should_panic(expected = "later queries wait too long")]
 fn among_honest_servers_hardly_a_call_is_wasted() {
-    assert_no_waste(0);
-}
-
-#[test]
-fn among_honest_servers_a_later_query_waits_only_for_its_time_reading() {
-    assert_no_waste(READING_MS);
-}
-
-fn assert_no_waste(more_ms: u128) {
     let tally = simulate(&[]);
-    assert!(percentile(&tally.later, 99) <= 150 + more_ms, "later queries wait too long");
+    assert!(percentile(&tally.later, 99) <= 150, "later queries wait too long");
     assert!(tally.later_calls * 100 < tally.later.len() * 103 && tally.first_calls * 100 < tally.first.len() * 103);
 }
 
 #[test]
-#[should_panic(expected = "new clients wait too long")]
+#[should_panic(expected = "later queries wait too long: [Slow")]
 fn three_bad_servers_cost_one_more_try() {
     assert_one_more_try(0);
 }
 
 #[test]
-#[should_panic(expected = "new clients wait too long")]
 fn three_bad_servers_cost_one_more_try_and_a_time_reading() {
     assert_one_more_try(READING_MS);
-}
-
-/// A new client sends no hedged request, since it cannot tell a silent server from a full link.
-#[test]
-fn only_silent_servers_cost_a_new_client_whole_turns() {
-    use Kind::*;
-    let cases = [
-        ([Silent; 3], 10_600),
-        ([Silent, Lying, Refusing], 5_600),
-        ([Lying; 3], 600),
-        ([Refusing; 3], 600),
-        ([Slow; 3], 600),
-    ];
-    for (kinds, first_max) in cases {
-        let tally = simulate(&kinds);
-        assert!(percentile(&tally.first, 99) <= first_max, "{kinds:?}");
-        assert!(percentile(&tally.later, 99) <= 400, "{kinds:?}");
-    }
 }
 
 fn assert_one_more_try(more_ms: u128) {

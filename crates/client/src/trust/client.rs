@@ -55,8 +55,7 @@ pub struct Limits {
     /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply, but
     /// it has no nonce, so its age is right only if one of the phone's clocks has kept going since the last time reading.
     pub cached: bool,
-    /// The least time to wait for a server's answer before asking another as well. A slow link adds to it. Ten answers
-    /// earn one such hedged request, so a new client waits for a whole turn of 5 s.
+    /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,
     /// Whether to send hedged requests. Without them, another server is asked only when the last one has failed or has
     /// had its whole turn. A benchmark switches them off to measure what they cost.
@@ -103,10 +102,8 @@ impl Client {
     pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
         let limits = Limits { max_age: limits.max_age.min(limits.max_answer_age.unwrap_or(Duration::MAX)), ..limits };
         let mut clock = Clock::new(seed);
-        let mut selector = ServerSelector::new(servers, u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0])));
-        if limits.undated {
-            selector.leave_the_crowd();
-        }
+        let seed = u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0]));
+        let selector = ServerSelector::new(servers, certifier.trust().committee().faults(), seed);
         Self { memory: TrustedState::blank(&certifier), certifier, clock, limits, selector }
     }
 

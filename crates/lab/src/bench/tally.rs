@@ -127,7 +127,7 @@ impl Calls {
             Fault::Refused { status, .. } => return format!("status {status}"),
             Fault::Unreachable(why) if why.contains("open files") => Self::NO_FILE,
             Fault::Unreachable(why) if why.contains("assign requested address") => Self::NO_PORT,
-            Fault::Unreachable(why) if why.contains("refused") => "connection refused",
+            Fault::NotConnected(_) => "connection refused",
             Fault::Unreachable(_) => "connection failed",
             Fault::Dropped => "connection closed",
             Fault::Silent => "no reply",

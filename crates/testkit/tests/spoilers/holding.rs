@@ -428,10 +428,8 @@ fn nor_can_they_by_making_the_honest_servers_page_too_large() {
     export_among_liars_with_tiny_pages(12, |_| SECOND);
 }
 
-/// C9 in `journal/bugs/`. Until a page has been cut off, nothing tells the client that its link is slow. So it asks for
-/// full pages, and the time that it spends on silent servers counts.
+/// Until a page has been cut off, nothing tells the client that its link is slow, so it asks for full pages.
 #[test]
-#[should_panic(expected = "no acceptable reply came in time")]
 fn nor_can_they_before_the_client_knows_that_its_link_is_slow() {
     export_among_liars_with_tiny_pages(100, |now| if now.as_secs() / 15 % 2 == 1 { 3 * SECOND } else { SECOND / 100 });
 }

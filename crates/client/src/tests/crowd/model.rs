@@ -1,7 +1,8 @@
 //! Visitors who run the real client against twelve model servers, in simulated time.
 //!
 //! The load is open: each query is asked when it is due. One in five comes from a new visitor, and so does any for which
-//! no earlier visitor is ready. Connecting takes two round trips, and a time reading 90 ms.
+//! no earlier visitor is ready. Connecting takes two round trips, and a time reading 90 ms, during which
+//! the server makes its proof.
 
 use super::server::{Served, Server, Shedding};
 use crate::{Call, Certifier, Client, Event, Fault, Limits, RequestTask, Step, tests::stage::*};
@@ -15,8 +16,6 @@ use troth_model::{Query, Request};
 
 pub const MS: Duration = Duration::from_millis(1);
 const READING: Duration = Duration::from_millis(90);
-/// When a kernel repeats an attempt to connect.
-const SYN_REPEAT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(5);
 const BLOCK_MS: u64 = 250;
 const THINKING: Duration = Duration::from_secs(2);
@@ -90,7 +89,7 @@ struct Sent {
 /// Calls and queries go by their numbers.
 enum Happening {
     Wake { query: usize },
-    Connect { call: usize, is_repeat: bool },
+    Connect { call: usize },
     Request { call: usize },
     Return { call: usize, result: Result<Vec<u8>, Fault> },
 }
@@ -173,6 +172,7 @@ impl World<'_> {
                 match how {
                     Served::Handshake => self.schedule(self.scenario.round_trip, Happening::Request { call }),
                     Served::Request => self.answer(call),
+                    Served::Refused => self.fail(self.scenario.round_trip / 2, call, Fault::refusal(429, "busy")),
                     Served::Closed => self.fail(self.scenario.round_trip / 2, call, Fault::Dropped),
                 }
             }
@@ -193,16 +193,16 @@ impl World<'_> {
                     self.step(query, Event::Wake);
                 }
             }
-            Happening::Connect { call, is_repeat } => {
+            Happening::Connect { call } => {
                 let Sent { query, call: Call { server, .. }, .. } = self.calls[call];
-                if self.asking[query].is_some() && !self.servers[server].connect(call, self.now) {
-                    match is_repeat {
-                        false => self.schedule(SYN_REPEAT, Happening::Connect { call, is_repeat: true }),
-                        true => self.fail(Call::CONNECT_TIME_MAX - SYN_REPEAT, call, Fault::Silent),
-                    }
+                if self.asking[query].is_some() {
+                    self.servers[server].connect(call, self.now);
                 }
             }
-            Happening::Request { call } => self.servers[self.calls[call].call.server].request(call),
+            Happening::Request { call } => {
+                let Call { server, target, .. } = &self.calls[call].call;
+                self.servers[*server].request(call, target.ends_with("hedge"), self.now);
+            }
             Happening::Return { call, result } => {
                 let Sent { query, call, has_ended } = &mut self.calls[call];
                 let Some(asking) = self.asking[*query].as_ref().filter(|_| !std::mem::replace(has_ended, true)) else {
@@ -252,10 +252,12 @@ impl World<'_> {
         let call = self.calls.len() - 1;
         self.fail(Call::TIME_MAX, call, Fault::Silent);
         match self.conduct(server) {
-            Conduct::Dead => self.fail(self.scenario.round_trip, call, Fault::Unreachable("connection refused".into())),
+            Conduct::Dead => {
+                self.fail(self.scenario.round_trip, call, Fault::NotConnected("connection refused".into()))
+            }
             Conduct::Silent => {}
             _ if is_open => self.schedule(self.scenario.round_trip / 2, Happening::Request { call }),
-            _ => self.schedule(self.scenario.round_trip * 3 / 2, Happening::Connect { call, is_repeat: false }),
+            _ => self.schedule(self.scenario.round_trip * 3 / 2, Happening::Connect { call }),
         }
     }
 
@@ -276,7 +278,7 @@ impl World<'_> {
         // One query in 200 has to wait for the disk.
         let work_ms = self.random.u32(..15) + 100 * u32::from(self.random.u32(..200) == 0);
         let reading = if request.freshness.nonce().is_some() { READING } else { Duration::ZERO };
-        let honest = (self.scenario.round_trip / 2 + reading + work_ms * MS, Ok(reply));
+        let honest = (self.scenario.round_trip / 2 + reading.max(work_ms * MS), Ok(reply));
         let (delay, result) = match conduct {
             Conduct::Slow(delay) => (honest.0 + delay, honest.1),
             Conduct::Uneven if self.random.u32(..10) < 3 => (honest.0 + self.random.u32(..400) * MS, honest.1),

@@ -12,8 +12,9 @@ const BURST_COST: f64 = 40.0;
 /// What becomes of the new connections for which there is no time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Shedding {
-    /// As in the real server: while too many wait, the kernel ignores further attempts. Those that wait too long are closed.
-    Ignore,
+    /// One that gets no turn soon is reset before its handshake, as by a server that cannot pause its port. A request
+    /// that gets none is refused.
+    Refuse,
     /// As behind a proxy: each is accepted, and one too many closes the oldest.
     Close,
 }
@@ -22,8 +23,8 @@ pub struct Server {
     shedding: Shedding,
     cost_per_second: f64,
     credit: f64,
-    /// Calls, by their numbers.
-    requests: Vec<usize>,
+    /// Calls by their numbers, each with the time at which it is refused.
+    requests: Vec<(Duration, usize)>,
     handshakes: VecDeque<(Duration, usize)>,
 }
 
@@ -31,13 +32,15 @@ pub enum Served {
     Handshake,
     Request,
     Closed,
+    Refused,
 }
 
 impl Server {
-    const IGNORE_ABOVE: usize = 12;
-    const IGNORE_COST: f64 = 0.01;
-    const WAIT_MAX: Duration = Duration::from_secs(2);
-    const WAITED_COST: f64 = 0.2;
+    const HANDSHAKE_WAIT_MAX: Duration = Duration::from_millis(50);
+    const HEDGE_WAIT_MAX: Duration = Duration::from_millis(30);
+    const REQUEST_WAIT_MAX: Duration = Duration::from_millis(100);
+    const RESET_COST: f64 = 0.02;
+    const REFUSAL_COST: f64 = 0.1;
     const CLOSE_ABOVE: usize = 25;
     const ACCEPT_COST: f64 = 0.03;
 
@@ -48,21 +51,20 @@ impl Server {
         Self { shedding, cost_per_second, credit: BURST_COST, requests: Vec::new(), handshakes: VecDeque::new() }
     }
 
-    /// Returns whether the attempt got through.
-    pub fn connect(&mut self, call: usize, now: Duration) -> bool {
-        let (is_accepted, cost) = match self.shedding {
-            Shedding::Close => (true, Self::ACCEPT_COST),
-            Shedding::Ignore if self.handshakes.len() < Self::IGNORE_ABOVE => (true, 0.0),
-            Shedding::Ignore => (false, Self::IGNORE_COST),
-        };
-        // A kernel that is swamped loses packets, and does not save them up.
-        self.credit = (self.credit - cost).max(-BURST_COST);
-        self.handshakes.extend(is_accepted.then_some((now, call)));
-        is_accepted
+    pub fn connect(&mut self, call: usize, now: Duration) {
+        if self.shedding == Shedding::Close {
+            self.charge(Self::ACCEPT_COST);
+        }
+        self.handshakes.push_back((now + Self::HANDSHAKE_WAIT_MAX, call));
     }
 
-    pub fn request(&mut self, call: usize) {
-        self.requests.push(call);
+    pub fn request(&mut self, call: usize, is_hedge: bool, now: Duration) {
+        self.requests.push((now + if is_hedge { Self::HEDGE_WAIT_MAX } else { Self::REQUEST_WAIT_MAX }, call));
+    }
+
+    /// A kernel that is swamped loses packets, and does not save them up.
+    fn charge(&mut self, cost: f64) {
+        self.credit = (self.credit - cost).max(-BURST_COST);
     }
 
     pub fn work(&mut self, time: Duration, now: Duration, is_wanted: impl Fn(usize) -> bool) -> Vec<(usize, Served)> {
@@ -70,7 +72,7 @@ impl Server {
         let mut served = Vec::new();
         while self.credit > 0.0 {
             let (call, how, cost) = match self.requests.pop() {
-                Some(call) => (call, Served::Request, 1.0),
+                Some((_, call)) => (call, Served::Request, 1.0),
                 None => match self.handshakes.pop_back() {
                     Some((_, call)) => (call, Served::Handshake, HANDSHAKE_COST),
                     None => break,
@@ -82,9 +84,11 @@ impl Server {
             }
         }
         let closed = match self.shedding {
-            Shedding::Ignore => {
-                let overdue = self.handshakes.partition_point(|(came, _)| *came + Self::WAIT_MAX < now);
-                self.credit -= overdue as f64 * Self::WAITED_COST;
+            Shedding::Refuse => {
+                let refused = Vec::from_iter(self.requests.extract_if(.., |(until, _)| *until < now));
+                let overdue = self.handshakes.partition_point(|(until, _)| *until < now);
+                self.charge(refused.len() as f64 * Self::REFUSAL_COST + overdue as f64 * Self::RESET_COST);
+                served.extend(refused.into_iter().map(|(_, call)| (call, Served::Refused)));
                 overdue
             }
             Shedding::Close => {
