@@ -1,7 +1,7 @@
 # Quick failover, and backing off from an overload
 
-**This design is not in the product.** Its code is in the commits a40affe to e7e10f7, which apply to 00cb746. It turns four older test limits into
-expected failures, and the browser's download has no room for its 2.9 KB. Its behaviour in an overload is described below.
+This design was at first kept out of the product, in the commits a40affe to e7e10f7. It came in together with [the pause of the port](2027-01-08-pause-the-port.md),
+which explains the collapses below, and says what changed in the client since.
 
 ## The problem
 

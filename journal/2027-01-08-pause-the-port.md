@@ -1,0 +1,59 @@
+# Pause the port
+
+## The problem
+
+With [quick refusals](2027-01-08-refuse-before-the-handshake.md) and either client, twice the peak still started a collapse that outlasted it. We had blamed the load generator, which fell behind in those runs.
+With 12 cores it kept up, and the servers collapsed all the same: at `double --rate 4500` they answered 2,218 queries a second, while clients made 42,000 connections a second.
+
+A profile of one server showed why. Its serving thread spent two thirds of its time in `accept` and `close`. A reset took about 25 µs, and a refused query makes 14 calls, since it must try every server.
+So refusing a query took 350 µs, and serving it with its handshake about 200. Once enough queries had been refused, refusing them again left no time to serve any. No order of the queue can mend that.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A client gives up after refusals from 2f + 1 servers | Not built. A reset proves nothing, since a firewall sends one too, so this would break the promise that one honest server is enough |
+| Signed load notes in a refusal | Not built. A browser can read them only after the handshake, which is half of the cost of an answer |
+| Load notes on replies | Not built. Those who are refused are new clients, which have had no reply |
+| Drop attempts to connect | Not built. Each costs a browser 20 packets, and looks like a silent server |
+| Bind the listener to loopback, as an independent review did | It needs `CAP_NET_RAW` |
+| **Shut the listening socket down, and listen again** | Chosen. Linux keeps the port, and resets each SYN by itself |
+
+All runs are of `scripts/overload --cores 0.32`. These are single runs of `double --rate 4500 --seconds 15` on 12 cores of a crowded machine, in answers a second.
+
+| Servers | Clients | In the last 5 s of the overload | 10 to 25 s after it |
+|---|---|--:|--:|
+| Accept and reset | Quick failover | 2,218 | 3,395 |
+| Pause after 16 resets | Quick failover | 1,664 | 2,360 |
+| Take the kernel's queue, and then pause | The old client | 2,196 | 1,607 |
+| The same | Quick failover that slows down after four refused connections | 4,204 | 5,645, with the backlog |
+
+Two wrong guesses are in that table. Shutting a socket down resets its queue on our thread, which still took a third of that thread's time.
+And both earlier clients took a refused connection for a dead server, and so made about 30 calls where they had made 14. That cost the servers little, but put the load generator 6 s behind.
+So the native client now treats a refused connection as a browser must treat a failed `fetch`. The price is that a client which eleven servers refuse finds the twelfth after up to 17 s, and no longer at once.
+A write keeps the quick pace. No write failed in the runs that counted them.
+
+## Each mechanism switched off
+
+The switches are in the commit "Try switching off each mechanism of admission". These runs were of `double --rate 3700 --seconds 10`, three at a time on a quiet AMD EPYC of 32 cores.
+That is about 1.4 times the capacity, because the writes double too. Each figure is one run, and the first row shows how much runs differ.
+
+| Switched off | Answers a second in the last 5 s | Last second after it with a p99 over 1 s | Verdict |
+|---|--:|--:|---|
+| Nothing | 4,153; 4,915 | 18; 14 | |
+| The pause | 931 | never normal | Kept |
+| Places that adapt | 4,058 | 20, the end of the run | Kept |
+| Taking the kernel's queue first | 4,428 | 19 | Kept. The gain is within the noise, but this is how a flooded server hears of others |
+| Newest first | 4,404 | 16 | Kept. It is for open connections that alone overload a thread, which this load does not do |
+| The search for bystanders | 5,128 | 11 | Kept. Without it a flood from one address could keep the port paused for all |
+| Refusing a query after 250 ms | 5,864; 5,626 | 14; 13 | It did harm: the p99 on open connections was 13 to 17 s with it, and 1 to 2 s without. The limit is now 2 s |
+| Classes for first, repeated and hedged queries | 5,144 | 11 | Deleted |
+| Counting a connection from its `accept` | 5,462 | 11 | Deleted |
+| Letting a new connection wait 1 s, and not 80 ms | 5,018 | 13 | Deleted |
+
+The throttle for full links and the defences against floods were not switched off, since this load has neither. The limit for queries that wait for the disk went from 500 ms to 2 s unmeasured.
+
+## What is left
+
+Waits are normal within 10 s only if the refused queries can be served in that time, since each goes on calling for 20 s and a server cannot tell its connection from a new visitor's.
+The link has no delay here. With one, a pause also resets the handshakes that are under way, which was not measured. Nor was a link that is full.
