@@ -1,7 +1,5 @@
 # A proof of a stall
 
-**This design is not in the product.** Its code is commit ffb6caf, which builds on [the quick failover](2027-01-08-quick-failover.md) and has had no independent review.
-
 ## The problem
 
 Once the chain had stood still for 10 s, each query went to all twelve servers for a header that none had, and each write did likewise. An independent review showed that this crowd alone kept narrow links full after the stall's cause had gone.

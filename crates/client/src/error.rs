@@ -1,9 +1,9 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, time::Duration};
-use troth_model::{Height, OtherVersion, PublicKey, Reason, Reply};
-use troth_sql::SqlError;
-use troth_verify::{AnswerError, Fork, Rejection};
+use troth_model::{Datum, Height, OtherVersion, PublicKey, Reason, Reply};
+use troth_sql::{Heading, SqlError};
+use troth_verify::{AnswerError, Fork, Rejection, ScanResults, Verified};
 
 /// Enough for the longest notes of a committee of 64.
 const BACKLOG_PROOF_BYTES_MAX: usize = 64 << 10;
@@ -14,6 +14,12 @@ pub enum Error {
     /// Asking again later may help.
     #[error("no acceptable reply came in time: {0}")]
     Timeout(Failures),
+    /// Only a query about the present ends so. Asking again later may help.
+    #[error(
+        "it is proven that the chain has stalled: the state at height {} is {} s old; try again later, or allow a greater age",
+        .0.height, .0.age.as_secs()
+    )]
+    Stalled(Box<Stall>),
     /// Only a write ends so. More servers than could be lying have signed that they hold too many of its member's.
     #[error("the network is overloaded; try again in a while: {0}")]
     Busy(Failures),
@@ -41,6 +47,28 @@ pub enum Error {
     /// What was seen could not be read or stored, so no answer may be handed over.
     #[error("{0}")]
     Home(String),
+}
+
+/// What is known when a query ends for a stall. The client has accepted none of it as current, and remembers none of it.
+#[derive(Debug)]
+pub struct Stall {
+    /// The height of the header that the server answered under, and the most that its age can be.
+    pub height: Height,
+    pub age: Duration,
+    /// The verified answer as of that height, unless it would have taken more than one reply.
+    pub answer: Option<StaleAnswer>,
+    pub(crate) results: Option<Verified<ScanResults>>,
+}
+
+impl Stall {
+    /// No shorter gap between headers counts as a stall. Faulty leaders cause only shorter ones.
+    pub const LENGTH_MIN: Duration = Duration::from_secs(10);
+}
+
+#[derive(Debug)]
+pub struct StaleAnswer {
+    pub columns: Vec<Heading>,
+    pub rows: Vec<Vec<Datum>>,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -161,7 +189,12 @@ impl Error {
     pub fn failures(&self) -> &[Failure] {
         match self {
             Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,
-            Self::Fork(_) | Self::Answer(_) | Self::UnknownKey { .. } | Self::OverQuota { .. } | Self::Home(_) => &[],
+            Self::Stalled(_)
+            | Self::Fork(_)
+            | Self::Answer(_)
+            | Self::UnknownKey { .. }
+            | Self::OverQuota { .. }
+            | Self::Home(_) => &[],
         }
     }
 }

@@ -28,7 +28,7 @@ mod turns;
 pub mod words;
 mod write;
 
-pub use error::{Error, Failure, Failures, Fault, Invalid, TooLarge, Unsent};
+pub use error::{Error, Failure, Failures, Fault, Invalid, StaleAnswer, Stall, TooLarge, Unsent};
 pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]

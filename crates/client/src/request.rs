@@ -15,7 +15,7 @@ mod route;
 mod schedule;
 
 use crate::{
-    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, WinningCall,
+    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Stall, Warrant, WinningCall,
     trust::accept::Terms, turns,
 };
 use bytes::Bytes;
@@ -31,6 +31,8 @@ use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
+/// During a proven stall, a write asks its server again after about this long.
+const STALL_PAUSE: Duration = Duration::from_secs(4);
 /// The speed of a probe is judged once its reply has been arriving for this long.
 const PROBE_MILLIS_MIN: u64 = 100;
 /// A page is cut off if it would take longer than this to arrive, unless it is as small as a slow link asks for.
@@ -60,6 +62,10 @@ pub struct RequestTask<Q> {
     schedule: CallSchedule,
     /// Whether the last call that ended proved that the member's writes are backed up.
     is_backlogged: bool,
+    /// What the latest reply proved, until the same step acts on it.
+    stall: Option<Box<Stall>>,
+    /// Whether the next call goes back to a server that has proven a stall.
+    is_staying: bool,
     /// Whether a reply has shown that the client's time reading will not do.
     needs_reading: bool,
     /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
@@ -207,6 +213,8 @@ impl<Q: Question> RequestTask<Q> {
             bytes_heard: 0,
             schedule,
             is_backlogged: false,
+            stall: None,
+            is_staying: false,
             needs_reading: false,
             unlinked: None,
             lagging: Vec::new(),
@@ -281,6 +289,13 @@ impl<Q: Question> RequestTask<Q> {
                 // This is proven, so no other server could say anything else.
                 Err(fault @ Fault::Rejected(Rejection::BeforeFounding)) => {
                     return Step::Done(Err(Error::Refused(Failures(vec![Failure { server, fault }]))));
+                }
+                Err(fault) if let Some(stall) = self.stall.take() => {
+                    if self.question.writer().is_none() {
+                        client.selector.answered(server, now.steady);
+                        return Step::Done(Err(Error::Stalled(stall)));
+                    }
+                    self.stay_with(client, now, server, fault);
                 }
                 Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
                     self.fail(client, now, server, Fault::OverShare)
@@ -394,6 +409,9 @@ impl<Q: Question> RequestTask<Q> {
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
         let is_hedge = !is_probe && self.schedule.is_hedge(now.steady);
+        // A write that is late asks for a time reading, since only that can prove a stall.
+        self.needs_reading |=
+            self.question.writer().is_some() && now.steady - self.began >= client.limits.write_patience;
         let (request, mut terms) =
             client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
@@ -453,6 +471,9 @@ impl<Q: Question> RequestTask<Q> {
         if !is_probe {
             self.schedule.called(&mut client.selector, patience, unasked, now.steady);
         }
+        if std::mem::take(&mut self.is_staying) {
+            self.schedule.rest(Some(now.steady + patience));
+        }
         let target = shared.unwrap_or_else(|| [Q::PATH, mark].concat());
         // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
@@ -472,7 +493,14 @@ impl<Q: Question> RequestTask<Q> {
         let proofs = body.slice_ref(reply.proofs);
         let (with_reading, lineage_bytes) = (terms.freshness.nonce().is_some(), reply.lineage.len() as u64);
         let detour = terms.detour();
-        let (value, age, catalogue) = client.accept(self.question_for(server), reply, terms, now)?;
+        let question = self.question_for(server);
+        let (value, age, catalogue) = match client.accept(question, reply, terms, now) {
+            Err(fault @ Fault::TooOld { .. }) if question.is_about_now() || question.writer().is_some() => {
+                self.stall = client.check_stall(&question.query(), &body, terms, &fault).map(Box::new);
+                return Err(fault);
+            }
+            judged => judged?,
+        };
         let as_of = self.question_for(server).settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
@@ -524,6 +552,18 @@ impl<Q: Question> RequestTask<Q> {
             wasted_bytes: self.bytes_heard.saturating_sub(body.len() as u64),
             call: WinningCall { took: now.steady - called_at, page_halvings },
         })
+    }
+
+    /// No other server could have a write included during a stall. Once this one stops proving that, the others have their turns.
+    fn stay_with(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
+        let place = self.called(server).0;
+        let attempt = &mut self.attempts[place];
+        attempt.tries = 0;
+        attempt.fault = Some(fault);
+        attempt.state = State::Paused { until: now.steady };
+        client.selector.answered(server, now.steady);
+        self.is_staying = true;
+        self.schedule.rest(Some(now.steady + client.selector.jitter(STALL_PAUSE)));
     }
 
     fn was_idle(&self, client: &mut Client, now: Now, server: usize) -> bool {

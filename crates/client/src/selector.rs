@@ -122,6 +122,11 @@ impl ServerSelector {
         self.budget.has_hedge(now) && !self.is_overloaded(now) && !self.is_widespread(Cause::Chain, now)
     }
 
+    /// Returns `pause`, give or take a quarter, so that clients that were refused together do not come back together.
+    pub fn jitter(&mut self, pause: Duration) -> Duration {
+        pause * self.random.u32(750..1250) / 1000
+    }
+
     /// An answer was late, but not late enough for a hedge to win, since that had to connect first. So the next query
     /// hedges almost at once, and the budget is refilled for that.
     ///

@@ -12,4 +12,5 @@ mod native;
 mod overlapping;
 mod platform;
 pub(crate) mod stage;
+mod stalls;
 mod waits;

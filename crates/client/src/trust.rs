@@ -5,5 +5,6 @@ pub mod certifier;
 pub mod client;
 pub mod clock;
 pub mod question;
+mod stall;
 pub mod state;
 pub mod warrant;

@@ -1,7 +1,13 @@
 //! What went wrong, and whose fault it is.
 
-use crate::warrant::Failure;
-use std::fmt::Display;
+use crate::{
+    value::{self, Cell, Column},
+    warrant::Failure,
+};
+use std::{
+    fmt::{self, Display},
+    time::Duration,
+};
 use troth_client::{Error, Invalid, Unsent};
 
 pub type Result<T, E = TrothError> = std::result::Result<T, E>;
@@ -13,9 +19,10 @@ pub enum TrothError {
     /// The caller's fault, such as bad SQL. Doing the same again would end the same way.
     #[error("{reason}")]
     Invalid { reason: String },
-    /// No acceptable reply came in time. The phone may be offline.
+    /// No acceptable reply came in time. The phone may be offline. If the chain is proven to have stalled, this comes
+    /// at once, with `stalled`.
     #[error("{reason}")]
-    Timeout { reason: String, failures: Vec<Failure> },
+    Timeout { reason: String, failures: Vec<Failure>, stalled: Option<Stall> },
     /// The network is overloaded. More servers have signed that than could be lying.
     #[error("{reason}")]
     Busy { reason: String, failures: Vec<Failure> },
@@ -36,6 +43,34 @@ pub enum TrothError {
     Storage { reason: String },
 }
 
+/// The newest state that a server has of a chain that has stalled.
+#[derive(uniffi::Record)]
+pub struct Stall {
+    pub height: u64,
+    pub age: Duration,
+    pub columns: Vec<Column>,
+    /// The verified answer as of that height, unless it would have taken more than one reply.
+    pub rows: Option<Vec<Vec<Cell>>>,
+}
+
+impl fmt::Debug for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Stall").field("height", &self.height).field("age", &self.age).finish_non_exhaustive()
+    }
+}
+
+impl From<troth_client::Stall> for Stall {
+    fn from(stall: troth_client::Stall) -> Self {
+        let columns = stall.answer.iter().flat_map(|answer| &answer.columns).map(Column::from).collect();
+        Self {
+            height: stall.height.0,
+            age: stall.age,
+            columns,
+            rows: stall.answer.map(|answer| value::rows(answer.rows)),
+        }
+    }
+}
+
 pub fn invalid(reason: impl Display) -> TrothError {
     TrothError::Invalid { reason: reason.to_string() }
 }
@@ -45,7 +80,8 @@ impl From<Error> for TrothError {
         let (reason, failures) = (error.to_string(), error.failures().iter().map(Failure::from).collect());
         match error {
             Error::Answer(_) => Self::Invalid { reason },
-            Error::Timeout(_) => Self::Timeout { reason, failures },
+            Error::Timeout(_) => Self::Timeout { reason, failures, stalled: None },
+            Error::Stalled(stall) => Self::Timeout { reason, failures, stalled: Some((*stall).into()) },
             Error::Busy(_) => Self::Busy { reason, failures },
             Error::Refused(_) => Self::Refused { reason, failures },
             Error::Fork(_) => Self::Fork { reason },

@@ -12,8 +12,10 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::{collections::VecDeque, iter, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
+use troth_client::Stall;
 use troth_model::{
-    Committee, Coverage, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire,
+    Committee, Coverage, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, TimeReading, Timestamp,
+    wire,
 };
 
 use crate::{
@@ -24,8 +26,8 @@ use crate::{
 };
 use peers::Peers;
 pub use readings::Readings;
-use round::Round;
 pub use round::StampRequest;
+use round::{Chain, Round};
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
@@ -41,6 +43,8 @@ const QUEUEING_MAX: Duration = Duration::from_millis(140);
 const QUEUEING_TO_SPACE_OUT: Duration = Duration::from_millis(80);
 const SPACING: Duration = Duration::from_millis(100);
 const SPACING_LIFE: Duration = Duration::from_secs(10);
+/// For so long after a round has found no quorum, later ones prove the stall without waiting for one.
+const NO_QUORUM_LIFE: Duration = Duration::from_millis(500);
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
@@ -56,8 +60,20 @@ const AGE_MAX: Duration = Duration::from_secs(4);
 /// What servers say to each other about a batch of nonces.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum TimeMessage {
-    Ask { root: Hash },
-    Tell { root: Hash, time: Timestamp, header_age_ms: u16, coverage: Coverage, signature: Signature },
+    Ask {
+        root: Hash,
+    },
+    Tell {
+        root: Hash,
+        time: Timestamp,
+        header_age_ms: u16,
+        coverage: Coverage,
+        signature: Signature,
+    },
+    /// The peer is there, but has yet to check its clock.
+    CannotTell {
+        root: Hash,
+    },
 }
 
 impl TimeMessage {
@@ -79,6 +95,8 @@ pub struct Timekeeper {
     rounds: VecDeque<Round>,
     /// It counts down by beats.
     spacing_left: Duration,
+    /// So does this. See [`NO_QUORUM_LIFE`].
+    no_quorum_left: Duration,
 }
 
 impl Timekeeper {
@@ -103,6 +121,7 @@ impl Timekeeper {
             status,
             rounds: VecDeque::new(),
             spacing_left: Duration::ZERO,
+            no_quorum_left: Duration::ZERO,
         })
     }
 
@@ -162,7 +181,7 @@ impl Timekeeper {
         clock: &impl WallClock,
         to_peers: &mut impl Sender<PublicKey = PeerKey>,
     ) {
-        let mut round = Round::new(batch, self.peers.plan(), now(clock), clock.current());
+        let mut round = Round::new(batch, self.peers.plan(), now(clock), clock.current(), self.chain(clock));
         if let Some(stamp) = self.stamp(round.root(), clock) {
             round.add(stamp, &self.committee);
         }
@@ -170,11 +189,31 @@ impl Timekeeper {
         self.rounds.push_back(round);
     }
 
+    fn chain(&self, clock: &impl WallClock) -> Chain {
+        // In a committee of 3f + 1, the stamps of a proof would themselves be a quorum.
+        let can_be_proven = TimeReading::shape(&self.committee, true).0 < self.committee.quorum();
+        let certified = self.status.certified_time();
+        if !can_be_proven || certified == Timestamp(0) || now(clock).since(certified) < Stall::LENGTH_MIN {
+            Chain::CanMove
+        } else if self.no_quorum_left.is_zero() {
+            Chain::InDoubt
+        } else {
+            Chain::LacksQuorum
+        }
+    }
+
     fn age_rounds(&mut self, beat: Duration, clock: &impl WallClock, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
+        self.no_quorum_left = self.no_quorum_left.saturating_sub(beat);
+        let has_moved = self.chain(clock) == Chain::CanMove;
         for round in &mut self.rounds {
             round.age += beat;
             round.awaited().for_each(|(server, waited)| self.peers.still_silent(server, waited));
             round.use_reserves(&self.committee);
+            if has_moved {
+                round.note_chain_can_move(&self.committee);
+            } else if round.end_wait_for_quorum(&self.committee) {
+                self.no_quorum_left = NO_QUORUM_LIFE;
+            }
             if let Some(rest) = round.widen() {
                 ask(to_peers, &self.servers, rest, round.root());
             }
@@ -198,12 +237,28 @@ impl Timekeeper {
         let server = self.servers.binary_search(peer).ok()?;
         match TimeMessage::decode(bytes).ok()? {
             TimeMessage::Ask { root } => {
-                let Stamp { time, header_age_ms, coverage, signature, .. } = self.stamp(root, clock)?;
+                let Some(Stamp { time, header_age_ms, coverage, signature, .. }) = self.stamp(root, clock) else {
+                    return Some(TimeMessage::CannotTell { root });
+                };
                 Some(TimeMessage::Tell { root, time, header_age_ms, coverage, signature })
             }
+            TimeMessage::CannotTell { root } => {
+                self.note_present(root, server);
+                None
+            }
             TimeMessage::Tell { root, time, header_age_ms, coverage, signature } => {
+                self.note_present(root, server);
                 self.take(root, Stamp { server: server as u16, time, header_age_ms, coverage, signature }, clock);
                 None
+            }
+        }
+    }
+
+    fn note_present(&mut self, root: Hash, peer: usize) {
+        for round in self.rounds.iter_mut().filter(|round| round.root() == root) {
+            if round.note_present(peer, &self.committee) {
+                round.note_chain_can_move(&self.committee);
+                self.no_quorum_left = Duration::ZERO;
             }
         }
     }

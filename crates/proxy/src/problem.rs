@@ -80,7 +80,7 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let code = match &error {
-            Error::Timeout(_) => "58000",
+            Error::Timeout(_) | Error::Stalled(_) => "58000",
             // XX001 means corrupted data, which would accuse the servers.
             Error::Refused(_) if error.is_other_version() => "58000",
             Error::Busy(_) => "53000",

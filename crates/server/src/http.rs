@@ -301,7 +301,10 @@ async fn submit(
     // The transaction is on its way to the others, which will have its receipt first.
     api.refuse_if_behind(flags.as_deref())?;
     let answer = async {
-        timeout_at(began + api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
+        tokio::select! {
+            settled = timeout_at(began + api.receipt_wait, settled) => settled.unwrap_or(Ok(()))?,
+            () = api.service.readings.stall(freshness) => {}
+        }
         api.answer(request, &admission).await
     };
     Ok(api.dated(freshness, answer).await?)

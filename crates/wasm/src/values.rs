@@ -131,6 +131,17 @@ impl From<Error> for Thrown {
     fn from(error: Error) -> Self {
         let kind = match &error {
             Error::Timeout(_) => "timeout",
+            Error::Stalled(stall) => {
+                let mut fields =
+                    vec![("height", stall.height.0.into()), ("ageMs", (stall.age.as_millis() as f64).into())];
+                if let Some(answer) = &stall.answer {
+                    fields.push(("columns", answer.columns.iter().map(column).collect::<Array>().into()));
+                    fields.push(("rows", crate::rows::pack(&answer.rows)));
+                }
+                let thrown = Self::new("timeout", &error.to_string(), &[], None);
+                Reflect::set(&thrown.0, &"stalled".into(), &object(&fields)).ok();
+                return thrown;
+            }
             Error::Busy(_) => "busy",
             Error::Refused(_) => "refused",
             Error::Answer(_) => "invalid",

@@ -1,4 +1,4 @@
-export { type ErrorKind, TrothError } from "./error.js";
+export { type ErrorKind, type Stall, TrothError } from "./error.js";
 export { generateKey, importKey, type Key, provePossession } from "./key.js";
 export type { Options, Phone } from "./phone.js";
 export type { PageOptions, QueryOptions } from "./reading.js";

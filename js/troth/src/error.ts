@@ -1,4 +1,14 @@
-import type { Failure } from "./types.js";
+import { type PackedRows, unpack } from "./rows.js";
+import type { AnyRow, Column, Failure } from "./types.js";
+
+/** The newest state that a server has of a chain that has stalled. */
+export interface Stall<Rows = AnyRow[]> {
+  height: bigint;
+  ageMs: number;
+  columns?: Column[];
+  /** The verified answer as of that height, unless it would have taken more than one reply. */
+  rows?: Rows;
+}
 
 export type ErrorKind =
   /** The fault is the caller's, such as bad SQL. */
@@ -31,6 +41,8 @@ export class TrothError extends Error {
     readonly failures: Failure[] = [],
     /** Of a fork: a file that `troth verify` checks. */
     readonly evidence?: string,
+    /** Of a timeout that came at once, because the chain is proven to have stalled. */
+    readonly stalled?: Stall,
   ) {
     super(message);
   }
@@ -40,7 +52,13 @@ export class TrothError extends Error {
 export function fromCore(thrown: unknown): unknown {
   if (thrown instanceof Error || typeof thrown !== "object" || thrown === null || !("kind" in thrown)) return thrown;
   const { kind, message, failures, evidence } = thrown as TrothError;
-  return new TrothError(kind, message, failures, evidence);
+  const { stalled } = thrown as { stalled?: Stall<PackedRows> };
+  return new TrothError(kind, message, failures, evidence, stalled && unpackStall(stalled));
+}
+
+function unpackStall({ rows, ...stall }: Stall<PackedRows>): Stall {
+  const names = stall.columns?.map((column) => column.name);
+  return rows && names ? { ...stall, rows: unpack<AnyRow>(rows, names) } : stall;
 }
 
 /** The innermost cause is the one that says something, such as "connection refused". */

@@ -3,13 +3,14 @@
 use super::{Report, Saved, Sheet, Style};
 use serde_json::{Value, json};
 use std::io::{self, Write};
-use troth_client::Warrant;
+use troth_client::{Stall, Warrant};
 use troth_model::{Datum, Reason};
 
 pub fn print(report: Report) -> io::Result<()> {
     let status = report.status();
     let fields = match report {
         Report::Verified { sheet, warrant, saved } => return verified(sheet, &warrant, saved.as_deref()),
+        Report::Stalled { reason, stall } => return stalled(status, &reason, &stall),
         Report::Ok | Report::Cancelled => vec![],
         Report::Included { receipt, warrant, block } => [
             ("id", json!(receipt.id.to_string())),
@@ -52,6 +53,20 @@ fn verified(sheet: Sheet, warrant: &Warrant, saved: Option<&Saved>) -> io::Resul
     write!(io::stdout(), "{},\"rows\":[", opening("verified", &fields))?;
     sheet.print(Style::default())?;
     writeln!(io::stdout(), "]}}")
+}
+
+/// The old rows have an object of their own, so that no script takes them for an answer.
+fn stalled(status: &str, reason: &str, Stall { height, age, answer, .. }: &Stall) -> io::Result<()> {
+    let mut out = io::stdout().lock();
+    let opening = opening(status, &[("reason", json!(reason))]);
+    write!(out, "{opening},\"stalled\":{{\"height\":{},\"age_ms\":{}", height.0, age.as_millis())?;
+    if let Some(answer) = answer {
+        let columns = Vec::from_iter(answer.columns.iter().map(|column| &column.name));
+        write!(out, ",\"columns\":{},\"rows\":[", json!(columns))?;
+        answer.rows.iter().enumerate().try_for_each(|(n, values)| row(values, n == 0, &mut out))?;
+        write!(out, "]")?;
+    }
+    writeln!(out, "}}}}")
 }
 
 /// An object without its closing brace, since rows that do not fit in memory may follow.

@@ -6,7 +6,7 @@ use std::{
     fmt::Display,
     io::{self, Write},
 };
-use troth_client::{Error, Warrant};
+use troth_client::{Error, Stall, Warrant};
 use troth_model::{Ending, Hash, Receipt, TransactionId};
 use troth_sql::SqlError;
 use troth_verify::{AnswerError, Fork};
@@ -42,6 +42,11 @@ pub enum Report {
     },
     Timeout {
         reason: String,
+    },
+    /// Its status is `timeout`, since waiting would have ended in that.
+    Stalled {
+        reason: String,
+        stall: Box<Stall>,
     },
     /// Evidence that `troth verify` found to be sound.
     Fork(Fork),
@@ -81,7 +86,7 @@ Exit codes, of which the highest counts:
             Self::Unknown { .. } => "unknown",
             Self::Invalid { .. } => "invalid",
             Self::Refused { .. } => "refused",
-            Self::Timeout { .. } => "timeout",
+            Self::Timeout { .. } | Self::Stalled { .. } => "timeout",
             Self::Fork(_) => "fork",
             Self::Cancelled => "cancelled",
         }
@@ -93,7 +98,7 @@ Exit codes, of which the highest counts:
             Self::Included { receipt, .. } if receipt.ending == Ending::Committed => 0,
             Self::Invalid { .. } => 1,
             Self::Included { .. } | Self::Expired { .. } => 3,
-            Self::Unknown { .. } | Self::Timeout { .. } | Self::Cancelled => 4,
+            Self::Unknown { .. } | Self::Timeout { .. } | Self::Stalled { .. } | Self::Cancelled => 4,
             Self::Refused { .. } => 5,
         }
     }
@@ -147,6 +152,7 @@ Exit codes, of which the highest counts:
             Self::Unknown { id, reason } => {
                 format!("{reason}\nIts ending is not proven. Before you redo it, ask again:\n  troth outcome {id}")
             }
+            Self::Stalled { reason, .. } => format!("{reason} with --max-age"),
             Self::Cancelled => "no rows are shown, since they might not be all".into(),
             Self::Invalid { reason, excerpt: Some(excerpt) } => format!("{reason}\n{excerpt}"),
             Self::Invalid { reason, .. } | Self::Refused { reason } | Self::Timeout { reason } => reason,
@@ -161,6 +167,7 @@ impl From<Error> for Report {
         let reason = error.to_string();
         match error {
             Error::Timeout(_) => Self::Timeout { reason },
+            Error::Stalled(stall) => Self::Stalled { reason, stall },
             Error::Answer(AnswerError::Unforeseen(_)) => Self::invalid(reason),
             _ => Self::Refused { reason },
         }

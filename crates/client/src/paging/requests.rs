@@ -4,7 +4,7 @@
 
 use super::{Page, PagedQuery};
 use crate::{
-    Accepted, Client, Error, Failure, Failures, Fault, Now, RequestTask,
+    Accepted, Client, Error, Failure, Failures, Fault, Now, RequestTask, StaleAnswer,
     request::{Route, Turn},
 };
 use std::{
@@ -169,8 +169,24 @@ impl PagedQuery {
                 self.has_retried = true;
                 Ok(failures)
             }
+            // A second opinion that begins afresh has met the stall, but the answer's height was fixed in time.
+            Error::Stalled(_) if self.replies() > request.replies_before => Ok(Vec::new()),
+            Error::Stalled(mut stall) => {
+                stall.answer = stall.results.take().and_then(|results| self.stale_answer(results));
+                Err(Error::Stalled(stall))
+            }
             error => Err(error),
         }
+    }
+
+    /// The whole answer, if `results` alone make it.
+    fn stale_answer(&self, results: Verified<ScanResults>) -> Option<StaleAnswer> {
+        let mut answer = self.shared.dated.is_none().then(|| self.shared.answer.clone())?;
+        answer.accept(results).ok()?;
+        answer
+            .next_query()
+            .is_none()
+            .then(|| StaleAnswer { columns: answer.columns().to_vec(), rows: answer.take_rows() })
     }
 
     fn go_on(&mut self, wasted_bytes: u64, mut failures: Vec<Failure>, took: Duration) {

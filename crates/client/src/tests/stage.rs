@@ -138,8 +138,18 @@ impl Stage {
         self.date_with_age(body, reply, time, header_age)
     }
 
-    pub fn date_with_age(&self, body: &[u8], mut reply: Vec<u8>, time: Timestamp, header_age: Duration) -> Vec<u8> {
-        let header_age_ms = header_age.as_millis().try_into().unwrap_or(u16::MAX);
+    pub fn date_with_age(&self, body: &[u8], reply: Vec<u8>, time: Timestamp, header_age: Duration) -> Vec<u8> {
+        self.date_with_ages(body, reply, time, &[header_age; 4])
+    }
+
+    /// The reading has a stamp for each of `header_ages`.
+    pub fn date_with_ages(
+        &self,
+        body: &[u8],
+        mut reply: Vec<u8>,
+        time: Timestamp,
+        header_ages: &[Duration],
+    ) -> Vec<u8> {
         let request = Request::decode(body).or_else(|_| Submission::decode(body).map(|submission| submission.request));
         let is_undated = Reply::decode(&reply).is_ok_and(|reply| reply.reading.is_none());
         let Request { floor, catching_up, freshness, .. } = request.unwrap();
@@ -158,11 +168,12 @@ impl Stage {
         if let Some(nonce) = freshness.nonce().filter(|_| is_undated) {
             let (batch, domain) = (Nonce::batch([nonce]), StampDomain::new(&self.network.founding));
             let coverage = troth_model::Coverage::FULL;
-            let signature = |server: u16| {
-                self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms, coverage))
-            };
-            let stamps =
-                (0..4).map(|server| Stamp { server, time, header_age_ms, coverage, signature: signature(server) });
+            let stamps = (0..).zip(header_ages).map(|(server, header_age): (u16, _)| {
+                let header_age_ms = header_age.as_millis().try_into().unwrap_or(u16::MAX);
+                let signature =
+                    self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms, coverage));
+                Stamp { server, time, header_age_ms, coverage, signature }
+            });
             Reply::add_reading(&mut reply, &TimeReading::new(&batch, 0, stamps.collect()));
         }
         reply

@@ -40,6 +40,11 @@ impl Terms {
     pub fn detour(&self) -> Duration {
         if self.freshness == Freshness::Known { Duration::ZERO } else { DETOUR }
     }
+
+    /// A reply carries no catalogue if the client's own is the right one.
+    pub(super) fn catalogue_of(&self, header: &CertifiedHeader, sent: &[u8]) -> Result<Arc<Catalogue>, Rejection> {
+        Ok(if sent.is_empty() { self.catalogue.clone() } else { troth_verify::catalogue(header, sent)?.into() })
+    }
 }
 
 impl Client {
@@ -115,10 +120,7 @@ impl Client {
         now: Now,
     ) -> Result<Judged<Q::Answer>, Fault> {
         let header = self.certifier.certify(reply.header, reply.certificate)?;
-        let catalogue = match reply.catalogue {
-            [] => terms.catalogue.clone(),
-            bytes => troth_verify::catalogue(&header, bytes)?.into(),
-        };
+        let catalogue = terms.catalogue_of(&header, reply.catalogue)?;
         self.check_history(&header, terms, &catalogue, reply.lineage)?;
         let answer = question.check(&header, &catalogue, reply.proofs)?;
         // An answer of many pages shows the height of its first, so it may end after a newer header anyway. If its pages

@@ -114,6 +114,7 @@ impl From<OpenhandError> for Failure {
 fn kind_of(error: &Error) -> &'static str {
     match error {
         Error::Timeout(_) => "timed out",
+        Error::Stalled(_) => "chain stalled",
         Error::Busy(_) => "network overloaded",
         Error::Refused(_) => "refused by every server",
         _ => "other",

@@ -1,7 +1,8 @@
 //! How a request asks for a time reading. A validator's timekeeper supplies it, and a mirror asks upstream.
 
 use tokio::sync::{mpsc, oneshot};
-use troth_model::{Hash, Nonce, TimeReading};
+use troth_client::Stall;
+use troth_model::{Freshness, Hash, Nonce, TimeReading};
 
 use super::{StampRequest, WISHES_MAX};
 use crate::Refusal;
@@ -27,7 +28,16 @@ impl Readings {
         self.stamp(nonce.leaf(), true)
     }
 
-    /// The same for any leaf of a batch, such as the root of a mirror's.
+    /// Ends if a reading for this request shows that the chain has stalled, and otherwise never.
+    pub async fn stall(&self, freshness: Freshness) {
+        let shows_stall = |reading: TimeReading| reading.header_age() >= Stall::LENGTH_MIN;
+        match freshness {
+            Freshness::Nonce(nonce) if self.read_time(nonce).await.is_ok_and(shows_stall) => {}
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// Starts on a reading for any leaf of a batch, such as the root of a mirror's.
     pub fn stamp(&self, leaf: Hash, is_strict: bool) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
         let (reading, read) = oneshot::channel();
         drop(self.wishes.try_send(StampRequest { leaf, is_strict, reading })); // If there is no room, `read` says so.

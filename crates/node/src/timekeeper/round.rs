@@ -11,6 +11,8 @@ use super::peers::Plan;
 
 /// How long a narrow stamp waits for better ones, if fewer than 2f + 1 servers answer.
 const RESERVE_TIME: Duration = Duration::from_millis(500);
+/// In a stall, validators that have not stamped within this time are taken to be away.
+const QUORUM_WAIT: Duration = Duration::from_secs(1);
 
 /// The leaf of a client's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct StampRequest {
@@ -37,19 +39,45 @@ pub struct Round {
     stamps: Vec<Stamp>,
     /// Those that cover less of the past than this server's would, and so are used only for want of better.
     reserves: Vec<Stamp>,
+    chain: Chain,
+    /// The peers that have answered during a stall, with a stamp or without.
+    present: Vec<usize>,
+}
+
+/// Whether ordinary readings get 2f + 1 stamps, which prove a stall to their clients. They do only while too few validators
+/// answer to make a block. If enough do, the chain may move at any moment, and clients had better wait for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Chain {
+    CanMove,
+    /// The newest header is old. Readings wait until it is known whether a quorum answers.
+    InDoubt,
+    LacksQuorum,
 }
 
 impl Round {
-    pub fn new(wishes: Vec<StampRequest>, plan: Plan, began: Timestamp, started: SystemTime) -> Self {
+    pub fn new(wishes: Vec<StampRequest>, plan: Plan, began: Timestamp, started: SystemTime, chain: Chain) -> Self {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         let Plan { mut first, patience, rest: mut unasked } = plan;
-        if wishes.iter().any(|wish| wish.is_strict) {
+        if chain != Chain::CanMove || wishes.iter().any(|wish| wish.is_strict) {
             first.append(&mut unasked);
         }
         let wishes = wishes.into_iter().enumerate().collect();
         let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
         let (stamps, reserves) = Default::default();
-        Self { age: Duration::ZERO, started, awaited, unasked, patience, began, batch, wishes, stamps, reserves }
+        Self {
+            age: Duration::ZERO,
+            started,
+            awaited,
+            unasked,
+            patience,
+            began,
+            batch,
+            wishes,
+            stamps,
+            reserves,
+            chain,
+            present: Vec::new(),
+        }
     }
 
     pub fn root(&self) -> Hash {
@@ -100,8 +128,40 @@ impl Round {
     /// Any stamps that agree will do, so one with a wild time is never in the way: it just finds no company.
     pub fn add(&mut self, stamp: Stamp, committee: &Committee) {
         self.stamps.insert(self.stamps.partition_point(|other| other.time < stamp.time), stamp);
+        self.grant(committee);
+    }
+
+    /// Returns whether `peer` has just made a quorum, together with this server.
+    pub fn note_present(&mut self, peer: usize, committee: &Committee) -> bool {
+        let is_new = self.chain != Chain::CanMove && !self.present.contains(&peer);
+        self.present.extend(is_new.then_some(peer));
+        is_new && self.present.len() + 1 >= committee.quorum()
+    }
+
+    pub fn note_chain_can_move(&mut self, committee: &Committee) {
+        if mem::replace(&mut self.chain, Chain::CanMove) != Chain::CanMove {
+            self.grant(committee);
+        }
+    }
+
+    /// Ends the wait for a quorum once that is due. Returns whether it has just ended without one.
+    pub fn end_wait_for_quorum(&mut self, committee: &Committee) -> bool {
+        let is_due = self.chain != Chain::CanMove && self.age >= QUORUM_WAIT;
+        if is_due {
+            self.chain = Chain::LacksQuorum;
+            self.grant(committee);
+            // If there are too few stamps for a proof, an ordinary reading still tells the time.
+            self.note_chain_can_move(committee);
+        }
+        is_due
+    }
+
+    fn grant(&mut self, committee: &Committee) {
         for is_strict in [false, true] {
-            let (needed, spread_max) = TimeReading::shape(committee, is_strict);
+            if !is_strict && self.chain == Chain::InDoubt {
+                continue;
+            }
+            let (needed, spread_max) = TimeReading::shape(committee, is_strict || self.chain == Chain::LacksQuorum);
             let agree = |stamps: &&[Stamp]| stamps[needed - 1].time.since(stamps[0].time) <= spread_max;
             let Some(mut stamps) = self.stamps.windows(needed).find(agree).map(<[Stamp]>::to_vec) else { continue };
             stamps.sort_by_key(|stamp| stamp.server);

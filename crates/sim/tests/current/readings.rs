@@ -75,3 +75,20 @@ fn three_faulty_signers_can_neither_stop_a_reading_nor_move_it_far() {
         read_promptly(simulation, "bad signatures").await;
     });
 }
+
+#[test]
+fn a_reading_proves_a_stall_only_once_it_is_long_and_while_enough_servers_can_sign_that() {
+    Simulation::run(3, 12, async |simulation| {
+        simulation.service(0).states.reached(Height(2)).await;
+        for (killed, wait_s, stamps) in [(1..4, 12, 4), (4..5, 3, 4), (0..0, 10, 7), (5..6, 2, 7), (6..7, 2, 4)] {
+            for server in killed {
+                simulation.kill(server).await;
+            }
+            simulation.wait(wait_s * SECOND).await;
+            let reading = simulation.service(0).readings.read_time(Nonce([0; 32])).await.unwrap();
+            TrustAnchor::new(simulation.network()).unwrap().check_time(Nonce([0; 32]), &reading).unwrap();
+            assert_eq!(reading.stamps.len(), stamps);
+            assert!(stamps == 4 || reading.header_age() >= 10 * SECOND);
+        }
+    });
+}

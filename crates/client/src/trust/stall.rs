@@ -1,0 +1,28 @@
+//! The proof that the chain has stalled, which spares a client from asking every server for a header that none has.
+//!
+//! It is a reading of the client's own nonce with 2f + 1 stamps, each of which says that its validator has known no new
+//! header for [`Stall::LENGTH_MIN`], and for longer than the client allows. More than f of those validators are
+//! honest, and no header is certified without one of them. So faulty servers can neither forge the proof nor replay it.
+
+use super::accept::Terms;
+use crate::{Client, Fault, Stall};
+use troth_model::{Query, Reply};
+
+impl Client {
+    /// Returns the stall that the reply in `body` proves, if it was refused with `fault` for its age alone.
+    pub(crate) fn check_stall(&self, query: &Query, body: &[u8], terms: &Terms, fault: &Fault) -> Option<Stall> {
+        let &Fault::TooOld { height, age, max_age } = fault else { return None };
+        let reply = Reply::decode(body).ok()?;
+        let reading = reply.reading.as_ref()?;
+        let time = self.certifier.time(terms.freshness.nonce()?, reading).ok()?;
+        // Rows whose age is unknown are of no use to the caller.
+        reading.coverage().age(reply.header.time, time)?;
+        if !self.certifier.trust().is_strict(reading) || reading.header_age() < Stall::LENGTH_MIN.max(max_age) {
+            return None;
+        }
+        let header = self.certifier.certify(reply.header, reply.certificate).ok()?;
+        let catalogue = terms.catalogue_of(&header, reply.catalogue).ok()?;
+        let results = troth_verify::verify(query, &header, &catalogue, reply.proofs).ok()?;
+        Some(Stall { height, age, answer: None, results: Some(results) })
+    }
+}
