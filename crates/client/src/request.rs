@@ -23,7 +23,10 @@ pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
 pub(crate) use schedule::TURN;
 use schedule::{BACKOFF_MIN, CallSchedule};
 use std::{
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize},
+    },
     time::Duration,
 };
 use troth_model::{Freshness, Height, Reply, Request, Timestamp};
@@ -123,6 +126,9 @@ pub struct Call {
     pub arrival_max: Option<Duration>,
     /// The device stores the length of the reply here, if the server gives it in advance.
     pub promised: Arc<AtomicUsize>,
+    /// A device that can time TCP's handshake sets this when one begins, and clears it if that ends within
+    /// [`Self::PROMPT_CONNECT_TIME`]. A kernel answers however busy or silent its server is, so a slow handshake shows a full link.
+    pub is_slow_to_connect: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -154,6 +160,7 @@ impl Call {
     /// For TCP's own handshake, where the device can limit that. It allows for one lost packet. An overloaded server
     /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
     pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
+    pub const PROMPT_CONNECT_TIME: Duration = Duration::from_millis(120);
 
     /// [`Self::TIME_MAX`], and the time that a large body takes to send on a slow link.
     pub fn time_max(&self) -> Duration {
@@ -187,6 +194,7 @@ impl Call {
             until: None,
             arrival_max: None,
             promised: Arc::default(),
+            is_slow_to_connect: Arc::default(),
         }
     }
 }
@@ -478,7 +486,14 @@ impl<Q: Question> RequestTask<Q> {
         // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
-        Call { bytes_max, until: is_probe.then(|| now.steady + TURN), arrival_max, ..Call::new(server, target, body) }
+        let is_slow_to_connect = client.selector.budget.is_slow_to_connect.clone();
+        Call {
+            bytes_max,
+            until: is_probe.then(|| now.steady + TURN),
+            arrival_max,
+            is_slow_to_connect,
+            ..Call::new(server, target, body)
+        }
     }
 
     fn accept(

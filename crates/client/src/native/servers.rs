@@ -3,6 +3,7 @@
 use super::{
     ServerVersions, WIRE_VERSION_HEADER,
     http::{HttpClient, unreachable},
+    sockets::IS_SLOW_TO_CONNECT,
 };
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
@@ -278,7 +279,9 @@ impl Servers {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let (bytes_max, promised) = (call.bytes_max, call.promised.clone());
-        let ending = server.exchange(self.request(call), time_max, bytes_max, &promised, heard).await;
+        let is_slow_to_connect = call.is_slow_to_connect.clone();
+        let exchange = server.exchange(self.request(call), time_max, bytes_max, &promised, heard);
+        let ending = IS_SLOW_TO_CONNECT.scope(is_slow_to_connect, exchange).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 

@@ -20,8 +20,12 @@ use std::{
     io::{self, IoSlice},
     net::SocketAddr,
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     net::{TcpSocket, TcpStream, lookup_host},
@@ -35,6 +39,11 @@ const HEAD_START_MAX: Duration = Duration::from_millis(300);
 const HEAD_START_MIN: Duration = Duration::from_millis(100);
 /// A TLS client's first write is its hello, its second ends the handshake, and its third is a request.
 const LAST_HANDSHAKE_WRITE: u32 = 2;
+
+tokio::task_local! {
+    /// The [`Call::is_slow_to_connect`] of the call that is being polled. The pool tells a connector nothing but the address.
+    pub(super) static IS_SLOW_TO_CONNECT: Arc<AtomicBool>;
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct WatchedConnector {
@@ -73,11 +82,16 @@ impl Service<Uri> for WatchedConnector {
     fn call(&mut self, uri: Uri) -> Self::Future {
         self.watcher.tell(Sighting::SocketOpened);
         let closing = ReportClosing(self.watcher.clone());
+        let is_slow = IS_SLOW_TO_CONNECT.try_with(Arc::clone).unwrap_or_default();
         let connect = async move {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
             let addresses = lookup_host((host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 }))).await?;
-            let tcp = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect())).await??;
+            let began = Instant::now();
+            is_slow.store(true, Relaxed);
+            let connected = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect())).await;
+            is_slow.store(began.elapsed() > Call::PROMPT_CONNECT_TIME, Relaxed);
+            let tcp = connected??;
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })
         };

@@ -1,6 +1,14 @@
 //! How many hedges a client may make. It is a token bucket that starts full, as the one for gRPC's retries does.
+//!
+//! On a full link every reply is late, and hedges would keep it full. So a client that was slow to connect must earn them.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 /// A new client that hedges twice has asked three servers, and only one in 220 draws three bad ones among twelve.
 const HEDGES_MAX: u32 = 2;
@@ -12,11 +20,15 @@ const ANSWERS_PER_HEDGE: u32 = 10;
 pub(crate) struct HedgeBudget {
     /// By the monotonic clock.
     full_at: Duration,
+    answers: u32,
+    /// See [`crate::Call::is_slow_to_connect`].
+    pub is_slow_to_connect: Arc<AtomicBool>,
 }
 
 impl HedgeBudget {
     pub fn has_hedge(&self, now: Duration) -> bool {
-        self.full_at <= now + (HEDGES_MAX - 1) * REFILL_TIME
+        let is_earned = self.answers >= ANSWERS_PER_HEDGE || !self.is_slow_to_connect.load(Relaxed);
+        is_earned && self.full_at <= now + (HEDGES_MAX - 1) * REFILL_TIME
     }
 
     pub fn spend(&mut self, now: Duration) {
@@ -24,6 +36,7 @@ impl HedgeBudget {
     }
 
     pub fn credit_answer(&mut self) {
+        self.answers = self.answers.saturating_add(1);
         self.full_at = self.full_at.saturating_sub(REFILL_TIME / ANSWERS_PER_HEDGE);
     }
 
