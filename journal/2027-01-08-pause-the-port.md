@@ -53,7 +53,32 @@ That is about 1.4 times the capacity, because the writes double too. Each figure
 
 The throttle for full links and the defences against floods were not switched off, since this load has neither. The limit for queries that wait for the disk went from 500 ms to 2 s unmeasured.
 
+## The result
+
+These are all the runs of the final servers, with `--seconds 10`, on 12 cores of a crowded machine whose speed varied. The client did not yet time its handshakes. No compared answer was wrong.
+
+| Scenario | Verdicts | Figures |
+|---|---|---|
+| `double --rate 3500` | Passed three times | At least 6,039 answers a second meanwhile. Waits were normal within 1 s. In two runs the servers nearly carried the whole load |
+| `kill --rate 5000` | Passed twice | No request failed outside the 10 s after the restart. The p99 was last over 1 s in seconds 12 and 8 after it, and in one run new visitors waited up to 10 s with three dead |
+| The same without hedging | Passed once | Second 5, and a p99 of 379 ms for new visitors with three dead |
+| `silent --rate 4500` | Passed once | A p99 of 590 ms for new visitors |
+| `surge --rate 5000` | Passed once | A p99 of 145 ms for new visitors |
+
+## Narrow links got worse
+
+`near-capacity` limits the packets on links that only clients use, so no server notices. These are single runs with seed 662853.
+
+| Client | Packets before the kill, as a multiple of a quiet time's | Failed with three dead | With them back |
+|---|--:|--:|--:|
+| The old one, with the old servers | 1.18 | 0 of 13,119 | 0 of 8,896 |
+| Quick failover | 1.74 | 2,829 of 3,392 | 1,596 of 1,638 |
+| The same, but all hedges must be earned | 1.19 | 923 of 10,248 | 1,553 of 1,653 |
+| **They must be earned only after a slow TCP handshake** | 1.19 | 1,015 of 11,032 | 1,611 of 1,687 |
+
+So timing the handshake removes the hedges' share, but something else still feeds the collapse. The likely cause is that a query's first three turns last 1.5 s, where the old client's lasted 5 s. That has not been tried.
+
 ## What is left
 
 Waits are normal within 10 s only if the refused queries can be served in that time, since each goes on calling for 20 s and a server cannot tell its connection from a new visitor's.
-The link has no delay here. With one, a pause also resets the handshakes that are under way, which was not measured. Nor was a link that is full.
+The link has no delay here. With one, a pause also resets the handshakes that are under way, which was not measured.
