@@ -126,8 +126,8 @@ pub struct Call {
     pub arrival_max: Option<Duration>,
     /// The device stores the length of the reply here, if the server gives it in advance.
     pub promised: Arc<AtomicUsize>,
-    /// A device that can time TCP's handshake sets this when one begins, and clears it if that ends within
-    /// [`Self::PROMPT_CONNECT_TIME`]. A kernel answers however busy or silent its server is, so a slow handshake shows a full link.
+    /// A device that can time TCP's handshake sets this once one has taken [`Self::PROMPT_CONNECT_TIME`], and clears it
+    /// if one ends sooner. A kernel answers however busy or silent its server is, so a slow handshake shows a full link.
     pub is_slow_to_connect: Arc<AtomicBool>,
 }
 

@@ -19,13 +19,13 @@ use socket2::SockRef;
 use std::{
     io::{self, IoSlice},
     net::SocketAddr,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::{
     net::{TcpSocket, TcpStream, lookup_host},
@@ -43,6 +43,17 @@ const LAST_HANDSHAKE_WRITE: u32 = 2;
 tokio::task_local! {
     /// The [`Call::is_slow_to_connect`] of the call that is being polled. The pool tells a connector nothing but the address.
     pub(super) static IS_SLOW_TO_CONNECT: Arc<AtomicBool>;
+}
+
+/// A handshake that has only just begun says nothing yet. Otherwise each hedge would forbid the next.
+async fn note_if_slow<T>(handshake: impl Future<Output = T>, is_slow: &AtomicBool) -> T {
+    let mut handshake = pin!(handshake);
+    let prompt = timeout(Call::PROMPT_CONNECT_TIME, &mut handshake).await;
+    is_slow.store(prompt.is_err(), Relaxed);
+    match prompt {
+        Ok(ending) => ending,
+        Err(_) => handshake.await,
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -87,11 +98,8 @@ impl Service<Uri> for WatchedConnector {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
             let addresses = lookup_host((host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 }))).await?;
-            let began = Instant::now();
-            is_slow.store(true, Relaxed);
-            let connected = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect())).await;
-            is_slow.store(began.elapsed() > Call::PROMPT_CONNECT_TIME, Relaxed);
-            let tcp = connected??;
+            let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect()));
+            let tcp = note_if_slow(connecting, &is_slow).await??;
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })
         };
@@ -260,6 +268,19 @@ mod tests {
                 assert_eq!(SockRef::from(socket.tcp.inner()).tcp_cork().unwrap(), is_kept);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_handshake_is_slow_from_when_it_is_late_until_another_is_prompt() {
+        let is_slow = AtomicBool::new(false);
+        let late = async {
+            assert!(!is_slow.load(Relaxed), "it has only just begun");
+            poll_fn(|_| if is_slow.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending }).await;
+        };
+        note_if_slow(late, &is_slow).await;
+        assert!(is_slow.load(Relaxed));
+        note_if_slow(async {}, &is_slow).await;
+        assert!(!is_slow.load(Relaxed));
     }
 
     #[tokio::test]

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 /// How long a server has to itself when there is no hedge.
 pub const TURN: Duration = Duration::from_millis(1500);
-/// The same once a query has gone to more than f servers. Through a full link a reply can take seconds.
+/// The same once a query has gone to more than f servers, or was slow to connect. Through a full link a reply can take seconds.
 const QUERY_TURN: Duration = Duration::from_secs(5);
 /// When a server that is in doubt is hedged. See [`ServerSelector::doubt_favourite`].
 const DOUBTED_PATIENCE: Duration = Duration::from_millis(60);
@@ -45,6 +45,10 @@ pub(super) struct CallSchedule {
     /// After this, even a reply that is arriving must let the other servers have their turns.
     half_time: Duration,
     pub owed_at: Duration,
+    /// What `owed_at` becomes if the link turns out to be full.
+    owed_on_full_link_at: Duration,
+    /// Whether a handshake of this query was slow. A later one that happens to be prompt does not undo that.
+    is_link_full: bool,
     late_at: Duration,
     first_late_at: Duration,
     patience: Duration,
@@ -86,6 +90,8 @@ impl CallSchedule {
             turns_end: now.saturating_add(timeout.min(first_round)),
             half_time: now.saturating_add(timeout / 2),
             owed_at: now,
+            owed_on_full_link_at: now,
+            is_link_full: false,
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
@@ -134,6 +140,10 @@ impl CallSchedule {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
+        if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
+            self.is_link_full = true;
+            self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
+        }
         let is_due = now >= self.owed_at || self.is_worth_hedging() && selector.may_hedge(now);
         if !is_due {
             self.late_at = self.owed_at;
@@ -166,6 +176,7 @@ impl CallSchedule {
         self.patience = patience;
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
+        self.owed_on_full_link_at = now + self.turn_of_at_least(QUERY_TURN, unasked, now);
         if self.expected == Expected::Held && self.calls == 2 && self.may_double {
             self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
         }
@@ -187,11 +198,20 @@ impl CallSchedule {
     }
 
     fn has_short_turns(&self) -> bool {
-        self.is_bulk || self.expected == Expected::Held || self.calls <= self.faults.max(2)
+        !self.is_plain_query() || !self.is_link_full && self.calls <= self.faults.max(2)
+    }
+
+    fn is_plain_query(&self) -> bool {
+        !self.is_bulk && self.expected != Expected::Held
     }
 
     /// How long the latest call has to itself.
     fn turn(&self, unasked: usize, now: Duration) -> Duration {
+        self.turn_of_at_least(if self.has_short_turns() { TURN } else { QUERY_TURN }, unasked, now)
+    }
+
+    /// The same, if it is to last for `least` where time allows.
+    fn turn_of_at_least(&self, least: Duration, unasked: usize, now: Duration) -> Duration {
         let waited = now.saturating_sub(self.began);
         // However short the timeout, the last server must get its turn after all the others stayed silent.
         let last_turns = if self.upload.is_zero() { 2 } else { 4 };
@@ -199,7 +219,6 @@ impl CallSchedule {
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
         if unasked > 0 {
             let half = (self.turns_end - self.began) / 2;
-            let least = if self.has_short_turns() { TURN } else { QUERY_TURN };
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
             let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
             least.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
@@ -235,6 +254,8 @@ impl CallSchedule {
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
         self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
+        let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };
+        self.owed_on_full_link_at = self.owed_on_full_link_at.min(now + long_turn);
         self.late_at = if reaction == Reaction::Hedge && unasked > 0 { now } else { self.owed_at };
     }
 

@@ -26,9 +26,13 @@ pub(crate) struct HedgeBudget {
 }
 
 impl HedgeBudget {
+    /// Whether the last handshake was slow, and too few answers have shown that the link merely has a long delay.
+    pub fn suspects_full_link(&self) -> bool {
+        self.answers < ANSWERS_PER_HEDGE && self.is_slow_to_connect.load(Relaxed)
+    }
+
     pub fn has_hedge(&self, now: Duration) -> bool {
-        let is_earned = self.answers >= ANSWERS_PER_HEDGE || !self.is_slow_to_connect.load(Relaxed);
-        is_earned && self.full_at <= now + (HEDGES_MAX - 1) * REFILL_TIME
+        !self.suspects_full_link() && self.full_at <= now + (HEDGES_MAX - 1) * REFILL_TIME
     }
 
     pub fn spend(&mut self, now: Duration) {

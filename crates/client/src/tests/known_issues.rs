@@ -18,8 +18,8 @@ fn calls_per_query(delay: impl Fn(Duration) -> Duration) -> f64 {
     (0..20).map(calls).sum::<usize>() as f64 / 20.0
 }
 
-/// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls. A server
-/// refuses what has queued for 150 ms, and a reply that is later than that is hedged twice at most.
+/// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls. A reply
+/// that is later than 300 ms is hedged twice at most.
 #[test]
 fn full_queues_do_not_make_new_clients_call_more_servers() {
     assert_eq!(calls_per_query(|_| Duration::from_millis(150)), 1.0);
