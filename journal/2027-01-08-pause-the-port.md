@@ -65,7 +65,7 @@ These are all the runs of the final servers, with `--seconds 10`, on 12 cores of
 | `silent --rate 4500` | Passed once | A p99 of 590 ms for new visitors |
 | `surge --rate 5000` | Passed once | A p99 of 145 ms for new visitors |
 
-## Narrow links got worse
+## Narrow links
 
 `near-capacity` limits the packets on links that only clients use, so no server notices. These are single runs with seed 662853.
 
@@ -74,9 +74,24 @@ These are all the runs of the final servers, with `--seconds 10`, on 12 cores of
 | The old one, with the old servers | 1.18 | 0 of 13,119 | 0 of 8,896 |
 | Quick failover | 1.74 | 2,829 of 3,392 | 1,596 of 1,638 |
 | The same, but all hedges must be earned | 1.19 | 923 of 10,248 | 1,553 of 1,653 |
-| **They must be earned only after a slow TCP handshake** | 1.19 | 1,015 of 11,032 | 1,611 of 1,687 |
+| They must be earned only after a slow TCP handshake | 1.19 | 1,015 of 11,032 | 1,611 of 1,687 |
+| **The same, and such a query has turns of 5 s** | 1.22 | 0 of 12,538 | 0 of 8,349 |
+| The same with seed 807762 | 1.30 | 0 of 12,301 | 0 of 8,038 |
 
-So timing the handshake removes the hedges' share, but something else still feeds the collapse. The likely cause is that a query's first three turns last 1.5 s, where the old client's lasted 5 s. That has not been tried.
+So timing the handshake removed the hedges' share, and the rest came from a query's first three turns, which lasted 1.5 s where the old client's lasted 5 s. An independent review made the last two runs, on eight reserved cores.
+It also found that a handshake counted as slow from its first instant, so that one hedge could forbid the next. A browser cannot time a handshake, so a crowd of browsers should behave as the second row does (*not run*).
+
+## At the edge of the capacity
+
+The review repeated `kill --rate 5000 --seconds 10` on 12 reserved cores, while the machine's other 20 had a load of over 300. Openhand's schema had gained six indexes, and the servers used their whole quota before any was killed.
+No run passed. The servers went on answering over 90% of the load, but new visitors' waits were still long 20 s after the restart. No compared answer was wrong.
+
+| Client | Least answers a second after the kill | New visitors' p99 in the first 5 s with three dead |
+|---|--:|--:|
+| Before the review, with the write-ahead log in the servers | 4,558 | 389 ms |
+| After it, without that log; two runs | 4,678; 4,584 | 16.2 s; 11.8 s |
+
+Under this quota a server has one serving thread, so these runs say nothing about moving connections between threads.
 
 ## What is left
 
