@@ -18,6 +18,7 @@ mod native;
 mod now;
 mod paging;
 mod platform;
+mod reaction;
 mod request;
 mod selector;
 #[cfg(test)]
@@ -28,7 +29,7 @@ mod turns;
 pub mod words;
 mod write;
 
-pub use error::{Error, Failure, Failures, Fault, Invalid, TooLarge, Unsent};
+pub use error::{Error, Failure, Failures, Fault, Invalid, StaleAnswer, Stall, TooLarge, Unsent};
 pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]

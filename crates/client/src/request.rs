@@ -15,7 +15,7 @@ mod route;
 mod schedule;
 
 use crate::{
-    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, WinningCall,
+    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Stall, Warrant, WinningCall,
     trust::accept::Terms, turns,
 };
 use bytes::Bytes;
@@ -23,7 +23,10 @@ pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
 pub(crate) use schedule::TURN;
 use schedule::{BACKOFF_MIN, CallSchedule};
 use std::{
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize},
+    },
     time::Duration,
 };
 use troth_model::{Freshness, Height, Reply, Request, Timestamp};
@@ -31,6 +34,8 @@ use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
+/// During a proven stall, a write asks its server again after about this long.
+const STALL_PAUSE: Duration = Duration::from_secs(4);
 /// The speed of a probe is judged once its reply has been arriving for this long.
 const PROBE_MILLIS_MIN: u64 = 100;
 /// A page is cut off if it would take longer than this to arrive, unless it is as small as a slow link asks for.
@@ -60,6 +65,10 @@ pub struct RequestTask<Q> {
     schedule: CallSchedule,
     /// Whether the last call that ended proved that the member's writes are backed up.
     is_backlogged: bool,
+    /// What the latest reply proved, until the same step acts on it.
+    stall: Option<Box<Stall>>,
+    /// Whether the next call goes back to a server that has proven a stall.
+    is_staying: bool,
     /// Whether a reply has shown that the client's time reading will not do.
     needs_reading: bool,
     /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
@@ -68,6 +77,7 @@ pub struct RequestTask<Q> {
     lagging: Vec<usize>,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
+    first_server: Option<usize>,
     /// It ends once this many servers have lied, or refused for good.
     refusals_max: usize,
     failed_probes: usize,
@@ -118,6 +128,9 @@ pub struct Call {
     pub arrival_max: Option<Duration>,
     /// The device stores the length of the reply here, if the server gives it in advance.
     pub promised: Arc<AtomicUsize>,
+    /// A device that can time TCP's handshake sets this once one has taken [`Self::PROMPT_CONNECT_TIME`], and clears it
+    /// if one ends sooner. A kernel answers however busy or silent its server is, so a slow handshake shows a full link.
+    pub is_slow_to_connect: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -126,7 +139,7 @@ struct Attempt {
     /// A server has none if it was passed over as behind, or if its first call must be repeated on a new connection or
     /// with a nonce. It is still owed its turn.
     tries: u32,
-    is_spare: bool,
+    is_hedge: bool,
     is_probe: bool,
     is_first: bool,
     page_halvings: u8,
@@ -149,6 +162,7 @@ impl Call {
     /// For TCP's own handshake, where the device can limit that. It allows for one lost packet. An overloaded server
     /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
     pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
+    pub const PROMPT_CONNECT_TIME: Duration = Duration::from_millis(120);
 
     /// [`Self::TIME_MAX`], and the time that a large body takes to send on a slow link.
     pub fn time_max(&self) -> Duration {
@@ -188,6 +202,7 @@ impl Call {
             until: None,
             arrival_max: None,
             promised: Arc::default(),
+            is_slow_to_connect: Arc::default(),
         }
     }
 }
@@ -202,7 +217,8 @@ impl<Q: Question> RequestTask<Q> {
         let limits = Limits { timeout, ..client.limits };
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
-        let schedule = CallSchedule::new(expected, &client.selector, &limits, now.steady);
+        let mut schedule = CallSchedule::new(expected, &client.selector, &limits, now.steady);
+        schedule.is_write = question.writer().is_some();
         Self {
             question,
             routes: Vec::new(),
@@ -213,10 +229,13 @@ impl<Q: Question> RequestTask<Q> {
             bytes_heard: 0,
             schedule,
             is_backlogged: false,
+            stall: None,
+            is_staying: false,
             needs_reading: false,
             unlinked: None,
             lagging: Vec::new(),
             attempts: Vec::new(),
+            first_server: None,
             refusals_max: client.selector.servers(),
             failed_probes: 0,
             is_link_slow: false,
@@ -252,7 +271,7 @@ impl<Q: Question> RequestTask<Q> {
     /// Goes on after it has ended with an answer that must not be used. The calls that remained must have been dropped.
     pub(crate) fn begin_again(&mut self, client: &Client, now: Now) {
         self.needs_reading = true;
-        self.schedule.failed(&Fault::Overtaken, self.unasked(client), now.steady);
+        self.schedule.failed(&client.selector, &Fault::Overtaken, false, self.unasked(client), now.steady);
     }
 
     /// When it times out, by the monotonic clock.
@@ -292,6 +311,13 @@ impl<Q: Question> RequestTask<Q> {
                 // This is proven, so no other server could say anything else.
                 Err(fault @ Fault::Rejected(Rejection::BeforeFounding)) => {
                     return Step::Done(Err(Error::Refused(Failures(vec![Failure { server, fault }]))));
+                }
+                Err(fault) if let Some(stall) = self.stall.take() => {
+                    if self.question.writer().is_none() {
+                        client.selector.answered(server, now.steady);
+                        return Step::Done(Err(Error::Stalled(stall)));
+                    }
+                    self.stay_with(client, now, server, fault);
                 }
                 Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
                     self.fail(client, now, server, Fault::OverShare)
@@ -356,7 +382,7 @@ impl<Q: Question> RequestTask<Q> {
         };
         // Once f + 1 servers have been slow, an honest one has, and so the link is.
         if !self.schedule.is_arriving
-            || self.failed_probes >= faults(client).max(1)
+            || self.failed_probes >= client.selector.faults.max(1)
             || self.attempts.iter().any(has_turn)
         {
             return None;
@@ -371,11 +397,16 @@ impl<Q: Question> RequestTask<Q> {
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
         let tries = |server| self.tries(server, now);
-        let is_spare = self.schedule.is_spare(now.steady);
+        let is_hedge = self.schedule.is_hedge(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
-        let was_busy = |server| {
-            let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
-            self.attempts.iter().any(|attempt| attempt.server == server && is_busy(attempt))
+        // Once many are busy, those that were not are the better hope.
+        let is_overloaded = client.selector.is_overloaded(now.steady);
+        let goes_first = |server| {
+            let is_promising = |attempt: &Attempt| {
+                let was_busy = attempt.fault.as_ref().is_some_and(Fault::is_busy);
+                if is_overloaded && attempt.tries > 0 { !was_busy } else { was_busy }
+            };
+            self.attempts.iter().any(|attempt| attempt.server == server && is_promising(attempt))
         };
         // One that was cut off may be a liar, so all others have their turns before its next. But if it sent the last page,
         // pages have only grown too large.
@@ -386,7 +417,7 @@ impl<Q: Question> RequestTask<Q> {
         };
         let place = |server| {
             let round = 2 * tries(server)? + u32::from(was_slow(server));
-            Some((round, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))))
+            Some((round, 2 * self.turn_of(server).rank(is_hedge)? + u32::from(!goes_first(server))))
         };
         let Some(server) = client.selector.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
@@ -399,26 +430,30 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
-        let is_spare = !is_probe && self.schedule.is_spare(now.steady);
+        let is_hedge = !is_probe && self.schedule.is_hedge(now.steady);
+        // A write that is late asks for a time reading, since only that can prove a stall.
+        self.needs_reading |=
+            self.question.writer().is_some() && now.steady - self.began >= client.limits.write_patience;
         let (request, mut terms) =
             client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
-        let passes_max = faults(client).min(client.selector.servers() - 1);
+        let passes_max = client.selector.faults.min(client.selector.servers() - 1);
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
-        let is_hedge = self.is_waiting();
+        self.first_server.get_or_insert(server);
+        let overlaps = self.is_waiting();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let is_first = earlier.is_none();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
         // An honest page can exceed its server's share. Once all others have had their turns, only that server is left.
         let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
-        let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
+        let is_last_left = fault == Some(Fault::OverShare) && !is_hedge && self.attempts.iter().all(has_had_its_turn);
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
         let page_halvings = self.routes.get(server).map_or(self.page_halvings, |route| route.page_halvings);
         // The replies that it overlaps may be liars', and leave it a fraction of the link.
         let page_halvings =
-            if self.is_link_slow && is_hedge && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
+            if self.is_link_slow && overlaps && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
         let request = Request { page_halvings, ..request };
         let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let detour = terms.detour();
@@ -426,7 +461,7 @@ impl<Q: Question> RequestTask<Q> {
         self.attempts.push(Attempt {
             server,
             tries: tries + 1,
-            is_spare,
+            is_hedge,
             is_probe,
             is_first,
             page_halvings,
@@ -449,7 +484,7 @@ impl<Q: Question> RequestTask<Q> {
         };
         let unasked = self.unasked(client);
         // A server that is behind refuses every first call, so that it is used only when no other will do.
-        let mark = match (!is_first, is_hedge) {
+        let mark = match (!is_first, overlaps) {
             (false, false) => "",
             (false, true) => "?hedge",
             (true, false) => "?again",
@@ -458,11 +493,21 @@ impl<Q: Question> RequestTask<Q> {
         if !is_probe {
             self.schedule.called(&mut client.selector, patience, unasked, now.steady);
         }
+        if std::mem::take(&mut self.is_staying) {
+            self.schedule.rest(Some(now.steady + patience));
+        }
         let target = shared.unwrap_or_else(|| [Q::PATH, mark].concat());
         // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
-        Call { bytes_max, until: is_probe.then(|| now.steady + TURN), arrival_max, ..Call::new(server, target, body) }
+        let is_slow_to_connect = client.selector.budget.is_slow_to_connect.clone();
+        Call {
+            bytes_max,
+            until: is_probe.then(|| now.steady + TURN),
+            arrival_max,
+            is_slow_to_connect,
+            ..Call::new(server, target, body)
+        }
     }
 
     fn accept(
@@ -477,13 +522,25 @@ impl<Q: Question> RequestTask<Q> {
         let proofs = body.slice_ref(reply.proofs);
         let (with_reading, lineage_bytes) = (terms.freshness.nonce().is_some(), reply.lineage.len() as u64);
         let detour = terms.detour();
-        let (value, age, catalogue) = client.accept(self.question_for(server), reply, terms, now)?;
+        let question = self.question_for(server);
+        let (value, age, catalogue) = match client.accept(question, reply, terms, now) {
+            Err(fault @ Fault::TooOld { .. }) if question.is_about_now() || question.writer().is_some() => {
+                self.stall = client.check_stall(&question.query(), &body, terms, &fault).map(Box::new);
+                return Err(fault);
+            }
+            judged => judged?,
+        };
         let as_of = self.question_for(server).settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
         let Attempt { called_at, page_halvings, .. } = self.attempts[place];
-        if self.attempts.iter().any(|attempt| attempt.is_spare) && self.schedule.is_late(now.steady - called_at) {
-            client.selector.spared_in_vain(now.steady);
+        if self.schedule.expected == Expected::Short && self.attempts.iter().any(|attempt| attempt.is_hedge) {
+            if self.schedule.is_late(now.steady - called_at) {
+                client.selector.doubt_favourite(now.steady);
+            } else if self.first_server != Some(server) {
+                // Another server answered promptly, so the first was at fault, and there was room for the hedges.
+                client.selector.budget.refill();
+            }
         }
         // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
         self.attempts[place].fault.take_if(|fault| fault.is_blameless());
@@ -494,7 +551,7 @@ impl<Q: Question> RequestTask<Q> {
                 server,
                 called_at,
                 (now.steady - called_at).saturating_sub(detour),
-                self.schedule.is_trial,
+                self.schedule.has_doubt,
             );
         }
         client.selector.answered(server, now.steady);
@@ -524,6 +581,18 @@ impl<Q: Question> RequestTask<Q> {
             wasted_bytes: self.bytes_heard.saturating_sub(body.len() as u64),
             call: WinningCall { took: now.steady - called_at, page_halvings },
         })
+    }
+
+    /// No other server could have a write included during a stall. Once this one stops proving that, the others have their turns.
+    fn stay_with(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
+        let place = self.called(server).0;
+        let attempt = &mut self.attempts[place];
+        attempt.tries = 0;
+        attempt.fault = Some(fault);
+        attempt.state = State::Paused { until: now.steady };
+        client.selector.answered(server, now.steady);
+        self.is_staying = true;
+        self.schedule.rest(Some(now.steady + client.selector.jitter(STALL_PAUSE)));
     }
 
     fn was_idle(&self, client: &mut Client, now: Now, server: usize) -> bool {
@@ -589,7 +658,8 @@ impl<Q: Question> RequestTask<Q> {
         if fault == Fault::Silent && is_superseded && !self.schedule.upload.is_zero() {
             return;
         }
-        self.schedule.failed(&fault, self.unasked(client), now.steady);
+        let unasked = self.unasked(client);
+        self.schedule.failed(&client.selector, &fault, self.attempts[place].is_hedge, unasked, now.steady);
         if self.is_backlogged {
             self.schedule.rest(Some(now.steady + BACKLOG_PAUSE));
         }
@@ -620,10 +690,6 @@ impl<Q: Question> RequestTask<Q> {
 fn upload_time(body: &[u8]) -> Duration {
     let bytes = if body.len() > SMALL_UPLOAD_BYTES { body.len() as u64 } else { 0 };
     Duration::from_millis(bytes * 1000 / UPLOAD_BYTES_PER_SECOND)
-}
-
-fn faults(client: &Client) -> usize {
-    client.certifier.trust().committee().faults()
 }
 
 impl Attempt {

@@ -19,7 +19,11 @@ use socket2::SockRef;
 use std::{
     io::{self, IoSlice},
     net::SocketAddr,
-    pin::Pin,
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -35,6 +39,22 @@ const HEAD_START_MAX: Duration = Duration::from_millis(300);
 const HEAD_START_MIN: Duration = Duration::from_millis(100);
 /// A TLS client's first write is its hello, its second ends the handshake, and its third is a request.
 const LAST_HANDSHAKE_WRITE: u32 = 2;
+
+tokio::task_local! {
+    /// The [`Call::is_slow_to_connect`] of the call that is being polled. The pool tells a connector nothing but the address.
+    pub(super) static IS_SLOW_TO_CONNECT: Arc<AtomicBool>;
+}
+
+/// A handshake that has only just begun says nothing yet. Otherwise each hedge would forbid the next.
+async fn note_if_slow<T>(handshake: impl Future<Output = T>, is_slow: &AtomicBool) -> T {
+    let mut handshake = pin!(handshake);
+    let prompt = timeout(Call::PROMPT_CONNECT_TIME, &mut handshake).await;
+    is_slow.store(prompt.is_err(), Relaxed);
+    match prompt {
+        Ok(ending) => ending,
+        Err(_) => handshake.await,
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct WatchedConnector {
@@ -73,11 +93,13 @@ impl Service<Uri> for WatchedConnector {
     fn call(&mut self, uri: Uri) -> Self::Future {
         self.watcher.tell(Sighting::SocketOpened);
         let closing = ReportClosing(self.watcher.clone());
+        let is_slow = IS_SLOW_TO_CONNECT.try_with(Arc::clone).unwrap_or_default();
         let connect = async move {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
             let addresses = lookup_host((host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 }))).await?;
-            let tcp = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect())).await??;
+            let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect()));
+            let tcp = note_if_slow(connecting, &is_slow).await??;
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })
         };
@@ -246,6 +268,19 @@ mod tests {
                 assert_eq!(SockRef::from(socket.tcp.inner()).tcp_cork().unwrap(), is_kept);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_handshake_is_slow_from_when_it_is_late_until_another_is_prompt() {
+        let is_slow = AtomicBool::new(false);
+        let late = async {
+            assert!(!is_slow.load(Relaxed), "it has only just begun");
+            poll_fn(|_| if is_slow.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending }).await;
+        };
+        note_if_slow(late, &is_slow).await;
+        assert!(is_slow.load(Relaxed));
+        note_if_slow(async {}, &is_slow).await;
+        assert!(!is_slow.load(Relaxed));
     }
 
     #[tokio::test]

@@ -19,7 +19,7 @@ use super::{
     },
     balancer::{Balancer, Placement},
     bodies::{self, UNCHARGED_BYTES_MAX},
-    cors, has_flag,
+    cors,
     head::{Framing, Head, Persistence},
     metrics::RequestTimer,
     problem::Refused,
@@ -149,9 +149,8 @@ impl Connection {
         if is_new {
             Box::pin(self.open(stream)).await?;
         }
-        let (here, mut is_first) = (placement.thread, is_new);
-        while Box::pin(self.exchange(stream, is_first)).await? != Persistence::Close {
-            is_first = false;
+        let here = placement.thread;
+        while Box::pin(self.exchange(stream)).await? != Persistence::Close {
             if stream.buffer_bytes() == 0 {
                 self.slot.note_idle();
                 stream.readable().await?;
@@ -178,9 +177,9 @@ impl Connection {
     }
 
     /// Reads one request and sends its response.
-    async fn exchange(&self, stream: &mut Stream, is_first: bool) -> io::Result<Persistence> {
+    async fn exchange(&self, stream: &mut Stream) -> io::Result<Persistence> {
         let (response, persistence) = match self.receive_head(stream).await? {
-            Ok(head) => self.respond(stream, head, is_first).await?,
+            Ok(head) => self.respond(stream, head).await?,
             Err(status) => (Response::empty(status), Persistence::Close),
         };
         if !response.status.is_success() {
@@ -210,8 +209,8 @@ impl Connection {
         }
     }
 
-    async fn respond(&self, stream: &mut Stream, head: Head, is_first: bool) -> io::Result<(Response, Persistence)> {
-        let admission = self.admit(&head, is_first);
+    async fn respond(&self, stream: &mut Stream, head: Head) -> io::Result<(Response, Persistence)> {
+        let admission = self.admit(&head);
         let body = match self.receive_body(stream, &head).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 return Ok((Response::empty(StatusCode::BAD_REQUEST), Persistence::Close));
@@ -230,12 +229,12 @@ impl Connection {
         Ok((response, persistence))
     }
 
-    fn admit(&self, head: &Head, is_first: bool) -> Admission {
+    fn admit(&self, head: &Head) -> Admission {
         let Self { thread, caller, slot, .. } = self;
         let credential = thread.validators.as_ref().zip(head.authorization.as_ref());
         let validator = credential.and_then(|(validators, credential)| validators.authenticate(credential));
         slot.note_request(validator);
-        caller.begin(class(head, is_first));
+        caller.begin(class(head));
         // A connection stays exempt from one write to the next, for as long as each is new.
         if validator.is_some() || head.target.path() != "/v1/submit" {
             caller.set_exempt(validator.is_some());
@@ -273,14 +272,10 @@ async fn unless_hung_up<T>(stream: &mut Stream, work: impl Future<Output = T>) -
     }
 }
 
-fn class(head: &Head, is_first: bool) -> Class {
-    let flags = head.target.query();
+fn class(head: &Head) -> Class {
     match head.target.path() {
-        "/v1/query" if has_flag(flags, "hedge") => Class::Hedge,
-        "/v1/query" | "/v1/blocks" if is_first => Class::FirstQuery,
-        "/v1/query" if has_flag(flags, "again") => Class::UrgentQuery,
         "/v1/query" => Class::Query,
-        "/v1/blocks" => Class::UrgentQuery,
+        "/v1/blocks" => Class::Blocks,
         _ => Class::Write,
     }
 }

@@ -31,15 +31,11 @@ const SOURCES: usize = 1 << 14;
 pub enum Class {
     /// Writes, and the few other requests that are not queries.
     Write,
-    /// The first on its connection. Refusing it would waste the handshake.
-    FirstQuery,
-    /// One that its client has made here before, or a mirror's request for blocks.
-    UrgentQuery,
+    /// A mirror's request for blocks, on which all its clients depend.
+    Blocks,
     Query,
     /// A handshake costs as much as three queries, and brings more of them.
     NewConnection,
-    /// A query that another server is working on too.
-    Hedge,
     /// Any request on a connection that has used more than its allowance. Otherwise a flood would shut out everyone
     /// who shares its address.
     BusyConnection,
@@ -87,10 +83,9 @@ impl Class {
     /// How long such work may wait in a saturated queue. It is `None` for work that is never refused.
     pub fn wait_max(self) -> Option<Duration> {
         match self {
-            Self::Write | Self::FirstQuery => None,
-            Self::UrgentQuery | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
+            Self::Write => None,
+            Self::Blocks | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
             Self::NewConnection => Some(WAIT_MAX),
-            Self::Hedge => Some(BURST),
         }
     }
 }

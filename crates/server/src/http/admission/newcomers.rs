@@ -1,7 +1,7 @@
 //! Counts the new connections that wait for their first turn, so that the [listener](super::listener) knows when it has
 //! accepted enough, and from whom.
 //!
-//! A connection that waits in vain costs several times as much as one that is reset on arrival. So each such connection
+//! A connection that waits in vain costs far more than one that the kernel refuses. So each such connection
 //! takes away a place to wait, and each that is served gives one back.
 
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ pub struct Newcomers {
     counts: Mutex<Counts>,
     /// How many have been reset for want of room.
     pub refused: AtomicU64,
+    /// For how long the kernel has refused all of them.
+    pub paused_us: AtomicU64,
 }
 
 #[derive(Default)]
@@ -50,7 +52,7 @@ pub struct Counted<'a> {
 impl Newcomers {
     pub fn new(places_max: usize) -> Self {
         let counts = Counts { places: places_max, ..Counts::default() };
-        Self { places_max, counts: counts.into(), refused: AtomicU64::new(0) }
+        Self { places_max, counts: counts.into(), refused: AtomicU64::new(0), paused_us: AtomicU64::new(0) }
     }
 
     pub fn count(&self, address_prefix: AddressPrefix) -> Counted<'_> {
@@ -89,17 +91,25 @@ impl Newcomers {
         self.counts.lock().places < self.places_max
     }
 
-    pub fn are_enough(&self) -> bool {
-        let counts = self.counts.lock();
-        counts.total >= counts.places
+    pub fn places(&self) -> usize {
+        self.counts.lock().places
+    }
+
+    /// How many more could wait, if an overload had taken no places away.
+    pub fn room_in_memory(&self) -> usize {
+        self.places_max.saturating_sub(self.total())
+    }
+
+    pub fn total(&self) -> usize {
+        self.counts.lock().total
     }
 
     /// The same, apart from those of the `ignored` and of frequent addresses.
-    pub fn are_enough_visitors(&self, ignored: &[AddressPrefix]) -> bool {
+    pub fn visitors(&self, ignored: &[AddressPrefix]) -> usize {
         let counts = self.counts.lock();
         let ignored = ignored.iter().filter_map(|address_prefix| counts.by_address_prefix.get(address_prefix));
         let of_ignored: usize = ignored.map(|waiting| waiting.total - waiting.frequent).sum();
-        counts.total - counts.frequent - of_ignored >= counts.places
+        counts.total - counts.frequent - of_ignored
     }
 
     /// Returns who has far more than its share of a full queue, or `None` if the last verdict should stand. It stands
