@@ -12,7 +12,7 @@ use crate::{
     comb::{COMB_WEIGHT, KeptCombs},
     crown::Tree,
     rule::{self, SEGMENT_WEIGHT},
-    segment::{Segment, Tail},
+    segment::Segment,
     storage::Access,
 };
 use foldhash::{HashMap, HashSet};
@@ -195,9 +195,7 @@ impl Forecast {
 
     fn changed(&mut self, storage: &Storage, segment: &Segment) -> &mut Changed {
         self.changed.entry(segment.address()).or_insert_with(|| {
-            if segment.is_parked() {
-                segment.prefetch(storage);
-            }
+            segment.tail_location().into_iter().for_each(|location| storage.file.prefetch(location));
             let weight = segment.weight;
             Changed {
                 weight,
@@ -241,19 +239,7 @@ impl Changed {
             self.is_read = true;
             effort.read_weight += segment.weight;
             effort.read_pages += u32::from(segment.base.pages);
-            segment.prefetch(storage);
-        }
-    }
-}
-
-impl Segment {
-    fn is_parked(&self) -> bool {
-        self.with_contents(|contents| matches!(contents.tail, Tail::Parked))
-    }
-
-    fn prefetch(&self, storage: &Storage) {
-        if let Some(location) = self.image_location() {
-            storage.file.prefetch(location);
+            segment.image_location().into_iter().for_each(|location| storage.file.prefetch(location));
         }
     }
 }

@@ -1,13 +1,18 @@
 //! The store's file as a heap of immutable, checksummed *extents*.
 //!
 //! An extent is written once, into free blocks, and is never changed. Its checksum is kept by whatever points to it, not
-//! beside it, so a lost or misplaced write is noticed just as a flipped bit is. Its blocks are used again only after it
-//! has been dropped *and* a later save has become durable, so a crash always finds the last save intact.
+//! beside it, so a lost or misplaced write is noticed just as a flipped bit is. Its blocks are used again only after all its
+//! owners have been dropped *and* a later save has become durable, so a crash always finds the last save intact.
 
+mod owners;
 mod space;
+
+pub use owners::Extent;
 
 use crate::{Store, StoreError, lock, read_budget};
 use borsh::{BorshDeserialize, BorshSerialize};
+use owners::Owners;
+use rayon::slice::ParallelSliceMut;
 use space::FreeSpace;
 use std::{
     mem,
@@ -26,30 +31,19 @@ pub const RESERVED_BLOCKS: u32 = 2;
 pub struct File {
     pub store: Arc<dyn Store>,
     free: Mutex<FreeSpace>,
-    dropped: Dropped,
-    /// The same for extents that no save ever pointed to, whose blocks are free at once.
-    discarded: Dropped,
+    owners: Arc<Mutex<Owners>>,
     /// What was written early since the last sync.
     early_bytes: AtomicU64,
     /// The system reports a lost write to only one sync, so after one has failed, all do. It is locked during a sync.
     sync_failure: Mutex<Option<StoreError>>,
 }
 
-/// The blocks of extents that were dropped since the last save. The state on disk may still need them.
-type Dropped = Arc<Mutex<Vec<Range<u32>>>>;
-
 /// A pointer to an extent, in the form that is saved.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     first_block: u32,
     length: u32,
     checksum: u64,
-}
-
-/// Ownership of an extent. Its blocks are not reused while this exists.
-pub struct Extent {
-    pub location: Location,
-    dropped: Dropped,
 }
 
 impl File {
@@ -57,8 +51,7 @@ impl File {
         Self {
             store,
             free: Mutex::new(FreeSpace::after(RESERVED_BLOCKS)),
-            dropped: Dropped::default(),
-            discarded: Dropped::default(),
+            owners: Arc::default(),
             early_bytes: 0.into(),
             sync_failure: None.into(),
         }
@@ -79,9 +72,9 @@ impl File {
     /// of times, so its blocks are reused without waiting for a save. Dirty pages count against a container's memory, so
     /// this syncs now and then.
     pub fn write_early(&self, bytes: Vec<u8>, unsynced_bytes_max: u64) -> Result<Extent, StoreError> {
-        self.reuse(&self.discarded);
+        self.reuse_discarded();
         let mut extent = self.write(bytes)?;
-        extent.dropped = self.discarded.clone();
+        extent.is_kept = false;
         if self.early_bytes.fetch_add(extent.location.padded_bytes(), Relaxed) > unsynced_bytes_max {
             self.sync()?;
         }
@@ -90,7 +83,7 @@ impl File {
 
     /// From now on, the extent's blocks are reused only after a save.
     pub fn keep(&self, extent: &mut Extent) {
-        extent.dropped = self.dropped.clone();
+        extent.is_kept = true;
     }
 
     /// Returns exactly the bytes that were written, or an error.
@@ -127,26 +120,35 @@ impl File {
 
     /// Takes ownership of an extent that recovery has found.
     pub fn adopt(&self, location: Location) -> Extent {
-        Extent { location, dropped: self.dropped.clone() }
+        Extent { location, is_kept: true, owners: self.owners.clone() }
     }
 
-    /// Ends recovery. Every block outside `used` is free.
-    pub fn free_all_but(&self, used: &[Location]) -> Result<(), StoreError> {
-        *lock(&self.free) = FreeSpace::around(RESERVED_BLOCKS, used.iter().map(Location::blocks).collect())?;
+    /// Ends recovery. `used` has an entry for each owner of each extent, and every other block is free.
+    pub fn free_all_but(&self, mut used: Vec<Location>) -> Result<(), StoreError> {
+        used.par_sort_unstable_by_key(|location| location.first_block);
+        let mut owners = lock(&self.owners);
+        used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
+        *lock(&self.free) = FreeSpace::around(RESERVED_BLOCKS, used.iter().map(Location::blocks))?;
         Ok(())
     }
 
     /// Frees the blocks of dropped extents. Call it just after a save has become durable.
     pub fn reuse_dropped(&self) {
-        self.reuse(&self.dropped);
-        self.reuse(&self.discarded);
+        let mut owners = lock(&self.owners);
+        for location in mem::take(&mut owners.dropped) {
+            if owners.remove(location) {
+                owners.discarded.push(location);
+            }
+        }
+        drop(owners);
+        self.reuse_discarded();
     }
 
-    fn reuse(&self, dropped: &Dropped) {
-        let dropped = mem::take(&mut *lock(dropped));
+    fn reuse_discarded(&self) {
+        let discarded = mem::take(&mut lock(&self.owners).discarded);
         let mut free = lock(&self.free);
-        for blocks in dropped {
-            free.give_back(blocks);
+        for location in discarded {
+            free.give_back(location.blocks());
         }
     }
 }
@@ -162,11 +164,5 @@ impl Location {
 
     fn blocks(&self) -> Range<u32> {
         self.first_block..self.first_block + self.length.div_ceil(BLOCK_BYTES as u32)
-    }
-}
-
-impl Drop for Extent {
-    fn drop(&mut self) {
-        lock(&self.dropped).push(self.location.blocks());
     }
 }

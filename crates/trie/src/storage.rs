@@ -9,7 +9,7 @@ use crate::{
     Shape, Store, StoreError,
     comb::{Comb, Links},
     expanded::{Expanded, NodeRef, Nodes},
-    file::File,
+    file::{Extent, File},
     journal::Recovered,
     lock, read_budget,
     segment::{Image, ImageBytes, Loaded, Segment, Tail},
@@ -138,6 +138,12 @@ impl Storage {
         self.unsaved.made_bytes.load(Relaxed)
     }
 
+    /// Writes outside a save, only to free memory.
+    pub(crate) fn write_early(&self, bytes: Vec<u8>) -> Result<Extent, StoreError> {
+        self.prepare_to_write()?;
+        self.file.write_early(bytes, self.budget.unsaved_bytes())
+    }
+
     /// Must come before any write to a store that was recovered, since that may reuse the blocks of an older save.
     pub(crate) fn prepare_to_write(&self) -> Result<(), StoreError> {
         let mut recovered = lock(&self.recovered);
@@ -155,7 +161,7 @@ impl Access<'_> {
             return self.open_base(segment, seal);
         }
         self.cached(Part::Top, segment, seal, || {
-            let contents = segment.contents();
+            let contents = segment.contents().with_spilled_tail(self)?;
             if let Some(tail) = contents.tail.resident() {
                 let (base_seal, items) = tail.read()?;
                 return Ok(Expanded::top(self.shape, base_seal, &items)?);

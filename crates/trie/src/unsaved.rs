@@ -49,13 +49,13 @@ impl Drop for Charge {
 impl Access<'_> {
     /// Counts the tail and the patch of a segment that was just made, and writes what there is no room for.
     ///
-    /// Images go first, since a save would write them anyway. To park a tail, its base must be read and written again.
+    /// Images go first, since a save would write them anyway. A tail would only have gone into the journal.
     pub fn admit(self, segment: &Segment) -> Result<(), StoreError> {
         let Self { storage, .. } = self;
         let charge = storage.unsaved.charge(segment.with_contents(Contents::resident_bytes));
         let (held_bytes, bytes_max) = (storage.unsaved.held_bytes(), storage.budget.unsaved_bytes());
         if held_bytes > bytes_max {
-            segment.relocate(segment.parked_contents(self)?);
+            segment.evict_early(self)?;
         } else {
             segment.set_charge(Some(charge));
         }

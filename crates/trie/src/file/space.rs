@@ -22,9 +22,8 @@ impl FreeSpace {
         free
     }
 
-    /// Every block from `first` on that is not in `used`.
-    pub fn around(mut first: u32, mut used: Vec<Range<u32>>) -> Result<Self, StoreError> {
-        used.sort_unstable_by_key(|blocks| blocks.start);
+    /// Every block from `first` on that is not in `used`, which is sorted.
+    pub fn around(mut first: u32, used: impl IntoIterator<Item = Range<u32>>) -> Result<Self, StoreError> {
         let mut free = Self::default();
         for blocks in used {
             if blocks.start < first {
@@ -76,11 +75,11 @@ impl FreeSpace {
 
 #[test]
 fn neighbouring_gaps_join_and_the_smallest_that_fits_is_taken() {
-    let mut free = FreeSpace::around(2, vec![20..22, 2..10, 12..20]).unwrap();
+    let mut free = FreeSpace::around(2, [2..10, 12..20, 20..22]).unwrap();
     assert_eq!(free.take(3), Ok(22));
     assert_eq!(free.take(1), Ok(10));
     free.give_back(12..20);
     free.give_back(10..11);
     assert_eq!(free.take(10), Ok(10));
-    assert!(FreeSpace::around(2, vec![2..10, 9..12]).is_err());
+    assert!(FreeSpace::around(2, [2..10, 9..12]).is_err());
 }

@@ -1,12 +1,12 @@
 //! Keeping the log short and memory within its budget. Both are done by writing the oldest records again.
 //!
 //! A segment gets a new record at every fold, so the oldest records are those of the segments that change least. Copying
-//! them to the end of the log lets its start be dropped. When memory is short, the oldest of those that hold some are parked.
+//! them to the end of the log lets its start be dropped. When memory is short, the oldest of those that hold some give it up.
 
 use super::Journal;
 use crate::{
     Root, Shape, StoreError,
-    segment::{Contents, Segment, Tail},
+    segment::{Contents, Segment, Spill, Tail},
     storage::Access,
 };
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
@@ -18,6 +18,8 @@ const SLACK_BYTES: u64 = 64 << 10;
 /// Finding the oldest records takes a pass over every segment, so this share of them is queued at once, or this many.
 const QUEUED_SHARE: usize = 8;
 const QUEUED_MIN: usize = 64;
+/// Enough tails to fill blocks well.
+const SPILLED_TOGETHER_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Cleaner {
@@ -50,13 +52,7 @@ impl Journal {
     /// `new_bytes` is how much the save has added to the log.
     pub(super) fn clean(&mut self, shapes: &[Shape], new_bytes: u64) -> Result<(), StoreError> {
         let written_before = self.log.written_bytes();
-        while self.is_over_budget() {
-            let holds_memory = |segment: &Segment| segment.with_contents(Contents::resident_bytes) > 0;
-            let Some(oldest) = self.cleaner.resident.pop(&self.saved, self.log.next_record(), holds_memory) else {
-                break;
-            };
-            self.write_again(shapes, &oldest, |_| true)?;
-        }
+        while self.excess_bytes() > 0 && self.evict_some(shapes)? {}
 
         // Copying as much as the save has added keeps the log from growing, and spreads the work over many saves.
         let written_max =
@@ -75,9 +71,43 @@ impl Journal {
         Ok(())
     }
 
-    fn is_over_budget(&self) -> bool {
-        self.usage.is_over(self.storage.budget)
-            || self.cleaner.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most)
+    /// How much memory tails and patches should give up.
+    fn excess_bytes(&self) -> u64 {
+        let room = self.storage.budget.index_bytes().saturating_sub(self.usage.fixed_bytes);
+        self.usage.resident_bytes.saturating_sub(room.min(self.cleaner.resident_bytes_max.unwrap_or(u64::MAX)))
+    }
+
+    /// Spills or parks the segments with the oldest records. Returns false if none holds any memory.
+    ///
+    /// A patch is small, and parking it rewrites the base. So it outlasts its tail, until the segment's turn comes again.
+    fn evict_some(&mut self, shapes: &[Shape]) -> Result<bool, StoreError> {
+        let holds_memory = |segment: &Segment| segment.with_contents(Contents::resident_bytes) > 0;
+        let mut spill = Spill::default();
+        let mut evicted = Vec::new();
+        while self.excess_bytes() > 0 && evicted.len() < SPILLED_TOGETHER_MAX {
+            // A new queue would have the segments of this round again.
+            if !evicted.is_empty() && self.cleaner.resident.queue.is_empty() {
+                break;
+            }
+            let Some(oldest) = self.cleaner.resident.pop(&self.saved, self.log.next_record(), holds_memory) else {
+                return Ok(false);
+            };
+            let trie = oldest.trie as usize;
+            let Some(segment) = self.saved[trie].find_record(&oldest.prefix, oldest.record) else { continue };
+            self.usage.subtract(segment);
+            if !spill.try_add(&shapes[trie], segment)? {
+                segment.park(Access { shape: &shapes[trie], storage: &self.storage })?;
+            }
+            evicted.push((oldest, segment.clone()));
+        }
+        let file = &self.storage.file;
+        spill.finish(|bytes| file.write(bytes))?;
+        for (queued, segment) in evicted {
+            self.usage.add(&segment);
+            self.log.remove(file, queued.record)?;
+            self.log.put(file, queued.trie, &segment)?;
+        }
+        Ok(true)
     }
 
     /// Gives the segment a new record, unless the queued one has been removed already.

@@ -53,6 +53,7 @@ impl Log {
         let image = contents.image.as_ref().map(|image| image.write(file)).transpose()?;
         let spine =
             segment.spine.as_ref().map(|spine| spine.image.write(file).map(|at| (at, spine.facts))).transpose()?;
+        contents.tail.spilled().into_iter().for_each(|tail| tail.keep(file));
         let number = self.next_record;
         self.next_record += 1;
         segment.record.store(number, Relaxed);

@@ -86,7 +86,7 @@ impl Recovery {
             usage.add(segment);
             used.extend(segment.locations());
         }
-        storage.file.free_all_but(&used)?;
+        storage.file.free_all_but(used)?;
 
         let roots = shapes.par_iter().zip(tries).map(|(shape, mut segments)| {
             segments.par_sort_unstable_by(|one, other| one.label().position().cmp(&other.label().position()));

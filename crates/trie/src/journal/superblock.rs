@@ -18,7 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8] = b"troth segments";
 /// The version of the file's format, and of the rule for a trie's shape.
-const FORMAT: u16 = 5;
+const FORMAT: u16 = 6;
+/// The format of the first release. Later ones have only added kinds of records, so such a file needs no conversion.
+const FORMAT_MIN: u16 = 5;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// The block has no room for much more.
 pub const NOTE_BYTES_MAX: usize = 3072;
@@ -91,7 +93,7 @@ fn read_copy(file: &File, copy: u64) -> Result<Option<(Superblock, Recovered)>, 
         return Ok(None);
     };
     let mut reader = Reader(fields);
-    if reader.get::<u16>("superblock")? != FORMAT {
+    if !(FORMAT_MIN..=FORMAT).contains(&reader.get("superblock")?) {
         return Err(StoreError::Unknown("its format".into()));
     }
     Ok(Some((reader.get("superblock")?, Recovered { copy, block })))

@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 const NODES_BYTES: usize = 296;
 /// What a comb takes in addition: the handle of its spine, and the pointer to its hole.
 const COMB_BYTES: usize = 176;
+/// The handle of a spilled tail.
+const SPILLED_BYTES: usize = 112;
 /// A record's fixed fields and lengths.
 const RECORD_BYTES: usize = 48;
 
@@ -24,12 +26,15 @@ impl Usage {
     fn of(segment: &Segment) -> Self {
         let label = segment.label();
         let label_bytes = label.seal.len() + label.prefix.len();
-        let (filter_bytes, resident_bytes) = segment.with_contents(|contents| {
-            (contents.image.as_ref().map_or(0, |image| image.filter.0.len()), contents.resident_bytes())
+        let (filter_bytes, spilled_filter_bytes, resident_bytes) = segment.with_contents(|contents| {
+            let filter_bytes = contents.image.as_ref().map_or(0, |image| image.filter.0.len());
+            (filter_bytes, contents.tail.spilled().map(|tail| tail.filter.0.len()), contents.resident_bytes())
         });
+        let filter_bytes = filter_bytes + spilled_filter_bytes.unwrap_or(0);
+        let spilled_bytes = spilled_filter_bytes.map_or(0, |_| SPILLED_BYTES);
         let comb_bytes = if segment.spine.is_some() { COMB_BYTES } else { 0 };
         Self {
-            fixed_bytes: (NODES_BYTES + comb_bytes + 2 * label_bytes + filter_bytes) as u64,
+            fixed_bytes: (NODES_BYTES + comb_bytes + spilled_bytes + 2 * label_bytes + filter_bytes) as u64,
             resident_bytes: resident_bytes as u64,
             record_bytes: (RECORD_BYTES + label_bytes + filter_bytes + resident_bytes) as u64,
         }
@@ -47,11 +52,6 @@ impl Usage {
         self.fixed_bytes -= less.fixed_bytes;
         self.resident_bytes -= less.resident_bytes;
         self.record_bytes -= less.record_bytes;
-    }
-
-    /// Whether tails and patches should leave memory.
-    pub(super) fn is_over(self, budget: MemoryBudget) -> bool {
-        self.resident_bytes > budget.index_bytes().saturating_sub(self.fixed_bytes)
     }
 
     /// A store that was saved under a larger budget can still start if it is only a little over its share, since the

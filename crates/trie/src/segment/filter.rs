@@ -4,6 +4,7 @@
 //! A filter starts with the secret seed of its hash. Otherwise a writer could choose keys that pass it, and have a read
 //! made for each look-up that is charged as if it found nothing.
 
+use super::TailBytes;
 use crate::{Shape, run::Item, shape::Keys};
 use troth_model::{Era, Malformed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,7 +18,7 @@ pub struct Filter(pub Box<[u8]>);
 
 impl Filter {
     pub fn of(shape: &Shape, items: &[Item]) -> Result<Self, Malformed> {
-        if shape.id.index != 0 || shape.id.era != Era::Live {
+        if !is_searched_by_key(shape) {
             return Ok(Self(Box::default()));
         }
         let seed: Seed = rand::random();
@@ -31,11 +32,19 @@ impl Filter {
         Ok(Self([&seed[..], &bits].concat().into()))
     }
 
+    pub fn of_tail(shape: &Shape, tail: &TailBytes) -> Result<Self, Malformed> {
+        Self::of(shape, &if is_searched_by_key(shape) { tail.read()?.1 } else { Vec::new() })
+    }
+
     /// An empty filter rules nothing out.
     pub fn may_hold(&self, key: &[u8]) -> bool {
         let Some((&seed, bits)) = self.0.split_first_chunk() else { return true };
         probes(seed, bits.len(), key).all(|(byte, mask)| bits[byte] & mask != 0)
     }
+}
+
+fn is_searched_by_key(shape: &Shape) -> bool {
+    shape.id.index == 0 && shape.id.era == Era::Live
 }
 
 /// Double hashing, with each probe scaled to the filter's length.

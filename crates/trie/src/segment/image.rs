@@ -88,9 +88,7 @@ impl Image {
     /// Moves the image to the file only to free its memory.
     pub fn write_early(&self, storage: &Storage) -> Result<(), StoreError> {
         if self.location().is_none() {
-            storage.prepare_to_write()?;
-            let unsynced_bytes_max = storage.budget.unsaved_bytes();
-            self.move_to(storage.file.write_early(self.compress(&storage.file)?, unsynced_bytes_max)?);
+            self.move_to(storage.write_early(self.compress(&storage.file)?)?);
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ impl<'a> TailBatch<'a> {
         }
 
         let label = segment.label();
-        let contents = segment.contents();
+        let contents = segment.contents().with_spilled_tail(self.access)?;
         let loaded = matches!(contents.tail, Tail::Parked).then(|| contents.clone().load(self.access)).transpose()?;
         let parked_tail = loaded.as_ref().map_or(Ok(None), Loaded::tail)?;
         let old_tail = contents.tail.resident().or(parked_tail.as_ref());
