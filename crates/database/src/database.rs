@@ -124,9 +124,14 @@ impl Database {
         self.progress().usage
     }
 
-    /// Has each save park tails and patches until they take at most this much, even if their share has room for more.
+    /// Has each save evict tails and patches until they take at most this much, even if their share has room for more.
     pub fn limit_resident_bytes(&self, bytes: u64) {
         self.0.writer.lock().expect("no holder panics").journal.limit_resident_bytes(bytes);
+    }
+
+    /// The same for the pages of the crowns.
+    pub fn limit_crown_bytes(&self, bytes: u64) {
+        self.0.writer.lock().expect("no holder panics").journal.limit_crown_bytes(bytes);
     }
 
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.

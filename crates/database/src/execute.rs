@@ -115,7 +115,8 @@ pub fn block(
     // A header cannot be in the state that it commits to, so each block adds its parent's.
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
-    tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
+    tables
+        .record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)])?;
     let state = match tables.next_catalogue.take() {
         Some(catalogue) => tables.seal()?.with_catalogue(catalogue)?,
         None => tables.seal()?,
@@ -186,12 +187,12 @@ fn run_in_turn(
                 revoked.extend(tables.revoked.drain(..));
                 ledger.new_quotas.extend(tables.new_quotas.drain(..));
             }
-            _ => tables.roll_back(),
+            _ => tables.roll_back()?,
         }
         included.insert(candidate.id());
         let receipt =
             Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending, proposal };
-        let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
+        let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()))?;
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
         ledger.pay(signer.member, account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();

@@ -72,8 +72,7 @@ impl StateBuilder {
         Ok(Self { store, schema, sizes, intake, members, height: Height(0), report: Box::new(|_, _| ()) })
     }
 
-    /// Keeps the load within the memory of a server that has `memory_bytes`. If the state would not fit in that server,
-    /// the load fails with [`StoreError::TooLittleMemory`].
+    /// Keeps the load within the memory of a server that has `memory_bytes`. That server can then open the state.
     pub fn limit_memory(&mut self, memory_bytes: u64) {
         self.sizes = Sizes::within(memory_bytes);
     }

@@ -53,7 +53,7 @@ impl Repair {
         let state = &self.state.0;
         let mut found = Vec::new();
         for (trie_number, (shape, root)) in state.schema.shapes.iter().zip(&state.roots).enumerate() {
-            for segment in root.scrub(&state.storage)? {
+            for segment in root.scrub(shape, &state.storage)? {
                 let rows = Some(Rows { order: Order::total([], &shape.table, Versions::All), limit: None });
                 let condition = bounds_of(shape, segment.summary())?;
                 let scan = Scan { versions: Versions::All, rows, ..Scan::new(shape.id.table, condition) };

@@ -48,7 +48,18 @@ fn metadata(state: &State, anchor: Option<&Anchor>) -> Vec<u8> {
     wire::encode(&(state.catalogue().bytes(), anchor))
 }
 
+/// A store that was saved with much more memory is first saved again within `budget`.
 pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreError> {
+    let mut saved = read(store.clone(), budget)?;
+    if !saved.writer.journal.usage().is_far_over(budget) {
+        return Ok(saved);
+    }
+    saved.writer.save(&saved.state, saved.header.as_ref(), &saved.certificate)?;
+    drop(saved);
+    read(store, budget)
+}
+
+fn read(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreError> {
     let recovery = Recovery::begin(store, budget)?;
     let (catalogue, anchor): (Vec<u8>, _) = wire::decode(&recovery.metadata()?, usize::MAX, "store's metadata")?;
     let mut note = wire::Reader(recovery.note());

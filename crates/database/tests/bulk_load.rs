@@ -19,6 +19,12 @@ fn child(id: i64, parent: i64, name: i64) -> [Value; 4] {
 
 /// `odd_row` comes in the middle of the load.
 fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, StateBuilderError> {
+    let (_, state) =
+        Database::open(loaded(memory_bytes, odd_row)?, MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes })?;
+    Ok(state.root())
+}
+
+fn loaded(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Arc<MemoryStore>, StateBuilderError> {
     let mut schema = troth_sql::Schema::new();
     schema.read(SCHEMA).unwrap();
     let catalogue = schema.finish();
@@ -35,8 +41,7 @@ fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, StateBui
     }
     (0..50).try_for_each(|id: i64| genesis.insert(parents, [id.into()]))?;
     genesis.finish()?;
-    let (_, state) = Database::open(store, MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes })?;
-    Ok(state.root())
+    Ok(store)
 }
 
 #[test]
@@ -57,12 +62,20 @@ fn rules_are_checked_across_runs() {
 }
 
 #[test]
-fn a_state_that_would_not_fit_is_refused_with_about_the_memory_that_it_needs() {
-    let Err(StateBuilderError::Store(StoreError::TooLittleMemory { needed_bytes, .. })) = load(100_000, None) else {
-        panic!("the load was not refused");
-    };
-    assert!(needed_bytes > 200_000, "{needed_bytes}");
-    load(2 * needed_bytes, None).unwrap();
+fn a_state_whose_crowns_would_not_fit_is_loaded_with_its_pages_on_the_disk() {
+    assert_eq!(load(100_000, None).unwrap(), load(u64::MAX, None).unwrap());
+}
+
+#[test]
+fn a_store_opens_in_a_third_of_the_memory_that_it_was_saved_with() {
+    let store = loaded(u64::MAX, None).unwrap();
+    let open = |server_bytes| Database::open(store.clone(), MemoryBudget { cache_bytes: 0, server_bytes });
+    let (ample, root) =
+        open(u64::MAX).map(|(database, state)| (database.usage().memory_bytes(), state.root())).unwrap();
+    assert!(matches!(open(ample - 1), Err(StoreError::TooLittleMemory { needed_bytes, .. }) if needed_bytes == ample));
+    let (database, state) = open(ample).unwrap();
+    assert_eq!(state.root(), root);
+    assert!(database.usage().memory_bytes() <= ample / 3);
 }
 
 #[test]

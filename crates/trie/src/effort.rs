@@ -8,9 +8,9 @@ mod combs;
 pub use combs::CombEffort;
 
 use crate::{
-    Root, Storage,
+    Root, Storage, StoreError,
     comb::{COMB_WEIGHT, KeptCombs},
-    crown::Tree,
+    crown::{NodeId, Pins, Tree},
     rule::{self, SEGMENT_WEIGHT},
     segment::Segment,
     storage::Access,
@@ -65,21 +65,21 @@ const BALANCED_PAGES_MAX: u32 = 48;
 /// A change to a base alters its own page, and that of the row which moves between the base and the tail in its place.
 const REHASHED_PER_WEIGHT: u32 = 32;
 
-/// What has been asked of one version of a trie. Nodes are known by their addresses.
+/// What has been asked of one version of a trie.
 #[derive(Default)]
 pub struct Forecast {
-    changed: HashMap<usize, Changed>,
-    branches: HashSet<usize>,
+    changed: HashMap<NodeId, Changed>,
+    branches: HashSet<NodeId>,
     /// The branches that deletes may turn into segments, each with the least that it may weigh.
-    light_branches: HashMap<usize, u32>,
+    light_branches: HashMap<NodeId, u32>,
     /// The node that each new link is above, and the bit at which it forks.
-    new_links: HashSet<(usize, usize)>,
+    new_links: HashSet<(NodeId, usize)>,
     /// The combs that may be written again, and the sides that may start one.
-    rewritten: HashSet<usize>,
+    rewritten: HashSet<NodeId>,
     /// The nodes from which the combs above have been looked for.
-    regrouped: HashSet<usize>,
-    looked_in: HashSet<usize>,
-    last_looked_in: usize,
+    regrouped: HashSet<NodeId>,
+    looked_in: HashSet<NodeId>,
+    last_looked_in: NodeId,
     sought_in_combs: HashSet<Vec<u8>>,
     pub kept_combs: KeptCombs,
 }
@@ -97,14 +97,23 @@ struct Changed {
 
 impl Forecast {
     /// Also asks the disk for any image that the change will need, so that it is read while the statements go on.
-    pub fn change(&mut self, access: Access, root: &Root, key: &[u8], row: &[u8], deletes: bool) -> Effort {
+    pub fn change(
+        &mut self,
+        access: Access,
+        root: &Root,
+        key: &[u8],
+        row: &[u8],
+        deletes: bool,
+    ) -> Result<Effort, StoreError> {
+        let pins = Pins::default();
         let mut path = SmallVec::<[&Tree; 48]>::new();
-        let Some(segment) = root.descend_past(key, |step| path.push(step)).and_then(Tree::stored) else {
-            return Effort::default();
+        let Some(segment) = root.descend_past(access, &pins, key, |step| path.push(step))?.and_then(Tree::stored)
+        else {
+            return Ok(Effort::default());
         };
         let mut effort = Effort { depth: path.len() as u32, ..Effort::default() };
         effort.segment_seal_bytes = segment.label().seal.len() as u32;
-        for step in path.iter().rev().take_while(|step| self.branches.insert(step.address())) {
+        for step in path.iter().rev().take_while(|step| self.branches.insert(step.id())) {
             effort.branches += 1;
             effort.branch_seal_bytes += step.label().seal.len() as u32;
             if let Tree::Comb(comb) = step {
@@ -151,14 +160,15 @@ impl Forecast {
                 self.regroup(&path, &mut effort);
             }
         }
-        effort
+        Ok(effort)
     }
 
     /// Notes that a deleted row is back. Otherwise its segment would seem to have room, and could be split for nothing.
-    pub fn restore(&mut self, storage: &Storage, root: &Root, key: &[u8], row: &[u8]) {
-        if let Some(segment) = root.descend(key).and_then(Tree::stored) {
-            self.changed(storage, segment).weight += rule::weight(row);
+    pub fn restore(&mut self, access: Access, root: &Root, key: &[u8], row: &[u8]) -> Result<(), StoreError> {
+        if let Some(segment) = root.descend(access, &Pins::default(), key)?.and_then(Tree::stored) {
+            self.changed(access.storage, segment).weight += rule::weight(row);
         }
+        Ok(())
     }
 
     /// Adds the work of uniting the segments below those branches of `path` that have become too light. A union hashes
@@ -173,7 +183,7 @@ impl Forecast {
             }
             // If a comb's hole is light, any number of its sides may be united with it.
             let sides = step.stored();
-            self.light_branches.insert(step.address(), below + sides.map_or(0, |sides| self.least_weight_of(sides)));
+            self.light_branches.insert(step.id(), below + sides.map_or(0, |sides| self.least_weight_of(sides)));
             let children = step.children().iter().filter(|child| matches!(child, Tree::Segment(_)));
             for segment in children.filter_map(Tree::stored).chain(sides) {
                 self.changed(storage, segment).rebuild(storage, segment, segment.weight, effort);
@@ -185,16 +195,16 @@ impl Forecast {
     fn least_weight(&self, tree: &Tree) -> u32 {
         match tree {
             Tree::Segment(segment) => self.least_weight_of(segment),
-            _ => self.light_branches.get(&tree.address()).copied().unwrap_or(SEGMENT_WEIGHT),
+            _ => self.light_branches.get(&tree.id()).copied().unwrap_or(SEGMENT_WEIGHT),
         }
     }
 
     fn least_weight_of(&self, segment: &Segment) -> u32 {
-        self.changed.get(&segment.address()).map_or(segment.weight, |changed| changed.least_weight)
+        self.changed.get(&segment.label().id()).map_or(segment.weight, |changed| changed.least_weight)
     }
 
     fn changed(&mut self, storage: &Storage, segment: &Segment) -> &mut Changed {
-        self.changed.entry(segment.address()).or_insert_with(|| {
+        self.changed.entry(segment.label().id()).or_insert_with(|| {
             segment.tail_location().into_iter().for_each(|location| storage.file.prefetch(location));
             let weight = segment.weight;
             Changed {
@@ -208,11 +218,14 @@ impl Forecast {
         })
     }
 
-    pub fn look_up(&mut self, root: &Root, key: &[u8]) -> LookUpEffort {
+    pub fn look_up(&mut self, access: Access, root: &Root, key: &[u8]) -> Result<LookUpEffort, StoreError> {
         let mut depth = 0;
-        let Some(found) = root.descend_past(key, |_| depth += 1) else { return LookUpEffort::default() };
-        let Some(segment) = found.stored() else { return LookUpEffort::default() };
-        let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.address()) == segment.address();
+        let pins = Pins::default();
+        let found = root.descend_past(access, &pins, key, |_| depth += 1)?;
+        let Some((found, segment)) = found.zip(found.and_then(Tree::stored)) else {
+            return Ok(LookUpEffort::default());
+        };
+        let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.label().id()) == segment.label().id();
         let mut effort = LookUpEffort { depth, repeats_path, ..LookUpEffort::default() };
         match found {
             Tree::Comb(comb) if comb.could_hold(key) => {
@@ -223,9 +236,9 @@ impl Forecast {
                 }
             }
             Tree::Comb(_) => {}
-            _ => effort.unread_bytes = self.looked_in.insert(segment.address()).then_some(segment.base.bytes),
+            _ => effort.unread_bytes = self.looked_in.insert(segment.label().id()).then_some(segment.base.bytes),
         }
-        effort
+        Ok(effort)
     }
 }
 

@@ -7,26 +7,31 @@
 mod owners;
 mod space;
 
-pub use owners::Extent;
+pub use owners::{Extent, Pointer};
 
 use crate::{Store, StoreError, lock, read_budget};
 use borsh::{BorshDeserialize, BorshSerialize};
 use owners::Owners;
-use rayon::slice::ParallelSliceMut;
+use rayon::prelude::*;
 use space::FreeSpace;
 use std::{
-    mem,
+    iter, mem,
     ops::Range,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
+use troth_model::wire::{self, Reader};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const BLOCK_BYTES: usize = 4096;
 /// The file starts with the two copies of the journal's superblock.
 pub const RESERVED_BLOCKS: u32 = 2;
+
+/// Dropping an index can discard a hundred thousand lists at once. Each list is written early, so this keeps up with them.
+const LISTS_FREED_PER_EARLY_WRITE: usize = 2;
+const LISTS_FREED_PER_SAVE: usize = 1024;
 
 pub struct File {
     pub store: Arc<dyn Store>,
@@ -72,13 +77,33 @@ impl File {
     /// of times, so its blocks are reused without waiting for a save. Dirty pages count against a container's memory, so
     /// this syncs now and then.
     pub fn write_early(&self, bytes: Vec<u8>, unsynced_bytes_max: u64) -> Result<Extent, StoreError> {
-        self.reuse_discarded();
+        self.reuse_discarded(LISTS_FREED_PER_EARLY_WRITE);
         let mut extent = self.write(bytes)?;
         extent.is_kept = false;
         if self.early_bytes.fetch_add(extent.location.padded_bytes(), Relaxed) > unsynced_bytes_max {
             self.sync()?;
         }
         Ok(extent)
+    }
+
+    /// Writes a list early. It becomes an owner of each extent in `owned`, which must have another until this returns.
+    pub fn write_list(&self, owned: &[Pointer], body: &[u8], unsynced_bytes_max: u64) -> Result<Extent, StoreError> {
+        let mut bytes = wire::encode(&owned);
+        bytes.extend_from_slice(body);
+        let mut extent = self.write_early(bytes, unsynced_bytes_max)?;
+        extent.is_list = true;
+        let mut owners = lock(&self.owners);
+        owned.iter().for_each(|pointer| owners.add(pointer.location));
+        Ok(extent)
+    }
+
+    /// Returns what a list owns, and its body.
+    pub fn read_list(&self, location: Location) -> Result<(Vec<Pointer>, Vec<u8>), StoreError> {
+        let mut bytes = self.read(location)?;
+        let mut reader = Reader(&bytes);
+        let owned = reader.get("list of extents")?;
+        bytes.drain(..bytes.len() - reader.0.len());
+        Ok((owned, bytes))
     }
 
     /// From now on, the extent's blocks are reused only after a save.
@@ -120,11 +145,36 @@ impl File {
 
     /// Takes ownership of an extent that recovery has found.
     pub fn adopt(&self, location: Location) -> Extent {
-        Extent { location, is_kept: true, owners: self.owners.clone() }
+        self.adopt_pointer(Pointer { location, is_list: false })
     }
 
-    /// Ends recovery. `used` has an entry for each owner of each extent, and every other block is free.
-    pub fn free_all_but(&self, mut used: Vec<Location>) -> Result<(), StoreError> {
+    pub fn adopt_pointer(&self, Pointer { location, is_list }: Pointer) -> Extent {
+        Extent { location, is_list, is_kept: true, owners: self.owners.clone() }
+    }
+
+    /// One more owner of an extent that has one, which is not [kept](Self::keep) yet.
+    pub fn share(&self, Pointer { location, is_list }: Pointer) -> Extent {
+        lock(&self.owners).add(location);
+        Extent { location, is_list, is_kept: false, owners: self.owners.clone() }
+    }
+
+    /// Ends recovery. There is a pointer for each owner in memory. Every block that they do not lead to is free.
+    pub fn free_all_but(&self, mut pointers: Vec<Pointer>) -> Result<(), StoreError> {
+        const LISTS_READ_AT_ONCE: usize = 512;
+        let mut used = Vec::new();
+        let mut lists = Vec::new();
+        loop {
+            used.extend(pointers.iter().map(|pointer| pointer.location));
+            lists.extend(pointers.iter().filter(|pointer| pointer.is_list).map(|pointer| pointer.location));
+            let next = lists.split_off(lists.len().saturating_sub(LISTS_READ_AT_ONCE));
+            if next.is_empty() {
+                break;
+            }
+            next.par_iter().for_each(|&list| self.prefetch(list));
+            let owned = next.par_iter().map(|&list| self.read_list(list).map(|(owned, _)| owned));
+            pointers = owned.collect::<Result<Vec<_>, _>>()?.concat();
+        }
+
         used.par_sort_unstable_by_key(|location| location.first_block);
         let mut owners = lock(&self.owners);
         used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
@@ -135,16 +185,19 @@ impl File {
     /// Frees the blocks of dropped extents. Call it just after a save has become durable.
     pub fn reuse_dropped(&self) {
         let mut owners = lock(&self.owners);
-        for location in mem::take(&mut owners.dropped) {
-            if owners.remove(location) {
-                owners.discarded.push(location);
-            }
-        }
+        mem::take(&mut owners.dropped).into_iter().for_each(|pointer| owners.remove(pointer));
         drop(owners);
-        self.reuse_discarded();
+        self.reuse_discarded(LISTS_FREED_PER_SAVE);
     }
 
-    fn reuse_discarded(&self) {
+    fn reuse_discarded(&self, lists_max: usize) {
+        for list in iter::from_fn(|| lock(&self.owners).discarded_lists.pop()).take(lists_max) {
+            // Nothing needs this list any more. If it cannot be read, the next start frees what it owned.
+            let owned = self.read_list(list).map_or(Vec::new(), |(owned, _)| owned);
+            let mut owners = lock(&self.owners);
+            owned.into_iter().for_each(|pointer| owners.remove(pointer));
+            owners.discarded.push(list);
+        }
         let discarded = mem::take(&mut lock(&self.owners).discarded);
         let mut free = lock(&self.free);
         for location in discarded {

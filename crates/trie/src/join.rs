@@ -50,11 +50,11 @@ pub fn join(access: Access, left: Subtree, right: Subtree) -> Result<Subtree, St
 }
 
 fn branch(access: Access, left: Tree, right: Tree) -> Result<Subtree, StoreError> {
-    Ok(Subtree::Tree(Tree::unhashed_branch(access.shape, left, right)?))
+    Ok(Subtree::Tree(Tree::unhashed_branch(access.shape, left, right)?.paged_if_full(access)))
 }
 
 impl Subtree {
-    /// `None` for a branch or a comb, which is always too heavy to be a segment.
+    /// `None` for a branch, a page or a comb, which is always too heavy to be a segment.
     fn segments(&self) -> Option<&[Segment]> {
         match self {
             Self::Tree(Tree::Segment(segment)) => Some(std::slice::from_ref(segment)),

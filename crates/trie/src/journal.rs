@@ -1,16 +1,18 @@
 //! Making the tries durable.
 //!
-//! The crown is never saved, since a start can hash it again. What is saved is a [`record`] for each segment, which says
-//! where its image is and holds its tail and its patch. A save
+//! The branches of a crown are never saved, since a start can hash them again. What is saved is a [`record`] for each
+//! segment, which says where its image is and holds its tail and its patch. A page of the crown that is on the disk has
+//! one record in place of all those below it. A save
 //!
 //! 1. writes the new images, and appends to the [`log`] how the segments differ from the last save's;
-//! 2. lets the [`cleaner`] copy the oldest records forward, so that the start of the log can be dropped;
+//! 2. [evicts](eviction) what is cold, and lets the [`cleaner`] copy the oldest records forward, so that the start of the log can be dropped;
 //! 3. syncs, and only then writes the [`superblock`], which points to the end of the log.
 //!
 //! Nothing that the old superblock leads to is overwritten before the new one is durable. So a save is atomic, the log has
 //! no torn end to allow for, and any checksum that fails during [`Recovery`] is damage.
 
 mod cleaner;
+mod eviction;
 mod log;
 mod record;
 mod recovery;
@@ -21,8 +23,9 @@ pub use recovery::Recovery;
 pub(crate) use superblock::Recovered;
 pub use usage::Usage;
 
-use crate::{Root, Shape, Storage, StoreError, file::Extent, segment::Segment};
+use crate::{Root, Shape, Storage, StoreError, crown::Pins, file::Extent, segment::Segment};
 use cleaner::Cleaner;
+use eviction::Eviction;
 use foldhash::HashMap;
 use log::Log;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -41,6 +44,7 @@ pub struct Journal {
     rest_of_note: Option<Extent>,
     log: Log,
     cleaner: Cleaner,
+    eviction: Eviction,
     /// The tries of the last save. Holding them keeps their images from being overwritten.
     saved: Vec<Root>,
     usage: Usage,
@@ -60,6 +64,7 @@ impl Journal {
             storage,
             log: Log::default(),
             cleaner: Cleaner::default(),
+            eviction: Eviction::default(),
             saved: Vec::new(),
             usage: Usage::default(),
             sequence: 0,
@@ -100,6 +105,7 @@ impl Journal {
             self.log_difference(trie, old, new)?;
         }
         drop(old_roots);
+        self.evict(shapes)?;
         self.clean(shapes, self.log.written_bytes() - written_before)?;
         self.log.flush(&storage.file)?;
         let (note, rest) = note.split_at(note.len().min(superblock::NOTE_BYTES_MAX));
@@ -120,18 +126,22 @@ impl Journal {
         superblock.commit(&storage.file)?;
         storage.file.reuse_dropped();
         self.log.evict_flushed(&storage.file);
-        self.usage.check_fits(storage.budget)
+        Ok(())
     }
 
     /// Visits only the paths that changed, since a node that was saved before is shared by both versions.
     fn log_difference(&mut self, trie: u32, old: &Root, new: &Root) -> Result<(), StoreError> {
         let shared = SAVED + 1 + (self.sequence % u64::from(u32::MAX - SAVED)) as u32;
-        let added = Vec::from_iter(new.segments_where(|label| {
+        let pins = Pins::default();
+        let added = Vec::from_iter(new.segments_where(&pins, |label| {
             let is_new = label.mark() == 0;
             label.set_mark(if is_new { SAVED } else { shared });
+            if is_new {
+                label.set_saved_in(self.sequence as u32);
+            }
             is_new
         }));
-        let mut removed = Vec::from_iter(old.segments_where(|label| label.mark() != shared).map(Some));
+        let mut removed = Vec::from_iter(old.segments_where(&pins, |label| label.mark() != shared).map(Some));
 
         // A segment that only gained rows in its tail still has the image of the segment that it replaces.
         let image_of = |segment: &Segment| segment.with_contents(|contents| contents.image.as_ref().map(Arc::as_ptr));

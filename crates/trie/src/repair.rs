@@ -1,7 +1,12 @@
 //! Finding the segments whose images are damaged, and replacing them with rows from elsewhere.
 
 use crate::{
-    Root, Shape, Storage, StoreError, bits, crown::Tree, merge::merge, storage::Access, waiting::NetChange, with_stack,
+    Root, Shape, Storage, StoreError, bits,
+    crown::{PagePlace, Tree},
+    merge::merge,
+    storage::Access,
+    waiting::NetChange,
+    with_stack,
 };
 use rayon::prelude::*;
 use troth_model::seal;
@@ -26,13 +31,8 @@ impl DamagedSegment {
 
 impl Root {
     /// Reads every image of the trie, and returns the segments whose images fail their checksums.
-    pub fn scrub(&self, storage: &Storage) -> Result<Vec<DamagedSegment>, StoreError> {
-        let check =
-            |tree: &Tree| match tree.stored()?.locations().find_map(|location| storage.file.read(location).err())? {
-                StoreError::Damaged(_) => Some(Ok(DamagedSegment(tree.clone()))),
-                error => Some(Err(error)),
-            };
-        Vec::from_iter(self.nodes_where(|_| true)).into_par_iter().filter_map(check).collect()
+    pub fn scrub(&self, shape: &Shape, storage: &Storage) -> Result<Vec<DamagedSegment>, StoreError> {
+        self.0.as_ref().map_or(Ok(Vec::new()), |tree| scrub(Access { shape, storage }, tree))
     }
 
     /// The same trie with a damaged segment built again from `rows`, which may be in any order. It returns `None` unless
@@ -56,6 +56,28 @@ impl Root {
     }
 }
 
+/// A damaged page of the crown is an error, since the seals that a repair needs are lost with it.
+fn scrub(access: Access, tree: &Tree) -> Result<Vec<DamagedSegment>, StoreError> {
+    if let Tree::Page(page) = tree {
+        return scrub(access, &top_of(access, page.place())?);
+    }
+    let mut pointers = tree.stored().into_iter().flat_map(|stored| stored.pointers());
+    let own = match pointers.find_map(|pointer| access.storage.file.read(pointer.location).err()) {
+        Some(StoreError::Damaged(_)) => Some(DamagedSegment(tree.clone())),
+        Some(error) => return Err(error),
+        None => None,
+    };
+    let below = tree.children().par_iter().map(|child| with_stack(|| scrub(access, child)));
+    Ok(own.into_iter().chain(below.collect::<Result<Vec<_>, _>>()?.into_iter().flatten()).collect())
+}
+
+fn top_of(access: Access, page: PagePlace) -> Result<Tree, StoreError> {
+    match page {
+        PagePlace::Memory(top) => Ok(top),
+        PagePlace::Disk(stored) => access.take_crown_page(&stored),
+    }
+}
+
 /// Copies the path from `tree` to `damaged`, and builds that node again. It reads none of the combs on the way, since
 /// they may be damaged too.
 fn rebuild(access: Access, tree: &Tree, damaged: &Tree, inserts: &[NetChange]) -> Option<Tree> {
@@ -71,11 +93,12 @@ fn rebuild(access: Access, tree: &Tree, damaged: &Tree, inserts: &[NetChange]) -
             let mut children = (**branch).clone();
             children[side] = below(&branch[side])?;
             let [left, right] = children;
-            let mut branch = Tree::unhashed_branch(access.shape, left, right).ok()?;
+            let mut branch = Tree::unhashed_branch(access.shape, left, right).ok()?.paged_if_full(access);
             branch.hash_branches(access.shape);
             Some(branch)
         }
         Tree::Comb(comb) => Some(comb.with_hole(below(&comb.hole)?)),
+        Tree::Page(page) => with_stack(|| rebuild(access, &top_of(access, page.place()).ok()?, damaged, inserts)),
         Tree::Segment(_) => None,
     }
 }

@@ -8,8 +8,9 @@
 use crate::{
     Shape, Store, StoreError,
     comb::{Comb, Links},
+    crown::{OpenPage, Tree},
     expanded::{Expanded, NodeRef, Nodes},
-    file::{Extent, File},
+    file::{Extent, File, Location, Pointer},
     journal::Recovered,
     lock, read_budget,
     segment::{Image, ImageBytes, Loaded, Segment, Tail},
@@ -20,7 +21,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     sync::{Arc, LazyLock, Mutex, Weak, atomic::Ordering::Relaxed},
 };
-use troth_model::{Hash, TrieId, seal};
+use troth_model::{Hash, Malformed, TrieId, seal, wire};
 
 /// The share of the cache for parts that were asked for twice. A part that a block changes gets a new hash, so newcomers
 /// need far more room than the usual 3%.
@@ -66,6 +67,7 @@ enum Part {
     Base,
     Page,
     Links,
+    CrownPage,
     Image,
 }
 
@@ -74,6 +76,8 @@ enum Cached {
     Part(Arc<Expanded>),
     Page(Nodes),
     Links(Arc<Links>),
+    /// Its key is where the page is, since two pages with one hash may keep their rows in different places.
+    CrownPage(OpenPage),
     /// Its key is the image's address, which the weak pointer keeps from being reused.
     Image {
         bytes: ImageBytes,
@@ -98,6 +102,11 @@ impl MemoryBudget {
     /// What the images, tails and patches that are not yet saved may take.
     pub fn unsaved_bytes(self) -> u64 {
         self.server_bytes / 10
+    }
+
+    /// How many entries make a page of a crown. Only a budget far below any server's has smaller pages.
+    pub(crate) fn page_entries(self) -> u8 {
+        (self.server_bytes >> 20).clamp(3, 32) as u8
     }
 
     /// What the segments that one thread has opened for a proof may take.
@@ -142,6 +151,12 @@ impl Storage {
     pub(crate) fn write_early(&self, bytes: Vec<u8>) -> Result<Extent, StoreError> {
         self.prepare_to_write()?;
         self.file.write_early(bytes, self.budget.unsaved_bytes())
+    }
+
+    /// The same for an extent that owns others.
+    pub(crate) fn write_list(&self, owned: &[Pointer], body: &[u8]) -> Result<Extent, StoreError> {
+        self.prepare_to_write()?;
+        self.file.write_list(owned, body, self.budget.unsaved_bytes())
     }
 
     /// Must come before any write to a store that was recovered, since that may reuse the blocks of an older save.
@@ -213,6 +228,38 @@ impl Access<'_> {
         let links = Arc::new(links);
         self.storage.cache.insert(key, Cached::Links(links.clone()));
         links
+    }
+
+    pub fn open_crown_page(self, stored: &Segment) -> Result<OpenPage, StoreError> {
+        read_budget::enter_page()?;
+        let (key, location) = self.crown_page_key(stored)?;
+        if let Some(Cached::CrownPage(page)) = self.storage.cache.get(&key) {
+            return Ok(page);
+        }
+        let page = self.read_crown_page(stored, location)?;
+        self.storage.cache.insert(key, Cached::CrownPage(page.clone()));
+        Ok(page)
+    }
+
+    /// A copy that no other version will get, since the journal marks the nodes that it saves.
+    pub fn take_crown_page(self, stored: &Segment) -> Result<Tree, StoreError> {
+        let (key, location) = self.crown_page_key(stored)?;
+        match self.storage.cache.remove(&key) {
+            Some((_, Cached::CrownPage(page))) => Ok(page.top),
+            _ => Ok(self.read_crown_page(stored, location)?.top),
+        }
+    }
+
+    fn read_crown_page(self, stored: &Segment, location: Location) -> Result<OpenPage, StoreError> {
+        let page = OpenPage::read(self, location)?;
+        if page.top.label().seal == stored.label().seal { Ok(page) } else { Err(self.damaged()) }
+    }
+
+    fn crown_page_key(self, stored: &Segment) -> Result<((TrieId, Part, Hash), Location), Malformed> {
+        let location = stored.image_location().ok_or(Malformed("page of a crown"))?;
+        let mut key = Hash::default();
+        key.0.iter_mut().zip(wire::encode(&location)).for_each(|(place, byte)| *place = byte);
+        Ok(((self.shape.id, Part::CrownPage, key), location))
     }
 
     /// Caches the image of a segment that a block is about to change, so that its look-up and its change share one read.
@@ -293,6 +340,7 @@ impl<K> Weighter<K, Cached> for ByMemory {
             Cached::Part(expanded) => expanded.memory_bytes(),
             Cached::Page(nodes) => nodes.memory_bytes(),
             Cached::Links(links) => links.memory_bytes(),
+            Cached::CrownPage(page) => page.memory_bytes,
             Cached::Image { bytes, .. } => bytes.0.capacity(),
         };
         (size_of::<(K, Cached)>() + bytes) as u64

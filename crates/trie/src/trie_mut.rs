@@ -43,25 +43,26 @@ impl<'a> TrieMut<'a> {
     }
 
     /// The same as [`Self::set`], for a change that reverses an earlier one and so has no forecast of its own.
-    pub fn undo(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) {
+    pub fn undo(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) -> Result<(), StoreError> {
         if let Some(row) = &row {
-            self.forecast.restore(self.access.storage, &self.root, &key, row);
+            self.forecast.restore(self.access, &self.root, &key, row)?;
         }
         self.set(key, row);
+        Ok(())
     }
 
     /// Says what it will cost to insert `row`, or with `deletes` to delete it. Call it just before [`Self::set`].
-    pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Effort {
-        let effort = self.forecast.change(self.access, &self.root, key, row, deletes);
+    pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Result<Effort, StoreError> {
+        let effort = self.forecast.change(self.access, &self.root, key, row, deletes)?;
         self.new_bytes += BYTES_PER_REHASHED_WEIGHT * effort.rehashed_weight as usize
             + BYTES_PER_WEIGHT * effort.comb_weight_written as usize
             + effort.opened.seal_bytes as usize;
-        effort
+        Ok(effort)
     }
 
     /// Says what [`Self::get`] will cost.
-    pub fn forecast_look_up(&mut self, key: &[u8]) -> LookUpEffort {
-        self.forecast.look_up(&self.root, key)
+    pub fn forecast_look_up(&mut self, key: &[u8]) -> Result<LookUpEffort, StoreError> {
+        self.forecast.look_up(self.access, &self.root, key)
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {

@@ -5,8 +5,9 @@
 //! the file itself. That changes only where rows are kept, so no root and no charge depends on a server's memory.
 
 use crate::{
-    StoreError,
-    segment::{Contents, Image, Segment},
+    Root, StoreError, Usage,
+    crown::{Pins, Tree},
+    segment::{Contents, Segment},
     storage::Access,
 };
 use std::sync::{
@@ -47,6 +48,19 @@ impl Drop for Charge {
 }
 
 impl Access<'_> {
+    /// Takes the copy of a page for a new version, and counts its memory until that is saved.
+    pub fn admit_page(self, stored: &Segment) -> Result<Tree, StoreError> {
+        let top = self.take_crown_page(stored)?;
+        for segment in Root(Some(top.clone())).segments(&Pins::default()) {
+            segment.set_charge(Some(self.storage.unsaved.charge(Usage::of(segment).memory_bytes() as usize)));
+        }
+        Ok(top)
+    }
+
+    pub fn is_unsaved_full(self) -> bool {
+        self.storage.unsaved.held_bytes() > self.storage.budget.unsaved_bytes()
+    }
+
     /// Counts the tail and the patch of a segment that was just made, and writes what there is no room for.
     ///
     /// Images go first, since a save would write them anyway. A tail would only have gone into the journal.
@@ -60,9 +74,7 @@ impl Access<'_> {
             segment.set_charge(Some(charge));
         }
         if held_bytes > bytes_max / 2 {
-            let contents = segment.contents();
-            let mut images = contents.image.iter().chain(segment.spine.as_ref().map(|spine| &spine.image));
-            images.try_for_each(|image| Image::write_early(image, storage))?;
+            segment.images().try_for_each(|image| image.write_early(storage))?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use crate::{
     CombEffort, Root, Shape, Storage, StoreError,
     comb::{Comb, OpenComb},
-    crown::Tree,
+    crown::{Pins, Tree},
     expanded::{Expanded, Kind, NodeRef, Nodes},
     read_budget,
     run::BASE_PAGE_ROWS,
@@ -31,6 +31,7 @@ pub struct Walk<'a> {
     pages: Arena<Nodes>,
     /// Few walks meet a comb, so the others do not pay for these arenas.
     of_combs: OnceCell<(Arena<OpenComb>, Arena<Segment>)>,
+    crown_pages: Pins,
     opened_bytes: Cell<usize>,
     branches_opened: Cell<usize>,
 }
@@ -75,6 +76,7 @@ impl<'a> Node<'a> {
         match self.0 {
             Place::Crown(Tree::Branch(branch)) => Some(branch.label().prefix_bits),
             Place::Crown(Tree::Comb(comb)) => Some(comb.label().prefix_bits),
+            Place::Crown(Tree::Page(page)) => Some(page.label().prefix_bits),
             Place::Link { open, link, .. } => Some(open.links.bit(link)),
             _ => None,
         }
@@ -100,10 +102,14 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Whether the node is the top of a segment or of a comb, which a walk keeps in memory once it has opened it.
+    /// Whether the node is the top of a segment, of a comb or of a crown's page that is on the disk. A walk keeps those in
+    /// memory once it has opened them. Servers differ in this, so execution must not charge by it.
     #[inline]
     pub fn is_stored(self) -> bool {
-        matches!(self.0, Place::Crown(Tree::Segment(_) | Tree::Comb(_)) | Place::Side { .. })
+        match self.0 {
+            Place::Crown(Tree::Page(page)) => !page.is_resident(),
+            place => matches!(place, Place::Crown(Tree::Segment(_) | Tree::Comb(_)) | Place::Side { .. }),
+        }
     }
 }
 
@@ -115,6 +121,7 @@ impl<'a> Walk<'a> {
             opened: Arena::with_capacity(32),
             pages: Arena::with_capacity(32),
             of_combs: OnceCell::new(),
+            crown_pages: Pins::default(),
             opened_bytes: Cell::new(0),
             branches_opened: Cell::new(0),
         }
@@ -155,6 +162,11 @@ impl<'a> Walk<'a> {
                 }
                 Place::Crown(Tree::Segment(segment)) => {
                     node = self.keep(segment, self.access.open_segment(segment)?)?
+                }
+                Place::Crown(Tree::Page(page)) => {
+                    let (top, memory_bytes) = self.crown_pages.open(self.access, page)?;
+                    self.count_opened(memory_bytes)?;
+                    node = Node(Place::Crown(top));
                 }
                 Place::Crown(Tree::Comb(comb)) => node = self.open_comb(comb)?,
                 Place::Link { comb, open, link } => return Ok(open_link(comb, open, link)),

@@ -25,7 +25,8 @@ pub struct Build<'a> {
 #[derive(Default)]
 pub struct Progress {
     entries: u64,
-    usage: Usage,
+    /// What the crowns and tails of all the tries take.
+    memory_bytes: u64,
     unsynced_bytes: usize,
 }
 
@@ -62,28 +63,27 @@ impl Build<'_> {
                 let entries = chunk.len() as u64;
                 let before = bulk.usage();
                 bulk.append(chunk)?;
+                if self.is_short_of_memory(bulk.usage().memory_bytes().saturating_sub(before.memory_bytes())) {
+                    bulk.page_out()?;
+                }
                 self.note(&bulk, entries, before)?;
             }
             Ok(bulk.finish())
         })
     }
 
+    /// The tries that are built later need a little room too, since the right edge of a crown cannot be paged out.
+    fn is_short_of_memory(&self, more_bytes: u64) -> bool {
+        let memory_bytes = self.progress.lock().expect("no holder panics").memory_bytes + more_bytes;
+        memory_bytes > self.sizes.budget.index_bytes() / 4 * 3
+    }
+
     /// Other tries wait while this syncs, so that they cannot outrun a slow disk.
     fn note(&self, bulk: &Bulk, entries: u64, before: Usage) -> Result<(), StoreError> {
         let mut progress = self.progress.lock().expect("no holder panics");
         progress.entries += entries;
-        let after = bulk.usage();
-        progress.usage.fixed_bytes = progress.usage.fixed_bytes + after.fixed_bytes - before.fixed_bytes;
-        progress.usage.resident_bytes = progress.usage.resident_bytes + after.resident_bytes - before.resident_bytes;
+        progress.memory_bytes = progress.memory_bytes + bulk.usage().memory_bytes() - before.memory_bytes();
         (self.report)(progress.entries, self.entries);
-
-        if progress.usage.check_fits(self.sizes.budget).is_err() {
-            // The message should say what the whole state needs, and not only the part that is built.
-            let whole = |bytes: u64| (bytes as f64 * (self.entries as f64 / progress.entries as f64)).ceil() as u64;
-            let Usage { fixed_bytes, resident_bytes, record_bytes } = progress.usage;
-            Usage { fixed_bytes: whole(fixed_bytes), resident_bytes: whole(resident_bytes), record_bytes }
-                .check_fits(self.sizes.budget)?;
-        }
         progress.unsynced_bytes += self.sizes.chunk_bytes;
         if progress.unsynced_bytes >= self.sizes.unsynced_bytes {
             progress.unsynced_bytes = 0;

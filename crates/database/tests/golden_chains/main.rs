@@ -25,6 +25,11 @@ macro_rules! replay_tests {
             fn replays_on_a_small_server_that_keeps_crashing() {
                 super::replay($file, super::SMALL_SERVER);
             }
+
+            #[test]
+            fn replays_on_a_server_that_keeps_its_crowns_on_the_disk() {
+                super::replay($file, super::PAGING_SERVER);
+            }
         }
     )*};
 }
@@ -43,6 +48,7 @@ struct Server {
     threads: usize,
     cache_bytes: u64,
     parks_tails: bool,
+    pages_crowns: bool,
     blocks_between_saves: u64,
     blocks_between_crashes: u64,
 }
@@ -51,18 +57,29 @@ const LARGE_SERVER: Server = Server {
     threads: 4,
     cache_bytes: 256 << 20,
     parks_tails: false,
+    pages_crowns: false,
     blocks_between_saves: 50,
     blocks_between_crashes: u64::MAX,
 };
-const SMALL_SERVER: Server =
-    Server { threads: 1, cache_bytes: 1 << 20, parks_tails: true, blocks_between_saves: 3, blocks_between_crashes: 13 };
+const SMALL_SERVER: Server = Server {
+    threads: 1,
+    cache_bytes: 1 << 20,
+    parks_tails: true,
+    pages_crowns: false,
+    blocks_between_saves: 3,
+    blocks_between_crashes: 13,
+};
+const PAGING_SERVER: Server = Server { threads: 2, pages_crowns: true, blocks_between_saves: 2, ..SMALL_SERVER };
+/// With so little memory, a page of a crown has three entries, and large blocks write their own pages.
+const PAGING_SERVER_BYTES: u64 = 3 << 20;
 
 fn replay(file: &str, server: Server) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(file);
     let recording: Recording = borsh::from_slice(&zstd::decode_all(File::open(path).unwrap()).unwrap()).unwrap();
     let threads = rayon::ThreadPoolBuilder::new().num_threads(server.threads).build().unwrap();
     let store = Arc::new(MemoryStore::default());
-    let budget = MemoryBudget::of_cache(server.cache_bytes);
+    let server_bytes = if server.pages_crowns { PAGING_SERVER_BYTES } else { u64::MAX };
+    let budget = MemoryBudget { cache_bytes: server.cache_bytes, server_bytes };
     let mut replica = Replica::create(&recording.first_state, store.clone(), budget);
     assert_eq!(replica.header.network, recording.network, "{file}: the same rows make a different first state");
 
@@ -84,6 +101,9 @@ fn replay(file: &str, server: Server) {
         if height.is_multiple_of(server.blocks_between_saves) {
             if server.parks_tails {
                 replica.database.limit_resident_bytes(0);
+            }
+            if server.pages_crowns {
+                replica.database.limit_crown_bytes(0);
             }
             replica.database.save().unwrap();
         }

@@ -75,6 +75,9 @@ pub struct Started {
     /// From opening the store until one empty block has been executed on it.
     pub seconds: f64,
     pub memory_bytes: u64,
+    /// The parts of that which grow with the data.
+    pub crowns_bytes: u64,
+    pub tails_bytes: u64,
     /// The machine's memory, or the control group's limit if that is less.
     pub memory_allowed_bytes: u64,
     pub cache_bytes: u64,
@@ -127,6 +130,8 @@ impl Alone {
         let started = Started {
             seconds,
             memory_bytes: Memory::now().resident_bytes,
+            crowns_bytes: test_chain.database.usage().fixed_bytes,
+            tails_bytes: test_chain.database.usage().resident_bytes,
             memory_allowed_bytes: limits.memory_bytes,
             cache_bytes: limits.cache_size(),
             cores: cores(),
@@ -140,6 +145,12 @@ impl Alone {
     pub fn limit_tails(&self, percent: u64) {
         let database = &self.test_chain.database;
         database.limit_resident_bytes(database.usage().resident_bytes * percent / 100);
+    }
+
+    /// The same for the crowns.
+    pub fn limit_crowns(&self, percent: u64) {
+        let database = &self.test_chain.database;
+        database.limit_crown_bytes(database.usage().fixed_bytes * percent / 100);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Moves tails from memory to disk when the process is short of memory.
+//! Moves tails, and then pages of the crowns, from memory to disk when the process is short of memory.
 
 use std::fs;
 use troth_database::Database;
@@ -10,15 +10,16 @@ use crate::Limits;
 const PARKED_PARTS: u64 = 64;
 
 /// Call it before each save. Tails grow through every size, so the allocator wastes more on them than any share expects.
-/// They are also the one large part that can be given up at any time.
+/// They are also the cheapest part to give up, so the crowns follow only when few tails are left.
 pub fn make_headroom(database: &Database, limits: &Limits) {
     let is_short = limits.process_bytes.is_some_and(|most| anonymous_bytes().is_some_and(|bytes| bytes > most));
     if is_short {
         give_back_at_once();
     }
-    let tails_bytes = database.usage().resident_bytes;
-    let fewer = (tails_bytes - tails_bytes / PARKED_PARTS).max(limits.memory_bytes / PARKED_PARTS);
-    database.limit_resident_bytes(if is_short { fewer } else { u64::MAX });
+    let (usage, least_bytes) = (database.usage(), limits.memory_bytes / PARKED_PARTS);
+    let limit = |bytes: u64, shrinks| if shrinks { (bytes - bytes / PARKED_PARTS).max(least_bytes) } else { u64::MAX };
+    database.limit_resident_bytes(limit(usage.resident_bytes, is_short));
+    database.limit_crown_bytes(limit(usage.fixed_bytes, is_short && usage.resident_bytes <= least_bytes));
 }
 
 /// The allocator of the `troth` binary otherwise keeps freed memory for a while, which under load came to about 200 MB.

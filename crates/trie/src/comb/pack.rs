@@ -63,7 +63,7 @@ impl Unpacked {
 
     /// Keeps the images of `old`, if this comb has exactly the `sides` that were taken from it.
     pub fn reuse(&mut self, old: &Comb, links: &Links, sides: &[Tree]) {
-        if self.sides.iter().map(Segment::address).eq(sides.iter().map(Tree::address)) {
+        if self.sides.iter().map(Segment::address).eq(sides.iter().filter_map(Tree::stored).map(Segment::address)) {
             self.same_sides = Some((old.stored.clone(), links.spine().clone()));
         }
     }

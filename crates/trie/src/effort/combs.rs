@@ -39,7 +39,7 @@ impl Forecast {
         let Some(last) = path.last().map(|last| last.label()).filter(|last| !last.covers(key)) else { return };
         let bit = last.agreement(key);
         let below = path.partition_point(|step| step.label().prefix_bits <= bit);
-        if self.new_links.insert((path[below].address(), bit)) {
+        if self.new_links.insert((path[below].id(), bit)) {
             effort.combs_written += u32::from(links_around(&path[..below], path[below]) >= LINKS_MIN - 1);
             self.regroup(&path[..=below], effort);
         }
@@ -49,8 +49,8 @@ impl Forecast {
     pub(super) fn lighten_side(&mut self, path: &[&Tree], effort: &mut Effort) {
         if let Some((side, below)) = path.last().and_then(|last| last.as_link())
             && links_around(path, below) >= LINKS_MIN
-            && self.changed.get(&side.address()).is_some_and(|changed| changed.least_weight < COMB_WEIGHT)
-            && self.rewritten.insert(side.address())
+            && self.changed.get(&side.label().id()).is_some_and(|changed| changed.least_weight < COMB_WEIGHT)
+            && self.rewritten.insert(side.label().id())
         {
             effort.combs_written += 1;
         }
@@ -66,16 +66,16 @@ impl Forecast {
                 return;
             }
             // A run can have thousands of links, and many changes below it.
-            if !self.regrouped.insert(step.address()) {
+            if !self.regrouped.insert(step.id()) {
                 return;
             }
             for tree in step.children().iter().chain([step]) {
                 if let Tree::Comb(comb) = tree
-                    && self.rewritten.insert(tree.address())
+                    && self.rewritten.insert(tree.id())
                 {
                     effort.combs_written += 1;
                     effort.comb_weight_written += comb.stored.weight;
-                    if self.branches.insert(tree.address()) {
+                    if self.branches.insert(tree.id()) {
                         effort.opened.add(comb);
                     }
                 }

@@ -1,9 +1,11 @@
 //! Who owns the extents, and so when their blocks become free.
 //!
-//! Nearly every extent has one owner, so only the further owners are counted.
+//! An owner is an [`Extent`] in memory, or a *list*: an extent that starts with pointers to others. A list gives up its
+//! shares when it is freed itself. Nearly every extent has one owner, so only the further owners are counted.
 
 use super::Location;
 use crate::lock;
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use std::{
     collections::hash_map::Entry,
@@ -13,9 +15,16 @@ use std::{
 /// One share in the ownership of an extent. Its blocks are not reused while this exists.
 pub struct Extent {
     pub location: Location,
+    pub(super) is_list: bool,
     /// Whether a save may point to the extent through this owner.
     pub(super) is_kept: bool,
     pub(super) owners: Arc<Mutex<Owners>>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Pointer {
+    pub location: Location,
+    pub is_list: bool,
 }
 
 #[derive(Default)]
@@ -23,9 +32,11 @@ pub struct Owners {
     /// How many owners an extent has beyond its first, by its first block.
     further: HashMap<u32, u32>,
     /// The owners that were dropped since the last save. The state on disk may need their extents, so they still count.
-    pub dropped: Vec<Location>,
+    pub dropped: Vec<Pointer>,
     /// Last owners that no save ever relied on, whose blocks are free at once.
     pub discarded: Vec<Location>,
+    /// The same for lists, which must be read first.
+    pub discarded_lists: Vec<Location>,
 }
 
 impl Owners {
@@ -34,14 +45,14 @@ impl Owners {
         *self.further.entry(location.first_block).or_default() += 1;
     }
 
-    /// Returns true if that was the last owner.
-    pub fn remove(&mut self, location: Location) -> bool {
-        let Entry::Occupied(mut further) = self.further.entry(location.first_block) else { return true };
-        *further.get_mut() -= 1;
-        if *further.get() == 0 {
-            further.remove();
+    /// Takes an owner away, and discards the extent if that was its last.
+    pub fn remove(&mut self, pointer: Pointer) {
+        match self.further.entry(pointer.location.first_block) {
+            Entry::Vacant(_) if pointer.is_list => self.discarded_lists.push(pointer.location),
+            Entry::Vacant(_) => self.discarded.push(pointer.location),
+            Entry::Occupied(further) if *further.get() == 1 => drop(further.remove()),
+            Entry::Occupied(mut further) => *further.get_mut() -= 1,
         }
-        false
     }
 }
 
@@ -54,11 +65,8 @@ impl Clone for Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
+        let pointer = Pointer { location: self.location, is_list: self.is_list };
         let mut owners = lock(&self.owners);
-        if self.is_kept {
-            owners.dropped.push(self.location);
-        } else if owners.remove(self.location) {
-            owners.discarded.push(self.location);
-        }
+        if self.is_kept { owners.dropped.push(pointer) } else { owners.remove(pointer) }
     }
 }

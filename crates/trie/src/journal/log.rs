@@ -49,15 +49,12 @@ pub struct LogEnd {
 impl Log {
     /// Writes a segment's images if they are new, and a record that describes the whole segment.
     pub fn put(&mut self, file: &File, trie: u32, segment: &Segment) -> Result<(), StoreError> {
-        let contents = segment.contents();
-        let image = contents.image.as_ref().map(|image| image.write(file)).transpose()?;
-        let spine =
-            segment.spine.as_ref().map(|spine| spine.image.write(file).map(|at| (at, spine.facts))).transpose()?;
-        contents.tail.spilled().into_iter().for_each(|tail| tail.keep(file));
+        segment.images().try_for_each(|image| image.write(file))?;
+        segment.with_contents(|contents| contents.tail.spilled().into_iter().for_each(|tail| tail.keep(file)));
         let number = self.next_record;
         self.next_record += 1;
         segment.record.store(number, Relaxed);
-        self.push(file, |out| record::write_put(out, number, trie, segment, &contents, image, spine))
+        self.push(file, |out| record::write_put(out, number, trie, segment))
     }
 
     /// If `after` is `before` with more rows in its tail, records only those rows and returns true.

@@ -5,19 +5,19 @@
 use super::{
     Journal, SAVED, Usage,
     cleaner::Cleaner,
+    eviction::Eviction,
     log::Log,
     record::{self, Record},
     superblock::{Recovered, Superblock},
 };
 use crate::{
-    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits,
-    comb::Comb,
-    crown::Tree,
+    MemoryBudget, Root, Shape, Storage, Store, StoreError,
+    crown::{Pins, Tree, build_crown},
+    file::Pointer,
     lock,
-    segment::{Segment, TailBatch, TailChange},
+    segment::{Segment, TailBatch, TailChange, codec},
     storage::Access,
     waiting::NetChange,
-    with_stack,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -81,18 +81,22 @@ impl Recovery {
         })?;
 
         let mut usage = Usage::default();
-        let mut used = Vec::from_iter(log.locations().chain([superblock.metadata]).chain(superblock.rest_of_note));
+        let own = log.locations().chain([superblock.metadata]).chain(superblock.rest_of_note);
+        let mut used = Vec::from_iter(own.map(|location| Pointer { location, is_list: false }));
         for segment in tries.iter().flatten() {
             usage.add(segment);
-            used.extend(segment.locations());
+            used.extend(segment.pointers());
         }
         storage.file.free_all_but(used)?;
 
         let roots = shapes.par_iter().zip(tries).map(|(shape, mut segments)| {
             segments.par_sort_unstable_by(|one, other| one.label().position().cmp(&other.label().position()));
-            (!segments.is_empty()).then(|| build_crown(shape, &segments)).transpose().map(Root)
+            let page = |branch: Tree| branch.paged_if_full(Access { shape, storage: &storage });
+            let root = Root((!segments.is_empty()).then(|| build_crown(shape, &segments, &page)).transpose()?);
+            root.nodes_where(&Pins::default(), |_| true).for_each(|tree| tree.label().set_mark(SAVED));
+            Ok(root)
         });
-        let roots = roots.collect::<Result<Vec<_>, _>>()?;
+        let roots = roots.collect::<Result<Vec<_>, Malformed>>()?;
         *lock(&storage.recovered) = Some(recovered);
         let journal = Journal {
             metadata: storage.file.adopt(superblock.metadata),
@@ -101,6 +105,7 @@ impl Recovery {
             storage,
             log,
             cleaner: Cleaner::default(),
+            eviction: Eviction::default(),
             saved: roots.clone(),
             usage,
             sequence: superblock.sequence,
@@ -129,7 +134,7 @@ impl Later {
 }
 
 fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -> Result<(usize, Segment), StoreError> {
-    let (trie, mut segment) = record::read_segment(&storage.file, body)?;
+    let (trie, mut segment) = codec::decode(body, |pointer| storage.file.adopt_pointer(pointer))?;
     let shape = shapes.get(trie).ok_or(Malformed("journal: a segment belongs to no trie"))?;
     if !appended.is_empty() {
         let insert = |row: Arc<[u8]>| Ok(NetChange::first((shape.key_of(&row)?, Some(row))));
@@ -144,43 +149,4 @@ fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -
     }
     segment.record.store(number, Relaxed);
     Ok((trie, segment))
-}
-
-/// The segments are in pre-order, so a comb comes just before those of its hole.
-fn build_crown(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
-    let mut tree = build_subtree(shape, segments)?;
-    tree.hash_branches(shape);
-    Ok(tree)
-}
-
-/// The branches of a small subtree are left unhashed, to be hashed with those of its neighbours.
-fn build_subtree(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
-    const BRANCHES_HASHED_TOGETHER_MIN: usize = 256;
-    let build = |segments| with_stack(|| build_subtree(shape, segments));
-    let tree = match segments {
-        [only] if only.spine.is_none() => Tree::Segment(only.clone()),
-        // The comb's seal is checked against its hole when it is opened.
-        [first, .., last] if first.spine.is_some() && first.label().covers(last.label().prefix) => {
-            Tree::Comb(Arc::new(Comb {
-                stored: first.clone(),
-                hole: with_stack(|| build_crown(shape, &segments[1..]))?,
-            }))
-        }
-        [first, .., last] => {
-            let bit = bits::fork(first.label().prefix, last.label().prefix);
-            if segments.iter().any(|segment| segment.label().prefix_bits <= bit) {
-                return Err(Malformed("journal: two segments overlap"));
-            }
-            let middle = segments.partition_point(|segment| !bits::is_set(segment.label().prefix, bit));
-            let (left, right) = rayon::join(|| build(&segments[..middle]), || build(&segments[middle..]));
-            let mut branch = Tree::unhashed_branch(shape, left?, right?)?;
-            if segments.len() >= BRANCHES_HASHED_TOGETHER_MIN {
-                branch.hash_branches(shape);
-            }
-            branch
-        }
-        _ => return Err(Malformed("journal: a comb has no hole")),
-    };
-    tree.label().set_mark(SAVED);
-    Ok(tree)
 }

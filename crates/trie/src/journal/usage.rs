@@ -14,7 +14,7 @@ const RECORD_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
-    /// The memory of the crowns and the filters, which cannot be given up.
+    /// The memory of the crowns and the filters, apart from the pages that are on the disk.
     pub fixed_bytes: u64,
     /// The memory of tails and patches, which can be moved to the disk at the cost of later reads.
     pub resident_bytes: u64,
@@ -23,7 +23,7 @@ pub struct Usage {
 }
 
 impl Usage {
-    fn of(segment: &Segment) -> Self {
+    pub(crate) fn of(segment: &Segment) -> Self {
         let label = segment.label();
         let label_bytes = label.seal.len() + label.prefix.len();
         let (filter_bytes, spilled_filter_bytes, resident_bytes) = segment.with_contents(|contents| {
@@ -40,6 +40,10 @@ impl Usage {
         }
     }
 
+    pub fn memory_bytes(self) -> u64 {
+        self.fixed_bytes + self.resident_bytes
+    }
+
     pub(crate) fn add(&mut self, segment: &Segment) {
         let more = Self::of(segment);
         self.fixed_bytes += more.fixed_bytes;
@@ -54,14 +58,17 @@ impl Usage {
         self.record_bytes -= less.record_bytes;
     }
 
-    /// A store that was saved under a larger budget can still start if it is only a little over its share, since the
-    /// first save moves the excess to the disk. The memory that this frees is too scattered to go back to the system.
-    pub fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
-        let needed = self.fixed_bytes.max((self.fixed_bytes + self.resident_bytes) * 7 / 8);
-        if needed <= budget.index_bytes() {
+    /// Whether a start that has read this much should save and start again. A save moves the excess to the disk, but the
+    /// memory that it frees is too scattered to go back to the system.
+    pub fn is_far_over(self, budget: MemoryBudget) -> bool {
+        self.memory_bytes() / 8 * 7 > budget.index_bytes()
+    }
+
+    /// A start must read all that the last save had in memory. Nothing else takes memory yet, so it may use the whole budget.
+    pub(super) fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
+        if self.memory_bytes() <= budget.server_bytes {
             return Ok(());
         }
-        let needed_bytes = needed * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE;
-        Err(StoreError::TooLittleMemory { needed_bytes, available_bytes: budget.server_bytes })
+        Err(StoreError::TooLittleMemory { needed_bytes: self.memory_bytes(), available_bytes: budget.server_bytes })
     }
 }

@@ -76,13 +76,13 @@ impl Image {
     }
 
     /// Moves the image to the file, unless it is there already, so that a save may point to it.
-    pub fn write(&self, file: &File) -> Result<Location, StoreError> {
+    pub fn write(&self, file: &File) -> Result<(), StoreError> {
         if self.location().is_none() {
             self.move_to(file.write(self.compress(file)?)?);
         }
         let Place::Disk(extent) = &mut *lock(&self.place) else { unreachable!("it has been written") };
         file.keep(extent);
-        Ok(extent.location)
+        Ok(())
     }
 
     /// Moves the image to the file only to free its memory.

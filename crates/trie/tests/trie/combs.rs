@@ -94,7 +94,7 @@ fn a_scrub_finds_damage_in_both_images_of_a_comb() {
         let store = Arc::new(world.store.after_power_loss(0));
         store.corrupt(offset);
         let Ok(damaged) = World::recover(store, world.budget, &[&world.state]) else { continue };
-        let found = damaged.state.roots[0].scrub(&damaged.storage).unwrap();
+        let found = damaged.state.roots[0].scrub(&damaged.shapes[0], &damaged.storage).unwrap();
         assert_eq!(damaged.read_all(&damaged.state).is_ok(), found.is_empty());
         blocks_of_comb += found.iter().filter(|found| found.holds(&world.insert(1 << 20, 1).0)).count();
     }

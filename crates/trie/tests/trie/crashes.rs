@@ -3,7 +3,7 @@
 use crate::{
     for_each_seed,
     model::{self, Writer},
-    world::{State, TIGHT, World},
+    world::{State, World, tight},
 };
 use rand::{RngExt, seq::IndexedRandom};
 use std::{mem, sync::Arc, thread};
@@ -91,15 +91,19 @@ fn images_that_are_written_early_and_replaced_before_a_save_do_not_fill_the_disk
 fn blocks_that_write_their_own_images_never_damage_the_save_that_runs_beside_them() {
     for_each_seed(16, |seed| {
         let mut writer = Writer::new(seed);
-        let mut world = World::new(TIGHT);
+        let mut world = World::new(tight(seed));
         for round in 0..12 {
             // A copy in another store, since the state's own roots would keep its images from being overwritten.
             let confirmed =
-                World::recover(world.store.after_power_loss(0).into(), TIGHT, &[&world.state]).unwrap().state;
+                World::recover(world.store.after_power_loss(0).into(), tight(seed), &[&world.state]).unwrap().state;
             world.random_block(&mut writer);
             let (saving, shapes) = (world.state.clone(), model::shapes());
-            let unused = Journal::create(Storage::new(Arc::new(MemoryStore::default()), TIGHT), Vec::new()).unwrap();
+            let unused =
+                Journal::create(Storage::new(Arc::new(MemoryStore::default()), tight(seed)), Vec::new()).unwrap();
             let mut journal = mem::replace(&mut world.journal, unused);
+            if model::is_paging(seed) {
+                journal.limit_crown_bytes(0);
+            }
             let (store, mut cuts) = (world.store.clone(), Vec::new());
             thread::scope(|scope| {
                 scope.spawn(|| journal.save(&shapes, &saving.roots, &saving.height.to_le_bytes()).unwrap());
@@ -108,10 +112,10 @@ fn blocks_that_write_their_own_images_never_damage_the_save_that_runs_beside_the
             });
             world.journal = journal;
             for cut in cuts {
-                assert_no_damage(&World::recover(cut.into(), TIGHT, &[&confirmed, &saving]).unwrap());
+                assert_no_damage(&World::recover(cut.into(), tight(seed), &[&confirmed, &saving]).unwrap());
             }
             world.random_block(&mut writer);
-            assert_no_damage(&World::recover(store.after_power_loss(round).into(), TIGHT, &[&saving]).unwrap());
+            assert_no_damage(&World::recover(store.after_power_loss(round).into(), tight(seed), &[&saving]).unwrap());
             world.save().unwrap();
         }
         world.read_all(&world.state).unwrap();
@@ -169,5 +173,7 @@ fn assert_matches(fault: Fault, error: &StoreError) {
 }
 
 fn assert_no_damage(world: &World) {
-    assert!(world.state.roots.iter().all(|root| root.scrub(&world.storage).unwrap().is_empty()));
+    for (shape, root) in world.shapes.iter().zip(&world.state.roots) {
+        assert!(root.scrub(shape, &world.storage).unwrap().is_empty());
+    }
 }

@@ -39,7 +39,7 @@ fn damage_in_any_block_is_harmless_or_reported_and_a_damaged_segment_can_be_repa
 fn repair(mut world: World) -> usize {
     let mut count = 0;
     for trie in 0..world.shapes.len() {
-        for damaged in world.state.roots[trie].scrub(&world.storage).unwrap() {
+        for damaged in world.state.roots[trie].scrub(&world.shapes[trie], &world.storage).unwrap() {
             let read = world.read_all(&world.state);
             assert!(matches!(read, Err(StoreError::Damaged(_))), "{read:?}");
             let lost = world.state.rows[trie].iter().filter(|(key, _)| damaged.holds(key));
@@ -106,7 +106,7 @@ fn several_damaged_segments_and_combs_can_be_repaired_in_any_order() {
 
         let mut world = world.restart();
         for trie in 0..world.shapes.len() {
-            let mut found = world.state.roots[trie].scrub(&world.storage).unwrap();
+            let mut found = world.state.roots[trie].scrub(&world.shapes[trie], &world.storage).unwrap();
             found.shuffle(&mut writer.random);
             for damaged in found {
                 let lost = world.state.rows[trie].iter().filter(|(key, _)| damaged.holds(key));

@@ -3,7 +3,7 @@
 use crate::{
     for_each_seed,
     model::Writer,
-    world::{TIGHT, World},
+    world::{World, tight},
 };
 use troth_trie::{MemoryBudget, ReadBudget, TrieMut};
 
@@ -20,8 +20,8 @@ fn efforts_do_not_depend_on_how_a_server_stores_its_rows() {
                     let changes = writer.changes(shape, &mut world.state.rows[trie]);
                     for (key, row) in changes {
                         let changed_row = row.clone().or_else(|| draft.get(&key).unwrap()).unwrap();
-                        let change = draft.forecast_change(&key, &changed_row, row.is_none());
-                        efforts.push((change, draft.forecast_look_up(&key)));
+                        let change = draft.forecast_change(&key, &changed_row, row.is_none()).unwrap();
+                        efforts.push((change, draft.forecast_look_up(&key).unwrap()));
                         draft.set(key, row);
                     }
                     world.state.roots[trie] = draft.finish().unwrap().0;
@@ -33,7 +33,7 @@ fn efforts_do_not_depend_on_how_a_server_stores_its_rows() {
             }
             efforts
         };
-        assert!(efforts(World::new(MemoryBudget::of_cache(1 << 20)), false) == efforts(World::new(TIGHT), true));
+        assert!(efforts(World::new(MemoryBudget::of_cache(1 << 20)), false) == efforts(World::new(tight(seed)), true));
     });
 }
 
@@ -46,7 +46,7 @@ fn an_insert_is_forecast_to_rebuild_its_segment_exactly_when_it_reads_the_base()
         world.save().unwrap();
         let (key, row) = world.insert(id, id);
         let mut draft = TrieMut::new(&world.shapes[0], &world.storage, &world.state.roots[0]);
-        let effort = draft.forecast_change(&key, row.as_ref().unwrap(), false);
+        let effort = draft.forecast_change(&key, row.as_ref().unwrap(), false).unwrap();
         let (_, spent) = ReadBudget { pages: usize::MAX, may_wait: true }.run(|| world.block([(key, row)]));
         // From 512 on, the rows stray from the crown's prefix and start a segment of their own.
         if id < 512 {

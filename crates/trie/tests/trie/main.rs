@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod effort;
 mod model;
+mod paging;
 mod reference;
 mod resources;
 mod shape;
@@ -22,8 +23,10 @@ fn for_each_seed(usual_count: u64, test: impl Fn(u64) + Sync + std::panic::RefUn
     });
 }
 
-/// The ordinary seeds, and half as many again whose writers choose keys that make combs.
+/// The ordinary seeds, half as many again whose writers choose keys that make combs, and as many whose worlds page their crowns.
 fn seeds(usual_count: u64) -> Vec<u64> {
     let count = std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"));
-    (0..count).chain(model::FIRST_HOSTILE_SEED..model::FIRST_HOSTILE_SEED + count / 2).collect()
+    let from = |first: u64, count: u64| first..first + count;
+    let paging = [0, model::FIRST_HOSTILE_SEED].map(|first| from(first + model::PAGING_SEEDS_OFFSET, count / 2));
+    from(0, count).chain(from(model::FIRST_HOSTILE_SEED, count / 2)).chain(paging.into_iter().flatten()).collect()
 }

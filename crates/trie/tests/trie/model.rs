@@ -11,6 +11,13 @@ pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 /// From this seed on, a writer chooses its keys to make combs.
 pub const FIRST_HOSTILE_SEED: u64 = 1_000_000;
 
+/// The later half of either kind of seeds has worlds that keep their crowns on the disk.
+pub const PAGING_SEEDS_OFFSET: u64 = FIRST_HOSTILE_SEED / 2;
+
+pub fn is_paging(seed: u64) -> bool {
+    seed % FIRST_HOSTILE_SEED >= PAGING_SEEDS_OFFSET
+}
+
 const ID: ColumnId = ColumnId(2);
 const AMOUNT: ColumnId = ColumnId(3);
 
@@ -42,6 +49,7 @@ pub fn entry(shape: &Shape, id: Cell, version: i64, padding: &[u8]) -> (Vec<u8>,
 /// Makes changes that reach folds, patches, splits, unions and chains of tiny segments within a few dozen blocks.
 pub struct Writer {
     pub random: StdRng,
+    pub seed: u64,
     version: i64,
     large_row_share: f64,
     /// A hostile writer gives each tooth up to this many rows.
@@ -51,9 +59,11 @@ pub struct Writer {
 impl Writer {
     pub fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let large_row_share = *[0.0, 0.0, 0.002, 0.05].choose(&mut random).unwrap();
+        // Large rows make many segments, and so crowns that have pages within pages.
+        let large_row_shares = if is_paging(seed) { [0.02, 0.05, 0.1, 0.2] } else { [0.0, 0.0, 0.002, 0.05] };
+        let large_row_share = *large_row_shares.choose(&mut random).unwrap();
         let tooth_rows_max = (seed >= FIRST_HOSTILE_SEED).then(|| [1, 3, 12, 80][seed as usize % 4]);
-        Self { random, version: 0, large_row_share, tooth_rows_max }
+        Self { random, seed, version: 0, large_row_share, tooth_rows_max }
     }
 
     pub fn is_hostile(&self) -> bool {

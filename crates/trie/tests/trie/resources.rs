@@ -56,7 +56,7 @@ fn an_update_reads_its_segment_once_even_if_the_tail_is_parked() {
 }
 
 #[test]
-fn tails_stay_within_the_memory_budget_and_the_crown_must_fit_in_it() {
+fn tails_stay_within_the_memory_budget_and_a_start_must_have_room_for_the_last_save() {
     let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000 };
     let mut unlimited = World::new(MemoryBudget::of_cache(0));
     let mut limited = World::new(budget);
@@ -68,7 +68,7 @@ fn tails_stay_within_the_memory_budget_and_the_crown_must_fit_in_it() {
     limited.read_all(&limited.state).unwrap();
 
     let begin = |server_bytes| Recovery::begin(limited.store.clone(), MemoryBudget { cache_bytes: 0, server_bytes });
-    let Err(StoreError::TooLittleMemory { needed_bytes, .. }) = begin(100_000) else { panic!("it must refuse") };
+    let Err(StoreError::TooLittleMemory { needed_bytes, .. }) = begin(30_000) else { panic!("it must refuse") };
     assert!(begin(needed_bytes).is_ok() && begin(needed_bytes - 1).is_err());
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     model::Writer,
-    world::{TIGHT, World},
+    world::{World, tight},
 };
 use std::{sync::mpsc, thread};
 use troth_trie::MemoryBudget;
@@ -12,7 +12,7 @@ use troth_trie::MemoryBudget;
 fn saving_does_not_disturb_the_blocks_and_the_readers_that_run_beside_it() {
     // The seeds run one after another, since a thread of the pool must not wait for threads that need the pool.
     for seed in crate::seeds(6) {
-        let mut saver = World::new(TIGHT);
+        let mut saver = World::new(tight(seed));
         let sharing = || World { storage: saver.storage.clone(), ..World::new(MemoryBudget::of_cache(0)) };
         let mut executor = sharing();
         let reader = sharing();
@@ -31,7 +31,7 @@ fn saving_does_not_disturb_the_blocks_and_the_readers_that_run_beside_it() {
             drop((to_saver, to_reader));
         });
         executor.assert_right_roots();
-        let recovered = World::recover(saver.store.clone(), TIGHT, &[&executor.state]).unwrap();
+        let recovered = World::recover(saver.store.clone(), tight(seed), &[&executor.state]).unwrap();
         recovered.read_all(&recovered.state).unwrap();
     }
 }

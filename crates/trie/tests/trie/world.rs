@@ -32,6 +32,16 @@ pub struct State {
 pub const TIGHT: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 900_000 };
 const TIGHT_RESIDENT_BYTES: u64 = 3000;
 
+/// With this one, a page of a crown has three entries, and each save moves all or many of them to the disk.
+pub const PAGING: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 1_000_000 };
+/// The same with a cache, and with room for most blocks to keep their pages until the save.
+const PAGING_CACHED: MemoryBudget = MemoryBudget { cache_bytes: 1 << 20, server_bytes: 4_000_000 };
+
+/// The least memory for a seed.
+pub fn tight(seed: u64) -> MemoryBudget {
+    if model::is_paging(seed) { [PAGING, PAGING_CACHED][seed as usize / 4 % 2] } else { TIGHT }
+}
+
 impl World {
     /// The tries are empty, and saved.
     pub fn new(budget: MemoryBudget) -> Self {
@@ -47,6 +57,9 @@ impl World {
     }
 
     pub fn with_random_budget(writer: &mut Writer) -> Self {
+        if model::is_paging(writer.seed) {
+            return Self::new(tight(writer.seed));
+        }
         Self::new(
             *[MemoryBudget::of_cache(0), MemoryBudget::of_cache(1 << 20), TIGHT].choose(&mut writer.random).unwrap(),
         )
@@ -80,6 +93,9 @@ impl World {
         let resident_bytes_max =
             if self.budget.server_bytes == TIGHT.server_bytes { TIGHT_RESIDENT_BYTES } else { u64::MAX };
         self.journal.limit_resident_bytes(resident_bytes_max);
+        if [PAGING, PAGING_CACHED].iter().any(|paging| paging.server_bytes == self.budget.server_bytes) {
+            self.journal.limit_crown_bytes([0, 15_000, 40_000][state.height as usize % 3]);
+        }
         self.journal.save(&self.shapes, &state.roots, &state.height.to_le_bytes())?;
         assert!(self.journal.usage().resident_bytes <= resident_bytes_max);
         Ok(())

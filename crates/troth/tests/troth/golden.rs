@@ -6,7 +6,9 @@ use crate::{
     restores::until_ready,
 };
 use serde_json::{Value, json};
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, sync::Arc};
+use troth_database::{Database, MemoryBudget, Repair};
+use troth_trie::{Fault, MemoryStore, Store};
 
 const VALIDATORS: [&str; 4] = ["net/server-0", "net/server-1", "net/server-2", "net/server-3"];
 const MIRROR: u16 = 4;
@@ -63,6 +65,39 @@ fn assert_resumes(archive: &str) {
     assert_outbox_settles(&site, &expected);
     assert_imports_resume(&site);
     assert_chain_goes_on(&site);
+}
+
+/// The budget is so small that opening the store spills its tails and pages its crowns, which the release could not read.
+#[test]
+fn v1_store_survives_a_power_cut_at_any_point_of_its_first_save() {
+    let (site, _) = unpack("v1/folders/killed.tar.xz");
+    let released = MemoryStore::default();
+    released.write(0, &fs::read(site.path("net/server-0/data/state/segments")).unwrap()).unwrap();
+    released.sync().unwrap();
+    // A store opens only if its segments add up to the root that was saved.
+    let check = |store: MemoryStore| {
+        let store = Arc::new(store);
+        let repair = Repair::open(store.clone(), MemoryBudget::of_cache(0)).unwrap();
+        assert!(repair.scrub().unwrap().is_empty());
+        let usage = Database::open(store, MemoryBudget::of_cache(0)).unwrap().0.usage();
+        ((repair.height(), repair.versions().unwrap()), usage)
+    };
+    let (state, usage) = check(released.after_power_loss(0));
+    let tight = MemoryBudget { cache_bytes: 0, server_bytes: usage.memory_bytes() };
+
+    for fault in [Fault::Halt, Fault::Full, Fault::FailedSync] {
+        for successes in 0.. {
+            let store = Arc::new(released.after_power_loss(0));
+            store.fail_after(successes, fault);
+            let is_done = Database::open(store.clone(), tight).is_ok();
+            let (found, usage_now) = check(store.after_power_loss(successes as u64));
+            assert_eq!(found, state);
+            if is_done {
+                assert!(usage_now.fixed_bytes < usage.fixed_bytes && usage_now.resident_bytes < usage.resident_bytes);
+                break;
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,179 @@
+//! Moving what is cold out of memory, at each save.
+//!
+//! When memory is short, tails and pages of the crown leave in one order: whatever has gone unchanged for longest goes
+//! first. A page changes whenever one of its segments does, so the tails of a busy trie leave long before its pages.
+//! The pages of an archive leave as soon as they are no longer written, so that memory does not grow with time.
+
+use super::Journal;
+use crate::{
+    Root, Shape, StoreError,
+    crown::{CrownPage, NodeId, Pins, Tree},
+    segment::{Contents, Segment, Spill},
+    storage::Access,
+};
+use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed};
+
+/// Finding the coldest takes a pass over the crowns, so this share of the candidates is queued at once, or this many.
+const QUEUED_SHARE: usize = 8;
+const QUEUED_MIN: usize = 64;
+/// Enough tails to fill blocks well.
+const SPILLED_TOGETHER_MAX: usize = 256;
+/// A few minutes. A history is written all over, and each of its pages comes back from the disk at most this often.
+const ARCHIVE_IDLE_SAVES: u32 = 64;
+/// Looking for such pages takes a pass over the archives' crowns.
+const ARCHIVE_SWEEP_SAVES: u64 = 8;
+/// A store of the first release has all of its pages in memory, and one save should not write them all.
+const ARCHIVE_PAGES_PER_SWEEP_MAX: usize = 1024;
+
+#[derive(Default)]
+pub struct Eviction {
+    /// The coldest is last. Some may have changed since they were queued.
+    queue: Vec<Candidate>,
+    resident_bytes_max: Option<u64>,
+    crown_bytes_max: Option<u64>,
+}
+
+struct Candidate {
+    trie: usize,
+    prefix: Box<[u8]>,
+    id: NodeId,
+}
+
+/// What should give up memory.
+#[derive(Clone, Copy)]
+struct Excess {
+    of_tails: bool,
+    of_pages: bool,
+}
+
+impl Journal {
+    /// Evicts tails and patches once they take this much, even if the budget has room for more.
+    pub fn limit_resident_bytes(&mut self, bytes: u64) {
+        self.eviction.resident_bytes_max = Some(bytes);
+    }
+
+    /// The same for the pages of the crowns.
+    pub fn limit_crown_bytes(&mut self, bytes: u64) {
+        self.eviction.crown_bytes_max = Some(bytes);
+    }
+
+    pub(super) fn evict(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
+        if self.sequence.is_multiple_of(ARCHIVE_SWEEP_SAVES) {
+            self.sweep_archives(shapes)?;
+        }
+        while let Some(excess) = self.excess() {
+            if self.eviction.queue.is_empty() {
+                self.eviction.queue = coldest(&self.saved, excess);
+            }
+            if self.eviction.queue.is_empty() {
+                break;
+            }
+            self.evict_some(shapes)?;
+        }
+        Ok(())
+    }
+
+    fn excess(&self) -> Option<Excess> {
+        let is_over = self.usage.memory_bytes() > self.storage.budget.index_bytes();
+        let of_tails = is_over || self.eviction.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most);
+        let of_pages = is_over || self.eviction.crown_bytes_max.is_some_and(|most| self.usage.fixed_bytes > most);
+        (of_tails || of_pages).then_some(Excess { of_tails, of_pages })
+    }
+
+    fn sweep_archives(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
+        let now = self.sequence as u32;
+        let is_idle = |page: &CrownPage| now.wrapping_sub(page.label().saved_in()) >= ARCHIVE_IDLE_SAVES;
+        let archives = self.saved.iter().enumerate().filter(|&(trie, _)| shapes[trie].is_archive());
+        let idle = archives
+            .flat_map(|(trie, root)| root.resident_pages().into_iter().filter(is_idle).map(move |page| (trie, page)));
+        for (trie, page) in Vec::from_iter(idle.take(ARCHIVE_PAGES_PER_SWEEP_MAX)) {
+            self.page_out(shapes, trie, &page)?;
+        }
+        Ok(())
+    }
+
+    /// Evicts the next segments of the queue together, and then the page that follows them, if one does.
+    ///
+    /// A patch is small, and parking it rewrites the base. So it outlasts its tail, until the segment's turn comes again.
+    fn evict_some(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
+        let mut spill = Spill::default();
+        let mut evicted = Vec::new();
+        let mut page = None;
+        while page.is_none()
+            && evicted.len() < SPILLED_TOGETHER_MAX
+            && let Some(excess) = self.excess()
+            && let Some(Candidate { trie, prefix, id }) = self.eviction.queue.pop()
+        {
+            let pins = Pins::default();
+            let found = self.saved[trie].resident_path(&pins, &prefix).find(|tree| tree.id() == id);
+            match found.filter(|tree| excess.applies_to(tree)) {
+                Some(Tree::Page(found)) => page = Some((trie, found.clone())),
+                Some(Tree::Segment(segment)) => {
+                    self.usage.subtract(segment);
+                    if !spill.try_add(&shapes[trie], segment)? {
+                        segment.park(Access { shape: &shapes[trie], storage: &self.storage })?;
+                    }
+                    evicted.push((trie, segment.clone()));
+                }
+                _ => {}
+            }
+        }
+
+        let file = &self.storage.file;
+        spill.finish(|bytes| file.write(bytes))?;
+        for (trie, segment) in evicted {
+            segment.label().set_saved_in(self.sequence as u32);
+            self.usage.add(&segment);
+            self.log.remove(file, segment.record.load(Relaxed))?;
+            self.log.put(file, trie as u32, &segment)?;
+        }
+        page.map_or(Ok(()), |(trie, page)| self.page_out(shapes, trie, &page))
+    }
+
+    /// Replaces the records of all that is in a page, and in the pages below it, by one.
+    fn page_out(&mut self, shapes: &[Shape], trie: usize, top: &CrownPage) -> Result<(), StoreError> {
+        let storage = &*self.storage;
+        for page in Root(Some(Tree::Page(top.clone()))).resident_pages() {
+            let (part, pins) = (page.resident_part(), Pins::default());
+            for tree in part.nodes_where(&pins, |_| true) {
+                // A version that is not saved yet may have this node outside the page. Its save must record it again.
+                tree.label().set_mark(0);
+                if let Some(segment) = pins.stored(tree) {
+                    self.usage.subtract(segment);
+                    self.log.remove(&storage.file, segment.record.load(Relaxed))?;
+                }
+            }
+            let stored = page.write_out(Access { shape: &shapes[trie], storage })?;
+            self.usage.add(&stored);
+            self.log.put(&storage.file, trie as u32, &stored)?;
+        }
+        Ok(())
+    }
+}
+
+impl Excess {
+    fn applies_to(self, tree: &Tree) -> bool {
+        let holds_memory = |segment: &Segment| segment.with_contents(Contents::resident_bytes) > 0;
+        match tree {
+            Tree::Segment(segment) => self.of_tails && holds_memory(segment),
+            _ => self.of_pages && tree.resident_page().is_some(),
+        }
+    }
+}
+
+/// Among equally old candidates, as after a start, tails come first, and then the lower pages.
+fn coldest(roots: &[Root], excess: Excess) -> Vec<Candidate> {
+    let pins = Pins::default();
+    let mut all = Vec::new();
+    for (trie, root) in roots.iter().enumerate() {
+        for (position, tree) in root.nodes_where(&pins, |_| true).filter(|tree| excess.applies_to(tree)).enumerate() {
+            let record = tree.stored().map_or(u64::MAX, |segment| segment.record.load(Relaxed));
+            all.push(((tree.label().saved_in(), record, Reverse(position)), trie, tree));
+        }
+    }
+    all.sort_unstable_by_key(|&(coldness, ..)| coldness);
+    all.truncate((all.len() / QUEUED_SHARE).max(QUEUED_MIN));
+    let candidate =
+        |(_, trie, tree): (_, _, &Tree)| Candidate { trie, prefix: tree.label().prefix.into(), id: tree.id() };
+    all.into_iter().rev().map(candidate).collect()
+}
