@@ -63,4 +63,7 @@ The profile of an insert is flat. The largest items are LZ4 at 7%, the allocator
 
 ## Wrong guesses
 
+- Any branch but a link could start a page at first. An independent review found that a writer could then put hundreds of pages on one path, or thousands of links in one page, and no charge pays for reading them.
+  Pages are now bounded in size and start only at balanced branches. The figures above were measured before that change.
+- No quota was thought able to fill a server's memory any more. But the long paths of an unbalanced trie are in no page, so the warning at a start stays.
 - Pages were expected to cost 1 to 2%. A path in an uneven trie enters a page every few levels, since each sibling brings entries of its own.

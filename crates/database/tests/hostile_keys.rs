@@ -42,7 +42,7 @@ fn teeth(bits: std::ops::Range<i64>) -> Vec<Entry> {
     short(bits.map(|bit| 1 << bit))
 }
 
-/// Writes `group` under each of some prefixes, and returns the memory of the crowns, for each row.
+/// Writes `group` under each of some prefixes, and returns the memory that cannot be parked, for each row.
 fn fixed_bytes_per_row(schema_sql: &str, name: &str, group: &[Entry]) -> f64 {
     let mut schema = troth_sql::Schema::new();
     schema.read(schema_sql).unwrap();
@@ -98,7 +98,11 @@ fn fixed_bytes_per_row(schema_sql: &str, name: &str, group: &[Entry]) -> f64 {
     );
     assert!(heap_bytes <= counted_bytes + counted_bytes / 8, "{name}: the budget counts too little");
     let (charged, disk_bytes) = (state.used_quota(0).unwrap(), file_bytes() - file_before);
-    println!("{name}: {charged} bytes of quota took {fixed_bytes} of memory and {disk_bytes} of the disk");
+    let most = state.most_memory_for(charged);
+    println!(
+        "{name}: {charged} bytes of quota took {fixed_bytes} of at most {most} in memory, and {disk_bytes} on disk"
+    );
+    assert!(fixed_bytes <= most, "{name}: a quota takes more memory than a server expects");
     assert!(
         disk_bytes <= charged * Quota::DISK_BYTES_PER_BYTE,
         "{name}: a quota takes more disk than a server expects"

@@ -1,16 +1,17 @@
 //! Warns at a start if one member's quota could fill this server, or a state sync could. `docs/quotas.md` explains the figures.
 
 use std::path::Path;
-use troth_database::{Quota, State, StoreError};
+use troth_database::{Database, MemoryBudget, Quota, State, StoreError};
 use troth_trie::DiskStore;
 
 use super::folder::{DATA, STATE};
+use troth_node::Limits;
 
 const MB: u64 = 1_000_000;
 const STATE_SYNC_BYTES_PER_STATE_BYTE: u64 = 3;
 
 /// It only warns: a server that refused to start would be as lost to the network as one that is full.
-pub fn warn(dir: &Path, state: &State) -> Result<(), StoreError> {
+pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> Result<(), StoreError> {
     warn_of_no_room_for_state_sync(dir);
     let quotas = state
         .members()?
@@ -22,16 +23,24 @@ pub fn warn(dir: &Path, state: &State) -> Result<(), StoreError> {
         return Ok(());
     };
     let bytes = quota.bytes.saturating_add(Quota::OVERRUN_BYTES);
-    let Ok(disk) = rustix::fs::statvfs(dir.join(STATE)) else { return Ok(()) };
-    let (needed, present) =
-        (bytes.saturating_mul(Quota::DISK_BYTES_PER_BYTE), disk.f_bavail.saturating_mul(disk.f_frsize));
-    if needed > present {
-        let [quota, needed, present] = [quota.bytes, needed, present].map(|bytes| bytes / MB);
-        tracing::warn!(
-            "member {member} alone could fill this server: at worst its quota of {quota} MB needs {needed} MB of free disk, \
-             and there are {present} MB; see docs/quotas.md"
+    let lack = |what: &str, needed: u64, present: u64| {
+        if needed > present {
+            let [quota, needed, present] = [quota.bytes, needed, present].map(|bytes| bytes / MB);
+            tracing::warn!(
+                "member {member} alone could fill this server: at worst its quota of {quota} MB needs {needed} MB of {what}, \
+                 and there are {present} MB; see docs/quotas.md"
+            );
+        }
+    };
+    if let Ok(disk) = rustix::fs::statvfs(dir.join(STATE)) {
+        lack(
+            "free disk",
+            bytes.saturating_mul(Quota::DISK_BYTES_PER_BYTE),
+            disk.f_bavail.saturating_mul(disk.f_frsize),
         );
     }
+    let crowns_bytes = database.usage().fixed_bytes.saturating_add(state.most_memory_for(bytes));
+    lack("memory", crowns_bytes.saturating_mul(MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE), limits.memory_bytes);
     Ok(())
 }
 

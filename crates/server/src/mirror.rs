@@ -140,7 +140,7 @@ impl Mirror {
         let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
         check_network(&self.network.founding, &database, &saved)?;
         ownership::label(dir, &self.network.founding, &[DATA])?;
-        super::capacity::warn(dir, &saved)?;
+        super::capacity::warn(dir, &database, &saved, &limits)?;
         let Some(header) = run::until_stopped(phones, upstreams.header(saved.height()), &mut stop) else {
             return Ok(());
         };

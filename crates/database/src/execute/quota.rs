@@ -11,11 +11,12 @@ use std::{
     sync::Arc,
 };
 use troth_model::{
-    Cell, Height, Malformed, Quota, Reason, SignedTransaction, Statement, Timestamp, Version,
+    Cell, Height, KEY_BYTES_MAX, Malformed, Quota, Reason, SignedTransaction, Slot, Statement, Timestamp, Version,
     row::{self, Cells},
-    system::quotas,
+    seal::HASH_BYTES,
+    system::{self, quotas},
 };
-use troth_trie::StoreError;
+use troth_trie::{Shape, StoreError};
 
 /// A leader cannot know of the blocks that it has yet to execute. So for this many blocks after an account last had room, or
 /// a key was revoked, the member pays for what is ordered in vain. After that it is the leader's junk.
@@ -140,6 +141,29 @@ impl State {
     /// The same, less what has been forgiven by `time`.
     pub fn used_quota_at(&self, member: i64, time: Timestamp) -> Result<u64, StoreError> {
         Ok(self.accounts(member, time)?.map_or(0, |accounts| accounts.used[Account::Writes as usize]))
+    }
+
+    /// The most memory that the crowns take for rows, whatever their keys, if they count for `bytes`.
+    pub fn most_memory_for(&self, bytes: u64) -> u64 {
+        // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
+        const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
+        const NODES_AND_FILTER_BYTES: usize = 560;
+        const SYSTEM_LABEL_BYTES: usize = 160;
+        let label_bytes = |shape: &Shape| {
+            let slots = &shape.layout().slots;
+            let of_slot = |slot: &Slot| match slot.bytes_kept {
+                Some(kept) => 2 * (usize::from(kept).min(KEY_BYTES_MAX) + 2),
+                None => 20 + if slot.summed { 12 } else { 0 },
+            };
+            let has_text = slots.iter().any(|slot| slot.bytes_kept.is_some());
+            HASH_BYTES
+                + slots.iter().map(of_slot).sum::<usize>()
+                + if has_text { KEY_BYTES_MAX } else { 8 * slots.len() }
+        };
+        let declared = self.0.schema.shapes.iter().filter(|shape| !shape.table.name.starts_with(system::PREFIX));
+        let label_bytes = declared.map(label_bytes).fold(SYSTEM_LABEL_BYTES, usize::max);
+        let segments = bytes / (WEIGHT_PER_SEGMENT_MIN * BYTES_PER_WEIGHT as u64);
+        segments.saturating_mul((NODES_AND_FILTER_BYTES + 2 * label_bytes) as u64)
     }
 
     /// Whether a block dated `time` would give no receipt to any transaction of the member's, except a revocation.

@@ -15,10 +15,11 @@
 
 use super::{CrownNode, Header, Root, Tree, build_crown};
 use crate::{
-    StoreError, Usage,
+    Shape, StoreError, Usage,
     file::Location,
     lock,
     segment::{BaseFacts, Contents, Image, Segment, SegmentBody, Spill, Tail, codec},
+    shape::LabelBytes,
     storage::Access,
 };
 use std::{cell::OnceCell, slice, sync::Mutex};
@@ -33,6 +34,11 @@ use typed_arena::Arena;
 /// Entering a page takes a lock, and every thread passes the top of a trie. So larger subtrees start no page, which
 /// leaves a few percent of a crown in memory for good. The headers grow even in an idle network, and have no such limit.
 const PAGE_ROWS_MAX: u64 = 1 << 18;
+/// No charge pays for reading a page, so a writer must not be able to make pages large, or to put many on one path.
+/// Where keys would do that, the crown stays in memory.
+pub(super) const PAGE_ENTRIES_MAX: u8 = 127;
+/// Each child of a page's top has at least one part in this many of its rows. So pages nest at most about 40 deep.
+const PAGE_BALANCE: u64 = 4;
 
 pub type CrownPage = CrownNode<PageBody>;
 
@@ -55,20 +61,32 @@ pub struct OpenPage {
 
 /// Keeps alive the pages that a descent has entered, so that nodes can be plain references.
 #[derive(Default)]
-pub struct Pins(OnceCell<Arena<PagePlace>>);
+pub struct Pins {
+    /// A usual descent enters no more than these, and so allocates nothing.
+    first: [OnceCell<PagePlace>; 4],
+    others: OnceCell<Arena<PagePlace>>,
+}
 
 impl Tree {
     /// Has a new branch start a page, if it has enough entries.
     #[inline]
     pub fn paged_if_full(self, access: Access) -> Self {
-        let is_small = || Summary::count_in(seal::summary(self.label().seal)).is_ok_and(|rows| rows <= PAGE_ROWS_MAX);
-        let is_full = self.entries() >= access.storage.budget.page_entries();
-        if is_full && (access.shape.id.table == headers::TABLE || is_small()) { self.paged() } else { self }
+        if self.entries() >= access.storage.budget.page_entries() { self.paged(access.shape) } else { self }
     }
 
-    fn paged(self) -> Self {
-        let (Self::Branch(branch), None) = (&self, self.as_link()) else { return self };
-        let (label, bytes) = (branch.label(), branch.0.slice.to_vec());
+    fn may_start_page(&self, shape: &Shape) -> bool {
+        let rows_of = |tree: &Self| Summary::count_in(seal::summary(tree.label().seal)).unwrap_or(0);
+        if self.entries() > PAGE_ENTRIES_MAX || self.as_link().is_some() {
+            return false;
+        }
+        let rows = rows_of(self);
+        (rows <= PAGE_ROWS_MAX || shape.id.table == headers::TABLE)
+            && self.children().iter().all(|child| rows_of(child) * PAGE_BALANCE >= rows)
+    }
+
+    fn paged(self, shape: &Shape) -> Self {
+        let (Self::Branch(branch), true) = (&self, self.may_start_page(shape)) else { return self };
+        let (label, bytes) = (branch.label(), LabelBytes::from_slice(&branch.0.slice));
         let (seal_length, prefix_bits, is_hashed) = (label.seal.len(), label.prefix_bits, branch.is_hashed());
         let header = Header::new(PageBody(PagePlace::Memory(self).into()), seal_length, prefix_bits);
         Self::Page(CrownNode(ThinArc::from_header_and_slice(Header { is_hashed, ..header }, &bytes)))
@@ -80,7 +98,7 @@ impl Tree {
 
     /// Moves as much as it can of this subtree to the disk. No save may have seen any of its nodes.
     pub fn paged_out(self, access: Access) -> Result<Self, StoreError> {
-        let mut tree = self.paged();
+        let mut tree = self.paged(access.shape);
         tree.hash_branches(access.shape);
         Root(Some(tree.clone())).resident_pages().iter().try_for_each(|page| page.write_out(access).map(drop))?;
         Ok(tree)
@@ -223,6 +241,9 @@ impl Pins {
 
     #[inline]
     fn pin(&self, place: PagePlace) -> &PagePlace {
-        self.0.get_or_init(|| Arena::with_capacity(8)).alloc(place)
+        match self.first.iter().find(|pin| pin.get().is_none()) {
+            Some(free) => free.get_or_init(|| place),
+            None => self.others.get_or_init(|| Arena::with_capacity(32)).alloc(place),
+        }
     }
 }

@@ -6,9 +6,10 @@ use crate::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use troth_model::Cell;
-use troth_trie::{Change, MemoryBudget, ReadBudget, Root, TrieMut};
+use troth_trie::{Change, MemoryBudget, ReadBudget, Root, TrieMut, Walk};
 
 const HISTORY: usize = 1;
+const LONG_IDS: usize = 2;
 
 /// Two such rows would be too heavy for one segment.
 fn heavy(world: &World, trie: usize, id: i64, version: i64) -> Change {
@@ -72,6 +73,46 @@ fn the_blocks_below_a_page_are_reused_once_no_version_has_the_page() {
     }
     assert!(sizes[11] <= sizes[3] + sizes[3] / 10, "{sizes:?}");
     world.read_all(&world.state).unwrap();
+}
+
+/// Returns a world whose crown is as far on the disk as it can be, and the first of its keys.
+fn paged_with_ids(ids: impl Iterator<Item = Vec<u8>>) -> (World, Vec<u8>) {
+    let mut world = World::new(PAGING);
+    let shape = &world.shapes[LONG_IDS];
+    let rows = model::Rows::from_iter(ids.map(|id| model::entry(shape, Cell::Bytes(&id), 1, &[7; 33_000])));
+    let mut draft = TrieMut::new(shape, &world.storage, &world.state.roots[LONG_IDS]);
+    rows.iter().for_each(|(key, row)| draft.set(key.clone(), Some(row[..].into())));
+    world.state.roots[LONG_IDS] = draft.finish().unwrap().0;
+    world.save().unwrap();
+    (world, rows.into_keys().next().unwrap())
+}
+
+/// The ids of different teeth fork from each other one by one, so they lie along one path.
+fn tooth(first: u8, tooth: usize, last: u8) -> Vec<u8> {
+    let mut id = [0x80; 60];
+    id[tooth / 7] |= 0x40 >> (tooth % 7);
+    [&[first], &id[..], &[last]].concat()
+}
+
+#[test]
+fn a_writer_cannot_put_many_pages_on_one_path() {
+    let (world, key) = paged_with_ids((0..300).flat_map(|n| [tooth(1, n, 1), tooth(1, n, 2)]));
+    let mut draft = TrieMut::new(&world.shapes[LONG_IDS], &world.storage, &world.state.roots[LONG_IDS]);
+    let (effort, spent) = ReadBudget { pages: usize::MAX, may_wait: true }.run(|| draft.forecast_look_up(&key));
+    assert!(effort.unwrap().depth >= 300);
+    assert!((1..=20).contains(&spent.reads), "{spent:?}");
+}
+
+#[test]
+fn a_writer_cannot_make_a_large_page() {
+    let opened_bytes = |teeth| {
+        let (world, _) = paged_with_ids((0..teeth).flat_map(|n| [tooth(1, n, 1), tooth(2, n, 1)]));
+        let walk = Walk::new(&world.shapes[LONG_IDS], &world.storage);
+        walk.open(world.state.roots[LONG_IDS].node().unwrap()).unwrap();
+        walk.opened_bytes()
+    };
+    assert!(opened_bytes(60) > 0);
+    assert_eq!(opened_bytes(300), 0);
 }
 
 #[test]

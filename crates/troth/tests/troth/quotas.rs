@@ -17,7 +17,10 @@ fn founders_set_each_members_quota_and_a_server_says_if_one_could_fill_it() {
         site.rows("SELECT quota_bytes, bytes_per_day FROM troth_quotas WHERE member IN (2, 3) ORDER BY member");
     assert_eq!(quotas, json!([[10_000_000, 7_000_000], [4_000_000_000_000_000_u64, 1_000_000_000]]));
     let log = site.read("net/server-0/log");
-    assert!(["member 3 alone could fill", "of free disk"].iter().all(|words| log.contains(words)), "{log}");
+    assert!(
+        ["member 3 alone could fill", "of free disk", "of memory"].iter().all(|words| log.contains(words)),
+        "{log}"
+    );
     assert!(!self::site("--quota 10").read("net/server-0/log").contains("could fill"));
 
     for (quota, words) in [("40=5", "no such member"), ("5,6", "twice"), ("1=0", "above 0")] {
