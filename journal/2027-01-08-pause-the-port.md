@@ -84,14 +84,17 @@ It also found that a handshake counted as slow from its first instant, so that o
 ## At the edge of the capacity
 
 The review repeated `kill --rate 5000 --seconds 10` on 12 reserved cores, while the machine's other 20 had a load of over 300. Openhand's schema had gained six indexes, and the servers used their whole quota before any was killed.
-No run passed. The servers went on answering over 90% of the load, but new visitors' waits were still long 20 s after the restart. No compared answer was wrong.
+One run of five passed. In the others the servers went on answering over 88% of the load, but new visitors' waits were still long 20 s after the restart. No compared answer was wrong.
 
-| Client | Least answers a second after the kill | New visitors' p99 in the first 5 s with three dead |
-|---|--:|--:|
-| Before the review, with the write-ahead log in the servers | 4,558 | 389 ms |
-| After it, without that log; two runs | 4,678; 4,584 | 16.2 s; 11.8 s |
+| Build, in the order of the runs | Least answers a second after the kill | New visitors' p99 in the first 5 s with three dead | Verdict |
+|---|--:|--:|---|
+| After the review, without the write-ahead log | 4,678 | 16.2 s | Failed |
+| Before the review, with that log | 4,558 | 389 ms | Failed from the restart on |
+| After the review, without that log | 4,584 | 11.8 s | Failed |
+| **After the review, with that log** | 4,938 | 198 ms | Passed, and no request failed |
+| Before the review, with that log | 4,403 | 436 ms | Failed from 10 s after the restart on |
 
-Under this quota a server has one serving thread, so these runs say nothing about moving connections between threads.
+So at this load a disturbance can still start a state of many refusals that outlasts it. Under this quota a server has one serving thread, so these runs say nothing about moving connections between threads.
 
 ## What is left
 
