@@ -1,55 +1,54 @@
 //! The store's file as a heap of immutable, checksummed *extents*.
 //!
 //! An extent is written once, into free blocks, and is never changed. Its checksum is kept by whatever points to it, not
-//! beside it, so a lost or misplaced write is noticed just as a flipped bit is. Its blocks are used again only after it
-//! has been dropped *and* a later save has become durable, so a crash always finds the last save intact.
+//! beside it, so a lost or misplaced write is noticed just as a flipped bit is. Its blocks are used again only after all its
+//! owners have been dropped *and* a later save has become durable, so a crash always finds the last save intact.
 
+mod owners;
 mod space;
+
+pub use owners::{Extent, Pointer};
 
 use crate::{Store, StoreError, lock, read_budget};
 use borsh::{BorshDeserialize, BorshSerialize};
+use owners::Owners;
+use rayon::prelude::*;
 use space::FreeSpace;
 use std::{
-    mem,
+    iter, mem,
     ops::Range,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
+use troth_model::wire::{self, Reader};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const BLOCK_BYTES: usize = 4096;
 /// The file starts with the two copies of the journal's superblock.
 pub const RESERVED_BLOCKS: u32 = 2;
 
+/// Dropping an index can discard a hundred thousand lists at once. Each list is written early, so this keeps up with them.
+const LISTS_FREED_PER_EARLY_WRITE: usize = 2;
+const LISTS_FREED_PER_SAVE: usize = 1024;
+
 pub struct File {
     pub store: Arc<dyn Store>,
     free: Mutex<FreeSpace>,
-    dropped: Dropped,
-    /// The same for extents that no save ever pointed to, whose blocks are free at once.
-    discarded: Dropped,
+    owners: Arc<Mutex<Owners>>,
     /// What was written early since the last sync.
     early_bytes: AtomicU64,
     /// The system reports a lost write to only one sync, so after one has failed, all do. It is locked during a sync.
     sync_failure: Mutex<Option<StoreError>>,
 }
 
-/// The blocks of extents that were dropped since the last save. The state on disk may still need them.
-type Dropped = Arc<Mutex<Vec<Range<u32>>>>;
-
 /// A pointer to an extent, in the form that is saved.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     first_block: u32,
     length: u32,
     checksum: u64,
-}
-
-/// Ownership of an extent. Its blocks are not reused while this exists.
-pub struct Extent {
-    pub location: Location,
-    dropped: Dropped,
 }
 
 impl File {
@@ -57,8 +56,7 @@ impl File {
         Self {
             store,
             free: Mutex::new(FreeSpace::after(RESERVED_BLOCKS)),
-            dropped: Dropped::default(),
-            discarded: Dropped::default(),
+            owners: Arc::default(),
             early_bytes: 0.into(),
             sync_failure: None.into(),
         }
@@ -79,18 +77,38 @@ impl File {
     /// of times, so its blocks are reused without waiting for a save. Dirty pages count against a container's memory, so
     /// this syncs now and then.
     pub fn write_early(&self, bytes: Vec<u8>, unsynced_bytes_max: u64) -> Result<Extent, StoreError> {
-        self.reuse(&self.discarded);
+        self.reuse_discarded(LISTS_FREED_PER_EARLY_WRITE);
         let mut extent = self.write(bytes)?;
-        extent.dropped = self.discarded.clone();
+        extent.is_kept = false;
         if self.early_bytes.fetch_add(extent.location.padded_bytes(), Relaxed) > unsynced_bytes_max {
             self.sync()?;
         }
         Ok(extent)
     }
 
+    /// Writes a list early. It becomes an owner of each extent in `owned`, which must have another until this returns.
+    pub fn write_list(&self, owned: &[Pointer], body: &[u8], unsynced_bytes_max: u64) -> Result<Extent, StoreError> {
+        let mut bytes = wire::encode(&owned);
+        bytes.extend_from_slice(body);
+        let mut extent = self.write_early(bytes, unsynced_bytes_max)?;
+        extent.is_list = true;
+        let mut owners = lock(&self.owners);
+        owned.iter().for_each(|pointer| owners.add(pointer.location));
+        Ok(extent)
+    }
+
+    /// Returns what a list owns, and its body.
+    pub fn read_list(&self, location: Location) -> Result<(Vec<Pointer>, Vec<u8>), StoreError> {
+        let mut bytes = self.read(location)?;
+        let mut reader = Reader(&bytes);
+        let owned = reader.get("list of extents")?;
+        bytes.drain(..bytes.len() - reader.0.len());
+        Ok((owned, bytes))
+    }
+
     /// From now on, the extent's blocks are reused only after a save.
     pub fn keep(&self, extent: &mut Extent) {
-        extent.dropped = self.dropped.clone();
+        extent.is_kept = true;
     }
 
     /// Returns exactly the bytes that were written, or an error.
@@ -127,26 +145,63 @@ impl File {
 
     /// Takes ownership of an extent that recovery has found.
     pub fn adopt(&self, location: Location) -> Extent {
-        Extent { location, dropped: self.dropped.clone() }
+        self.adopt_pointer(Pointer { location, is_list: false })
     }
 
-    /// Ends recovery. Every block outside `used` is free.
-    pub fn free_all_but(&self, used: &[Location]) -> Result<(), StoreError> {
-        *lock(&self.free) = FreeSpace::around(RESERVED_BLOCKS, used.iter().map(Location::blocks).collect())?;
+    pub fn adopt_pointer(&self, Pointer { location, is_list }: Pointer) -> Extent {
+        Extent { location, is_list, is_kept: true, owners: self.owners.clone() }
+    }
+
+    /// One more owner of an extent that has one, which is not [kept](Self::keep) yet.
+    pub fn share(&self, Pointer { location, is_list }: Pointer) -> Extent {
+        lock(&self.owners).add(location);
+        Extent { location, is_list, is_kept: false, owners: self.owners.clone() }
+    }
+
+    /// Ends recovery. There is a pointer for each owner in memory. Every block that they do not lead to is free.
+    pub fn free_all_but(&self, mut pointers: Vec<Pointer>) -> Result<(), StoreError> {
+        const LISTS_READ_AT_ONCE: usize = 512;
+        let mut used = Vec::new();
+        let mut lists = Vec::new();
+        loop {
+            used.extend(pointers.iter().map(|pointer| pointer.location));
+            lists.extend(pointers.iter().filter(|pointer| pointer.is_list).map(|pointer| pointer.location));
+            let next = lists.split_off(lists.len().saturating_sub(LISTS_READ_AT_ONCE));
+            if next.is_empty() {
+                break;
+            }
+            next.par_iter().for_each(|&list| self.prefetch(list));
+            let owned = next.par_iter().map(|&list| self.read_list(list).map(|(owned, _)| owned));
+            pointers = owned.collect::<Result<Vec<_>, _>>()?.concat();
+        }
+
+        used.par_sort_unstable_by_key(|location| location.first_block);
+        let mut owners = lock(&self.owners);
+        used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
+        *lock(&self.free) = FreeSpace::around(RESERVED_BLOCKS, used.iter().map(Location::blocks))?;
         Ok(())
     }
 
     /// Frees the blocks of dropped extents. Call it just after a save has become durable.
     pub fn reuse_dropped(&self) {
-        self.reuse(&self.dropped);
-        self.reuse(&self.discarded);
+        let mut owners = lock(&self.owners);
+        mem::take(&mut owners.dropped).into_iter().for_each(|pointer| owners.remove(pointer));
+        drop(owners);
+        self.reuse_discarded(LISTS_FREED_PER_SAVE);
     }
 
-    fn reuse(&self, dropped: &Dropped) {
-        let dropped = mem::take(&mut *lock(dropped));
+    fn reuse_discarded(&self, lists_max: usize) {
+        for list in iter::from_fn(|| lock(&self.owners).discarded_lists.pop()).take(lists_max) {
+            // Nothing needs this list any more. If it cannot be read, the next start frees what it owned.
+            let owned = self.read_list(list).map_or(Vec::new(), |(owned, _)| owned);
+            let mut owners = lock(&self.owners);
+            owned.into_iter().for_each(|pointer| owners.remove(pointer));
+            owners.discarded.push(list);
+        }
+        let discarded = mem::take(&mut lock(&self.owners).discarded);
         let mut free = lock(&self.free);
-        for blocks in dropped {
-            free.give_back(blocks);
+        for location in discarded {
+            free.give_back(location.blocks());
         }
     }
 }
@@ -162,11 +217,5 @@ impl Location {
 
     fn blocks(&self) -> Range<u32> {
         self.first_block..self.first_block + self.length.div_ceil(BLOCK_BYTES as u32)
-    }
-}
-
-impl Drop for Extent {
-    fn drop(&mut self) {
-        lock(&self.dropped).push(self.location.blocks());
     }
 }

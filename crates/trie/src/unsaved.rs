@@ -5,8 +5,9 @@
 //! the file itself. That changes only where rows are kept, so no root and no charge depends on a server's memory.
 
 use crate::{
-    StoreError,
-    segment::{Contents, Image, Segment},
+    Root, StoreError, Usage,
+    crown::{Pins, Tree},
+    segment::{Contents, Segment},
     storage::Access,
 };
 use std::sync::{
@@ -47,22 +48,33 @@ impl Drop for Charge {
 }
 
 impl Access<'_> {
+    /// Takes the copy of a page for a new version, and counts its memory until that is saved.
+    pub fn admit_page(self, stored: &Segment) -> Result<Tree, StoreError> {
+        let top = self.take_crown_page(stored)?;
+        for segment in Root(Some(top.clone())).segments(&Pins::default()) {
+            segment.set_charge(Some(self.storage.unsaved.charge(Usage::of(segment).memory_bytes() as usize)));
+        }
+        Ok(top)
+    }
+
+    pub fn is_unsaved_full(self) -> bool {
+        self.storage.unsaved.held_bytes() > self.storage.budget.unsaved_bytes()
+    }
+
     /// Counts the tail and the patch of a segment that was just made, and writes what there is no room for.
     ///
-    /// Images go first, since a save would write them anyway. To park a tail, its base must be read and written again.
+    /// Images go first, since a save would write them anyway. A tail would only have gone into the journal.
     pub fn admit(self, segment: &Segment) -> Result<(), StoreError> {
         let Self { storage, .. } = self;
         let charge = storage.unsaved.charge(segment.with_contents(Contents::resident_bytes));
         let (held_bytes, bytes_max) = (storage.unsaved.held_bytes(), storage.budget.unsaved_bytes());
         if held_bytes > bytes_max {
-            segment.relocate(segment.parked_contents(self)?);
+            segment.evict_early(self)?;
         } else {
             segment.set_charge(Some(charge));
         }
         if held_bytes > bytes_max / 2 {
-            let contents = segment.contents();
-            let mut images = contents.image.iter().chain(segment.spine.as_ref().map(|spine| &spine.image));
-            images.try_for_each(|image| Image::write_early(image, storage))?;
+            segment.images().try_for_each(|image| image.write_early(storage))?;
         }
         Ok(())
     }

@@ -143,7 +143,7 @@ impl State {
         Ok(self.accounts(member, time)?.map_or(0, |accounts| accounts.used[Account::Writes as usize]))
     }
 
-    /// The most memory that cannot be given up which rows take, whatever their keys, if they count for `bytes`.
+    /// The most memory that the crowns take for rows, whatever their keys, if they count for `bytes`.
     pub fn most_memory_for(&self, bytes: u64) -> u64 {
         // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
         const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
@@ -254,7 +254,7 @@ impl<'a> Ledger<'a> {
                 accounts.quota = quota;
                 accounts.is_changed = true;
             } else {
-                tables.record(id, &first_row(since, member, quota));
+                tables.record(id, &first_row(since, member, quota))?;
             }
         }
         for accounts in self.members.into_values().flatten().filter(|accounts| accounts.is_changed) {

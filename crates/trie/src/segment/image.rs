@@ -76,21 +76,19 @@ impl Image {
     }
 
     /// Moves the image to the file, unless it is there already, so that a save may point to it.
-    pub fn write(&self, file: &File) -> Result<Location, StoreError> {
+    pub fn write(&self, file: &File) -> Result<(), StoreError> {
         if self.location().is_none() {
             self.move_to(file.write(self.compress(file)?)?);
         }
         let Place::Disk(extent) = &mut *lock(&self.place) else { unreachable!("it has been written") };
         file.keep(extent);
-        Ok(extent.location)
+        Ok(())
     }
 
     /// Moves the image to the file only to free its memory.
     pub fn write_early(&self, storage: &Storage) -> Result<(), StoreError> {
         if self.location().is_none() {
-            storage.prepare_to_write()?;
-            let unsynced_bytes_max = storage.budget.unsaved_bytes();
-            self.move_to(storage.file.write_early(self.compress(&storage.file)?, unsynced_bytes_max)?);
+            self.move_to(storage.write_early(self.compress(&storage.file)?)?);
         }
         Ok(())
     }
