@@ -9,7 +9,6 @@
 //! A [`LightClientOn`] some [`Platform`] drives that core. The default feature, `native`, is the device of tokio, HTTP and
 //! files: start from its `LightClient`.
 
-mod addresses;
 mod error;
 mod expected;
 mod light_client;

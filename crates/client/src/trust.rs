@@ -1,6 +1,7 @@
 //! The trusted part of the client: which replies it accepts, and what it must remember in order to judge the next one.
 
 pub mod accept;
+mod addresses;
 pub mod certifier;
 pub mod client;
 pub mod clock;

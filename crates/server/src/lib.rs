@@ -24,6 +24,7 @@ mod run;
 mod settings;
 mod sockets;
 mod state_sync;
+mod supervisor;
 pub mod tls;
 mod usage;
 mod vote_record;

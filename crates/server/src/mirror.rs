@@ -37,8 +37,8 @@ use super::{
     http, memory,
     roles::{self, Operator},
     roster::Roster,
-    run,
     state_sync::{self, ownership},
+    supervisor::{keep_running, until_stopped},
     tls,
     usage::Meter,
 };
@@ -88,7 +88,7 @@ impl Mirror {
         let following = Following { dir, roster: &roster, follow: &self.follow, operator: None, timing, limits };
         let mut acceptor = None;
         let (id, memory_bytes) = (self.network.id, limits.memory_bytes);
-        run::keep_running(dir, id, memory_bytes, servers, metrics_listen, |phones, threads, trouble, attempts| {
+        keep_running(dir, id, memory_bytes, servers, metrics_listen, |phones, threads, trouble, attempts| {
             let acceptor = tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), phones.handle())?;
             let listener = phones.block_on(async { http::Listener::bind(self.listen) });
             let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
@@ -129,7 +129,7 @@ impl Following<'_> {
         let meter = Meter::start(phones.handle(), dir);
         http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits);
 
-        if follow.is_empty() && run::until_stopped(phones, roster.refresh(), &mut stop).is_none() {
+        if follow.is_empty() && until_stopped(phones, roster.refresh(), &mut stop).is_none() {
             return Ok(());
         }
         let upstreams = upstreams(roster, follow)?;
@@ -152,11 +152,11 @@ impl Following<'_> {
                 }
                 state_sync::fetch(dir, &upstreams.servers, None, &limits, trouble, false, attempts).await
             };
-            let Some(fetched) = run::until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
+            let Some(fetched) = until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
             fetched?;
         }
         let (database, saved) = self.open(phones, &service, &upstreams)?;
-        let Some(start) = run::until_stopped(phones, self.start(&database, &saved, &upstreams), &mut stop) else {
+        let Some(start) = until_stopped(phones, self.start(&database, &saved, &upstreams), &mut stop) else {
             return Ok(());
         };
         let (header, started) = start?;

@@ -1,6 +1,10 @@
 //! All that one phone knows. `accept` says which replies it accepts.
 
-use crate::{Certifier, Now, TrustedState, addresses::Dialling, selector::ServerSelector, trust::clock::Clock};
+use crate::{
+    Certifier, Now, TrustedState,
+    selector::ServerSelector,
+    trust::{addresses::Dialling, clock::Clock},
+};
 use std::{sync::Arc, time::Duration};
 use troth_model::{Timestamp, Transaction};
 use troth_verify::AnswerBudget;

@@ -2,7 +2,7 @@
 
 use crate::{
     Certifier,
-    addresses::AddressBook,
+    trust::addresses::AddressBook,
     turns::{Turn, Turns},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
