@@ -17,7 +17,7 @@ CREATE TABLE entries (
     fund     BIGINT      NOT NULL,
     kind     entry_kind  NOT NULL,
     amount   BIGINT      NOT NULL,           -- cents; a reversal is negative
-    at       TIMESTAMPTZ NOT NULL,
+    at       TIMESTAMPTZ(0) NOT NULL,
     party    BIGINT      NOT NULL DEFAULT 0, -- a donor's pseudonym or a payee; 0 if unknown
     category BIGINT      NOT NULL DEFAULT 0,
     country  BIGINT      NOT NULL DEFAULT 0,

@@ -1,9 +1,10 @@
 //! Parameters, and the values of an answer. `uniffi.toml` says what each language makes of a [`Whole`] and a [`Cell`].
 
 use crate::error::{Result, invalid};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use troth_model::{Datum, Decimal, Type, time};
+use troth_model::{Datum, Decimal, Type, Uuid, time};
 use troth_sql::{Heading, Kind};
+
+const OUTSIDE_CALENDAR: &str = "is not within the years 1 to 9998";
 
 #[derive(uniffi::Enum)]
 pub enum Value {
@@ -15,11 +16,11 @@ pub enum Value {
     Boolean {
         value: bool,
     },
-    /// In whole seconds.
+    /// In whole microseconds. Any nanoseconds of a parameter are dropped.
     Time {
-        value: SystemTime,
+        value: Micros,
     },
-    /// Also an enumeration's label, or a date. As a parameter it takes the type of what it meets, as quoted text does.
+    /// Also an enumeration's label. As a parameter it takes the type of what it meets, as quoted text does.
     Text {
         value: String,
     },
@@ -30,6 +31,12 @@ pub enum Value {
     Decimal {
         value: Digits,
     },
+    Date {
+        value: DateText,
+    },
+    Uuid {
+        value: UuidText,
+    },
 }
 
 /// UniFFI has no integer of 128 bits, so one crosses as its decimal digits.
@@ -39,6 +46,18 @@ uniffi::custom_newtype!(Whole, String);
 /// A decimal number crosses as its text, such as `-12.50`.
 pub struct Digits(String);
 uniffi::custom_newtype!(Digits, String);
+
+/// A time crosses as unix microseconds. UniFFI's own timestamps lose their sign in the last second before 1970.
+pub struct Micros(i64);
+uniffi::custom_newtype!(Micros, i64);
+
+/// A date crosses as its text, such as `2026-03-01`.
+pub struct DateText(String);
+uniffi::custom_newtype!(DateText, String);
+
+/// A UUID crosses as its text, with hyphens.
+pub struct UuidText(String);
+uniffi::custom_newtype!(UuidText, String);
 
 /// A [`Value`] in a row or a list of parameters. Python sees through it to a value of its own.
 pub struct Cell(Value);
@@ -58,16 +77,15 @@ pub enum ColumnKind {
     Text,
     Bytes,
     Decimal,
+    Date,
+    Uuid,
 }
 
 pub fn parameters(sql: &str, cells: Vec<Cell>) -> Result<Vec<Datum>> {
     if let Some(n) = troth_sql::unused_parameter(sql, cells.len()) {
         return Err(invalid(format!("{} values were given, but the statement does not use ${n}", cells.len())));
     }
-    let datum = |(Cell(value), n): (Cell, usize)| match value.as_moment(sql, n) {
-        Some(moment) => Ok(moment),
-        None => value.datum().map_err(|fault| invalid(format!("${n} {fault}"))),
-    };
+    let datum = |(Cell(value), n): (Cell, usize)| value.datum().map_err(|fault| invalid(format!("${n} {fault}")));
     cells.into_iter().zip(1..).map(datum).collect()
 }
 
@@ -76,13 +94,6 @@ pub fn rows(rows: Vec<Vec<Datum>>) -> Vec<Vec<Cell>> {
 }
 
 impl Value {
-    /// Only `AS OF` takes a time with a fraction of a second, such as a warrant's.
-    fn as_moment(&self, sql: &str, number: usize) -> Option<Datum> {
-        let Self::Time { value } = self else { return None };
-        let since_1970 = value.duration_since(UNIX_EPOCH).ok().filter(|since| since.subsec_nanos() > 0)?;
-        troth_sql::moment_parameter(sql, number, since_1970)
-    }
-
     /// An error reads on from the parameter's name.
     fn datum(self) -> Result<Datum, &'static str> {
         let integer = |Whole(digits)| digits.parse().map_err(|_| "is not a whole number of at most 128 bits");
@@ -90,7 +101,11 @@ impl Value {
             Self::Null => Datum::Null,
             Self::Integer { value } => Datum::Integer(integer(value)?),
             Self::Boolean { value } => Datum::Boolean(value),
-            Self::Time { value } => Datum::Time(seconds(value)?),
+            Self::Time { value } => Datum::time(time::from_micros(value.0)).ok_or(OUTSIDE_CALENDAR)?,
+            Self::Date { value } => {
+                Datum::new(&Type::Date, Type::Date.parse_literal(&value.0).ok_or(OUTSIDE_CALENDAR)?.cell())
+            }
+            Self::Uuid { value } => Datum::Uuid(Uuid::parse(&value.0).ok_or("is not a UUID")?),
             Self::Text { value } => Datum::Text(value),
             Self::Bytes { value } => Datum::Bytes(value),
             Self::Decimal { value } => {
@@ -107,7 +122,10 @@ impl From<Datum> for Value {
             Datum::Null => Self::Null,
             Datum::Integer(n) => Self::Integer { value: whole(n) },
             Datum::Boolean(value) => Self::Boolean { value },
-            Datum::Time(seconds) => Self::Time { value: moment(seconds) },
+            Datum::Time(seconds) => Self::Time { value: Micros(seconds.saturating_mul(time::MICROS)) },
+            Datum::PreciseTime(micros) => Self::Time { value: Micros(micros) },
+            Datum::Date(seconds) => Self::Date { value: DateText(time::format_date(seconds)) },
+            Datum::Uuid(uuid) => Self::Uuid { value: UuidText(uuid.to_string()) },
             Datum::Text(value) => Self::Text { value },
             Datum::Bytes(value) => Self::Bytes { value },
             Datum::Decimal(number) => Self::Decimal { value: Digits(number.to_string()) },
@@ -120,25 +138,13 @@ impl From<&Heading> for Column {
         let kind = match kind {
             Kind::Of(Type::Integer | Type::Integer32 | Type::Integer16) | Kind::WholeNumeric => ColumnKind::Integer,
             Kind::Of(Type::Boolean) => ColumnKind::Boolean,
-            Kind::Of(Type::Time | Type::TimeWithoutZone) => ColumnKind::Time,
-            Kind::Of(Type::Text { .. } | Type::Enum { .. }) | Kind::Date => ColumnKind::Text,
+            Kind::Of(Type::Time | Type::TimeWithoutZone | Type::PreciseTime { .. }) => ColumnKind::Time,
+            Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. }) => ColumnKind::Text,
+            Kind::Of(Type::Date) | Kind::Date => ColumnKind::Date,
+            Kind::Of(Type::Uuid) => ColumnKind::Uuid,
             Kind::Of(Type::Bytes) => ColumnKind::Bytes,
-            Kind::Numeric => ColumnKind::Decimal,
+            Kind::Of(Type::Numeric { .. }) | Kind::Numeric => ColumnKind::Decimal,
         };
         Self { name: name.clone(), kind }
     }
-}
-
-fn moment(seconds: i64) -> SystemTime {
-    let distance = Duration::from_secs(seconds.unsigned_abs());
-    if seconds < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
-}
-
-fn seconds(moment: SystemTime) -> Result<i64, &'static str> {
-    let (sign, distance) = moment.duration_since(UNIX_EPOCH).map_or_else(|before| (-1, before.duration()), |d| (1, d));
-    if distance.subsec_nanos() > 0 {
-        return Err("has a fraction of a second, which could change what a comparison means; round it");
-    }
-    let seconds = i64::try_from(distance.as_secs()).ok().map(|seconds| sign * seconds);
-    seconds.filter(|seconds| time::SECONDS.contains(seconds)).ok_or("is not within the years 1 to 9998")
 }

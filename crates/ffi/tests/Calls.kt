@@ -55,6 +55,16 @@ fun main(args: Array<String>): Unit = runBlocking {
     val (network, home, key) = Triple(File(args[0]).readText(), args[1], importKey(File(args[2]).readText()))
     val phone = connect(network, home, Options(timeout = Duration.ofSeconds(55)))
 
+    val invoice = listOf(
+        Value.Uuid(java.util.UUID(7, 7)),
+        Value.Decimal("-12.50".toBigDecimal()),
+        Value.Date(java.time.LocalDate.of(1969, 12, 31)),
+        Value.Text("GB "),
+        Value.Time(java.time.Instant.parse("2026-03-01T12:00:00.000001Z")),
+    )
+    check(phone.write(key, "INSERT INTO invoices VALUES (\$1, \$2, \$3, \$4, \$5)", invoice) is Outcome.Committed)
+    check(phone.query("SELECT * FROM invoices WHERE id = \$1", invoice.take(1)).rows == listOf(invoice))
+
     val sum = Long.MAX_VALUE.toBigInteger() * 3.toBigInteger() - 5.toBigInteger()
     val totals = phone.query("SELECT sum(amount), avg(amount) FROM entries WHERE fund = 9").rows
     check(totals == listOf(listOf(Value.Integer(sum), Value.Decimal((Long.MAX_VALUE - 2).toBigDecimal())))) { totals }

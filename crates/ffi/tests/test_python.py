@@ -5,10 +5,11 @@ import contextlib
 import fcntl
 import json
 import unittest
-from datetime import datetime, timedelta, timezone
+from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from time import sleep
+from uuid import UUID
 
 import troth
 from cluster import LARGEST, LONG, PATIENCE, cluster
@@ -61,6 +62,16 @@ class Reading(WithPhone):
         self.assertEqual(repr(answer.rows), repr(rows))
         kinds = " ".join(f"{column.name}:{column.kind.name}" for column in answer.columns)
         self.assertEqual(kinds, "id:INTEGER n:INTEGER b:BOOLEAN t:TIME s:TEXT x:BYTES")
+
+    async def test_decimals_dates_uuids_and_microseconds_go_in_and_come_out(self) -> None:
+        for number, year in enumerate([1969, 2026, 9998]):
+            at = datetime(year, 12, 31, 23, 59, 59, 999_999, tzinfo=UTC)
+            row = [UUID(int=number), Decimal("-12.50"), date(year, 12, 31), "GB ", at]
+            await self.write("INSERT INTO invoices VALUES ($1, $2, $3, $4, $5)", *row)
+            same = "id = $1 AND amount = $2 AND due = $3 AND code = $4 AND at = $5"
+            answer = await self.phone.query(f"SELECT * FROM invoices WHERE {same}", row)
+            self.assertEqual(repr(answer.rows), repr([row]))
+            self.assertEqual(" ".join(column.kind.name for column in answer.columns), "UUID DECIMAL DATE TEXT TIME")
 
     async def test_every_value_must_be_used_and_stand_in_a_list(self):
         for slip in "7", b"7", {"7": 1}, {7}:
@@ -433,7 +444,6 @@ class BadInput(WithPhone):
         await self.refuses(self.rows(by_time), "$1 has no value")
         await self.refuses(self.rows(by_time, b""), "BYTEA")
         await self.refuses(self.rows(by_time, 2**127), "128 bits")
-        await self.refuses(self.rows(by_time, datetime(2026, 3, 1, microsecond=1, tzinfo=UTC)), "fraction of a second")
         await self.refuses(self.rows(by_time, datetime(9999, 1, 1, tzinfo=UTC)), "years")
         await self.refuses(self.write("INSERT INTO samples (id) VALUES ($1)", LARGEST + 1), "")
         for inexact in [0.1, datetime(2026, 3, 1), object()]:

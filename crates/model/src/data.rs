@@ -5,4 +5,5 @@ pub mod decimal;
 pub mod like;
 pub mod row;
 pub mod time;
+pub(crate) mod uuid;
 pub mod value;

@@ -37,6 +37,7 @@ pub use data::{
     datum::Datum,
     decimal::Decimal,
     like, row, time,
+    uuid::Uuid,
     value::{Cell, Type, Value},
 };
 pub use hash::{Domain, Hash, digest};

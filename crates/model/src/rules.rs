@@ -28,6 +28,8 @@ pub struct Rules {
     pub has_banded_totals: bool,
     /// Whether a group goes unread if a transaction's change to it cannot break its rule over sums.
     pub skips_harmless_sums: bool,
+    /// Whether a column may be a NUMERIC, a DATE, a UUID or a CHAR, or hold fractions of a second.
+    pub has_extended_types: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -61,6 +63,7 @@ impl Rules {
         has_split_proofs: false,
         has_banded_totals: false,
         skips_harmless_sums: false,
+        has_extended_types: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -81,6 +84,7 @@ impl Rules {
         has_split_proofs: true,
         has_banded_totals: true,
         skips_harmless_sums: true,
+        has_extended_types: true,
         ..*Self::V1
     };
 

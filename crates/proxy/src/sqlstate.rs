@@ -43,7 +43,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::NotNull { .. } => "23502",
         // SQL is checked for types before it is sent, so such a value was calculated, and is out of its range.
         Reason::WrongType { expected, .. } if expected.is_time() => "22008",
-        Reason::WrongType { expected, .. } if expected.is_integer() => "22003",
+        Reason::WrongType { expected, .. } if expected.is_number() => "22003",
         Reason::WrongType { .. } => "42804",
         Reason::TextTooLong { .. } | Reason::KeyNameTooLong { .. } => "22001",
         Reason::NulInText { .. } => "22021",

@@ -4,7 +4,7 @@ pub mod array;
 pub mod binary;
 
 use super::problem::{Checked, Problem};
-use troth_model::{Datum, Type, time};
+use troth_model::{Datum, Type};
 use troth_sql::{Heading, Kind};
 
 pub type Oid = u32;
@@ -28,6 +28,7 @@ pub const DATE: Oid = 1082;
 pub const TIMESTAMP: Oid = 1114;
 pub const TIMESTAMPTZ: Oid = 1184;
 pub const NUMERIC: Oid = 1700;
+pub const UUID: Oid = 2950;
 pub const FIRST_USER_OID: Oid = 16_384;
 
 pub struct BuiltIn {
@@ -44,7 +45,7 @@ const fn built_in(oid: Oid, name: &'static str, spelling: &'static str, size: i1
     BuiltIn { oid, name, spelling, size, array }
 }
 
-pub const BUILT_IN: [BuiltIn; 17] = [
+pub const BUILT_IN: [BuiltIn; 18] = [
     built_in(BOOL, "bool", "boolean", 1, 1000),
     built_in(BYTEA, "bytea", "bytea", -1, 1001),
     built_in(18, "char", "\"char\"", 1, 1002),
@@ -62,6 +63,7 @@ pub const BUILT_IN: [BuiltIn; 17] = [
     built_in(TIMESTAMP, "timestamp", "timestamp without time zone", 8, 1115),
     built_in(TIMESTAMPTZ, "timestamptz", "timestamp with time zone", 8, 1185),
     built_in(NUMERIC, "numeric", "numeric", -1, 1231),
+    built_in(UUID, "uuid", "uuid", 16, 2951),
 ];
 
 /// The catalogues' lists of numbers, each with the type of its items. No parameter or cast can have one of these types.
@@ -95,7 +97,7 @@ impl From<&Heading> for Field {
 impl Field {
     pub fn text(&self, datum: Datum) -> Option<String> {
         match datum {
-            Datum::Time(_) => text(datum).map(|text| without_zone(self.oid, text)),
+            Datum::Time(_) | Datum::PreciseTime(_) => text(datum).map(|text| without_zone(self.oid, text)),
             _ => text(datum),
         }
     }
@@ -144,12 +146,21 @@ pub fn of_kind(kind: &Kind) -> Oid {
         Kind::Of(Type::Integer32) => INT4,
         Kind::Of(Type::Integer16) => INT2,
         Kind::Of(Type::TimeWithoutZone) => TIMESTAMP,
-        Kind::Date => DATE,
+        Kind::Date | Kind::Of(Type::Date) => DATE,
+        Kind::Of(Type::PreciseTime { has_zone, .. }) => {
+            if *has_zone {
+                TIMESTAMPTZ
+            } else {
+                TIMESTAMP
+            }
+        }
+        Kind::Of(Type::Uuid) => UUID,
+        Kind::Of(Type::Char { .. }) => BPCHAR,
         Kind::Of(Type::Boolean) => BOOL,
         Kind::Of(Type::Time) => TIMESTAMPTZ,
         Kind::Of(Type::Text { .. } | Type::Enum { .. }) => TEXT,
         Kind::Of(Type::Bytes) => BYTEA,
-        Kind::WholeNumeric | Kind::Numeric => NUMERIC,
+        Kind::WholeNumeric | Kind::Numeric | Kind::Of(Type::Numeric { .. }) => NUMERIC,
     }
 }
 
@@ -164,6 +175,8 @@ pub fn kind_of(oid: Oid) -> Option<Kind> {
         DATE => Kind::Date,
         TIMESTAMP => Kind::Of(Type::TimeWithoutZone),
         TIMESTAMPTZ => Kind::TIME,
+        UUID => Kind::Of(Type::Uuid),
+        BPCHAR => Kind::Of(Type::Char { length: 1 }),
         BYTEA => Kind::Of(Type::Bytes),
         TEXT | VARCHAR | FIRST_USER_OID.. => Kind::TEXT,
         _ => return None,
@@ -175,7 +188,7 @@ pub fn text(datum: Datum) -> Option<String> {
         Datum::Null => return None,
         Datum::Text(text) => text,
         Datum::Boolean(truth) => if truth { "t" } else { "f" }.into(),
-        Datum::Time(seconds) => time::format(seconds).replace('T', " ").replace('Z', "+00"),
+        Datum::Time(_) | Datum::PreciseTime(_) => datum.to_string().replace('T', " ").replace('Z', "+00"),
         other => other.to_string(),
     })
 }
@@ -192,6 +205,10 @@ pub fn datum(oid: Oid, text: Option<String>) -> Checked<Datum> {
     if text.contains('\0') {
         return Err(Problem::new("22021", "text cannot hold a zero byte"));
     }
+    // Its spaces at the end say how long to show it.
+    if oid == BPCHAR {
+        return Ok(Datum::Text(text));
+    }
     let kind = if is_decimal(oid) { Kind::Numeric } else { kind_of(oid).unwrap_or(Kind::TEXT) };
     let wrong = || Problem::new("22P02", format!("'{text:.48}' is not of type {kind}"));
     kind.read(&text).map(|value| kind.show(value)).ok_or_else(|| wrong().hint(format!("write {}", kind.spelling())))
@@ -206,7 +223,7 @@ pub fn declared(oids: &[Oid], n: usize) -> Option<Oid> {
 pub fn without_zone(oid: Oid, mut text: String) -> String {
     match oid {
         DATE => text.truncate("2026-03-01".len()),
-        TIMESTAMP => text.truncate("2026-03-01 12:00:00".len()),
+        TIMESTAMP => text.truncate(text.trim_end_matches("+00").len()),
         _ => {}
     }
     text

@@ -3,6 +3,7 @@
 mod arithmetic;
 mod call;
 mod cast;
+mod chars;
 mod claim;
 pub mod constants;
 mod governance;
@@ -25,7 +26,6 @@ use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
 pub use call::{period, period_name};
-pub use moment::moment_parameter;
 
 pub fn command(
     dialect: Dialect,

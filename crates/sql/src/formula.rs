@@ -12,6 +12,8 @@ pub enum Formula {
     /// A place in the row. See [`crate::Plan`] for what the row holds.
     Slot(usize),
     Constant(Operand),
+    /// The number or the time whose digits an integer holds, as a cell does. This many of them are decimal places.
+    Scaled(u8, Box<Formula>),
     /// On integers of up to 128 bits. [`Formula::Within`] holds the result to the range of its type.
     Arithmetic(Operator, Box<[Formula; 2]>),
     /// Arithmetic on NUMERICs.
@@ -43,6 +45,16 @@ pub enum Formula {
 
 impl Formula {
     pub const TRUE: Formula = Formula::And(Vec::new());
+
+    /// The number whose digits are `digits`, with `scale` decimal places.
+    pub(crate) fn scaled(digits: Formula, scale: u8) -> Formula {
+        if scale == 0 { digits } else { Formula::Scaled(scale, Box::new(digits)) }
+    }
+
+    /// The reverse of [`Self::scaled`]. The digits sort and group as the number does.
+    pub fn unscaled(&self) -> (&Formula, u8) {
+        if let Formula::Scaled(scale, digits) = self { (digits, *scale) } else { (self, 0) }
+    }
 
     /// Whether it is true of `row`, as WHERE, ON and HAVING demand.
     pub fn holds(&self, row: &[impl Clone + Into<Operand>]) -> Result<bool, Undefined> {
@@ -86,6 +98,7 @@ impl Formula {
         Ok(match (self, &first) {
             (Formula::IsNull(_), _) => Some(first.is_null()).into(),
             (_, Operand::Null) => first,
+            (Formula::Scaled(scale, _), _) => first.scaled(*scale),
             (Formula::Arithmetic(operator, _), _) => first.apply(*operator, &second)?,
             (Formula::Numeric(operator, _), _) => first.apply_numeric(*operator, &second)?,
             (Formula::Within(range, _), _) if first.decimal().is_some_and(|n| range.contains(&n.digits)) => first,
@@ -94,8 +107,8 @@ impl Formula {
             (Formula::NullIfZero(_), _) if first == zero => Operand::Null,
             (Formula::Absolute(_), _) if first < zero => zero.apply_numeric(Operator::Subtract, &first)?,
             (Formula::NullIfZero(_) | Formula::Absolute(_), _) => first,
-            (Formula::StartOf(period, _), Operand::Int(seconds)) => {
-                Operand::Int(period.start((*seconds).try_into().map_err(|_| Undefined::Overflow)?).into())
+            (Formula::StartOf(period, _), _) if let Some(seconds) = first.decimal() => {
+                Operand::Int(period.start(seconds.floor().try_into().map_err(|_| Undefined::Overflow)?).into())
             }
             (Formula::Rounded(places, _), _) if let Some(number) = first.decimal() => number.rounded(*places)?.into(),
             (Formula::Truncated(length, _), Operand::Bytes(text)) => {
@@ -152,6 +165,7 @@ impl Formula {
             Slot(_) | Constant(_) => &[],
             Arithmetic(_, sides) | Numeric(_, sides) | Compare(_, sides) => &sides[..],
             Within(_, one)
+            | Scaled(_, one)
             | InCalendar(one)
             | NullIfZero(one)
             | StartOf(_, one)
@@ -172,6 +186,7 @@ impl Formula {
             Slot(_) | Constant(_) => &mut [],
             Arithmetic(_, sides) | Numeric(_, sides) | Compare(_, sides) => &mut sides[..],
             Within(_, one)
+            | Scaled(_, one)
             | InCalendar(one)
             | NullIfZero(one)
             | StartOf(_, one)
@@ -195,6 +210,7 @@ impl PartialEq for Formula {
             (Slot(a), Slot(b)) => a == b,
             (Constant(a), Constant(b)) => a == b && a.scale() == b.scale(),
             (Arithmetic(a, _), Arithmetic(b, _)) | (Numeric(a, _), Numeric(b, _)) => a == b,
+            (Scaled(a, _), Scaled(b, _)) => a == b,
             (Within(a, _), Within(b, _)) => a == b,
             (StartOf(a, _), StartOf(b, _)) => a == b,
             (Rounded(a, _), Rounded(b, _)) => a == b,

@@ -110,14 +110,6 @@ pub fn parameters(text: &str) -> Checked<Vec<usize>> {
     Ok(used.filter_map(|token| token.text[1..].parse().ok()).collect())
 }
 
-/// Whether each use of the parameter comes right after `AS OF`.
-pub fn is_only_used_by_as_of(text: &str, number: usize) -> bool {
-    let Some(Ok(tokens)) = (text.len() <= TEXT_BYTES_MAX).then(|| token::tokens(text)) else { return false };
-    let is_use = |token: &Token| token.kind == Kind::Parameter && token.text[1..].parse() == Ok(number);
-    let follows_as_of = |at: usize| matches!(&tokens[..at], [.., first, second] if *first == "as" && *second == "of");
-    (0..tokens.len()).filter(|&at| is_use(&tokens[at])).all(follows_as_of)
-}
-
 /// Expressions with commas between them.
 pub fn expressions(text: &str) -> Checked<Vec<Expr>> {
     whole(Dialect::default(), text, |input| list(expression::value).parse_next(input))

@@ -2,13 +2,15 @@
 
 use std::fmt;
 
-use troth_model::{Cell, Datum, Decimal, Type, Undefined, time};
+use troth_model::time::{self, WrittenTime};
+use troth_model::{Cell, Datum, Decimal, Type, Undefined};
 
 use crate::Operand;
 
-/// The type of an expression. No column holds any but the first.
+/// The type of an expression. Its times and numbers may have any decimal places, whereas a column has a fixed count of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// Any type that [`Kind::of`] leaves as it is.
     Of(Type),
     /// Held as the first second of the day, so that it compares with times.
     Date,
@@ -30,6 +32,17 @@ impl Kind {
     pub const TIME: Kind = Kind::Of(Type::Time);
     pub const TEXT: Kind = Kind::Of(Type::Text { chars_max: None });
 
+    /// The type of a column's values.
+    pub fn of(column: &Type) -> Kind {
+        match column {
+            Type::Numeric { .. } => Kind::Numeric,
+            Type::Date => Kind::Date,
+            Type::PreciseTime { has_zone: true, .. } => Kind::TIME,
+            Type::PreciseTime { has_zone: false, .. } => Kind::Of(Type::TimeWithoutZone),
+            other => Kind::Of(other.clone()),
+        }
+    }
+
     pub(crate) fn is_number(&self) -> bool {
         WIDENINGS[0].contains(self)
     }
@@ -47,6 +60,10 @@ impl Kind {
         matches!(self, Kind::Of(Type::Text { .. }))
     }
 
+    pub fn is_char(&self) -> bool {
+        matches!(self, Kind::Of(Type::Char { .. }))
+    }
+
     /// The type that covers values of both, if they can be compared at all.
     pub(crate) fn with(&self, other: &Kind) -> Option<Kind> {
         if self == other {
@@ -55,18 +72,27 @@ impl Kind {
         if self.is_text() && other.is_text() {
             return Some(Kind::TEXT);
         }
+        if self.is_char() && (other.is_char() || other.is_text()) {
+            return Some(self.clone());
+        }
+        if self.is_text() && other.is_char() {
+            return Some(other.clone());
+        }
         let list = WIDENINGS.iter().find(|list| list.contains(self) && list.contains(other))?;
         list.iter().rfind(|kind| *kind == self || *kind == other).cloned()
     }
 
     /// Reads the text between SQL's quotes as a value of this type.
     pub fn read(&self, text: &str) -> Option<Operand> {
+        let time = |seconds: fn(WrittenTime) -> Decimal| {
+            let seconds = seconds(WrittenTime::parse(text.trim_ascii())?);
+            time::micros(seconds).map(|_| seconds.into())
+        };
         match self {
+            Kind::Of(Type::Time) => time(WrittenTime::in_utc),
+            Kind::Of(Type::TimeWithoutZone) => time(WrittenTime::without_zone),
             Kind::Of(kind) => kind.parse_literal(text).map(Operand::from),
-            Kind::Date => {
-                let seconds = Type::TimeWithoutZone.parse_literal(text)?.cell().int()?;
-                Some(Operand::Int((seconds - seconds.rem_euclid(time::DAY)).into()))
-            }
+            Kind::Date => Type::Date.parse_literal(text).map(Operand::from),
             Kind::WholeNumeric | Kind::Numeric => Decimal::parse(text.trim_ascii()).map(Operand::from),
         }
     }
@@ -75,7 +101,7 @@ impl Kind {
     pub fn spelling(&self) -> String {
         match self {
             Kind::Of(kind) => kind.spelling(),
-            Kind::Date => "a date, as 2026-03-01".into(),
+            Kind::Date => Type::Date.spelling(),
             Kind::WholeNumeric | Kind::Numeric => "a number of at most 38 digits".into(),
         }
     }
@@ -84,6 +110,7 @@ impl Kind {
     pub fn show_checked(&self, operand: Operand) -> Result<Datum, Undefined> {
         match operand {
             Operand::Int(seconds) if self.is_time() && time::checked(seconds).is_none() => Err(Undefined::Overflow),
+            Operand::Decimal(seconds) if self.is_time() => Datum::time(seconds).ok_or(Undefined::Overflow),
             _ => Ok(self.show(operand)),
         }
     }
@@ -92,14 +119,23 @@ impl Kind {
     pub fn show(&self, operand: Operand) -> Datum {
         match (self, operand) {
             (_, Operand::Null) => Datum::Null,
+            (_, Operand::Decimal(seconds))
+                if self.is_time()
+                    && let Some(time) = Datum::time(seconds) =>
+            {
+                time
+            }
             (_, Operand::Decimal(number)) => Datum::Decimal(number),
             (Kind::Of(Type::Text { .. }), Operand::Bytes(bytes)) => Datum::Text(
                 String::from_utf8(bytes).unwrap_or_else(|odd| String::from_utf8_lossy(odd.as_bytes()).into()),
             ),
+            (Kind::Of(kind @ (Type::Uuid | Type::Char { .. })), Operand::Bytes(bytes)) => {
+                Datum::new(kind, Cell::Bytes(&bytes))
+            }
             (_, Operand::Bytes(bytes)) => Datum::Bytes(bytes),
             (kind, Operand::Int(n)) => match (kind, i64::try_from(n)) {
                 (Kind::Of(kind), Ok(n)) => Datum::new(kind, Cell::Int(n)),
-                (Kind::Date, Ok(seconds)) => Datum::Text(time::format(seconds)[.."2026-03-01".len()].into()),
+                (Kind::Date, Ok(seconds)) => Datum::Date(seconds),
                 (Kind::Numeric, _) => Datum::Decimal(n.into()),
                 _ => Datum::Integer(n),
             },
@@ -110,6 +146,9 @@ impl Kind {
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
+            Kind::Of(Type::Time) => f.write_str("TIMESTAMPTZ"),
+            Kind::Of(Type::TimeWithoutZone) => f.write_str("TIMESTAMP"),
+            Kind::Of(Type::Char { .. }) => f.write_str("CHAR"),
             Kind::Of(kind) => kind.fmt(f),
             Kind::Date => f.write_str("DATE"),
             Kind::WholeNumeric | Kind::Numeric => f.write_str("NUMERIC"),

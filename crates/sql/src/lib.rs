@@ -24,7 +24,7 @@ mod syntax;
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
-pub use bind::{moment_parameter, period_name};
+pub use bind::period_name;
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{

@@ -10,7 +10,7 @@ pub enum Operand {
     Null,
     /// Also a NUMERIC without decimal places, and a time, a boolean or a label as a column holds it.
     Int(i128),
-    /// Its scale is never zero.
+    /// A NUMERIC or unix seconds. Its scale is never zero.
     Decimal(Decimal),
     Bytes(Vec<u8>),
 }
@@ -54,9 +54,22 @@ impl Operand {
         if let Operand::Decimal(number) = self { number.scale } else { 0 }
     }
 
-    /// Arithmetic on integers, in which division drops the remainder.
+    /// The number that has this integer's digits, the last `scale` of them being decimal places.
+    #[must_use]
+    pub fn scaled(self, scale: u8) -> Operand {
+        if let Operand::Int(digits) = self { Decimal { digits, scale }.into() } else { self }
+    }
+
+    /// Multiplies a number by `10^places`. NULL stays as it is.
+    pub(crate) fn shifted(&self, places: u8) -> Option<Operand> {
+        self.decimal().map_or(Some(self.clone()), |number| number.shifted(places).map(Operand::from))
+    }
+
+    /// Arithmetic on integers, in which division drops the remainder. A time with decimal places keeps them.
     pub(crate) fn apply(&self, operator: Operator, right: &Operand) -> Result<Operand, Undefined> {
-        let (Operand::Int(left), Operand::Int(right)) = (self, right) else { return Ok(Operand::Null) };
+        let (Operand::Int(left), Operand::Int(right)) = (self, right) else {
+            return self.apply_numeric(operator, right);
+        };
         match operator.apply(Scalar::Int(*left), Scalar::Int(*right))? {
             Scalar::Int(n) => Ok(Operand::Int(n)),
             _ => Err(Undefined::WrongType),

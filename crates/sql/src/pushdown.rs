@@ -2,6 +2,7 @@
 
 mod choices;
 mod filters;
+mod fixed_point;
 mod join;
 mod lower;
 mod order;
@@ -12,8 +13,9 @@ use troth_model::{Rules, Table};
 
 use crate::Plan;
 
+pub use fixed_point::{aligned, as_cell, for_servers};
 pub use join::NoKey;
-pub use lower::{Lowering, for_servers};
+pub use lower::Lowering;
 
 /// `tables` holds each source's table.
 pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules) -> Result<(), NoKey> {

@@ -4,6 +4,7 @@ mod change;
 mod constraint;
 pub mod key;
 mod table;
+mod types;
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,7 @@ use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{Dialect, SqlError, bind, grammar};
 
 pub(crate) use change::schema_change;
+pub(crate) use types::built_in_type;
 
 /// A catalogue in the making. Later files may use the types and tables of earlier ones.
 #[derive(Clone, Debug)]
@@ -88,7 +90,7 @@ impl Schema {
 
     fn find_type(&self, written: &TypeName) -> Checked<Type> {
         let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == written.name.text);
-        self.enumerations.iter().find(is_named).cloned().map_or_else(|| built_in_type(written), Ok)
+        self.enumerations.iter().find(is_named).cloned().map_or_else(|| types::column_type(written, self.rules), Ok)
     }
 
     fn create_index(&mut self, index: &CreateIndex) -> Checked<()> {
@@ -174,30 +176,6 @@ impl Schema {
     fn has_index(&self, name: &str) -> bool {
         self.tables.iter().flat_map(|table| &table.indexes).any(|index| index.name == name)
     }
-}
-
-/// Every time is in UTC, and in whole seconds.
-pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checked<Type> {
-    let mend = match (name.text.as_str(), &modifiers[..]) {
-        _ if !is_bare => "write a built-in type without quotes or a schema",
-        ("bigint" | "int8", []) => return Ok(Type::Integer),
-        ("integer" | "int" | "int4", []) => return Ok(Type::Integer32),
-        ("smallint" | "int2", []) => return Ok(Type::Integer16),
-        ("text", []) | ("varchar", [] | [1..=Type::CHARS_MAX]) => {
-            return Ok(Type::Text { chars_max: modifiers.first().copied() });
-        }
-        ("boolean" | "bool", []) => return Ok(Type::Boolean),
-        ("timestamptz", [] | [0..=6]) => return Ok(Type::Time),
-        ("timestamp", [] | [0..=6]) => return Ok(Type::TimeWithoutZone),
-        ("interval", _) => "add days to a date, as in at::date + 30, or seconds to a time, as in at + 3600",
-        ("bytea", []) => return Ok(Type::Bytes),
-        ("serial" | "bigserial" | "smallserial", _) => "use BIGINT: writers choose their own ids",
-        ("numeric" | "decimal" | "real" | "double" | "float" | "float4" | "float8" | "money", _) => {
-            "use BIGINT, and count in the smallest unit"
-        }
-        _ => "use BIGINT, TEXT, VARCHAR(n), BOOLEAN, TIMESTAMPTZ, BYTEA, or an enumeration declared before",
-    };
-    Err(name.span.mistake(format!("the type `{}` cannot be used here", name.text), mend).of(ErrorKind::Unsupported))
 }
 
 /// As PostgreSQL would name it: `entries_fund_idx`, then `entries_fund_idx1`.

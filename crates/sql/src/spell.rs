@@ -1,7 +1,8 @@
 //! A table's rules as SQL again. The catalogue keeps them only as servers run them.
 
 use troth_model::{
-    Balance, ColumnId, Condition, Datum, Expression, Figure, Measure, Operator, Table, Type, Value, Width,
+    Balance, ColumnId, Comparison, Condition, Datum, Decimal, Expression, Figure, Measure, Operator, Table, Type,
+    Value, Width,
 };
 
 pub fn names(table: &Table, columns: &[ColumnId]) -> String {
@@ -9,9 +10,12 @@ pub fn names(table: &Table, columns: &[ColumnId]) -> String {
 }
 
 pub fn balance(table: &Table, Balance { group_by, figures, claim }: &Balance) -> String {
-    let side = |side| expression(side, &|n| (figure(table, &figures[n.index()]), Width::Bits64));
-    let (left, sign, right) = (side(&claim.left), claim.comparison, side(&claim.right));
-    format!("FOR EACH ({}) CHECK ({left} {sign} {right})", names(table, group_by))
+    let operand = |n: ColumnId| {
+        let figure = &figures[n.index()];
+        Leaf { text: self::figure(table, figure), width: Width::Bits64, scale: figure.scale(table) }
+    };
+    let comparison = formula(&claim.left, claim.comparison, &claim.right, &operand);
+    format!("FOR EACH ({}) CHECK ({comparison})", names(table, group_by))
 }
 
 pub fn condition(table: &Table, written: &Condition) -> String {
@@ -38,20 +42,29 @@ pub fn condition(table: &Table, written: &Condition) -> String {
         Condition::IsNull(column) => format!("{} IS NULL", name(*column)),
         Condition::Like(column, pattern) => format!("{} LIKE {}", name(*column), quoted(pattern)),
         Condition::Formula(left, how, right) => {
-            let column = |id: ColumnId| match table.columns[id.index()].kind {
-                Type::Integer16 => (name(id), Width::Bits16),
-                Type::Integer32 => (name(id), Width::Bits32),
-                _ => (name(id), Width::Bits64),
+            let column = |id: ColumnId| {
+                let kind = &table.columns[id.index()].kind;
+                let width = match kind {
+                    Type::Integer16 => Width::Bits16,
+                    Type::Integer32 => Width::Bits32,
+                    _ => Width::Bits64,
+                };
+                Leaf { text: name(id), width, scale: kind.scale() }
             };
-            format!("{} {} {}", expression(left, &column), how, expression(right, &column))
+            formula(left, *how, right, &column)
         }
     }
 }
 
 pub fn constant(kind: &Type, value: &Value) -> String {
+    let kind = match (kind, value) {
+        // A date can be compared with any time.
+        (Type::Date, Value::Int(_)) if !kind.admits(value.cell()) => &Type::TimeWithoutZone,
+        _ => kind,
+    };
     match Datum::new(kind, value.cell()) {
         Datum::Null => "NULL".into(),
-        plain @ (Datum::Integer(_) | Datum::Boolean(_)) => plain.to_string(),
+        plain @ (Datum::Integer(_) | Datum::Decimal(_) | Datum::Boolean(_)) => plain.to_string(),
         other => quoted(&other.to_string()),
     }
 }
@@ -67,20 +80,62 @@ fn figure(table: &Table, Figure { condition: filter, measure }: &Figure) -> Stri
     if *filter == Condition::TRUE { call } else { format!("{call} FILTER (WHERE {})", condition(table, filter)) }
 }
 
-/// `column` gives the text and the width of each column.
-fn expression(written: &Expression, column: &impl Fn(ColumnId) -> (String, Width)) -> String {
-    let operand = |operand: &Expression| match operand {
-        Expression::Arithmetic(..) | Expression::Bounded(..) => format!("({})", expression(operand, column)),
-        _ => expression(operand, column),
+/// A column or a figure, in an expression.
+struct Leaf {
+    text: String,
+    width: Width,
+    scale: u8,
+}
+
+fn formula(left: &Expression, how: Comparison, right: &Expression, column: &impl Fn(ColumnId) -> Leaf) -> String {
+    let scale = scale_of(left, column).max(scale_of(right, column)).into();
+    format!("{} {how} {}", expression(left, scale, column), expression(right, scale, column))
+}
+
+fn scale_of(written: &Expression, column: &impl Fn(ColumnId) -> Leaf) -> u8 {
+    written.scale(&|id| column(id).scale)
+}
+
+/// Servers compute with digits alone. This is the text of what they compute, divided by `10^scale`.
+fn expression(written: &Expression, scale: i32, column: &impl Fn(ColumnId) -> Leaf) -> String {
+    let operand = |operand: &Expression, scale| match operand {
+        Expression::Arithmetic(..) | Expression::Bounded(..) => format!("({})", expression(operand, scale, column)),
+        _ => expression(operand, scale, column),
     };
+    let times_ten_to = |power: i32, text: String| if power == 0 { text } else { format!("({text} * 1e{power})") };
     match written {
-        Expression::Column(id) => column(*id).0,
+        Expression::Column(id) => times_ten_to(i32::from(column(*id).scale) - scale, column(*id).text),
         Expression::Value(value @ Value::Bytes(_)) => constant(&Type::Bytes, value),
-        Expression::Value(value) => constant(&Type::Integer, value),
+        Expression::Value(Value::Int(n)) if let Ok(scale) = scale.try_into() => {
+            Decimal { digits: (*n).into(), scale }.trimmed().to_string()
+        }
+        Expression::Value(value) => times_ten_to(-scale, constant(&Type::Integer, value)),
         Expression::StartOf(period, time) => {
-            format!("{}({})", format!("{period:?}").to_lowercase(), expression(time, column))
+            times_ten_to(-scale, format!("{}({})", format!("{period:?}").to_lowercase(), expression(time, 0, column)))
+        }
+        Expression::Arithmetic(Operator::Divide | Operator::Remainder, ..) | Expression::Bounded(..) if scale != 0 => {
+            times_ten_to(-scale, operand(written, 0))
         }
         Expression::Arithmetic(operator, left, right) | Expression::Bounded(_, operator, left, right) => {
+            let scales = match operator {
+                // A factor that only lines up the decimal places would be shown as 1.
+                Operator::Multiply
+                    if let Expression::Value(Value::Int(factor)) = **right
+                        && let Ok(places @ 1..) = u32::try_from(scale - i32::from(scale_of(left, column)))
+                        && 10i64.checked_pow(places) == Some(factor) =>
+                {
+                    return operand(left, scale_of(left, column).into());
+                }
+                Operator::Multiply if matches!(**left, Expression::Value(_)) => {
+                    let own = scale_of(right, column).into();
+                    [scale - own, own]
+                }
+                Operator::Multiply => {
+                    let own = scale_of(left, column).into();
+                    [own, scale - own]
+                }
+                _ => [scale; 2],
+            };
             let sign = match operator {
                 Operator::Add => '+',
                 Operator::Subtract => '-',
@@ -88,7 +143,7 @@ fn expression(written: &Expression, column: &impl Fn(ColumnId) -> (String, Width
                 Operator::Divide => '/',
                 Operator::Remainder => '%',
             };
-            let text = format!("{} {sign} {}", operand(left), operand(right));
+            let text = format!("{} {sign} {}", operand(left, scales[0]), operand(right, scales[1]));
             // A cast to a narrower type rejects the rows for which it overflows, so it must be shown.
             let is_narrowed = greatest(written, column) < greatest(left, column).max(greatest(right, column));
             match written {
@@ -101,9 +156,9 @@ fn expression(written: &Expression, column: &impl Fn(ColumnId) -> (String, Width
 }
 
 /// The greatest value of the expression's integer type.
-fn greatest(written: &Expression, column: &impl Fn(ColumnId) -> (String, Width)) -> i128 {
+fn greatest(written: &Expression, column: &impl Fn(ColumnId) -> Leaf) -> i128 {
     let width = match written {
-        Expression::Column(id) => column(*id).1,
+        Expression::Column(id) => column(*id).width,
         Expression::Value(value) if Type::Integer32.admits(value.cell()) => Width::Bits32,
         Expression::Bounded(width, ..) => *width,
         _ => Width::Bits64,
@@ -139,5 +194,26 @@ mod tests {
             panic!("{:?}", table.rules)
         };
         assert_eq!([condition(table, first), balance(table, second)], [check, each]);
+    }
+
+    #[test]
+    fn a_rule_with_decimal_places_means_the_same_when_it_is_read_back() {
+        let read = |check: &str| {
+            let mut schema = crate::Schema::new();
+            let columns = "id INT PRIMARY KEY, net NUMERIC(9, 2), rate NUMERIC(9, 4), due DATE";
+            schema.read(&format!("CREATE TABLE t ({columns}, CHECK ({check}))")).unwrap();
+            let catalogue = schema.finish();
+            let (_, table) = catalogue.find("t").unwrap();
+            let RuleKind::Check(check) = &table.rules[0].kind else { panic!("{:?}", table.rules) };
+            condition(table, check)
+        };
+        for (written, shown) in [
+            ("net > 1.5 AND due < '2026-03-01'", "net > 1.50 AND due < '2026-03-01'"),
+            ("net + 0.5 <= 7", "net + 0.5 <= 7"),
+            ("net * rate < id", "net * rate < id"),
+            ("net < rate", "net < rate"),
+        ] {
+            assert_eq!(read(written), shown);
+        }
     }
 }

@@ -62,7 +62,7 @@ fn postgresql_is_read_as_people_write_it() {
 
     let (books_id, books) = catalogue.find("books").unwrap();
     let defaults: Vec<Value> = books.declared()[1..6].iter().map(|column| column.default.clone()).collect();
-    assert_eq!(defaults, [0.into(), 1.into(), (-1).into(), 86_400.into(), Value::Bytes(vec![1, 255])]);
+    assert_eq!(defaults, [0.into(), 1.into(), (-1).into(), 86_400_000_000.into(), Value::Bytes(vec![1, 255])]);
     let indexes: Vec<_> =
         books.indexes.iter().map(|index| (index.name.as_str(), index_key_text(index, books))).collect();
     assert_eq!(
@@ -121,7 +121,7 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
     for (text, place, says) in [
         ("CREATE TABLE u (a BIGINT)", "u", "no primary key"),
         ("CREATE TABLE u (a SERIAL PRIMARY KEY)", "SERIAL", "writers choose"),
-        ("CREATE TABLE u (a NUMERIC(12, 2) PRIMARY KEY)", "NUMERIC(12, 2)", "smallest unit"),
+        ("CREATE TABLE u (a NUMERIC PRIMARY KEY)", "NUMERIC", "decimal places"),
         ("CREATE TABLE u (a INT PRIMARY KEY, b INT PRIMARY KEY)", "PRIMARY KEY", "one primary key"),
         ("CREATE TABLE u (a INT PRIMARY KEY, A TEXT)", "A", "exists already"),
         ("CREATE TABLE u (a INT PRIMARY KEY NULL)", "NULL", "may not be NULL"),

@@ -13,7 +13,7 @@ const ROWS: u64 = 100_000;
 const SCHEMA: &str = "
     CREATE TYPE entry_kind AS ENUM ('donation', 'payment');
     CREATE TABLE entries (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL, fund BIGINT NOT NULL, kind entry_kind NOT NULL,
-        amount BIGINT NOT NULL, at TIMESTAMPTZ NOT NULL, party BIGINT NOT NULL, category BIGINT, country BIGINT, memo TEXT);
+        amount BIGINT NOT NULL, at TIMESTAMPTZ(0) NOT NULL, party BIGINT NOT NULL, category BIGINT, country BIGINT, memo TEXT);
     CREATE INDEX audit ON entries (fund, kind, month(at), interleave(magnitude(amount), at)) INCLUDE (charity);
     CREATE INDEX by_party ON entries (party, at);
     CREATE INDEX by_place ON entries (kind, country, category, interleave(magnitude(amount), at)) INCLUDE (charity);";

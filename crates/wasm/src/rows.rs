@@ -20,6 +20,8 @@ enum Tag {
     /// An integer beyond 64 bits, in `text`.
     WideInteger = 6,
     Bytes = 7,
+    /// In microseconds, whereas `Time` is in seconds.
+    PreciseTime = 8,
 }
 
 /// Gives `{count, tags, numbers, text, bytes}`.
@@ -35,6 +37,7 @@ pub fn pack(rows: &[Vec<Datum>]) -> JsValue {
             Datum::Boolean(truth) => (if *truth { Tag::True } else { Tag::False }, None),
             Datum::Integer(n) if i64::try_from(*n).is_ok() => (Tag::Integer, Some(*n as i64)),
             Datum::Time(seconds) => (Tag::Time, Some(*seconds)),
+            Datum::PreciseTime(micros) => (Tag::PreciseTime, Some(*micros)),
             Datum::Bytes(value) => {
                 bytes.extend_from_slice(value);
                 (Tag::Bytes, Some(value.len() as i64))
@@ -43,7 +46,7 @@ pub fn pack(rows: &[Vec<Datum>]) -> JsValue {
                 text.push_str(value);
                 (Tag::Text, Some(utf16_length(value)))
             }
-            Datum::Integer(_) | Datum::Decimal(_) => {
+            Datum::Integer(_) | Datum::Decimal(_) | Datum::Date(_) | Datum::Uuid(_) => {
                 write!(text, "{datum}").ok();
                 let tag = if matches!(datum, Datum::Integer(_)) { Tag::WideInteger } else { Tag::Text };
                 (tag, Some(utf16_length(&text[start..])))

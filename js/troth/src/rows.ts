@@ -1,3 +1,4 @@
+import { PreciseDate } from "./precise-date.js";
 import type { Value } from "./types.js";
 
 /** Rows as `crates/wasm/src/rows.rs` packs them. Each cell has a tag, and takes what it needs from the other three. */
@@ -9,7 +10,7 @@ export interface PackedRows {
   bytes: Uint8Array;
 }
 
-const [NULL, FALSE, TRUE, INTEGER, TIME, TEXT, WIDE_INTEGER] = [0, 1, 2, 3, 4, 5, 6];
+const [NULL, FALSE, TRUE, INTEGER, TIME, TEXT, WIDE_INTEGER, PRECISE_TIME] = [0, 1, 2, 3, 4, 5, 6, 8];
 
 export function unpack<Row>({ count, tags, numbers, text, bytes }: PackedRows, names: readonly string[]): Row[] {
   let tagAt = 0;
@@ -24,6 +25,7 @@ export function unpack<Row>({ count, tags, numbers, text, bytes }: PackedRows, n
     const number = numbers[numberAt++] as bigint;
     if (tag === INTEGER) return number;
     if (tag === TIME) return new Date(Number(number) * 1000);
+    if (tag === PRECISE_TIME) return number % 1000n ? new PreciseDate(number) : new Date(Number(number / 1000n));
     const length = Number(number);
     if (tag === TEXT || tag === WIDE_INTEGER) {
       textAt += length;

@@ -1,5 +1,6 @@
 import { TrothError } from "./error.js";
 import { toHex } from "./hex.js";
+import { PreciseDate } from "./precise-date.js";
 import type { Value } from "./types.js";
 
 export type Parameter = Value | number | Sql;
@@ -51,10 +52,7 @@ export class Sql {
     this.#pieces[this.#pieces.length - 1] += text;
   }
 
-  #add(given: unknown) {
-    // Only AS OF takes a time with a fraction of a second, such as a warrant's, and it takes it as text.
-    const hasFraction = given instanceof Date && given.getUTCMilliseconds() > 0;
-    const value = hasFraction && /\bAS\s+OF\s*$/i.test(this.#pieces.at(-1) ?? "") ? given.toISOString() : given;
+  #add(value: unknown) {
     const isPart = value instanceof Sql;
     if (isPart && value.#refusal) throw value.#refusal;
     const [pieces, parameters] = isPart ? [value.#pieces, value.#parameters] : [["", ""], [spell(value)]];
@@ -91,11 +89,13 @@ function spell(value: unknown): Spelt {
   if (typeof value === "bigint" || Number.isSafeInteger(value)) return ["integer", String(value)];
   if (typeof value === "boolean") return ["boolean", String(value)];
   if (value instanceof Uint8Array) return ["bytes", toHex(value)];
-  // Dropping a fraction of a second would change what a comparison means.
-  if (value instanceof Date && value.getUTCMilliseconds() === 0) return ["time", String(value.getTime() / 1000)];
+  if (value instanceof Date && !Number.isNaN(value.getTime())) {
+    const micros = BigInt(value.getTime()) * 1000n + BigInt(value instanceof PreciseDate ? value.microseconds : 0);
+    return ["time", micros % 1_000_000n ? `${micros}e-6` : String(micros / 1_000_000n)];
+  }
   let mend = "it has no type in SQL";
-  if (typeof value === "number") mend = "a number must be whole and exact; use a bigint";
-  if (value instanceof Date) mend = "a time must be a whole second; call setMilliseconds(0)";
+  if (typeof value === "number") mend = "a number must be whole and exact; use a bigint, or text for a decimal";
+  if (value instanceof Date) mend = "it is not a time";
   if (Array.isArray(value)) mend = "for a list, use sql.list with an array that is not empty";
   throw new TrothError("invalid", `${String(value)} cannot be a parameter: ${mend}`);
 }

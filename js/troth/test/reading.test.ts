@@ -1,6 +1,6 @@
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { connect, memoryStorage, type Progress, sql } from "troth";
+import { connect, memoryStorage, PreciseDate, type Progress, sql } from "troth";
 import { expect, test } from "vitest";
 import { troth } from "../../testing/troth.js";
 import {
@@ -195,5 +195,17 @@ test("a query as of a warrant's time holds all that its header did", async () =>
   const again = await mine.query(sql`SELECT count(*) FROM lines AS OF ${warrant.time}`);
   expect(again.warrant.asOf).toBeGreaterThanOrEqual(warrant.height);
   const compared = mine.query(sql`SELECT id FROM troth_receipts WHERE at < ${new Date(1500)}`);
-  await expect(compared).rejects.toThrow("whole second");
+  expect((await compared).rows).toEqual([]);
+});
+
+test("decimals, dates, UUIDs and microseconds come back exactly, and find their rows again", async () => {
+  const mine = await phone();
+  for (const [n, at] of [new PreciseDate(-1n), new Date(1500), new PreciseDate(253370764799999999n)].entries()) {
+    const row = { id: `00000000-0000-0000-0000-00000000000${n}`, amount: "-12.50", due: "1969-12-31", code: "GB ", at };
+    await mine.write(await charity(), sql`INSERT INTO invoices VALUES (${sql.list(Object.values(row))})`);
+    const { rows, columns } = await mine.query<typeof row>(sql`SELECT * FROM invoices WHERE at = ${at}`);
+    expect(JSON.stringify(rows)).toBe(JSON.stringify([row]));
+    expect(columns.map(({ type }) => type).join()).toBe("uuid,decimal,date,text,time");
+  }
+  expect(new PreciseDate(-1n).toISOString()).toBe("1969-12-31T23:59:59.999999Z");
 });

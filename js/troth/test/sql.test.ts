@@ -30,7 +30,7 @@ test.each([sql`SELECT '${1}'`, sql`SELECT 1 --${1}`, sql`SELECT $1, ${1}`, { tex
   },
 );
 
-test.each([0.5, 2 ** 53, Number.NaN, new Date(1500), new Date(Number.NaN), undefined, {}, [[]], [[1, 2]], "\ud800"])(
+test.each([0.5, 2 ** 53, Number.NaN, new Date(Number.NaN), undefined, {}, [[]], [[1, 2]], "\ud800"])(
   "%s is refused, and not rounded",
   (value) => {
     const part = sql`${value as number}`;

@@ -132,6 +132,7 @@ fn mentions(expression: &Expression, wanted: ColumnId) -> bool {
 fn large_values(table: &Table) -> impl Iterator<Item = String> {
     let is_large = |kind: &Type| match kind {
         Type::Text { chars_max } => chars_max.is_none_or(|max| max as usize >= LONG_TEXT),
+        Type::Char { length } => *length as usize >= LONG_TEXT,
         _ => *kind == Type::Bytes,
     };
     table.declared().iter().filter(move |column| is_large(&column.kind)).map(|column| {

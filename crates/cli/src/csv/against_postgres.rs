@@ -16,7 +16,8 @@ use troth_model::{Table, Value};
 
 const FILES: u64 = 5000;
 /// The file leaves the key out, so that a repeated line is no error.
-const SCHEMA: &str = "CREATE TABLE t (id BIGINT DEFAULT 0 PRIMARY KEY, a TEXT, n INT, at TIMESTAMPTZ, b BYTEA, z TEXT)";
+const SCHEMA: &str =
+    "CREATE TABLE t (id BIGINT DEFAULT 0 PRIMARY KEY, a TEXT, n INT, at TIMESTAMPTZ(0), b BYTEA, z TEXT)";
 const HEADER: &str = "a,n,at,b,z";
 const SELECT: &str = "SELECT encode(convert_to(a, 'UTF8'), 'hex'), n, extract(epoch FROM at)::bigint, encode(b, 'hex'), \
     encode(convert_to(z, 'UTF8'), 'hex') FROM t ORDER BY id";

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow, bail, ensure};
 use regex::Regex;
 use std::sync::LazyLock;
-use troth_model::{Column, Type, Value, time};
+use troth_model::{Column, Decimal, Type, Value, time};
 
 /// How a file writes its values. Every command that reads CSV takes these options.
 #[derive(clap::Args, Clone, Copy, Default)]
@@ -21,7 +21,7 @@ static DECIMAL: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\D{0,5}[\d\s,.']*[
 static THOUSANDS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[+-]?\d{1,3}(,\d{3})+$"));
 
 /// Common ways to write a time that cannot be read, each with the reason. The first that matches applies.
-static TIME_FLAWS: LazyLock<[(Regex, &str); 7]> = LazyLock::new(|| {
+static TIME_FLAWS: LazyLock<[(Regex, &str); 6]> = LazyLock::new(|| {
     [
         (r"^\d{5}([.,]\d+)?$", "may be a date as a spreadsheet counts them, in days"),
         (r"^[+-]?\d+$", "may be a date or a unix time"),
@@ -30,7 +30,6 @@ static TIME_FLAWS: LazyLock<[(Regex, &str); 7]> = LazyLock::new(|| {
             r"^\d\d?[-/. ]+\d\d?[-/. ]+\d\d",
             "does not start with a full year, and countries order the parts differently",
         ),
-        (r":\d\d[.,]\d*[1-9]", "has a fraction of a second, which the column cannot hold"),
         (r"(?i)jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec", "gives its month by name"),
         (r"^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d)?Z?)?$", "names a day or a time of day that does not exist"),
     ]
@@ -52,7 +51,7 @@ impl Notation {
             }
             None if column.nullable => Ok(Value::Null),
             None if column.default != Value::Null => Ok(column.default.clone()),
-            None if matches!(column.kind, Type::Text { .. }) => Ok("".into()),
+            None if matches!(column.kind, Type::Text { .. } | Type::Char { .. }) => Ok("".into()),
             None => bail!("it is empty, but the column is NOT NULL and has no default; fill it in"),
         }
     }
@@ -61,9 +60,12 @@ impl Notation {
         if kind.is_time() {
             return self.parse_time(text.trim(), kind);
         }
+        if let Type::Numeric { scale, .. } = kind {
+            check_decimal_places(text.trim(), *scale)?;
+        }
         match kind.parse(text) {
             Ok(value) => {
-                let has_length = matches!(kind, Type::Text { chars_max: Some(_) });
+                let has_length = matches!(kind, Type::Text { chars_max: Some(_) } | Type::Char { .. });
                 ensure!(!has_length || kind.admits(value.cell()), "this text is longer than a {kind} can hold");
                 Ok(value)
             }
@@ -85,7 +87,7 @@ impl Notation {
             Some(seconds) if self.unix_seconds || cannot_be_a_date(text) => {
                 let outside =
                     || anyhow!("{text:?} as unix seconds is outside the years 1 to 9998; is it milliseconds?");
-                Some(Value::Int(time::checked(seconds).ok_or_else(outside)?))
+                Some(kind.fit(seconds.into()).ok_or_else(outside)?)
             }
             Some(_) => None,
             None => kind.parse_literal(text),
@@ -97,6 +99,21 @@ impl Notation {
             anyhow!("{text:?} {flaw}: write it as 2026-03-01 or 2026-03-01T12:00:00Z{option}")
         })
     }
+}
+
+/// PostgreSQL would round what a NUMERIC has no places for. In a file that is more likely a wrong unit or separator.
+fn check_decimal_places(text: &str, scale: u8) -> Result<()> {
+    ensure!(
+        !text.contains(','),
+        "{text:?} has a comma; write a point before the decimals, and nothing between thousands"
+    );
+    let Some(number) = Decimal::parse(text).filter(|number| number.scale > scale) else { return Ok(()) };
+    ensure!(
+        !THOUSANDS.is_match(&text.replace('.', ",")),
+        "{text:?} has more decimal places than the column's {scale}; remove the point if it separates thousands"
+    );
+    ensure!(number.trimmed().scale <= scale, "{text:?} has more decimal places than the column's {scale}; round it");
+    Ok(())
 }
 
 /// Whether a whole number has ten digits, no sign or leading zero, and no reading as YYYYMMDDHH in 1900 to 2099.

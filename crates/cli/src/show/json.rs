@@ -4,7 +4,7 @@ use super::{Report, Saved, Sheet, Style};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 use troth_client::{Stall, Warrant};
-use troth_model::{Datum, Reason};
+use troth_model::{Datum, Reason, time};
 
 pub fn print(report: Report) -> io::Result<()> {
     let status = report.status();
@@ -84,9 +84,10 @@ pub fn row(row: &[Datum], is_first: bool, out: &mut impl Write) -> io::Result<()
         match datum {
             Datum::Null => out.write_all(b"null")?,
             Datum::Time(seconds) => write!(out, "{seconds}")?,
+            Datum::PreciseTime(micros) => write!(out, "{}", time::from_micros(*micros))?,
             Datum::Integer(_) | Datum::Boolean(_) | Datum::Decimal(_) => write!(out, "{datum}")?,
             Datum::Text(text) => serde_json::to_writer(&mut *out, text)?,
-            Datum::Bytes(_) => serde_json::to_writer(&mut *out, &datum.to_string())?,
+            Datum::Bytes(_) | Datum::Date(_) | Datum::Uuid(_) => serde_json::to_writer(&mut *out, &datum.to_string())?,
         }
     }
     out.write_all(b"]")

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
     Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Reason, RuleKind, Scalar, Table, TableId, Tally,
     Transaction, Unmet, Value,
-    reason::{Columns, Comparands, Constraint},
+    reason::{Columns, Comparands, Constraint, Sample},
     row,
 };
 
@@ -27,10 +27,12 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
         tables.search(*table, Era::Live, Sought::Figure(figure))?.figure(figure)
     };
     let tallies = figures.iter().map(tally).collect::<Result<Vec<_>, _>>()?;
-    let figures: Vec<_> = tallies.iter().map(scalar).collect();
-    claim.check(&figures).map_err(|unmet| {
+    let scale = |(table, figure): &(TableId, Figure)| tables.table(*table).map_or(0, |table| figure.scale(table));
+    claim.check(&Vec::from_iter(tallies.iter().map(scalar))).map_err(|unmet| {
         Failure::Rejected(match unmet {
-            Unmet::NotTrue(sides) => Reason::GuardFailed { found: comparands(claim, sides) },
+            Unmet::NotTrue(sides) => {
+                Reason::GuardFailed { found: comparands(claim, sides, &Vec::from_iter(figures.iter().map(scale))) }
+            }
             Unmet::Undefined(why) => Reason::UndefinedGuard { why },
         })
     })
@@ -166,9 +168,10 @@ impl Balances {
                 balance.group_by.iter().zip(group).for_each(|(column, value)| like[column.index()] = value.cell());
                 let group = Columns::new(table, &balance.group_by, &like);
                 let rule = Constraint::new(table, &rule.name);
+                let scales = Vec::from_iter(balance.figures.iter().map(|figure| figure.scale(table)));
                 return Err(Failure::Rejected(match unmet {
                     Unmet::NotTrue(sides) => {
-                        Reason::GroupViolation { rule, group, found: comparands(&balance.claim, sides) }
+                        Reason::GroupViolation { rule, group, found: comparands(&balance.claim, sides, &scales) }
                     }
                     Unmet::Undefined(why) => Reason::UndefinedConstraint { rule, key: group, is_group: true, why },
                 }));
@@ -223,8 +226,12 @@ fn scalar(tally: &Tally) -> Scalar<'_> {
     }
 }
 
-fn comparands(claim: &Claim, [left, right]: [Scalar; 2]) -> Box<Comparands> {
-    Box::new(Comparands { left: left.into(), comparison: claim.comparison, right: right.into() })
+/// `scales` has the decimal places of each figure.
+fn comparands(claim: &Claim, sides: [Scalar; 2], scales: &[u8]) -> Box<Comparands> {
+    let of_figure = |n: ColumnId| scales.get(n.index()).copied().unwrap_or(0);
+    let scale = claim.left.scale(&of_figure).max(claim.right.scale(&of_figure));
+    let [left, right] = sides.map(|side| Sample::scaled(side, scale));
+    Box::new(Comparands { left, comparison: claim.comparison, right })
 }
 
 #[cfg(test)]

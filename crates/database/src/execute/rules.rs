@@ -77,9 +77,14 @@ pub fn misfit(table: &Table, column: ColumnId, cell: Cell) -> Reason {
     let column = Name::new(name);
     match kind {
         _ if cell == Cell::Null => Reason::NotNull { table, column },
-        Type::Text { .. } if cell.bytes().is_some_and(|text| text.contains(&0)) => Reason::NulInText { table, column },
+        Type::Text { .. } | Type::Char { .. } if cell.bytes().is_some_and(|text| text.contains(&0)) => {
+            Reason::NulInText { table, column }
+        }
         Type::Text { chars_max: Some(limit) } if (Type::Text { chars_max: None }).admits(cell) => {
             Reason::TextTooLong { table, column, limit: *limit }
+        }
+        Type::Char { length } if (Type::Char { length: u32::MAX }).admits(cell) => {
+            Reason::TextTooLong { table, column, limit: *length }
         }
         Type::Enum { name, .. } => {
             let expected = Type::Enum { name: Name::new(name).as_str().into(), labels: [].into() };

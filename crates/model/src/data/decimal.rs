@@ -67,6 +67,25 @@ impl Decimal {
         self.rounded(0).ok().filter(|whole| whole.compare(self).is_eq()).map(|whole| whole.digits)
     }
 
+    /// The greatest whole number that is not above it.
+    pub fn floor(self) -> i128 {
+        (0..self.scale).fold(self.digits, |digits, _| digits.div_euclid(10))
+    }
+
+    /// The same number, without zeros at the end of its decimal places.
+    #[must_use]
+    pub fn trimmed(mut self) -> Self {
+        while self.scale > 0 && self.digits % 10 == 0 {
+            self = Self { digits: self.digits / 10, scale: self.scale - 1 };
+        }
+        self
+    }
+
+    /// Multiplies it by `10^places`.
+    pub fn shifted(self, places: u8) -> Option<Self> {
+        Self::scaled(self.digits, i32::from(self.scale) - i32::from(places))
+    }
+
     /// `digits / 10^scale`, where the scale may be negative.
     fn scaled(digits: i128, scale: i32) -> Option<Self> {
         Some(Self { digits: shifted(digits, scale.min(0).unsigned_abs())?, scale: scale.max(0).try_into().ok()? })

@@ -1,5 +1,6 @@
-//! Time, always in UTC. Tables hold seconds; headers and expiries hold milliseconds.
+//! Time, always in UTC. Tables hold seconds or decimal fractions of them; headers and expiries hold milliseconds.
 
+use crate::{Decimal, Operator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::{ToSpan, civil, tz::Offset};
 use serde::{Deserialize, Serialize};
@@ -7,6 +8,13 @@ use std::{ops::RangeInclusive, time::Duration};
 
 /// The times that a table can hold: 0001-01-01 to 9998-12-31.
 pub const SECONDS: RangeInclusive<i64> = -62_135_596_800..=253_370_764_799;
+
+/// The most decimal places that a second can have.
+pub const PRECISION_MAX: u8 = 6;
+pub const MICROS: i64 = 1_000_000;
+
+/// The start of the year 2000. PostgreSQL counts from there, and so it rounds a half away from there.
+pub const POSTGRES_EPOCH: i64 = 946_684_800;
 
 /// Unix milliseconds.
 #[derive(
@@ -104,24 +112,49 @@ impl Period {
     }
 }
 
-/// Reads unix seconds, or whatever [`WrittenTime::parse`] reads. SQL's quoted times are never unix seconds.
+/// Like [`parse_exact`], for a time that must be a whole second.
 pub fn parse(text: &str) -> Option<i64> {
-    checked(text.parse().ok().or_else(|| Some(WrittenTime::parse(text)?.in_utc().into()))?)
+    checked(parse_exact(text)?.whole()?)
+}
+
+/// Reads unix seconds, or whatever [`WrittenTime::parse`] reads. SQL's quoted times are never unix seconds.
+pub fn parse_exact(text: &str) -> Option<Decimal> {
+    let seconds = WrittenTime::parse(text).filter(|_| text.parse::<i64>().is_err()).map(WrittenTime::in_utc);
+    seconds.or_else(|| Decimal::parse(text)).filter(|seconds| micros(*seconds).is_some())
+}
+
+/// Unix seconds as microseconds. `None` if they have more decimal places than that, or are outside [`SECONDS`].
+pub fn micros(seconds: Decimal) -> Option<i64> {
+    checked(seconds.floor())?;
+    seconds.shifted(PRECISION_MAX)?.whole()?.try_into().ok()
+}
+
+/// Unix microseconds as seconds.
+pub fn from_micros(micros: i64) -> Decimal {
+    Decimal { digits: micros.into(), scale: PRECISION_MAX }.trimmed()
+}
+
+/// Rounds unix seconds to `precision` decimal places, as PostgreSQL does.
+pub fn rounded(seconds: Decimal, precision: u8) -> Option<Decimal> {
+    let epoch = Decimal::from(i128::from(POSTGRES_EPOCH));
+    let since = seconds.apply(Operator::Subtract, epoch).ok()?;
+    since.rounded(precision.try_into().ok()?).ok()?.apply(Operator::Add, epoch).ok()
 }
 
 /// A date, with or without a time of day and an offset from UTC.
 #[derive(Clone, Copy, Debug)]
 pub struct WrittenTime {
     /// The date and the time of day, as unix seconds, with the offset ignored.
-    pub local: i64,
+    local: i64,
+    /// A fraction that rounds up makes this a whole second.
+    micros: i64,
     offset: i64,
 }
 
 impl WrittenTime {
-    /// Reads `2026-03-01` or `20260301`, then optionally `12:00[:00]`, then optionally `Z`, `UTC` or `+01[:00]`.
+    /// Reads `2026-03-01` or `20260301`, then optionally `12:00[:00[.25]]`, then optionally `Z`, `UTC` or `+01[:00]`.
     ///
     /// A general ISO 8601 parser accepts forms that PostgreSQL refuses or reads differently, so this accepts only those.
-    /// A fraction of a second is refused: dropping it would change what a comparison means.
     pub fn parse(text: &str) -> Option<Self> {
         let mut rest = Scanner(text);
         let year = rest.digits(4).filter(|year| *year > 0)?;
@@ -129,23 +162,34 @@ impl WrittenTime {
         let month = rest.digits(2)?;
         let day = (rest.skip("-") == has_dashes).then(|| rest.digits(2))??;
         let mut local = seconds_at(civil::Date::new(year as i16, month as i8, day as i8).ok()?);
-        let mut offset = 0;
+        let (mut micros, mut offset) = (0, 0);
         if rest.skip(" ") || rest.skip("t") {
             local += rest.digits(2).filter(|hours| *hours < 24)? * HOUR + rest.after_colon()? * 60;
             if let Some(seconds) = rest.after_colon() {
                 local += seconds;
-                if rest.skip(".0") {
-                    (0..8).for_each(|_| _ = rest.skip("0"));
+                if rest.skip(".") {
+                    micros = rest.fraction()?;
                 }
             }
             rest.skip(" ");
             offset = rest.offset()?;
         }
-        rest.0.is_empty().then_some(Self { local, offset })
+        rest.0.is_empty().then_some(Self { local, micros, offset })
     }
 
-    pub fn in_utc(self) -> i64 {
-        self.local - self.offset
+    /// Unix seconds.
+    pub fn in_utc(self) -> Decimal {
+        from_micros((self.local - self.offset) * MICROS + self.micros)
+    }
+
+    /// Unix seconds, with the offset ignored.
+    pub fn without_zone(self) -> Decimal {
+        Self { offset: 0, ..self }.in_utc()
+    }
+
+    /// The first second of the day that was written.
+    pub fn date(self) -> i64 {
+        self.local - self.local.rem_euclid(DAY)
     }
 }
 
@@ -162,6 +206,13 @@ impl Scanner<'_> {
         let (digits, rest) = self.0.split_at_checked(count)?;
         digits.bytes().all(|digit| digit.is_ascii_digit()).then(|| self.0 = rest)?;
         digits.parse().ok()
+    }
+
+    /// Up to nine decimal places, as microseconds. PostgreSQL rounds them in floating point, which decides the ties.
+    fn fraction(&mut self) -> Option<i64> {
+        let count = Some(self.0.bytes().take_while(u8::is_ascii_digit).count()).filter(|count| *count <= 9)?;
+        let fraction = self.digits(count)? as f64 / 10i64.pow(count as u32) as f64;
+        Some((fraction * MICROS as f64).round_ties_even() as i64)
     }
 
     /// Minutes or seconds.
@@ -192,6 +243,17 @@ pub fn format(seconds: i64) -> String {
     instant(seconds).to_string()
 }
 
+/// RFC 3339, with as many decimal places as it takes.
+pub fn format_micros(micros: i64) -> String {
+    let fraction = from_micros(micros.rem_euclid(MICROS)).to_string();
+    format(micros.div_euclid(MICROS)).replace('Z', &fraction[1..]) + "Z"
+}
+
+/// As `2026-03-01`.
+pub fn format_date(seconds: i64) -> String {
+    format(seconds)[.."2026-03-01".len()].into()
+}
+
 fn clamp(seconds: i64) -> i64 {
     seconds.clamp(*SECONDS.start(), *SECONDS.end())
 }
@@ -217,6 +279,10 @@ mod tests {
         for text in ["2026-03-01", "2026-03-01T00:00:00Z", "2026-03-01 01:00:00+01", "2026-03-01 00:00", "1772323200"] {
             assert_eq!(parse(text), Some(1_772_323_200), "{text}");
         }
+        assert_eq!(
+            parse_exact("1969-12-31 23:59:59.75").and_then(micros).map(format_micros).unwrap(),
+            "1969-12-31T23:59:59.75Z"
+        );
         for text in ["", "March", "2026-02-30", "2026-03-01T00:00:00.5Z", "99999999999999"] {
             assert_eq!(parse(text), None, "{text}");
         }

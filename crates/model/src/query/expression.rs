@@ -94,6 +94,21 @@ impl Expression {
         }
     }
 
+    /// How many of the result's digits are decimal places, if each column has as many as `of_column` says. It only serves to
+    /// show an expression and its value, since evaluation is on the digits alone.
+    pub fn scale(&self, of_column: &impl Fn(ColumnId) -> u8) -> u8 {
+        match self {
+            Self::Column(column) => of_column(*column),
+            Self::Arithmetic(Operator::Add | Operator::Subtract, left, right) => {
+                left.scale(of_column).max(right.scale(of_column))
+            }
+            Self::Arithmetic(Operator::Multiply, left, right) => {
+                left.scale(of_column).saturating_add(right.scale(of_column))
+            }
+            _ => 0,
+        }
+    }
+
     /// How much work it is to evaluate.
     pub fn size(&self) -> usize {
         match self {

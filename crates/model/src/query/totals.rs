@@ -23,6 +23,8 @@ pub enum Bucket {
     Period(Period),
     /// The integers from one of these edges up to the next. They ascend.
     Band(Vec<i64>),
+    /// The period of a time that has this many decimal places.
+    PrecisePeriod(Period, u8),
 }
 
 /// Each passes over NULLs.
@@ -92,6 +94,10 @@ impl Grouping {
     fn of<'a>(&self, cell: Cell<'a>) -> Cell<'a> {
         match (&self.bucket, cell) {
             (Bucket::Period(period), Cell::Int(seconds)) => Cell::Int(period.start(seconds)),
+            (Bucket::PrecisePeriod(period, precision), Cell::Int(n)) => {
+                let units_per_second = 10i64.saturating_pow((*precision).into());
+                Cell::Int(period.start(n.div_euclid(units_per_second)).saturating_mul(units_per_second))
+            }
             (Bucket::Band(edges), Cell::Int(n)) => {
                 Cell::Int(edges.iter().copied().take_while(|&edge| edge <= n).last().unwrap_or(i64::MIN))
             }

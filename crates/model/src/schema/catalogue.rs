@@ -130,6 +130,10 @@ impl Catalogue {
         if !tables.iter().all(|table| table.has_only_enforceable_rules(&tables)) {
             return Err(Malformed("catalogue: it has a constraint that validators cannot enforce").into());
         }
+        let mut columns = tables.iter().flat_map(|table| &table.columns);
+        if !rules.has_extended_types && columns.any(|column| column.kind.is_extended()) {
+            return Err(Malformed("catalogue: it has a type that is newer than its rules").into());
+        }
         let mut creation_order = added_indexes(&[], &tables);
         if rules.has_catalogue_trailer {
             trailer::read(&mut reader, &mut tables, &mut creation_order)?;

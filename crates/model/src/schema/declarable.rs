@@ -33,7 +33,7 @@ pub fn is_declarable_column(column: &Column) -> bool {
                 && !labels.iter().any(|label| label.contains('\0'))
         }
         Type::Text { chars_max } => chars_max.is_none_or(|most| (1..=Type::CHARS_MAX).contains(&most)),
-        _ => true,
+        other => other.is_within_bounds(),
     };
     is_name(&column.name) && is_declarable_type
 }
@@ -67,7 +67,7 @@ fn is_declarable_part(part: KeyPart, table: &Table) -> bool {
         match term {
             Term::Column(_) => matches!(part, KeyPart::One(_)) || !kind.holds_bytes(),
             Term::Period(..) => kind.is_time(),
-            Term::Magnitude(_) => kind.is_integer(),
+            Term::Magnitude(_) => kind.is_number(),
         }
     })
 }
@@ -99,7 +99,7 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
                 && table.indexes.iter().any(|index| index.serves(table, &leading, &summarised))
                 && balance.figures.iter().all(|figure| {
                     is_well_typed(&figure.condition, &table.columns)
-                        && !matches!(&figure.measure, Some(Measure::Sum(column)) if !kind(column).is_integer())
+                        && !matches!(&figure.measure, Some(Measure::Sum(column)) if !kind(column).is_number())
                 })
         }
     }
@@ -117,7 +117,7 @@ fn is_well_typed(condition: &Condition, columns: &[Column]) -> bool {
             kind(column).is_some_and(|kind| values.iter().all(|value| is_comparable(kind, value)))
         }
         Condition::IsNull(column) => kind(column).is_some(),
-        Condition::Like(column, _) => kind(column).is_some_and(Type::holds_bytes),
+        Condition::Like(column, _) => kind(column).is_some_and(|kind| kind.holds_bytes() && *kind != Type::Uuid),
         Condition::Formula(left, _, right) => {
             is_number(left, columns) && is_number(right, columns) || is_bytes(left, columns) && is_bytes(right, columns)
         }
@@ -128,7 +128,8 @@ fn is_well_typed(condition: &Condition, columns: &[Column]) -> bool {
 fn is_comparable(kind: &Type, value: &Value) -> bool {
     match kind {
         Type::Text { .. } => Type::Text { chars_max: None }.admits(value.cell()),
-        _ if kind.is_integer() || kind.is_time() => Type::Integer.admits(value.cell()),
+        Type::Char { .. } => Type::Char { length: u32::MAX }.admits(value.cell()),
+        _ if kind.is_number() || kind.is_time() => Type::Integer.admits(value.cell()),
         _ => kind.admits(value.cell()),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! No key is a prefix of another, and every key ends in the primary key, so no two rows share one.
 
-use crate::{Cell, ColumnId, Era, Period, Table, row};
+use crate::{Cell, ColumnId, Era, Period, Table, Type, row};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A path in a trie is no longer than its key's bits, so this bounds how deep a writer can make one.
@@ -23,7 +23,7 @@ pub enum Term {
     Column(ColumnId),
     /// Which period a time falls in.
     Period(Period, ColumnId),
-    /// An integer on a logarithmic scale.
+    /// A number on a logarithmic scale.
     Magnitude(ColumnId),
 }
 
@@ -32,6 +32,8 @@ pub struct Key {
     parts: Vec<KeyPart>,
     primary_key: Vec<ColumnId>,
     width: usize,
+    /// The key's columns of times with decimal places, each with how many of its units make a second.
+    units_per_second: Vec<(ColumnId, i64)>,
 }
 
 impl KeyPart {
@@ -53,20 +55,17 @@ impl Term {
         let (Self::Column(column) | Self::Period(_, column) | Self::Magnitude(column)) = self;
         column
     }
-
-    fn of<'a>(self, row: &[Cell<'a>]) -> Cell<'a> {
-        match (self, row::cell(row, self.column())) {
-            (Self::Period(period, _), Cell::Int(seconds)) => Cell::Int(period.number(seconds)),
-            (Self::Magnitude(_), Cell::Int(n)) => Cell::Int(magnitude(n)),
-            (_, cell) => cell,
-        }
-    }
 }
 
 impl Key {
     pub fn new(table: &Table, parts: Vec<KeyPart>) -> Self {
-        let mut key = Self { parts, primary_key: table.primary_key.clone(), width: 0 };
+        let mut key = Self { parts, primary_key: table.primary_key.clone(), width: 0, units_per_second: Vec::new() };
         key.width = key.columns().map(ColumnId::index).fold(ColumnId::SINCE.index(), usize::max) + 1;
+        let units = |column: ColumnId| match table.columns.get(column.index())?.kind {
+            Type::PreciseTime { precision, .. } => Some((column, 10i64.pow(precision.into()))),
+            _ => None,
+        };
+        key.units_per_second = key.columns().filter_map(units).collect();
         key
     }
 
@@ -97,12 +96,13 @@ impl Key {
         for (n, part) in self.parts.iter().enumerate() {
             match *part {
                 KeyPart::One(term) => {
-                    let cell = term.of(row);
+                    let cell =
+                        if let Term::Column(column) = term { row::cell(row, column) } else { self.coarse(term, row) };
                     key.push((cell == Cell::Null).into());
                     put(key, cell, TEXT_BYTES_KEPT);
                 }
                 KeyPart::Interleave(first, second) => {
-                    let [first, second] = [first, second].map(|term| spread(axis(term, &self.parts[..n], row)));
+                    let [first, second] = [first, second].map(|term| spread(self.axis(term, &self.parts[..n], row)));
                     key.extend((first << 1 | second).to_be_bytes());
                 }
             }
@@ -111,6 +111,30 @@ impl Key {
         for &column in self.primary_key.iter().chain(version) {
             put(key, row::cell(row, column), usize::MAX);
         }
+    }
+
+    /// The value of a term, with times cut to whole seconds. Periods and quadtrees are made for those.
+    fn coarse<'a>(&self, term: Term, row: &[Cell<'a>]) -> Cell<'a> {
+        let cell = row::cell(row, term.column());
+        let Cell::Int(n) = cell else { return cell };
+        let units = self.units_per_second.iter().find(|(column, _)| *column == term.column());
+        let n = units.map_or(n, |(_, units)| n.div_euclid(*units));
+        Cell::Int(match term {
+            Term::Column(_) => n,
+            Term::Period(period, _) => period.number(n),
+            Term::Magnitude(_) => magnitude(n),
+        })
+    }
+
+    /// One axis of a quadtree. A time counts from the start of the period that the key has already fixed. Otherwise
+    /// whichever power of two falls inside a month would split it before any amount did.
+    fn axis(&self, term: Term, earlier: &[KeyPart], row: &[Cell]) -> u64 {
+        let Cell::Int(n) = self.coarse(term, row) else { return u64::MAX };
+        let start = earlier.iter().rev().find_map(|part| match *part {
+            KeyPart::One(Term::Period(period, column)) if term == Term::Column(column) => Some(period.start(n)),
+            _ => None,
+        });
+        unsigned(n.saturating_sub(start.unwrap_or(0)))
     }
 }
 
@@ -127,17 +151,6 @@ fn put(key: &mut Vec<u8>, cell: Cell, bytes_kept: usize) {
             key.extend([0, 0]);
         }
     }
-}
-
-/// One axis of a quadtree. A time counts from the start of the period that the key has already fixed. Otherwise
-/// whichever power of two falls inside a month would split it before any amount did.
-fn axis(term: Term, earlier: &[KeyPart], row: &[Cell]) -> u64 {
-    let Cell::Int(n) = term.of(row) else { return u64::MAX };
-    let start = earlier.iter().rev().find_map(|part| match *part {
-        KeyPart::One(Term::Period(period, column)) if term == Term::Column(column) => Some(period.start(n)),
-        _ => None,
-    });
-    unsigned(n.saturating_sub(start.unwrap_or(0)))
 }
 
 fn unsigned(n: i64) -> u64 {

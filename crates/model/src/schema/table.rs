@@ -168,7 +168,7 @@ impl Table {
             column: id,
             nullable: column.nullable && id != ColumnId::UNTIL,
             bytes_kept: bytes_kept.filter(|_| column.kind.holds_bytes()),
-            summed: column.kind.is_integer() && !in_primary_key && id.index() >= ColumnId::HIDDEN,
+            summed: column.kind.is_number() && !in_primary_key && id.index() >= ColumnId::HIDDEN,
         }
     }
 
@@ -180,6 +180,7 @@ impl Table {
         };
         (ColumnId::HIDDEN..=ColumnId::HIDDEN + Self::COLUMNS_MAX).contains(&self.columns.len())
             && (1..=crate::Catalogue::INDEXES_MAX).contains(&self.indexes.len())
+            && self.columns.iter().all(|column| column.kind.is_within_bounds())
             && self.primary_key.iter().all(has)
             && self.indexes.iter().all(|index| is_sound(&index.live) && is_sound(&index.history))
     }

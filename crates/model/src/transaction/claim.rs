@@ -1,6 +1,6 @@
 //! Claims about totals, which servers check as a transaction commits. Nothing is read beforehand, so nothing conflicts.
 
-use crate::{Cell, ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId, Undefined, row};
+use crate::{Cell, ColumnId, Comparison, Condition, Expression, Measure, Scalar, Table, TableId, Undefined, row};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// One number about the rows that meet a condition. Unlike in a query, a sum of no rows is 0.
@@ -44,6 +44,12 @@ pub enum Unmet<'a> {
 }
 
 impl Figure {
+    /// How many of its digits are decimal places.
+    pub fn scale(&self, table: &Table) -> u8 {
+        let measure = self.measure.filter(|measure| !matches!(measure, Measure::Count(_)));
+        measure.and_then(|measure| table.columns.get(measure.column().index())).map_or(0, |column| column.kind.scale())
+    }
+
     /// What `row` adds to a count or a sum. Servers refuse a row for which the condition is undefined.
     pub fn share_of(&self, row: &[Cell]) -> i128 {
         match self.measure {

@@ -170,17 +170,36 @@ impl<'a> Objects<'a> {
                 (self.enumerations.iter().find(|known| known.1 == name).map_or(0, |known| known.0), -1)
             }
             Type::Text { chars_max: Some(max) } => (types::VARCHAR.into(), i64::from(*max) + HEADER_BYTES),
-            _ => (types::of_kind(&Kind::Of(kind.clone())).into(), -1),
+            _ => {
+                let modifier = match *kind {
+                    Type::Char { length } => i64::from(length) + HEADER_BYTES,
+                    Type::Numeric { precision, scale } => {
+                        (i64::from(precision) << 16 | i64::from(scale)) + HEADER_BYTES
+                    }
+                    Type::Time | Type::TimeWithoutZone | Type::PreciseTime { precision: ..6, .. } => {
+                        kind.scale().into()
+                    }
+                    _ => -1,
+                };
+                (types::of_kind(&Kind::of(kind)).into(), modifier)
+            }
         }
     }
 
     /// `None` for a type that is not known here, or a modifier that no column can have.
     pub fn spell_type(&self, oid: Option<i64>, modifier: Option<i64>) -> Option<String> {
         let name = self.find("regtype", &oid.into())?.text()?;
-        match modifier.unwrap_or(-1) {
-            ..0 => Some(name),
-            modifier => (oid == Some(types::VARCHAR.into()) && modifier > HEADER_BYTES)
-                .then(|| format!("{name}({})", modifier - HEADER_BYTES)),
+        let (oid, modifier) = (oid.and_then(|oid| u32::try_from(oid).ok()), modifier.unwrap_or(-1));
+        match (oid, modifier.saturating_sub(HEADER_BYTES)) {
+            _ if modifier < 0 => Some(name),
+            (Some(types::VARCHAR | types::BPCHAR), length @ 1..) => Some(format!("{name}({length})")),
+            (Some(types::NUMERIC), both @ 0x1_0000..0x27_0000) if both & 0xffff <= 38 => {
+                Some(format!("{name}({},{})", both >> 16, both & 0xffff))
+            }
+            (Some(types::TIMESTAMP | types::TIMESTAMPTZ), _) if modifier <= 6 => {
+                Some(name.replacen(' ', &format!("({modifier}) "), 1))
+            }
+            _ => None,
         }
     }
 

@@ -158,9 +158,15 @@ impl Local<'_> {
                         (_, Some(known)) => ("pg_catalog", known.name.into(), known.spelling),
                         (kind, None) => ("public", kind.to_string(), "USER-DEFINED"),
                     };
-                    let length =
-                        if let Type::Text { chars_max } = column.kind { chars_max.map(i64::from) } else { None };
-                    let bits = column.kind.integer_range().map(|range| i64::from(range.end().ilog2()) + 2);
+                    let length = match column.kind {
+                        Type::Text { chars_max: Some(length) } | Type::Char { length } => Some(i64::from(length)),
+                        _ => None,
+                    };
+                    let precision = match column.kind {
+                        Type::Numeric { precision, .. } => Some(precision.into()),
+                        _ => column.kind.integer_range().map(|range| i64::from(range.end().ilog2()) + 2),
+                    };
+                    let scale = i64::from(column.kind.scale());
                     let place =
                         row![database, "public", &*table.name, &*column.name, n, default(column), yes(column.nullable)];
                     [
@@ -168,9 +174,9 @@ impl Local<'_> {
                         row![
                             spelling,
                             length,
-                            bits,
-                            bits.and(Some(0i64)),
-                            column.kind.is_time().then_some(0i64),
+                            precision,
+                            precision.and(Some(scale)),
+                            column.kind.is_time().then_some(scale),
                             schema,
                             name
                         ],

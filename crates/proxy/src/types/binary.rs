@@ -1,15 +1,15 @@
 //! The binary format, to and from text.
 
 use super::{
-    BOOL, BYTEA, DATE, FLOAT4, FLOAT8, INT2, INT4, INT8, NUMERIC, OID, Oid, Row, TIMESTAMP, TIMESTAMPTZ, UNKNOWN,
+    BOOL, BYTEA, DATE, FLOAT4, FLOAT8, INT2, INT4, INT8, NUMERIC, OID, Oid, Row, TIMESTAMP, TIMESTAMPTZ, UNKNOWN, UUID,
     array, find, item_of_vector,
 };
 use bytes::Buf;
-use troth_model::time;
+use troth_model::{
+    Uuid,
+    time::{self, MICROS, POSTGRES_EPOCH as EPOCH},
+};
 
-/// PostgreSQL counts time from the year 2000.
-const EPOCH: i64 = 946_684_800;
-const MICROS: i64 = 1_000_000;
 const NEGATIVE: u16 = 0x4000;
 /// Far more than 128 bits can hold, in digits of base 10,000.
 const WEIGHT_MAX: i16 = 32;
@@ -26,7 +26,8 @@ pub fn write(oid: Oid, text: &str) -> Option<Vec<u8>> {
         FLOAT4 => text.parse::<f32>().ok()?.to_be_bytes().into(),
         FLOAT8 => text.parse::<f64>().ok()?.to_be_bytes().into(),
         DATE => (((time::parse(text)? - EPOCH).div_euclid(86_400)) as i32).to_be_bytes().into(),
-        TIMESTAMP | TIMESTAMPTZ => ((time::parse(text)? - EPOCH) * MICROS).to_be_bytes().into(),
+        TIMESTAMP | TIMESTAMPTZ => (time::micros(time::parse_exact(text)?)? - EPOCH * MICROS).to_be_bytes().into(),
+        UUID => Uuid::parse(text)?.0.into(),
         NUMERIC => write_numeric(text)?,
         _ if let Some(element) = array::element(oid) => match text.strip_prefix("[0:") {
             Some(rest) => write_array(element, array::read(rest.split_once("]=")?.1)?, 0)?,
@@ -52,6 +53,7 @@ pub fn read(oid: Oid, bytes: &[u8]) -> Option<String> {
         FLOAT8 => f64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         DATE => read_time(i64::from(i32::from_be_bytes(bytes.try_into().ok()?)).checked_mul(86_400 * MICROS)?)?,
         TIMESTAMP | TIMESTAMPTZ => read_time(i64::from_be_bytes(bytes.try_into().ok()?))?,
+        UUID => Uuid(bytes.try_into().ok()?).to_string(),
         NUMERIC => read_numeric(bytes)?,
         _ if let Some(element) = array::element(oid) => read_array(element, bytes)?,
         _ if oid == UNKNOWN || find(oid).is_some() => String::from_utf8(bytes.into()).ok()?,
@@ -59,11 +61,8 @@ pub fn read(oid: Oid, bytes: &[u8]) -> Option<String> {
     })
 }
 
-/// A fraction of a second is kept, so that it is refused as it would be in text.
-fn read_time(micros: i64) -> Option<String> {
-    let seconds = Some(micros.div_euclid(MICROS) + EPOCH).filter(|seconds| time::SECONDS.contains(seconds))?;
-    let fraction = Some(micros.rem_euclid(MICROS)).filter(|&rest| rest != 0).map(|rest| format!(".{rest:06}"));
-    Some(time::format(seconds).replace('T', " ").replace('Z', &(fraction.unwrap_or_default() + "+00")))
+fn read_time(since_epoch: i64) -> Option<String> {
+    super::text(troth_model::Datum::time(time::from_micros(since_epoch.checked_add(EPOCH * MICROS)?))?)
 }
 
 /// A count of digits, the weight of the first, a sign and the decimal places shown; then the digits, in base 10,000.
@@ -138,6 +137,8 @@ mod tests {
             (NUMERIC, "0.00005", "0001fffe000000051388"),
             (NUMERIC, "10000.0000", "00010001000000040001"),
             (TIMESTAMPTZ, "1999-12-31 23:59:59+00", "fffffffffff0bdc0"),
+            (TIMESTAMPTZ, "1999-12-31 23:59:59.999999+00", "ffffffffffffffff"),
+            (UUID, "123e4567-e89b-12d3-a456-426614174000", "123e4567e89b12d3a456426614174000"),
             (1009, r#"{a,NULL,"b \"c"}"#, "00000001000000010000001900000003000000010000000161ffffffff0000000462202263"),
         ];
         for (oid, text, bytes) in cases {

@@ -71,7 +71,7 @@ impl Binder<'_> {
                 Ok((Formula::Arithmetic(Operator::Divide, Box::new(sides)), Kind::INTEGER))
             }
             ("coalesce", [_, ..], _) => {
-                let (choices, kind) = self.alike(&arguments.iter().collect::<Vec<_>>())?;
+                let (choices, kind) = self.choices(&arguments.iter().collect::<Vec<_>>())?;
                 Ok((Formula::Coalesce(choices.into_iter().map(|(choice, _)| choice).collect()), kind))
             }
             ("abs", [number], _) => {

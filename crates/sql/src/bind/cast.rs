@@ -1,17 +1,16 @@
 //! `value::type`. A cast that PostgreSQL has and Troth lacks is refused.
 
-use troth_model::{Period, Type};
+use troth_model::{Operator, Period, Type, time};
 
-use super::Binder;
-use super::arithmetic::within;
+use super::arithmetic::{integer, within};
 use super::literal::quoted;
 use super::value::{Typed, is_unix_time};
+use super::{Binder, chars};
 use crate::error::{Checked, ErrorKind};
 use crate::syntax::{Expr, TypeName};
 use crate::{Formula, Kind, Operand, schema};
 
-/// The most digits that always fit in a [`troth_model::Decimal`].
-const PRECISION_MAX: u32 = 38;
+const PRECISION_MAX: u32 = Type::PRECISION_MAX as u32;
 
 impl Binder<'_> {
     pub(super) fn cast(&mut self, value: &Expr, to: &TypeName, hint: &Kind) -> Checked<Typed> {
@@ -28,6 +27,9 @@ impl Binder<'_> {
         };
         self.check_conversion(&typed, &target, value.span)?;
         let common = typed.1.with(&target).or_else(|| is_unix_time(&typed, &target).then_some(Kind::TIME));
+        if let (Kind::Of(Type::Char { length }), Some(_)) = (&target, &common) {
+            return Ok((chars::cast(typed, *length, value.span)?, target));
+        }
         let (formula, kind) = typed;
         let Some(common) = common else {
             let problem = format!("this is of type {kind}, which Troth cannot cast to {target}");
@@ -42,12 +44,27 @@ impl Binder<'_> {
             }
             (Kind::Of(Type::Text { .. }), [length]) => (Formula::Truncated(*length, Box::new(formula)), target),
             (Kind::Date, _) if common != target => (Formula::StartOf(Period::Day, Box::new(formula)), target),
+            (_, [precision @ 0..6]) if target.is_time() && self.may_have_fraction(&formula) => {
+                let moved =
+                    |operator, time| Formula::Arithmetic(operator, [time, integer(time::POSTGRES_EPOCH)].into());
+                let rounded = Formula::Rounded(*precision as i8, moved(Operator::Subtract, formula).into());
+                (moved(Operator::Add, rounded), target)
+            }
             _ if kind == Kind::Numeric && target.is_integer() => {
                 (within(&target, Formula::Rounded(0, Box::new(formula))), target)
             }
             _ if common != target => (within(&target, formula), target),
             _ => (formula, target),
         })
+    }
+
+    /// A slot after the tables' own holds an aggregate, which may be any time.
+    fn may_have_fraction(&self, time: &Formula) -> bool {
+        match time {
+            Formula::Scaled(..) | Formula::Constant(Operand::Decimal(_)) => true,
+            Formula::Slot(slot) => *slot >= self.width(),
+            _ => time.parts().iter().any(|part| self.may_have_fraction(part)),
+        }
     }
 
     /// An enumeration is known by the column that it is meant for, or by any other.
@@ -66,7 +83,7 @@ impl Binder<'_> {
             (_, []) if let Some(enumeration) = meant.into_iter().chain(known).find(is_named) => {
                 Kind::Of(enumeration.clone())
             }
-            _ => Kind::Of(schema::built_in_type(to)?),
+            _ => Kind::of(&schema::built_in_type(to)?),
         })
     }
 }

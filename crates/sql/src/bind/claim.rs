@@ -12,7 +12,7 @@ use super::group::place_of;
 use super::value::Typed;
 use super::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::{Lowering, for_servers};
+use crate::pushdown::{Lowering, aligned, for_servers};
 use crate::syntax::{Expr, Item, Select};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
 
@@ -40,6 +40,7 @@ impl<'a> Binder<'a> {
         binder.see(&table.name, table);
         binder.aggregates = Some(Vec::new());
         let mut formula = binder.condition(condition)?;
+        binder.scale_figures(&mut formula);
         each_slot(&mut formula, &mut |slot| {
             let figure = binder.figure_at(slot, span)?.filter(is_zero_of_no_rows).ok_or_else(|| {
                 span.mistake("a rule over groups can keep only counts and sums", "use columns inside count() or sum()")
@@ -59,6 +60,7 @@ impl<'a> Binder<'a> {
         };
         inner.aggregates = Some(Vec::new());
         let (mut formula, kind) = inner.value(value, hint)?;
+        inner.scale_figures(&mut formula);
         if formula.reads_only(&|_| false) {
             return Err(value
                 .span
@@ -133,10 +135,24 @@ impl<'a> Binder<'a> {
         Some(place_of((table, figure), figures)).filter(|&slot| slot < FIGURES_MAX).ok_or_else(|| too_many(span))
     }
 
+    /// Servers add up and compare the digits of a column, so a figure lacks the column's decimal point.
+    fn scale_figures(&self, formula: &mut Formula) {
+        match formula {
+            Formula::Slot(slot) if let Some(aggregate) = self.aggregate_at(*slot) => {
+                let scale = if aggregate.function == Function::Count { 0 } else { aggregate.argument.unscaled().1 };
+                *formula = Formula::scaled(Formula::Slot(*slot), scale);
+            }
+            _ => formula.parts_mut().iter_mut().for_each(|part| self.scale_figures(part)),
+        }
+    }
+
+    fn aggregate_at(&self, slot: usize) -> Option<&Aggregate> {
+        self.aggregates.as_ref()?.get(slot.checked_sub(self.width())?)
+    }
+
     /// The aggregate at `slot` as a figure, or `None` if a plain column lies there.
     fn figure_at(&self, slot: usize, span: Span) -> Checked<Option<Figure>> {
-        let aggregate = slot.checked_sub(self.width()).and_then(|n| self.aggregates.as_ref()?.get(n));
-        let figure = aggregate.map(|aggregate| {
+        let figure = self.aggregate_at(slot).map(|aggregate| {
             figure(aggregate, &Lowering(0..self.width())).ok_or_else(|| {
                 let mend = "use count(*), or count, sum, min or max of a plain column, and choose rows with FILTER";
                 span.mistake("servers cannot work this aggregate out", mend).of(ErrorKind::Unsupported)
@@ -147,6 +163,7 @@ impl<'a> Binder<'a> {
 }
 
 fn figure(Aggregate { function, argument, distinct, filter, .. }: &Aggregate, table: &Lowering) -> Option<Figure> {
+    let (argument, _) = argument.unscaled();
     let measure = match (function, argument) {
         _ if *distinct => return None,
         (Function::Count, Formula::Constant(constant)) if !constant.is_null() => None,
@@ -213,7 +230,7 @@ fn comparisons(formula: Formula, truth: bool) -> Vec<(Comparison, [Formula; 2])>
         }
         (Formula::Not(inner), _) => comparisons(*inner, !truth),
         (Formula::Compare(comparison, sides), _) => {
-            vec![(if truth { comparison } else { opposite(comparison) }, *sides)]
+            vec![(if truth { comparison } else { opposite(comparison) }, aligned(*sides).0)]
         }
         (other, _) => vec![(Comparison::Equal, [other, Formula::Constant(Some(truth).into())])],
     }
@@ -234,10 +251,11 @@ fn opposite(comparison: Comparison) -> Comparison {
 fn drop_needless_coalesce(formula: &mut Formula, is_zero_of_no_rows: &impl Fn(usize) -> bool) {
     formula.parts_mut().iter_mut().for_each(|part| drop_needless_coalesce(part, is_zero_of_no_rows));
     if let Formula::Coalesce(choices) = formula
-        && let [Formula::Slot(slot), Formula::Constant(Operand::Int(0))] = choices[..]
-        && is_zero_of_no_rows(slot)
+        && let [figure, Formula::Constant(zero)] = &choices[..]
+        && *zero == Operand::Int(0)
+        && matches!(figure.unscaled(), (Formula::Slot(slot), _) if is_zero_of_no_rows(*slot))
     {
-        *formula = Formula::Slot(slot);
+        *formula = figure.clone();
     }
 }
 

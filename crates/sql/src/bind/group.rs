@@ -32,7 +32,9 @@ impl Binder<'_> {
         };
         // Whatever tells a table's rows apart decides all their columns, so those may join the keys at no cost.
         let version = (source.scan.versions == Versions::All).then_some(&ColumnId::SINCE);
-        let is_key = |column: &ColumnId| groups.keys.contains(&Formula::Slot(named.slots.start + column.index()));
+        let is_key = |column: &ColumnId| {
+            groups.keys.iter().any(|key| *key.unscaled().0 == Formula::Slot(named.slots.start + column.index()))
+        };
         if !named.table.primary_key.iter().chain(version).all(is_key) {
             let column = &named.table.columns[*slot - named.slots.start].name;
             let problem = format!("`{column}` has no single value in a group");

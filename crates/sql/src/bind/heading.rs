@@ -13,6 +13,7 @@ pub fn of<'a>(expr: &'a Expr, kind: &'a Kind) -> &'a str {
         (Form::Cast(..), Kind::Of(Type::Integer16)) => "int2",
         (Form::Cast(..), Kind::Of(Type::Boolean)) => "bool",
         (Form::Cast(..), Kind::WholeNumeric | Kind::Numeric) => "numeric",
+        (Form::Cast(..), Kind::Of(Type::Char { .. })) => "bpchar",
         (Form::Cast(_, to), _) => &to.name.text,
         _ => "?column?",
     })

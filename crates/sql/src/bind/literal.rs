@@ -1,6 +1,6 @@
 //! The types of constants. As in PostgreSQL, quoted text and NULL take the type of what they meet.
 
-use troth_model::{Datum, Type};
+use troth_model::{Datum, Type, time};
 
 use super::value::Typed;
 use crate::error::{Checked, ErrorKind, Span, excerpt};
@@ -17,6 +17,9 @@ pub fn literal(datum: &Datum, hint: &Kind, span: Span) -> Checked<Typed> {
         Datum::Decimal(number) => ((*number).into(), Kind::Numeric),
         Datum::Boolean(truth) => (Some(*truth).into(), Kind::BOOLEAN),
         Datum::Time(seconds) => (Operand::Int((*seconds).into()), Kind::TIME),
+        Datum::PreciseTime(micros) => (time::from_micros(*micros).into(), Kind::TIME),
+        Datum::Date(seconds) => (Operand::Int((*seconds).into()), Kind::Date),
+        Datum::Uuid(uuid) => (Operand::Bytes(uuid.0.into()), Kind::Of(Type::Uuid)),
         Datum::Bytes(bytes) => (Operand::Bytes(bytes.clone()), Kind::Of(Type::Bytes)),
     };
     Ok((Formula::Constant(constant), kind))
@@ -28,6 +31,11 @@ pub fn quoted(text: &str, kind: &Kind, span: Span) -> Checked<Typed> {
         span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling()))
             .of(ErrorKind::InvalidText)
     })?;
-    let kind = if constant.scale() > 0 { Kind::Numeric } else { kind.clone() };
+    let kind = match kind {
+        Kind::WholeNumeric if constant.scale() > 0 => Kind::Numeric,
+        // It is shown with the spaces that it was written with.
+        Kind::Of(Type::Char { .. }) => Kind::Of(Type::Char { length: text.chars().count() as u32 }),
+        _ => kind.clone(),
+    };
     Ok((Formula::Constant(constant), kind))
 }

@@ -54,6 +54,7 @@ fn as_parameter(kind: &Kind) -> Kind {
     match kind {
         Kind::WholeNumeric => Kind::Numeric,
         _ if kind.is_text() => Kind::TEXT,
+        _ if kind.is_char() => Kind::Of(Type::Char { length: 1 }),
         _ => kind.clone(),
     }
 }
@@ -67,6 +68,7 @@ impl Binder<'_> {
         match settled {
             // An extension: drivers are told that labels are text, so text must pass for a label.
             Some(kind) if kind.is_text() && matches!(hint, Kind::Of(Type::Enum { .. })) => literal(datum, hint, span),
+            Some(kind) if kind.is_char() => literal(datum, &kind, span),
             Some(kind) => Ok((literal(datum, &kind, span)?.0, kind)),
             None => literal(datum, hint, span),
         }
@@ -83,6 +85,7 @@ impl Binder<'_> {
         if self.unbound.is_some()
             && matches!(expr.form, Form::Parameter(_))
             && as_parameter(&kind) != as_parameter(hint)
+            && !(kind.is_text() && hint.is_char())
         {
             return Err(mismatch(expr.span, &kind, hint));
         }

@@ -2,6 +2,7 @@
 
 use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Value, Versions, wire};
 
+use super::value::column_value;
 use super::{Binder, find_table, heading};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{self, Expr, Form, Item, Select, SystemTime};
@@ -185,7 +186,8 @@ impl<'a> Binder<'a> {
         if aggregates.is_empty() && select.group_by.is_empty() && select.having.is_none() {
             // Such rows come in the order that a server chooses, so it would decide whether 1.0 or 1.00 is shown.
             let has_decimals = plan.headings.iter().zip(&plan.outputs).any(|(heading, output)| {
-                heading.kind == Kind::Numeric && !matches!(output, Formula::Constant(_) | Formula::Rounded(..))
+                heading.kind == Kind::Numeric
+                    && !matches!(output, Formula::Constant(_) | Formula::Rounded(..) | Formula::Scaled(..))
             });
             if select.distinct && !plan.windows.is_empty() && has_decimals {
                 let problem = "DISTINCT with OVER () cannot show numbers whose decimal places vary";
@@ -213,12 +215,11 @@ impl<'a> Binder<'a> {
             Item::Value { value, alias } => (value, alias),
             Item::Star { table, span } => {
                 for named in self.tables_called(table.as_ref())? {
-                    plan.outputs.extend(named.slots.clone().skip(ColumnId::HIDDEN).map(Formula::Slot));
-                    let declared = named.table.declared().iter();
-                    plan.headings.extend(
-                        declared
-                            .map(|column| Heading { name: column.name.clone(), kind: Kind::Of(column.kind.clone()) }),
-                    );
+                    for (slot, column) in named.slots.clone().zip(&named.table.columns).skip(ColumnId::HIDDEN) {
+                        let (value, kind) = column_value(slot, &column.kind);
+                        plan.outputs.push(value);
+                        plan.headings.push(Heading { name: column.name.clone(), kind });
+                    }
                 }
                 return Ok(*span);
             }

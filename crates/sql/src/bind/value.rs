@@ -2,8 +2,8 @@
 
 use troth_model::{Comparison, Datum, Type, like, sorting};
 
-use super::Binder;
 use super::literal::{literal, quoted};
+use super::{Binder, chars};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::syntax::{Expr, Form};
 use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX};
@@ -20,10 +20,15 @@ impl Binder<'_> {
 
     /// An expression that can stand where a `wanted` does.
     pub fn of_kind(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Formula> {
+        Ok(self.convertible(expr, wanted)?.0)
+    }
+
+    /// Like [`Self::of_kind`], but with the expression's own type.
+    pub(super) fn convertible(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Typed> {
         let typed = self.value(expr, wanted)?;
         self.check_conversion(&typed, wanted, expr.span)?;
         if typed.1.with(wanted).is_some() || is_unix_time(&typed, wanted) {
-            Ok(typed.0)
+            Ok(typed)
         } else {
             Err(mismatch(expr.span, &typed.1, wanted))
         }
@@ -115,7 +120,7 @@ impl Binder<'_> {
                 }
                 let (slot, column) = self.column(table.as_ref(), name)?;
                 self.tables.iter_mut().for_each(|named| named.is_dated |= named.slots.start == slot);
-                return Ok((Formula::Slot(slot), Kind::Of(column.kind.clone())));
+                return Ok(column_value(slot, &column.kind));
             }
             Form::Arithmetic(operator, sides) => return self.arithmetic(*operator, sides, *span),
             Form::Signed(sign, number) => return self.signed(*sign, number, *span),
@@ -166,6 +171,9 @@ impl Binder<'_> {
         }
         let shared = shared.unwrap_or(Kind::TEXT);
         all.iter().zip(exprs).try_for_each(|(typed, expr)| self.check_conversion(typed, &shared, expr.span))?;
+        if shared.is_char() {
+            all.iter().zip(exprs).try_for_each(|(typed, expr)| chars::check_meets_char(typed, expr.span))?;
+        }
         let is_odd = |typed: &Typed| typed.1.with(&shared).is_none() && !is_unix_time(typed, &shared);
         match all.iter().position(is_odd) {
             Some(n) => Err(mismatch(exprs[n].span, &all[n].1, &shared)),
@@ -173,10 +181,16 @@ impl Binder<'_> {
         }
     }
 
+    /// The values of a CASE or a `coalesce`. There is at least one.
+    pub(super) fn choices(&mut self, exprs: &[&Expr]) -> Checked<(Vec<Typed>, Kind)> {
+        let (values, shared) = self.alike(exprs)?;
+        chars::kind_of_choice(&values, shared, exprs[0].span).map(|kind| (values, kind))
+    }
+
     fn case(&mut self, branches: &[(Expr, Expr)], otherwise: Option<&Expr>) -> Checked<Typed> {
         let conditions = branches.iter().map(|(when, _)| self.condition(when)).collect::<Checked<Vec<_>>>()?;
         let values: Vec<&Expr> = branches.iter().map(|(_, value)| value).chain(otherwise).collect();
-        let (values, kind) = self.alike(&values)?;
+        let (values, kind) = self.choices(&values)?;
         let mut conditions = conditions.into_iter();
         let mut parts = Vec::new();
         for (value, _) in values {
@@ -187,11 +201,24 @@ impl Binder<'_> {
     }
 
     fn compare(&mut self, left: &Expr, comparison: Comparison, right: &Expr) -> Checked<Formula> {
-        let sides = Vec::from_iter(self.alike(&[left, right])?.0.into_iter().map(|(side, _)| side));
+        let (sides, kind) = self.alike(&[left, right])?;
+        let sides = Vec::from_iter(sides.into_iter().map(|(side, _)| side));
         let sides: Box<[Formula; 2]> = sides.try_into().expect("one formula for each expression");
         refuse_period_number(&sides[0], &sides[1], right.span)?;
         refuse_period_number(&sides[1], &sides[0], left.span)?;
-        folded(Formula::Compare(comparison, sides), left.span)
+        let bounds = match comparison {
+            Comparison::Equal => {
+                Some((Formula::And as fn(_) -> _, [Comparison::GreaterOrEqual, Comparison::LessOrEqual]))
+            }
+            Comparison::NotEqual => Some((Formula::Or as fn(_) -> _, [Comparison::Less, Comparison::Greater])),
+            _ => None,
+        };
+        // A scan cannot hold a constant with more decimal places than its column, but it can hold the two bounds.
+        let formula = match bounds.filter(|_| is_finer_than_column(&sides, &kind)) {
+            Some((join, bounds)) => join(bounds.map(|bound| Formula::Compare(bound, sides.clone())).into()),
+            None => Formula::Compare(comparison, sides),
+        };
+        folded(formula, left.span)
     }
 
     fn among(&mut self, value: &Expr, list: &[Expr]) -> Checked<Formula> {
@@ -205,7 +232,7 @@ impl Binder<'_> {
         let (mut items, shared) = self.alike(&exprs)?;
         // If the list has columns, PostgreSQL types its untyped items by only some of the others.
         let has_columns = items[1..].iter().any(|(item, _)| !matches!(item, Formula::Constant(_)));
-        let is_mixed = items.iter().any(|(_, kind)| *kind != shared && !kind.is_text());
+        let is_mixed = items.iter().any(|(_, kind)| *kind != shared && (!kind.is_text() || shared.is_char()));
         if has_columns && ((untyped > 0 && is_mixed) || (untyped > 1 && !is_typed && !shared.is_text())) {
             let problem = "the types in this list are not clear";
             return Err(value.span.mistake(problem, "cast its values to one type").of(ErrorKind::Unsupported));
@@ -226,7 +253,7 @@ impl Binder<'_> {
 
     fn like(&mut self, value: &Expr, pattern: &Expr, escape: Option<&Expr>) -> Checked<Formula> {
         let (text, kind) = self.value(value, &Kind::TEXT)?;
-        if !matches!(kind, Kind::Of(Type::Text { .. } | Type::Enum { .. })) {
+        if !matches!(kind, Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. })) {
             return Err(mismatch(value.span, &kind, &Kind::TEXT));
         }
         let mut text_of =
@@ -241,6 +268,9 @@ impl Binder<'_> {
                 .mistake("this pattern's escape is wrong", "an escape is one character, and another must follow it")
                 .of(ErrorKind::InvalidEscape)
         })?;
+        if kind.is_char() {
+            chars::check_pattern(&pattern, value.span)?;
+        }
         // A constant is matched here and now, and at worst the whole pattern is tried at each of its bytes.
         if let Formula::Constant(Operand::Bytes(bytes)) = &text {
             self.charge(bytes.len().saturating_mul(pattern.len()) / 1024, value.span)?;
@@ -258,6 +288,18 @@ impl Binder<'_> {
             _ => Ok(Formula::Like(Box::new(text), pattern)),
         }
     }
+}
+
+/// The value of a column that lies at `slot`.
+pub fn column_value(slot: usize, column: &Type) -> Typed {
+    (Formula::scaled(Formula::Slot(slot), column.scale()), Kind::of(column))
+}
+
+/// Whether one side is a column of times or NUMERICs, and the other a constant with more decimal places than that holds.
+fn is_finer_than_column(sides: &[Formula; 2], kind: &Kind) -> bool {
+    let ([column, Formula::Constant(constant)] | [Formula::Constant(constant), column]) = sides else { return false };
+    let (Formula::Slot(_), scale) = column.unscaled() else { return false };
+    (kind.is_time() || scale > 0) && constant.decimal().is_some_and(|number| number.trimmed().scale > scale)
 }
 
 fn work_to_copy(formula: &Formula) -> usize {

@@ -2,13 +2,13 @@
 
 use std::array;
 use troth_model::{
-    Catalogue, Column, ColumnId, Condition, Consent, Expression, PublicKey, RuleKind, Signature, Statement, Table,
-    TableId, Type, Value,
+    Catalogue, Column, ColumnId, Condition, Consent, Expression, Period, PublicKey, RuleKind, Signature, Statement,
+    Table, TableId, Type, Value,
 };
 
 use super::{Binder, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::{Lowering, for_servers};
+use crate::pushdown::{Lowering, as_cell, for_servers};
 use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
 use crate::{Formula, Kind, Operand, grammar};
 
@@ -116,7 +116,7 @@ impl<'a> Binder<'a> {
 
     /// A constant that `column` can hold.
     pub fn stored(&mut self, expr: &Expr, column: &Column) -> Checked<Value> {
-        let constant = self.constant(expr, &Kind::Of(column.kind.clone()))?;
+        let constant = self.constant(expr, &Kind::of(&column.kind))?;
         self.fitting(&constant, column, expr.span)
     }
 
@@ -125,24 +125,31 @@ impl<'a> Binder<'a> {
             Assigned::Default(span) => return default_of(column, *span).map(Expression::Value),
             Assigned::Value(expr) => expr,
         };
-        match self.of_kind(expr, &Kind::Of(column.kind.clone()))? {
-            Formula::Constant(constant) => self.fitting(&constant, column, expr.span).map(Expression::Value),
-            formula => {
-                Lowering(0..self.width()).expression(&for_servers(formula)).ok_or_else(|| beyond_servers(expr.span))
+        let formula = match self.convertible(expr, &Kind::of(&column.kind))? {
+            (Formula::Constant(constant), _) => {
+                return self.fitting(&constant, column, expr.span).map(Expression::Value);
             }
-        }
+            (time, kind) if column.kind == Type::Date && kind != Kind::Date => {
+                Formula::StartOf(Period::Day, time.into())
+            }
+            (formula, _) => formula,
+        };
+        let lowered = as_cell(formula, &column.kind).and_then(|cell| Lowering(0..self.width()).expression(&cell));
+        lowered.ok_or_else(|| beyond_servers(expr.span))
     }
 
     fn fitting(&self, constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
         if constant.is_null() && !nullable && self.unbound.is_none() {
             return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value").of(ErrorKind::NotNull));
         }
-        constant.to_value().filter(|value| kind.admits(value.cell())).ok_or_else(|| {
+        let value = match (constant, kind) {
+            (Operand::Bytes(text), Type::Char { .. }) => kind.parse_literal(&String::from_utf8_lossy(text)),
+            _ => constant.decimal().map_or(constant.to_value(), |number| kind.fit(number)),
+        };
+        value.filter(|value| kind.admits(value.cell())).ok_or_else(|| {
             let (error, mend) = match kind {
-                Type::Text { .. } => (ErrorKind::TextTooLong, "shorten it"),
-                Type::Time | Type::TimeWithoutZone => {
-                    (ErrorKind::TimeOutOfRange, "write a time between the years 1 and 9998")
-                }
+                Type::Text { .. } | Type::Char { .. } => (ErrorKind::TextTooLong, "shorten it"),
+                _ if kind.is_time() => (ErrorKind::TimeOutOfRange, "write a time between the years 1 and 9998"),
                 _ => (ErrorKind::NumberOutOfRange, &*format!("write {}", kind.spelling())),
             };
             span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend).of(error)
@@ -173,7 +180,7 @@ fn default_of(column: &Column, span: Span) -> Checked<Value> {
 fn beyond_servers(span: Span) -> Mistake {
     span.mistake(
         "servers cannot work this out",
-        "use columns, constants and arithmetic, on integers, without CASE, coalesce, abs or round",
+        "use columns, constants and arithmetic, without CASE, coalesce, abs or the division of a NUMERIC",
     )
     .of(ErrorKind::Unsupported)
 }

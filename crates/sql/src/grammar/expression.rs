@@ -204,7 +204,7 @@ fn cast_call(input: &mut Input) -> Parsed<Form> {
 
 /// `TIMESTAMPTZ '2026-03-01'`
 fn typed_text(input: &mut Input) -> Parsed<Form> {
-    if !["timestamptz", "timestamp", "date", "interval", "numeric"].iter().any(|word| next(input) == word) {
+    if !["timestamptz", "timestamp", "date", "interval", "numeric", "uuid"].iter().any(|word| next(input) == word) {
         return Err(Stop::Miss);
     }
     let (to, text) = (type_name, of_kind(Kind::Text)).parse_next(input)?;
@@ -246,7 +246,7 @@ pub fn type_name(input: &mut Input) -> Parsed<TypeName> {
     let in_schema = opt::<_, _, Stop, _>(("public", ".")).parse_next(input)?.is_some();
     let is_bare = !in_schema && next(input).kind == Kind::Word;
     let Name { mut text, span } = need(name, "a type").parse_next(input)?;
-    if text == "character" && eat(input, "varying") {
+    if (text == "character" || text == "char") && eat(input, "varying") {
         text = "varchar".to_owned();
     }
     let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());

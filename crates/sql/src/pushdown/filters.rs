@@ -58,7 +58,7 @@ pub fn bands_of(test: &Formula, lowering: &Lowering) -> Option<(ColumnId, Bucket
         edges.extend(from.then_some(value).into_iter().chain(value.checked_add(1).filter(|_| after)));
     }
     // The least value of a band stands for it, and that need not be one that a function of the column could take.
-    test.parts().iter().any(|part| lowering.column(part) == Some(column)).then_some((column, Bucket::Band(edges)))
+    test.parts().iter().any(|part| lowering.cell(part) == Some(column)).then_some((column, Bucket::Band(edges)))
 }
 
 /// The tests of a `CASE`, and its values.

@@ -101,8 +101,10 @@ fn key(part: &Formula, source: &Source, earlier: &[Source]) -> Option<(ColumnId,
 /// Both ways round.
 fn equal_slots(part: &Formula) -> Option<[(usize, usize); 2]> {
     let Formula::Compare(Comparison::Equal, sides) = part else { return None };
-    let [Formula::Slot(a), Formula::Slot(b)] = **sides else { return None };
-    Some([(a, b), (b, a)])
+    let [(&Formula::Slot(a), scale), (&Formula::Slot(b), other_scale)] = sides.each_ref().map(Formula::unscaled) else {
+        return None;
+    };
+    (scale == other_scale).then_some([(a, b), (b, a)])
 }
 
 /// `a.x = b.y AND b.y = 7` implies `a.x = 7`, which spares reading all of `a`.

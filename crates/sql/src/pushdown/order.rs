@@ -51,7 +51,7 @@ pub fn want_rows(plan: &mut Plan, tables: &[&Table]) {
 /// `keys` as an order of one table's rows, if they are all plain columns of it.
 fn order_within(keys: &[SortKey], source: &Source, table: &Table) -> Option<Order> {
     let sort = |key: &SortKey| {
-        let column = Lowering(source.slots.clone()).column(&key.by)?;
+        let column = Lowering(source.slots.clone()).cell(&key.by)?;
         Some(Sort { column, descending: key.descending, nulls_first: key.nulls_first })
     };
     Some(Order::total(keys.iter().map(sort).collect::<Option<Vec<_>>>()?, table, source.scan.versions))

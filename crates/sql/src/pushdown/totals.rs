@@ -48,7 +48,7 @@ pub fn want_windows(plan: &mut Plan) {
     let follows_from_totals = |aggregate: &mut Aggregate| {
         aggregate.filter == Formula::TRUE
             && (matches!(aggregate.argument, Formula::Constant(_))
-                || measure(aggregate, lowering.column(&aggregate.argument), &mut totals.measures))
+                || measure(aggregate, lowering.cell(&aggregate.argument), &mut totals.measures))
     };
     if windows.iter_mut().map(|window| &mut window.aggregate).all(follows_from_totals) {
         (plan.windows, source.scan.totals) = (windows, Some(totals));
@@ -70,7 +70,7 @@ fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [
         read(&aggregate.filter);
         let column = match &aggregate.argument {
             Formula::Case(parts) if rules.has_banded_totals => only_column_of(filters::branches(parts).1, &lowering),
-            argument => lowering.column(argument),
+            argument => lowering.cell(argument),
         };
         match (measure(aggregate, column, &mut totals.measures), &aggregate.argument) {
             (false, argument) => read(argument),
@@ -82,13 +82,15 @@ fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [
 
 /// The column that all the `values` are, apart from the constants.
 fn only_column_of<'f>(values: impl Iterator<Item = &'f Formula>, lowering: &Lowering) -> Option<ColumnId> {
-    let mut columns = values.filter(|value| !matches!(value, Formula::Constant(_))).map(|value| lowering.column(value));
+    let mut columns = values.filter(|value| !matches!(value, Formula::Constant(_))).map(|value| lowering.cell(value));
     columns.next()?.filter(|&first| columns.all(|other| other == Some(first)))
 }
 
 fn group_by_what_is_read(formula: &Formula, lowering: &Lowering, rules: &Rules, group_by: &mut Vec<Grouping>) {
     let read = match formula {
-        Formula::StartOf(period, time) => lowering.column(time).map(|column| (column, Bucket::Period(*period))),
+        Formula::StartOf(period, time) => {
+            lowering.cell(time).map(|column| (column, period_bucket(*period, time.unscaled().1)))
+        }
         Formula::Slot(_) => lowering.column(formula).map(|column| (column, Bucket::Value)),
         _ => filters::bands_of(formula, lowering).filter(|_| rules.has_banded_totals),
     };
@@ -105,9 +107,9 @@ fn group_by_what_is_read(formula: &Formula, lowering: &Lowering, rules: &Rules, 
 /// Buckets that each lie wholly within one of `a` and one of `b`.
 fn common_bucket(a: &Bucket, b: &Bucket) -> Bucket {
     match (a, b) {
-        (&Bucket::Period(a), &Bucket::Period(b)) => {
-            let (shorter, longer) = if (a as u8) < b as u8 { (a, b) } else { (b, a) };
-            Bucket::Period(if shorter == Period::Week && longer != Period::Week { Period::Day } else { shorter })
+        (&Bucket::Period(a), &Bucket::Period(b)) => Bucket::Period(common_period(a, b)),
+        (&Bucket::PrecisePeriod(a, precision), &Bucket::PrecisePeriod(b, _)) => {
+            Bucket::PrecisePeriod(common_period(a, b), precision)
         }
         (Bucket::Band(a), Bucket::Band(b)) if a.len() + b.len() <= filters::SIZE_MAX => {
             let mut edges = [&a[..], b].concat();
@@ -117,6 +119,16 @@ fn common_bucket(a: &Bucket, b: &Bucket) -> Bucket {
         }
         _ => Bucket::Value,
     }
+}
+
+fn period_bucket(period: Period, precision: u8) -> Bucket {
+    if precision == 0 { Bucket::Period(period) } else { Bucket::PrecisePeriod(period, precision) }
+}
+
+/// The longest period that lies wholly within one of each.
+fn common_period(a: Period, b: Period) -> Period {
+    let (shorter, longer) = if (a as u8) < b as u8 { (a, b) } else { (b, a) };
+    if shorter == Period::Week && longer != Period::Week { Period::Day } else { shorter }
 }
 
 /// Has the scan add up the aggregate itself, if it is of a `column` of the source.

@@ -49,19 +49,19 @@ fn term(written: &Expr, table: &Table) -> Checked<Term> {
     let mut binder = Binder::new(&[]);
     let columns = Lowering(binder.see(&table.name, table));
     let of_type = |formula: &Formula, is_wanted: fn(&Type) -> bool| {
-        columns.column(formula).filter(|column| is_wanted(&table.columns[column.index()].kind))
+        columns.cell(formula).filter(|column| is_wanted(&table.columns[column.index()].kind))
     };
     let term = match called(written) {
         Some(("magnitude", [number])) => {
-            of_type(&binder.value(number, &Kind::TEXT)?.0, Type::is_integer).map(Term::Magnitude)
+            of_type(&binder.value(number, &Kind::TEXT)?.0, Type::is_number).map(Term::Magnitude)
         }
         Some((name, _)) if name != "date_trunc" && period(name).is_none() => None,
         _ => match binder.value(written, &Kind::TEXT)?.0 {
             Formula::StartOf(period, time) => of_type(&time, Type::is_time).map(|column| Term::Period(period, column)),
-            other => columns.column(&other).map(Term::Column),
+            other => columns.cell(&other).map(Term::Column),
         },
     };
-    let mend = "use a column, month(time) or another period, magnitude(integer), or interleave of two of those";
+    let mend = "use a column, month(time) or another period, magnitude(number), or interleave of two of those";
     term.ok_or_else(|| written.span.mistake("an index cannot be ordered by this", mend))
 }
 

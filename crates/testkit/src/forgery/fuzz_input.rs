@@ -102,6 +102,7 @@ impl<'a, 'b> FuzzInput<'a, 'b> {
                 Bucket::Band(vec![8, 1001]),
                 Bucket::Period(Period::Month),
                 Bucket::Period(Period::Year),
+                Bucket::PrecisePeriod(Period::Hour, 2),
             ];
             let group_by = (0..self.below(3))
                 .map(|_| Grouping { column: self.column(), bucket: buckets[self.below(buckets.len())].clone() });

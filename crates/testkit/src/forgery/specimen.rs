@@ -8,7 +8,7 @@ use troth_verify::{Answer, AnswerBudget};
 const SCHEMA: &str = "
     CREATE TABLE funds (id BIGINT PRIMARY KEY, name TEXT, logo BYTEA);
     CREATE INDEX ON funds (name) INCLUDE (logo);
-    CREATE TABLE entries (id BIGINT PRIMARY KEY, fund BIGINT, amount BIGINT, at TIMESTAMPTZ NOT NULL, memo TEXT);
+    CREATE TABLE entries (id BIGINT PRIMARY KEY, fund BIGINT, amount BIGINT, at TIMESTAMPTZ(0) NOT NULL, memo TEXT);
     CREATE INDEX ON entries (fund, month(at), interleave(magnitude(amount), at));
     CREATE INDEX ON entries (memo) INCLUDE (amount);
     CREATE TABLE nothing (id BIGINT PRIMARY KEY);";

@@ -61,7 +61,7 @@ pub fn ending(ending: Result<&[Vec<Datum>], &Error>) -> Json {
         Datum::Boolean(truth) => json!(truth),
         Datum::Time(seconds) => json!(seconds),
         Datum::Bytes(bytes) => json!(format!("x{}", hex::encode(bytes))),
-        Datum::Integer(_) | Datum::Text(_) | Datum::Decimal(_) => json!(datum.to_string()),
+        _ => json!(datum.to_string()),
     };
     match ending {
         Ok(rows) => rows.iter().map(|row| row.iter().map(datum).collect::<Json>()).collect(),

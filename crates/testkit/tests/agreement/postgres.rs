@@ -36,7 +36,7 @@ fn answers_and_errors_agree_with_postgresql() {
     counts.into_inner().unwrap().assert_agreement();
 }
 
-const KINDS: [(u32, Kind); 11] = [
+const KINDS: [(u32, Kind); 13] = [
     (oid::BOOL, Kind::Of(Type::Boolean)),
     (oid::BYTEA, Kind::Of(Type::Bytes)),
     (oid::INT2, Kind::Of(Type::Integer16)),
@@ -45,6 +45,8 @@ const KINDS: [(u32, Kind); 11] = [
     (oid::NUMERIC, Kind::Numeric),
     (oid::NUMERIC, Kind::WholeNumeric),
     (oid::TEXT, Kind::TEXT),
+    (oid::UUID, Kind::Of(Type::Uuid)),
+    (oid::BPCHAR, Kind::Of(Type::Char { length: 1 })),
     (oid::DATE, Kind::Date),
     (oid::TIMESTAMP, Kind::Of(Type::TimeWithoutZone)),
     (oid::TIMESTAMPTZ, Kind::TIME),
@@ -61,6 +63,7 @@ impl Engine for TestChain {
         };
         // A driver's values are read as they are bound, whether or not the statement uses them.
         let values = parameters.iter().zip(&kinds).map(|((_, value), kind)| match value {
+            Some(text) if kind.is_char() => Ok(Datum::Text(text.clone())),
             Some(text) => {
                 kind.read(text).map(|value| kind.show(value)).ok_or(Failure::of("a parameter is not of its type"))
             }
@@ -104,7 +107,12 @@ fn select(test_chain: &TestChain, plan: Plan) -> Outcome {
 }
 
 fn answer(headings: &[Heading], rows: &[Vec<Datum>]) -> Answer {
-    let oid_of = |wanted: &Kind| KINDS.iter().find(|(_, kind)| kind == wanted).map_or(oid::TEXT, |(oid, _)| *oid);
+    let oid_of = |wanted: &Kind| {
+        KINDS
+            .iter()
+            .find(|(_, kind)| kind == wanted || kind.is_char() && wanted.is_char())
+            .map_or(oid::TEXT, |(oid, _)| *oid)
+    };
     let columns = Vec::from_iter(headings.iter().map(|heading| (heading.name.clone(), oid_of(&heading.kind))));
     let row = |row: &Vec<Datum>| row.iter().zip(&columns).map(|(datum, (_, oid))| printed(datum, *oid)).collect();
     Answer { rows: rows.iter().map(row).collect(), columns }
@@ -115,7 +123,9 @@ fn printed(datum: &Datum, oid: u32) -> Option<String> {
     match datum {
         Datum::Null => None,
         Datum::Boolean(_) => Some(text[..1].into()),
-        Datum::Time(_) => Some(text.replace('T', " ").replace('Z', if oid == oid::TIMESTAMP { "" } else { "+00" })),
+        Datum::Time(_) | Datum::PreciseTime(_) => {
+            Some(text.replace('T', " ").replace('Z', if oid == oid::TIMESTAMP { "" } else { "+00" }))
+        }
         _ => Some(text),
     }
 }

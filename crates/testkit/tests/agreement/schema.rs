@@ -189,7 +189,7 @@ impl Column {
             (_, Some(most)) => (format!("VARCHAR({most})"), format!("TEXT CHECK (length({name}) <= {most})")),
             (Kind::Text, _) => ("TEXT".into(), "TEXT".into()),
             (Kind::Bytes, _) => ("BYTEA".into(), "BLOB".into()),
-            (Kind::Time, _) => ("TIMESTAMPTZ".into(), format!("INT CHECK ({name} BETWEEN {first} AND {last})")),
+            (Kind::Time, _) => ("TIMESTAMPTZ(0)".into(), format!("INT CHECK ({name} BETWEEN {first} AND {last})")),
             (Kind::Boolean, _) => ("BOOLEAN".into(), "INT".into()),
             (Kind::Label, _) => ("label".into(), "INT".into()),
             _ => ("BIGINT".into(), "INT".into()),

@@ -11,6 +11,7 @@ mod meaning;
 mod pages;
 mod safeguards;
 mod transactions;
+mod types;
 
 use troth_database::Budget;
 use troth_model::{Datum, Ending};

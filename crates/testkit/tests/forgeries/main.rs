@@ -10,6 +10,7 @@ mod partial;
 mod plain;
 mod split;
 mod timely;
+mod typed;
 mod unready;
 
 use std::{iter::repeat_n, sync::LazyLock};

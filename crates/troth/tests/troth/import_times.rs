@@ -32,7 +32,6 @@ fn a_time_that_could_be_misread_is_refused_with_its_cause() {
         ("4.3.26 12:00", "order"),
         ("4-Mar-26", "by name"),
         ("2026-02-30", "does not exist"),
-        ("2026-03-04T12:00:00.250Z", "fraction"),
         ("2026-03-04 01:00 PM", "write it as"),
     ]);
     let mut site = Site::new();
@@ -66,4 +65,36 @@ fn a_number_is_unix_seconds_if_it_cannot_be_a_date_or_on_request() {
         let expected = Vec::from_iter(times.iter().chain(&times).map(|time| [time.parse::<i64>().unwrap()]));
         assert_eq!(site.rows("SELECT at FROM entries ORDER BY id"), json!(expected));
     }
+}
+
+#[test]
+fn decimals_dates_uuids_and_fractions_of_a_second_are_read_and_shown_exactly() {
+    let mut site = Site::new();
+    let columns = "id UUID PRIMARY KEY, amount NUMERIC(18, 2), due DATE, code CHAR(3), at TIMESTAMPTZ";
+    site.write("schema.sql", format!("CREATE TABLE entries ({columns})"));
+    let file = |id: u8, amount: &str| {
+        format!("id,amount,due,code,at\n{id:032},{amount},2026-03-01,GB,1969-12-31 23:59:59.75\n")
+    };
+    site.write("loaded.csv", file(1, "9999999999999999.99"));
+    site.up(&["--servers", "1", "--schema", "schema.sql", "--load", "entries=loaded.csv"]);
+    for (amount, cause) in
+        [("1.250", "thousands"), ("1.005", "decimal places"), ("0.1234", "round it"), ("\"1,5\"", "comma")]
+    {
+        site.write("bad.csv", file(2, amount));
+        let output = site.run(&args("bad.csv"));
+        assert!(output.code == 1 && output.stdout.contains(cause), "{amount}: {}{}", output.stdout, output.stderr);
+    }
+    site.write("imported.csv", file(2, "0.0100"));
+    assert_eq!(site.run(&args("imported.csv")).code, 0);
+
+    let shown = |format: &str, sql: &str| {
+        site.run(&["sql", "--network", "net/network.json", "--format", format, "-c", sql]).stdout
+    };
+    let id = "00000000-0000-0000-0000-000000000001";
+    let first = "SELECT * FROM entries ORDER BY id LIMIT 1";
+    assert!(shown("json", first).contains(&format!(r#"[["{id}",9999999999999999.99,"2026-03-01","GB ",-0.25]]"#)));
+    assert!(
+        shown("csv", first).ends_with(&format!("{id},9999999999999999.99,2026-03-01,GB ,1969-12-31T23:59:59.75Z\n"))
+    );
+    assert!(shown("json", "SELECT sum(amount) FROM entries").contains("[[10000000000000000.00]]"));
 }

@@ -282,7 +282,7 @@ fn psql_lists_and_describes_tables() {
         r"\d entries",
         &[
             "kind|entry_kind||not null|",
-            "at|timestamp with time zone||not null|",
+            "at|timestamp(0) with time zone||not null|",
             "party|bigint||not null|0",
             r#""entries_pkey" PRIMARY KEY, trie (id)"#,
             "trie (fund, kind, month(at), interleave(magnitude(amount), at))",
@@ -482,6 +482,12 @@ fn before_count(port: u16, decide: impl FnOnce() -> bool + Send + 'static) -> St
 #[test]
 fn the_arguments_of_execute_are_right_or_refused() {
     story_alone("arguments");
+}
+
+#[test]
+fn every_type_passes_as_text_and_in_binary() {
+    let columns = "id UUID PRIMARY KEY, amount NUMERIC(14, 2), due DATE, code CHAR(3), at TIMESTAMPTZ, ms TIMESTAMP(3)";
+    story_on(&format!("CREATE TABLE typed ({columns})"), "column_types");
 }
 
 #[test]

@@ -18,7 +18,9 @@ pub fn index_for(scan: &Scan, join_keys: &[ColumnId], table: &Table) -> Option<S
     });
     let sorted = scan.rows.iter().filter(|rows| rows.limit.is_some()).filter_map(|rows| rows.order.0.first());
     let grouped = scan.totals.iter().flat_map(|totals| &totals.group_by).map(|by| match by.bucket {
-        Bucket::Period(period) => format!("{}({})", period_name(period), name(by.column)),
+        Bucket::Period(period) | Bucket::PrecisePeriod(period, _) => {
+            format!("{}({})", period_name(period), name(by.column))
+        }
         _ => name(by.column),
     });
     let last = sorted.map(|sort| sort.column).chain(ranged).take(1);

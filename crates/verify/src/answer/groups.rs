@@ -95,11 +95,17 @@ impl Total {
             return Ok(0);
         }
         let argument = aggregate.argument.chosen(row)?;
-        if let Some(group) = group.filter(|_| !aggregate.measures.is_empty() && matches!(argument, Formula::Slot(_))) {
+        if let Some(group) = group.filter(|_| !aggregate.measures.is_empty())
+            && let (Formula::Slot(_), scale) = argument.unscaled()
+        {
             group.tallies[aggregate.measures.clone()].iter().try_for_each(|tally| match tally {
                 Tally::Count(count) => self.count_in(*count),
-                Tally::Sum(sum) => self.take_in(aggregate.function, sum.map_or(Operand::Null, Operand::Int)),
-                Tally::Min(value) | Tally::Max(value) => self.take_in(aggregate.function, value.clone().into()),
+                Tally::Sum(sum) => {
+                    self.take_in(aggregate.function, sum.map_or(Operand::Null, Operand::Int).scaled(scale))
+                }
+                Tally::Min(value) | Tally::Max(value) => {
+                    self.take_in(aggregate.function, Operand::from(value.clone()).scaled(scale))
+                }
             })?;
             return Ok(0);
         }

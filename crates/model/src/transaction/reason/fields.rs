@@ -2,7 +2,7 @@
 //!
 //! They hold names and values, not positions in the catalogue, so a client needs only the receipt to explain it.
 
-use crate::{Cell, ColumnId, Comparison, Scalar, Table, Type, row, time};
+use crate::{Cell, ColumnId, Comparison, Datum, Decimal, Scalar, Table, Type, row, time};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::fmt;
 
@@ -31,9 +31,13 @@ pub enum Sample {
     Integer(i128),
     Boolean(bool),
     Time(i64),
-    /// Text, or an enumeration's label.
+    /// Text, an enumeration's label, or the text of a date, a UUID or a time with decimal places.
     Text(Vec<u8>),
     Bytes(Vec<u8>),
+    Decimal {
+        digits: i128,
+        scale: u8,
+    },
 }
 
 /// What a row holds in some of its columns. It shows as `id = 7 and kind = gift`.
@@ -65,9 +69,21 @@ impl Constraint {
 }
 
 impl Sample {
+    /// The value of an expression whose last `scale` digits are decimal places.
+    pub fn scaled(scalar: Scalar, scale: u8) -> Self {
+        match scalar {
+            Scalar::Int(digits) if scale > 0 => Self::Decimal { digits, scale },
+            _ => scalar.into(),
+        }
+    }
+
     fn new(kind: &Type, cell: Cell) -> Self {
         match (kind, cell) {
             (Type::Boolean, Cell::Int(n)) => Self::Boolean(n != 0),
+            (Type::Numeric { scale, .. }, _) => Self::scaled(cell.into(), *scale),
+            (Type::Date | Type::Uuid | Type::PreciseTime { .. }, _) if cell != Cell::Null => {
+                Scalar::Bytes(Datum::new(kind, cell).to_string().as_bytes()).into()
+            }
             (_, Cell::Int(seconds)) if kind.is_time() => Self::Time(seconds),
             (Type::Enum { labels, .. }, Cell::Int(n)) if kind.admits(cell) => {
                 Scalar::Bytes(labels[n as usize].as_bytes()).into()
@@ -121,6 +137,7 @@ impl fmt::Display for Sample {
             Self::Integer(n) => write!(f, "{n}"),
             Self::Boolean(truth) => write!(f, "{truth}"),
             Self::Time(seconds) => f.write_str(&time::format(*seconds)),
+            &Self::Decimal { digits, scale } => Decimal { digits, scale }.fmt(f),
             Self::Text(bytes) => write!(f, "{:.40}", String::from_utf8_lossy(bytes)),
             Self::Bytes(bytes) => write!(f, "\\x{}", hex::encode(bytes)),
         }

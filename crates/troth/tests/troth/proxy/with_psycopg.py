@@ -5,6 +5,7 @@ import sys
 import threading
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
+from uuid import UUID
 
 import psycopg
 
@@ -70,7 +71,7 @@ def types():
     fails("0A000", connection.execute, "SELECT id * %b FROM funds", [0.1])
     for bound in Decimal("7.5"), Decimal("7E+0"):
         same(one(connection, "SELECT count(*) FROM funds WHERE id > %b", [bound]), 1)
-    fails("22P02", connection.execute, "SELECT id FROM entries WHERE at = %b", [MARCH + timedelta(microseconds=1)])
+    same(one(connection, "SELECT count(*) FROM entries WHERE at = %b", [MARCH + timedelta(microseconds=1)]), 0)
 
     sql = b"SELECT date_trunc($1, at) FROM entries FOR SYSTEM_TIME AS OF HEIGHT $2 WHERE at > $3 OR $3 IS NULL LIMIT $4"
     connection.pgconn.prepare(b"early", sql)
@@ -621,6 +622,24 @@ def cancel():
     is_over.set()
     canceller.join()
     same(one(connection, "SELECT 1"), 1)
+
+
+def column_types() -> None:
+    connection, at = connect(autocommit=True), MARCH - timedelta(microseconds=1)
+    for number, mark in enumerate(["%t", "%b"]):
+        row = (UUID(int=number), Decimal("-12.50"), date(1969, 12, 31), "GB ", at, datetime(2026, 3, 1, 0, 0, 0, 1000))
+        connection.execute(f"INSERT INTO typed VALUES ({', '.join([mark] * len(row))})", row)
+        where = " AND ".join(f"{column} = {mark}" for column in ["id", "amount", "due", "code", "at", "ms"])
+        # In binary a string is declared as TEXT, which has no padding to ignore.
+        key = (*row[:3], "GB", *row[4:])
+        for binary in False, True:
+            found = connection.execute(f"SELECT * FROM typed WHERE {where}", key, binary=binary).fetchall()
+            assert found == [row] and str(found[0][1]) == "-12.50", found
+    types = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'typed'::regclass AND attnum > 0"
+    same(
+        "; ".join(name for (name,) in connection.execute(f"{types} ORDER BY attnum")),
+        "uuid; numeric(14,2); date; character(3); timestamp with time zone; timestamp(3) without time zone",
+    )
 
 
 try:

@@ -89,7 +89,7 @@ fn of_types(Failure { code, message }: &Failure) -> Option<&'static str> {
         _ if is_unix_time => Some("integers as seconds"),
         _ if says(&["mood"]) && says(&["~~", "text"]) => Some("labels as text"),
         _ if says(&["bytea"]) && says(&["bit"]) => Some("x'..' as bytes"),
-        _ if says(&["min(", "max("]) && says(&["(boolean)", "(bytea)"]) => Some("min and max of any type"),
+        _ if says(&["min(", "max("]) && says(&["(boolean)", "(bytea)", "(uuid)"]) => Some("min and max of any type"),
         _ => None,
     }
 }

@@ -15,7 +15,7 @@ use std::cell::RefCell;
 pub const TABLES: [&str; 2] = ["t", "u"];
 
 /// Both tables have these, after `id BIGINT PRIMARY KEY`.
-const COLUMNS: [(&str, &str, Class); 11] = [
+const COLUMNS: [(&str, &str, Class); 20] = [
     ("big", "BIGINT", Integer),
     ("n", "INT", Integer),
     ("tiny", "SMALLINT", Integer),
@@ -25,6 +25,15 @@ const COLUMNS: [(&str, &str, Class); 11] = [
     ("ok", "BOOLEAN", Boolean),
     ("at", "TIMESTAMPTZ", Time),
     ("plain", "TIMESTAMP", Time),
+    ("whole", "TIMESTAMPTZ(0)", Time),
+    ("ms", "TIMESTAMP(3)", Time),
+    ("price", "NUMERIC(14, 2)", Number),
+    ("rate", "DECIMAL(9, 4)", Number),
+    ("units", "NUMERIC(6)", Number),
+    ("due", "DATE", Date),
+    ("ref", "UUID", Uuid),
+    ("code", "CHAR(3)", Char),
+    ("sign", "CHARACTER(2)", Char),
     ("raw", "BYTEA", Bytes),
     ("mood", "mood", Label),
 ];
@@ -75,9 +84,13 @@ impl Generator {
                 .maybe(if name == "u" { 80 } else { 0 }, || format!(", CHECK ({})", self.value(Boolean, &scope, 2)));
             format!("CREATE TABLE {name} (id BIGINT PRIMARY KEY, {}{})", columns.join(", "), check.unwrap_or_default())
         };
-        let index = "CREATE INDEX ON t (n, at) INCLUDE (amount, tiny)".into();
-        let definitions = ["CREATE TYPE mood AS ENUM ('sad', 'ok', 'Glad')".into(), table("t"), table("u"), index];
-        definitions.map(|definition| spelling::plainly(&definition)).into()
+        let indexes = [
+            "CREATE INDEX ON t (n, at) INCLUDE (amount, tiny)",
+            "CREATE INDEX ON t (code, due, price) INCLUDE (rate, ref, ms, whole)",
+            "CREATE INDEX ON u (date_trunc('day', plain), ref) INCLUDE (price, units)",
+        ];
+        let definitions = ["CREATE TYPE mood AS ENUM ('sad', 'ok', 'Glad')".into(), table("t"), table("u")];
+        definitions.iter().map(String::as_str).chain(indexes).map(spelling::plainly).collect()
     }
 
     pub fn first_rows(&self) -> Vec<Statement> {
@@ -168,7 +181,18 @@ impl Generator {
             return (from.into(), Scope::of(qualifiers));
         }
         let scope = Scope::of(&["t.", "u."]);
-        let key = dice.pick(&["t.id = u.id", "t.n = u.tiny", "u.id = t.tiny", "t.s = u.\"Short\"", "t.at = u.plain"]);
+        let key = dice.pick(&[
+            "t.id = u.id",
+            "t.n = u.tiny",
+            "u.id = t.tiny",
+            "t.s = u.\"Short\"",
+            "t.at = u.plain",
+            "t.price = u.price",
+            "t.units = u.tiny",
+            "t.due = u.whole",
+            "t.ref = u.ref",
+            "t.code = u.sign",
+        ]);
         let more = dice.maybe(40, || format!(" AND {}", self.value(Boolean, &scope, 1))).unwrap_or_default();
         let third = dice
             .maybe(10, || dice.pick(&[" JOIN t v ON v.id = u.n", " , t v JOIN u w ON w.id = t.id AND v.id = w.id"]));

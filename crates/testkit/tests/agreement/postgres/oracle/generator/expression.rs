@@ -55,6 +55,7 @@ impl Generator {
                 let from = match class {
                     Integer if is_rich => Number,
                     Time | Date => dice.pick(&[Time, Date]),
+                    Text | Char => dice.pick(&[class, class, Text, Char]),
                     _ => class,
                 };
                 match (self.type_of(class).0, dice.percent(70)) {
@@ -64,7 +65,7 @@ impl Generator {
             }
             (Integer | Number, 25..32) => format!("{} {}", dice.pick(&["-", "-", "+"]), part(class)),
             (Integer | Number, 32..36) if is_rich => format!("abs ( {} )", part(class)),
-            (Number, 36..48) if is_rich => {
+            (Number, 36..48) if is_rich || dice.percent(40) => {
                 let places =
                     dice.pick(&["", " , 0", " , 1", " , 2", " , 2", " , -1", " , 18", " , '1'", " , 1::bigint"]);
                 format!("round ( {}{places} )", part(Number))
@@ -74,7 +75,7 @@ impl Generator {
                 let sides = dice.some_of(2..=2, [part(class), other(class)]);
                 format!("{} {} {}", sides[0], dice.pick(&["+", "-", "*", "/", "/", "%"]), sides[1])
             }
-            (Date, _) if is_rich => {
+            (Date, _) if is_rich || dice.percent(40) => {
                 let days = dice.pick(&[self.literal(Integer, true), format!("{}::int", part(Integer))]);
                 dice.pick(&[format!("{} + {days}", part(Date)), format!("{} - {days}", part(Date))])
             }
@@ -92,10 +93,14 @@ impl Generator {
 
     fn condition(&self, scope: &Scope, depth: usize) -> String {
         let dice = &self.dice;
-        let class = if scope.is_for_servers { dice.pick(&[Integer, Integer, self.class()]) } else { self.class() };
+        let class = if scope.is_for_servers { dice.pick(&[Integer, Number, self.class()]) } else { self.class() };
         let part = |class| self.operand(class, scope, depth - 1);
         let other = || {
-            let class = if matches!(class, Time | Date) { dice.pick(&[Time, Date]) } else { class };
+            let class = match class {
+                Time | Date => dice.pick(&[Time, Date]),
+                Char => dice.pick(&[Char, Char, Char, Text]),
+                _ => class,
+            };
             if dice.percent(70) { self.literal(class, false) } else { part(class) }
         };
         let not = dice.pick(&["", "", "NOT "]);
@@ -108,7 +113,7 @@ impl Generator {
             54..64 => {
                 let escape =
                     dice.pick(&["", "", "", " ESCAPE '!'", " ESCAPE ''", " ESCAPE '%'", " ESCAPE 'é'", " ESCAPE NULL"]);
-                format!("{} {not}LIKE {}{escape}", part(Text), self.literal(Text, false))
+                format!("{} {not}LIKE {}{escape}", part(dice.pick(&[Text, Text, Char])), self.literal(Text, false))
             }
             _ => {
                 let sides = dice.some_of(2..=2, [part(class), other()]);

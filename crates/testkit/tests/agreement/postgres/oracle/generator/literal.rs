@@ -15,15 +15,20 @@ pub enum Class {
     Date,
     Bytes,
     Label,
+    Uuid,
+    Char,
 }
 
 const LETTERS: [&str; 14] = ["a", "a", "b", "B", "%", "_", "\\", "'", " ", "é", "中", "--", "\"", "!"];
+
+/// A tab sorts before the spaces that pad a CHAR.
+const CHAR_LETTERS: [&str; 6] = ["a", "a", "b", " ", "é", "\t"];
 
 impl Generator {
     pub fn class(&self) -> Class {
         self.dice.pick(&[
             Integer, Integer, Number, Number, Number, Number, Text, Text, Boolean, Boolean, Time, Time, Date, Date,
-            Bytes, Label,
+            Bytes, Label, Uuid, Char, Char,
         ])
     }
 
@@ -40,6 +45,7 @@ impl Generator {
             Integer if dice.percent(2) => (dice.pick(&[i64::MIN, i64::MAX]) >> (64 - bits)).to_string(),
             Integer if dice.percent(25) => (dice.within(-99_999..=9_999_999) >> ((64 - bits) / 5)).to_string(),
             Integer => dice.within(-3..=12).to_string(),
+            Char => quoted(&dice.several(0..=2, || dice.pick(&CHAR_LETTERS)).concat()),
             Text => quoted(&dice.several(0..=if kind == "TEXT" { 6 } else { 2 }, || dice.pick(&LETTERS)).concat()),
             _ => quoted(&plain_text(dice, class)),
         }
@@ -97,8 +103,11 @@ impl Generator {
                 ("timestamptz", TIMESTAMPTZ),
                 ("timestamp", TIMESTAMP),
                 ("timestamp with time zone", TIMESTAMPTZ),
+                ("timestamptz(2)", TIMESTAMPTZ),
                 ("timestamp(0) without time zone", TIMESTAMP),
             ],
+            Uuid => &[("uuid", UUID)],
+            Char => &[("char(3)", BPCHAR), ("character(2)", BPCHAR), ("char", BPCHAR)],
             Date => &[("date", DATE)],
             Bytes => &[("bytea", BYTEA)],
             Label => &[("mood", 0), ("public.mood", 0), ("\"mood\"", TEXT)],
@@ -129,7 +138,17 @@ fn plain_text(dice: &Dice, class: Class) -> String {
         Boolean => dice.pick(&["t", "false", "yes", "off", "1", "N"]).into(),
         Time | Date if dice.percent(50) => day(),
         Time | Date => {
-            let clock = dice.pick(&["00:00", "00:00:00", "12:30:15", "23:59:59", "23:00"]);
+            let clock = dice.pick(&[
+                "00:00",
+                "00:00:00",
+                "12:30:15",
+                "23:59:59",
+                "23:00",
+                "12:30:15.5",
+                "12:30:15.25",
+                "23:59:59.999999",
+                "00:00:00.0005",
+            ]);
             format!(
                 "{}{}{clock}{}",
                 day(),
@@ -138,6 +157,8 @@ fn plain_text(dice: &Dice, class: Class) -> String {
             )
         }
         Bytes => format!("\\x{}", dice.several(0..=2, || dice.pick(&["00", "61", "fF"])).concat()),
+        Uuid => format!("{}-0000-4000-8000-00000000000{}", dice.pick(&["00000000", "a0Ee00ff"]), dice.within(0..=3)),
+        Char => dice.several(0..=3, || dice.pick(&CHAR_LETTERS)).concat(),
         Label => dice.pick(&["sad", "ok", "Glad"]).into(),
     }
 }
@@ -151,7 +172,7 @@ fn odd_text(dice: &Dice, class: Class) -> String {
             (dice.pick(&[1, -1]) * edge + i128::from(dice.within(-1..=0))).to_string()
         }
         Integer | Number => among("0|-0|007|+5| 5 |5\u{a0}|1_000|0x10||1.0|- 1"),
-        Text => among("abcd  |abcde|%%|a\\|\u{a0}|a\nb|/* a|1|2026-03-01|t|ok"),
+        Text | Char => among("abcd  |abcde|%%|a\\|\u{a0}|a\nb|/* a|1|2026-03-01|t|ok"),
         Boolean => among("tr| true |o|2||TRUE|of|y"),
         Time | Date if dice.percent(40) => {
             among("2026|20260301|260301|1772323200|2026-060|2026-02-30|2026-3-1|0001-01-01|9998-12-31|0000-01-01|infinity|epoch|| 2026-03-01 |2026-03|2026-0301|+2026-03-01|2026-03-01Z|03/01/2026")
@@ -159,11 +180,12 @@ fn odd_text(dice: &Dice, class: Class) -> String {
         Time | Date => [
             among("2026-03-01|2026-03-01|20260301|0001-01-01|9998-12-31"),
             among(" |T|t|  |_"),
-            among("00:00|23:59:59|24:00:00|12|1200|12:00:60|12:60|1:2:3|12:00:00.000|12:00:00.5|12:00.0|12:00:00.|12:00:00,0"),
+            among("00:00|23:59:59|24:00:00|12|1200|12:00:60|12:60|1:2:3|12:00:00.000|12:00:00.5|23:59:59.9999995|12:00:00.0000005|12:00:00.0000025|12:00:00.123456789|12:00.0|12:00:00.|12:00:00,0"),
             among("||z| Z| UTC|utc|+15:59|+16|-0530|+1|+01:00:30|+01:60| PST|+01[Europe/Paris]|\u{2212}05| -05|+"),
         ]
         .concat(),
         Bytes => among("61|ab||\\x6|\\x 61| \\x61|\\X61|\\141|\\xzz|\\x61 "),
+        Uuid => among("{00000000000040008000000000000001}|0000-0000-0000-4000-8000-0000-0000-0002|0000000000004000800000000000001|{00000000000040008000000000000001| 00000000000040008000000000000001|00-000000000040008000000000000001|00000000000040008000000000000001-|"),
         Label => among("glad| ok||OK"),
     }
 }

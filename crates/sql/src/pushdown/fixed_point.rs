@@ -1,0 +1,117 @@
+//! Servers compute only with integers, so arithmetic with decimal places is turned into arithmetic on the digits.
+//!
+//! This is for writes and rules. There an overflow is an error, whereas a query's scan would take it for NULL.
+
+use std::mem;
+
+use troth_model::Operator::{self, *};
+use troth_model::{Type, time};
+
+use crate::{Formula, Operand};
+
+/// A date that moves by no more than this stays within PostgreSQL's calendar, which is wider than Troth's.
+const DAYS_MOVED_MAX: i128 = 1_000_000;
+
+/// Prepares a formula for a write or a rule. The division of NUMERICs stays as it is, and servers cannot do it.
+pub fn for_servers(mut formula: Formula) -> Formula {
+    for part in formula.parts_mut() {
+        *part = for_servers(mem::replace(part, Formula::TRUE));
+    }
+    match formula {
+        Formula::Numeric(Multiply, sides) => {
+            let [(left, left_scale), (right, right_scale)] = sides.map(split);
+            let product = apply(Multiply, left, right);
+            match left_scale.checked_add(right_scale) {
+                Some(scale) => Formula::scaled(product, scale),
+                // This cannot be lowered.
+                None => Formula::scaled(Formula::scaled(product, left_scale), right_scale),
+            }
+        }
+        Formula::Numeric(operator @ (Add | Subtract | Remainder), sides)
+        | Formula::Arithmetic(operator @ (Add | Subtract), sides) => {
+            let ([left, right], scale) = aligned(*sides);
+            Formula::scaled(apply(operator, left, right), scale)
+        }
+        Formula::Compare(comparison, sides) => {
+            let sides = sides.map(without_calendar);
+            // A constant is left for `Lowering`, which makes a bound of it that summaries can prune by.
+            let has_constant = sides.iter().any(|side| matches!(side, Formula::Constant(_)));
+            Formula::Compare(comparison, Box::new(if has_constant { sides } else { aligned(sides).0 }))
+        }
+        other => other,
+    }
+}
+
+/// The digits of both sides at one scale, and that scale.
+#[inline(never)]
+pub fn aligned(sides: [Formula; 2]) -> ([Formula; 2], u8) {
+    let sides = sides.map(split);
+    let scale = sides[0].1.max(sides[1].1);
+    (sides.map(|side| at_scale(side, scale)), scale)
+}
+
+/// What a column is to hold when it is set to `value`. This rounds as [`Type::fit`] does for a constant.
+pub fn as_cell(value: Formula, column: &Type) -> Option<Formula> {
+    let (digits, scale) = match value {
+        Formula::Rounded(places @ 0.., number) => {
+            let (digits, scale) = split(for_servers(*number));
+            let places = scale.min(places.unsigned_abs());
+            (at_scale((digits, scale), places), places)
+        }
+        other => split(for_servers(without_calendar(other))),
+    };
+    if scale <= column.scale() || matches!(column, Type::Numeric { .. }) {
+        return Some(at_scale((digits, scale), column.scale()));
+    }
+    let epoch = |scale| at_scale((constant(time::POSTGRES_EPOCH.into()), 0), scale);
+    let since = at_scale((apply(Subtract, digits, epoch(scale)), scale), column.scale());
+    column.is_time().then(|| apply(Add, since, epoch(column.scale())))
+}
+
+/// A formula's digits, and how many of them are decimal places. Any formula that is left whole is an integer, or else
+/// cannot be lowered.
+fn split(formula: Formula) -> (Formula, u8) {
+    match formula {
+        Formula::Scaled(scale, digits) => (*digits, scale),
+        Formula::Constant(Operand::Decimal(number)) => (constant(number.trimmed().digits), number.trimmed().scale),
+        other => (other, 0),
+    }
+}
+
+/// Dropping decimal places rounds a half away from zero.
+fn at_scale((digits, scale): (Formula, u8), wanted: u8) -> Formula {
+    // A power that saturates does not fit in a cell, so it cannot be lowered.
+    let power = constant(10i128.saturating_pow(scale.abs_diff(wanted).into()));
+    match digits {
+        _ if scale == wanted => digits,
+        Formula::Constant(number)
+            if scale < wanted
+                && let Some(shifted) = number.shifted(wanted - scale) =>
+        {
+            Formula::Constant(shifted)
+        }
+        _ if scale < wanted => apply(Multiply, digits, power),
+        // Adding the remainder once more reaches the next multiple just if the remainder is at least a half.
+        _ => apply(Divide, apply(Add, digits.clone(), apply(Remainder, digits, power.clone())), power),
+    }
+}
+
+/// `due <= issued + 30` needs no check that the sum is a date. If it is stored, its column checks that.
+fn without_calendar(date: Formula) -> Formula {
+    let is_small = |seconds: &Formula| {
+        let seconds = seconds.evaluate(&[] as &[Operand]).ok().filter(|_| seconds.reads_only(&|_| false));
+        seconds.and_then(|seconds| seconds.whole()).is_some_and(|n| n.abs() / i128::from(time::DAY) <= DAYS_MOVED_MAX)
+    };
+    match date {
+        Formula::InCalendar(moved) if moved.parts().get(1).is_some_and(is_small) => *moved,
+        other => other,
+    }
+}
+
+fn apply(operator: Operator, left: Formula, right: Formula) -> Formula {
+    Formula::Arithmetic(operator, Box::new([left, right]))
+}
+
+fn constant(n: i128) -> Formula {
+    Formula::Constant(Operand::Int(n))
+}

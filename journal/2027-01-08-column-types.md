@@ -1,0 +1,30 @@
+# Column types
+
+## The problem
+
+An independent review found that Troth took 7 of 25 everyday schema constructs, and refused the present time for its fraction of a second.
+
+## Digits in a cell
+
+Rows, tries, summaries and the verifier know only integers, bytes and NULL. A NUMERIC and a time with decimal places are held as their digits, a date as the
+first second of its day, a UUID as 16 bytes, and a CHAR without its padding. So no proof changes. The planner wraps such a column in `Formula::Scaled`, and moves
+the point in the constants instead. Servers' arithmetic stays on integers, so no statement has a new form, and rules 1 execute as before.
+The one addition to a query is `Bucket::PrecisePeriod`, since totals by month must know the unit of a time.
+
+These options were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| A third kind of cell, with 128 bits | It changes rows, summaries and every trie, for values over 92 thousand trillion at two places |
+| Refuse a precision over 18 | `NUMERIC(19, 4)` and `NUMERIC(20, 2)` are common, and their values nearly always fit. A value that does not is refused |
+| A date as a count of days | It saves 2 bytes a value (computed), but every comparison with a time and every period would need a conversion |
+| A CHAR stored with its padding | It sorts wrongly if it holds a character below the space, and keys of different lengths would not match |
+
+## What a plain TIMESTAMPTZ means
+
+It holds microseconds under rules 2, because a schema from PostgreSQL would otherwise lose them without a word. A present-day time then takes 8 bytes in a row
+instead of 5, and a summary holds two of them (computed). Openhand's schema says `TIMESTAMPTZ(0)`, which gives the catalogue that it had, so the benchmark's rows,
+keys and replies are the same bytes. Under rules 1 every precision still means whole seconds.
+
+An index's periods and quadtrees use whole seconds whatever the precision. With microseconds, `interleave(magnitude(amount), at)` would split 20 more times by time
+before it split by amount.
