@@ -28,3 +28,18 @@ keys and replies are the same bytes. Under rules 1 every precision still means w
 
 An index's periods and quadtrees use whole seconds whatever the precision. With microseconds, `interleave(magnitude(amount), at)` would split 20 more times by time
 before it split by amount.
+
+## Generated values
+
+A placeholder is empty bytes in a column that cannot hold them. A new kind of `Value` or of `Statement` would have changed what a block of rules 1 can hold, and the
+importer, the outbox and every binding would have had to learn it. For the same reason the block's time is a column number that no table has.
+
+| Way to make an id | Verdict |
+|---|---|
+| The client draws a random UUID | Anyone who sees the pending transaction can insert that UUID first |
+| A hash of the transaction's id | The same, since anyone can compute it |
+| A hash of the parent header and the whole block | Built first. But then a candidate that is left out of the block has an effect |
+| A running hash of the parent header and each transaction that commits | Built. A rival's transaction is part of what is hashed, so it cannot name the result |
+| An integer made of the row's version | It does not fit an INTEGER |
+| A counter in a system table | It adds a write to each insert, and a table to state sync |
+| One more than the greatest value, live or old | Built. The summaries of the primary index already hold it. Members may not choose ids, or one could insert the greatest integer |

@@ -44,6 +44,11 @@ impl<'a, R: Read> Rows<'a, R> {
         Ok(())
     }
 
+    /// Those that the header names.
+    pub fn named_columns(&self) -> impl Iterator<Item = &Column> {
+        self.places.iter().map(|&place| &self.table.declared()[place])
+    }
+
     /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
     pub fn advance(&mut self) -> Result<bool> {
         self.read_header()?;

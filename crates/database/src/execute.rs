@@ -6,6 +6,7 @@ mod claims;
 mod conflict;
 mod effort;
 mod epochs;
+mod generate;
 mod governance;
 mod harmless;
 mod junk;
@@ -116,6 +117,7 @@ pub fn block(
     tables.time = time;
     tables.epoch = parent_header.epoch + u64::from(matches!(transition, Some(Transition::Open(_))));
     tables.balances = balances;
+    tables.generators = generate::Generators::of_block(parent.catalogue(), parent_header);
     transition.into_iter().try_for_each(|transition| transition.apply(&mut tables, height, parent_header))?;
     let left_out = run_in_turn(&mut tables, &mut run, height, time, candidates, decoded, signers)?;
     let Run { spending, mut ledger, included_bytes, revoked } = run;

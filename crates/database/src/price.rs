@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use std::{iter::Sum, ops::Add};
-use troth_model::{Condition, Expression, Figure, Range, RuleKind, Table};
+use troth_model::{ColumnId, Condition, Expression, Figure, Range, RuleKind, Table};
 
 /// What is much smaller than a unit of work is added up in steps, each of about a nanosecond.
 const STEPS_PER_UNIT: u64 = 256;
@@ -65,6 +65,10 @@ impl Price {
         let of_filter = |figure: &Figure| Self::of(&figure.condition) + Self::of(&figure.condition);
         let of_rule = |kind: &RuleKind| match kind {
             RuleKind::System | RuleKind::OwnedBy(_) => Self::comparisons(1, 0),
+            // The row is copied to make room for the block's time.
+            RuleKind::Check(condition) if condition.mentions(ColumnId::NOW) => {
+                Self::of(condition) + Self::comparisons(32, 0)
+            }
             RuleKind::Check(condition) => Self::of(condition),
             RuleKind::Unique(columns) | RuleKind::References { columns, .. } => {
                 Self { per_32_bytes: 2, ..Self::comparisons(2 * columns.len(), 0) }

@@ -30,6 +30,8 @@ pub struct Rules {
     pub skips_harmless_sums: bool,
     /// Whether a column may be a NUMERIC, a DATE, a UUID or a CHAR, or hold fractions of a second.
     pub has_extended_types: bool,
+    /// Whether validators fill in placeholders, and let `SET` and `CHECK` read the block's time.
+    pub has_generated_values: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -64,6 +66,7 @@ impl Rules {
         has_banded_totals: false,
         skips_harmless_sums: false,
         has_extended_types: false,
+        has_generated_values: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -85,6 +88,7 @@ impl Rules {
         has_banded_totals: true,
         skips_harmless_sums: true,
         has_extended_types: true,
+        has_generated_values: true,
         ..*Self::V1
     };
 

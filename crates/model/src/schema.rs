@@ -4,6 +4,7 @@ pub mod catalogue;
 pub mod change;
 mod declarable;
 pub mod enforceable;
+mod generated;
 pub mod key;
 pub mod paging;
 pub mod system;

@@ -6,6 +6,7 @@ mod cast;
 mod chars;
 mod claim;
 pub mod constants;
+mod generated;
 mod governance;
 mod group;
 mod heading;
@@ -19,7 +20,7 @@ mod zone;
 
 use std::ops::Range;
 
-use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
+use troth_model::{Catalogue, Column, ColumnId, Datum, Rules, Table, TableId};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
@@ -46,7 +47,7 @@ pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Ca
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
-    let binder = Binder { all_tables: catalogue.tables(), ..binder };
+    let binder = Binder { all_tables: catalogue.tables(), rules: catalogue.rules(), ..binder };
     Ok(match statement {
         Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
         Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
@@ -82,6 +83,9 @@ pub struct Binder<'a> {
     kinds: &'a [Kind],
     zone: Zone,
     dialect: Dialect,
+    rules: &'static Rules,
+    /// Whether servers will evaluate it with the block's time at hand.
+    knows_time: bool,
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
@@ -118,6 +122,8 @@ impl<'a> Binder<'a> {
             kinds: &[],
             zone: Zone::Utc,
             dialect: Dialect::default(),
+            rules: Rules::NEWEST,
+            knows_time: false,
             unbound: None,
             tables: Vec::new(),
             all_tables: &[],
@@ -131,6 +137,11 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// One for the expressions of a schema.
+    pub fn under(rules: &'static Rules) -> Binder<'a> {
+        Binder { rules, ..Binder::new(&[]) }
+    }
+
     /// One that has the same parameters, and sees no table.
     fn blank(&self) -> Binder<'a> {
         Binder {
@@ -138,6 +149,7 @@ impl<'a> Binder<'a> {
             kinds: self.kinds,
             zone: self.zone,
             dialect: self.dialect,
+            rules: self.rules,
             unbound: self.unbound,
             parameters: self.parameters,
             reach: self.reach,

@@ -15,7 +15,7 @@ use crate::Plan;
 
 pub use fixed_point::{aligned, as_cell, for_servers};
 pub use join::NoKey;
-pub use lower::Lowering;
+pub use lower::{Lowering, whole_seconds};
 
 /// `tables` holds each source's table.
 pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules) -> Result<(), NoKey> {

@@ -1,8 +1,8 @@
 //! A table's rules as SQL again. The catalogue keeps them only as servers run them.
 
 use troth_model::{
-    Balance, ColumnId, Comparison, Condition, Datum, Decimal, Expression, Figure, Measure, Operator, Table, Type,
-    Value, Width,
+    Balance, Column, ColumnId, Comparison, Condition, Datum, Decimal, Expression, Figure, Measure, Operator, Table,
+    Type, Value, Width,
 };
 
 pub fn names(table: &Table, columns: &[ColumnId]) -> String {
@@ -20,7 +20,7 @@ pub fn balance(table: &Table, Balance { group_by, figures, claim }: &Balance) ->
 
 pub fn condition(table: &Table, written: &Condition) -> String {
     let name = |column| name(table, column);
-    let constant = |column: ColumnId, value| constant(&table.columns[column.index()].kind, value);
+    let constant = |column: ColumnId, value| constant(kind_of(table, column), value);
     let joined = |parts: &[Condition], word| {
         let part = |part: &Condition| match part {
             Condition::And(_) | Condition::Or(_) => format!("({})", condition(table, part)),
@@ -43,7 +43,7 @@ pub fn condition(table: &Table, written: &Condition) -> String {
         Condition::Like(column, pattern) => format!("{} LIKE {}", name(*column), quoted(pattern)),
         Condition::Formula(left, how, right) => {
             let column = |id: ColumnId| {
-                let kind = &table.columns[id.index()].kind;
+                let kind = kind_of(table, id);
                 let width = match kind {
                     Type::Integer16 => Width::Bits16,
                     Type::Integer32 => Width::Bits32,
@@ -54,6 +54,18 @@ pub fn condition(table: &Table, written: &Condition) -> String {
             formula(left, *how, right, &column)
         }
     }
+}
+
+/// `None` if the column has none.
+pub fn default(column: &Column) -> Option<String> {
+    Some(match column.kind {
+        _ if column.default == Value::Null => return None,
+        _ if !column.has_generated_default() => constant(&column.kind, &column.default),
+        _ if column.is_identity() => "generated always as identity".into(),
+        Type::Uuid => "gen_random_uuid()".into(),
+        Type::Date => "CURRENT_DATE".into(),
+        _ => "now()".into(),
+    })
 }
 
 pub fn constant(kind: &Type, value: &Value) -> String {
@@ -111,7 +123,11 @@ fn expression(written: &Expression, scale: i32, column: &impl Fn(ColumnId) -> Le
         }
         Expression::Value(value) => times_ten_to(-scale, constant(&Type::Integer, value)),
         Expression::StartOf(period, time) => {
-            times_ten_to(-scale, format!("{}({})", format!("{period:?}").to_lowercase(), expression(time, 0, column)))
+            let time = match with_decimal_places(time, column) {
+                Some((time, scale)) => expression(time, scale.into(), column),
+                None => expression(time, 0, column),
+            };
+            times_ten_to(-scale, format!("{}({time})", format!("{period:?}").to_lowercase()))
         }
         Expression::Arithmetic(Operator::Divide | Operator::Remainder, ..) | Expression::Bounded(..) if scale != 0 => {
             times_ten_to(-scale, operand(written, 0))
@@ -155,6 +171,17 @@ fn expression(written: &Expression, scale: i32, column: &impl Fn(ColumnId) -> Le
     }
 }
 
+/// If `seconds` only drops the decimal places of a time: that time, and how many it has.
+fn with_decimal_places<'e>(
+    seconds: &'e Expression,
+    column: &impl Fn(ColumnId) -> Leaf,
+) -> Option<(&'e Expression, u8)> {
+    let left = |of: &'e Expression| if let Expression::Arithmetic(_, left, _) = of { Some(&**left) } else { None };
+    let time = left(left(left(seconds)?)?)?;
+    let scale = scale_of(time, column);
+    (crate::pushdown::whole_seconds(time.clone(), scale)? == *seconds).then_some((time, scale))
+}
+
 /// The greatest value of the expression's integer type.
 fn greatest(written: &Expression, column: &impl Fn(ColumnId) -> Leaf) -> i128 {
     let width = match written {
@@ -167,7 +194,11 @@ fn greatest(written: &Expression, column: &impl Fn(ColumnId) -> Leaf) -> i128 {
 }
 
 fn name(table: &Table, column: ColumnId) -> String {
-    crate::quoted_name(&table.columns[column.index()].name)
+    if column == ColumnId::NOW { "now()".into() } else { crate::quoted_name(&table.columns[column.index()].name) }
+}
+
+fn kind_of(table: &Table, column: ColumnId) -> &Type {
+    if column == ColumnId::NOW { &Type::NOW } else { &table.columns[column.index()].kind }
 }
 
 fn quoted(text: &str) -> String {
@@ -211,6 +242,7 @@ mod tests {
             ("net > 1.5 AND due < '2026-03-01'", "net > 1.50 AND due < '2026-03-01'"),
             ("net + 0.5 <= 7", "net + 0.5 <= 7"),
             ("net * rate < id", "net * rate < id"),
+            ("due <= current_date", "due <= day(now())"),
             ("net < rate", "net < rate"),
         ] {
             assert_eq!(read(written), shown);

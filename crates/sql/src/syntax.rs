@@ -253,6 +253,7 @@ pub struct Constraint {
 pub enum Rule {
     Nullable(Name, bool),
     Default(Name, Expr),
+    Identity(Name),
     Type(Name, TypeName),
     PrimaryKey { columns: Vec<Name>, include: Vec<Name> },
     Unique(Vec<Name>),

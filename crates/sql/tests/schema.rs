@@ -120,13 +120,13 @@ fn a_rule_over_sums_gets_an_index_unless_one_suits() {
 fn what_cannot_be_enforced_is_refused_at_its_place() {
     for (text, place, says) in [
         ("CREATE TABLE u (a BIGINT)", "u", "no primary key"),
-        ("CREATE TABLE u (a SERIAL PRIMARY KEY)", "SERIAL", "writers choose"),
+        ("CREATE TABLE u (a SERIAL PRIMARY KEY DEFAULT 1)", "DEFAULT 1", "another default"),
         ("CREATE TABLE u (a NUMERIC PRIMARY KEY)", "NUMERIC", "decimal places"),
         ("CREATE TABLE u (a INT PRIMARY KEY, b INT PRIMARY KEY)", "PRIMARY KEY", "one primary key"),
         ("CREATE TABLE u (a INT PRIMARY KEY, A TEXT)", "A", "exists already"),
         ("CREATE TABLE u (a INT PRIMARY KEY NULL)", "NULL", "may not be NULL"),
         ("CREATE TABLE u (_since INT PRIMARY KEY)", "_since", "exists already"),
-        ("CREATE TABLE u (a INT PRIMARY KEY, b TIMESTAMPTZ DEFAULT now())", "now()", "no function"),
+        ("CREATE TABLE u (a INT PRIMARY KEY, b TIMESTAMPTZ DEFAULT now() + 1)", "now()", "no function"),
         ("CREATE TABLE u (a INT PRIMARY KEY, b VARCHAR(2) DEFAULT 'abc')", "'abc'", "does not fit"),
         ("CREATE TABLE u (a INT PRIMARY KEY CHECK (abs(a) > 1))", "abs(a) > 1", "servers cannot"),
         ("CREATE TABLE u (a INT PRIMARY KEY REFERENCES t ON DELETE CASCADE)", "CASCADE", "RESTRICT"),

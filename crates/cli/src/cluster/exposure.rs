@@ -73,7 +73,11 @@ fn shared_sums<'a>(catalogue: &'a Catalogue, table: &'a Table, owner: ColumnId) 
 }
 
 fn shared_keys<'a>(catalogue: &'a Catalogue, table: &'a Table, owner: ColumnId) -> impl Iterator<Item = String> {
-    keys(table).filter(move |key| !tells_owner(catalogue, table, key, owner)).map(move |key| {
+    let is_generated = |key: &[ColumnId]| {
+        let mut columns = key.iter().map(|column| &table.columns[column.index()]);
+        columns.any(|column| column.has_generated_default() && !column.kind.is_time())
+    };
+    keys(table).filter(move |key| !is_generated(key) && !tells_owner(catalogue, table, key, owner)).map(move |key| {
         let (names, owner) = (Vec::from_iter(key.iter().map(|&column| name(table, column))), name(table, owner));
         let cure = match key.iter().find(|column| table.columns[column.index()].kind.is_integer()) {
             Some(&column) => {

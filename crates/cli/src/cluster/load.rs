@@ -9,9 +9,9 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use std::{fs::File, io::Read, path::PathBuf, str::FromStr, time::Duration};
+use std::{borrow::Cow, fs::File, io::Read, path::PathBuf, str::FromStr, time::Duration};
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Table, TableId};
+use troth_model::{Catalogue, Domain, Table, TableId, Type, Value, digest, wire};
 
 #[derive(Clone)]
 pub struct Load {
@@ -68,17 +68,45 @@ impl Source<'_> {
     pub fn pour(self, genesis: &mut StateBuilder, progress: &ProgressBar, interrupt: &Interrupt) -> Result<()> {
         progress.set_message(format!("loading {}", self.load.table));
         let mut rows = Rows::new(progress.wrap_read(self.file), self.table.1, self.notation);
-        let poured = pour(&mut rows, self.table.0, genesis, interrupt);
+        let poured = pour(&mut rows, self.table, genesis, interrupt);
         poured.with_context(|| format!("{}, line {}", self.load.path.display(), rows.line()))
     }
 }
 
-fn pour(rows: &mut Rows<impl Read>, table: TableId, genesis: &mut StateBuilder, interrupt: &Interrupt) -> Result<()> {
+fn pour(
+    rows: &mut Rows<impl Read>,
+    (id, table): (TableId, &Table),
+    genesis: &mut StateBuilder,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    let mut number = 0;
     while rows.advance()? {
         ensure!(!interrupt.happened(), "interrupted");
-        genesis.insert(table, rows.row()?)?;
+        number += 1;
+        genesis.insert(id, filled(table, number, rows.row()?)?)?;
     }
     // Ctrl-C also ends the writer of a pipe, which looks like the end of the file.
     ensure!(!interrupt.happened(), "interrupted");
     Ok(())
+}
+
+/// The file's row of this `number`, with its placeholders filled in. Every party that loads the file gets the same rows.
+fn filled<'r>(table: &Table, number: i64, row: &'r [Value]) -> Result<Cow<'r, [Value]>> {
+    let mut filled = Cow::Borrowed(row);
+    for (place, column) in
+        table.declared().iter().enumerate().filter(|(n, column)| column.is_placeholder(row[*n].cell()))
+    {
+        ensure!(
+            !column.kind.is_time(),
+            "column {}: no block dates the first rows, so give its value in the file",
+            column.name
+        );
+        filled.to_mut()[place] = if column.kind == Type::Uuid {
+            let drawn = digest(Domain::Uuid, &wire::encode(&(&table.name, &column.name, number, row)));
+            Value::Bytes(troth_model::Uuid::from_random(drawn).0.into())
+        } else {
+            number.into()
+        };
+    }
+    Ok(filled)
 }

@@ -36,10 +36,18 @@ pub async fn first_missing_line(
         if wanted.is_empty() {
             return Ok(None);
         }
+        // A row whose key was generated cannot be looked up.
+        wanted.retain(|(_, row)| {
+            !table.primary_key.iter().any(|id| is_generated(table, row, id.index() - ColumnId::HIDDEN))
+        });
+        if wanted.is_empty() {
+            continue;
+        }
         plan.sources[0].scan.condition = Condition::Or(wanted.iter().map(|(_, row)| has_key_of(table, row)).collect());
         let stored =
             light_client.select(plan.clone()).await.context("cannot look up what an earlier run imported")?.rows;
-        if let Some((line, _)) = wanted.iter().find(|(_, row)| !stored.contains(&shown(table, row))) {
+        if let Some((line, _)) = wanted.iter().find(|(_, row)| !stored.iter().any(|stored| agrees(table, row, stored)))
+        {
             return Ok(Some(*line));
         }
     }
@@ -50,6 +58,13 @@ fn has_key_of(table: &Table, row: &[Value]) -> Condition {
     Condition::And(table.primary_key.iter().map(equal).collect())
 }
 
-fn shown(table: &Table, row: &[Value]) -> Vec<Datum> {
-    table.declared().iter().zip(row).map(|(column, value)| Datum::new(&column.kind, value.cell())).collect()
+fn is_generated(table: &Table, row: &[Value], place: usize) -> bool {
+    table.declared()[place].is_placeholder(row[place].cell())
+}
+
+fn agrees(table: &Table, row: &[Value], stored: &[Datum]) -> bool {
+    let mut cells = table.declared().iter().zip(row).zip(stored);
+    cells.all(|((column, value), stored)| {
+        column.is_placeholder(value.cell()) || Datum::new(&column.kind, value.cell()) == *stored
+    })
 }

@@ -7,7 +7,7 @@ use crate::{
     csv::{Notation, Rows},
     files,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use indicatif::ProgressBar;
 use std::{
@@ -69,6 +69,9 @@ impl Source {
         let mut input = Hashing { input: bar.wrap_read(&file), hasher: destination.clone() };
         let mut rows = Rows::new(&mut input, table, notation);
         rows.read_header().with_context(|| format!("line {}", rows.line()))?;
+        if let Some(column) = rows.named_columns().find(|column| column.is_identity()) {
+            bail!("validators generate the column {}, so remove it from the file", column.name);
+        }
 
         let cannot_copy = || format!("cannot keep a copy of the rows in {}", dir.display());
         let mut spool = Spool::new(dir).with_context(cannot_copy)?;

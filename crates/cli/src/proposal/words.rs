@@ -7,7 +7,7 @@ use crate::{
 };
 use troth_model::{
     Catalogue, Change, Column, ColumnId, EpochChange, Era, Hash, Proposal, Quota, RuleKind, SchemaChange, SchemaEdit,
-    Table, TableId, Type, Value, time,
+    Table, TableId, Type, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -108,7 +108,7 @@ fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
     lines
 }
 
-fn column(Column { name, kind, nullable, default }: &Column) -> String {
+fn column(column @ Column { name, kind, nullable, .. }: &Column) -> String {
     let mut text = match kind {
         Type::Enum { name: kind, labels } => format!("{} {} {labels:?}", quoted_name(name), quoted_name(kind)),
         _ => format!("{} {kind}", quoted_name(name)),
@@ -116,8 +116,8 @@ fn column(Column { name, kind, nullable, default }: &Column) -> String {
     if !nullable {
         text += " NOT NULL";
     }
-    if *default != Value::Null {
-        text += &format!(" DEFAULT {}", spell::constant(kind, default));
+    if let Some(default) = spell::default(column) {
+        text += &format!(" {}{default}", if column.is_identity() { "" } else { "DEFAULT " });
     }
     text
 }

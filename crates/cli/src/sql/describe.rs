@@ -2,7 +2,7 @@
 
 use crate::show::{self, Format, Sheet, Style, inert};
 use std::io::{self, Write};
-use troth_model::{Catalogue, Datum, Index, Rule, RuleKind, Table, Value, system};
+use troth_model::{Catalogue, Datum, Index, Rule, RuleKind, Table, system};
 use troth_sql::spell::{self, names};
 
 pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
@@ -29,8 +29,7 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
         return Ok(());
     };
     let rows = table.declared().iter().map(|column| {
-        let default =
-            if column.default == Value::Null { String::new() } else { spell::constant(&column.kind, &column.default) };
+        let default = spell::default(column).unwrap_or_default();
         let kind = match &column.kind {
             troth_model::Type::Enum { name, labels } => format!("{name} ({})", labels.join(", ")),
             kind => kind.to_string(),

@@ -2,7 +2,7 @@
 //!
 //! Stored rows make paths longer, so an insert that is just within the limit here can still exceed it on the servers.
 
-use super::{Failure, rules, statement, tables::Tables, work};
+use super::{Failure, generate, rules, statement, tables::Tables, work};
 use crate::{State, schema::Schema};
 use std::sync::Arc;
 use troth_model::{Catalogue, Cell, Height, Reason, TableId, Value, Version};
@@ -34,12 +34,13 @@ impl Rehearsal {
         let version = Version::new(Height(1), 0);
         tables.begin(version, work::TRANSACTION_MAX);
         let table = tables.table(self.table)?;
+        let rows = generate::filled(tables, self.table, rows)?;
         let rows =
             rows.iter().map(|values| statement::inserted(self.empty.rules(), table, Cell::Int(version.0), values));
         let rows = rows.collect::<Result<Vec<_>, _>>().map_err(Failure::Rejected)?;
         for row in &rows {
             tables.pay_for_rules(self.table, row)?;
-            rules::is_sound(table, row).map_err(Failure::Rejected)?;
+            rules::is_sound(table, row, None).map_err(Failure::Rejected)?;
             statement::add_if_key_is_free(tables, self.table, row)?;
         }
         for row in &rows {

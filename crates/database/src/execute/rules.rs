@@ -1,8 +1,8 @@
 //! The schema's rules, one named check for each. The reasons given here end up in receipts, under the state root.
 
-use super::{Failure, tables::Tables};
+use super::{Failure, generate, tables::Tables};
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Reason, Rule, RuleKind, Table, TableId, Type, Undefined, Value,
+    Cell, Column, ColumnId, Condition, Reason, Rule, RuleKind, Table, TableId, Timestamp, Type, Undefined, Value,
     reason::{Columns, Constraint, Name},
     row,
 };
@@ -24,7 +24,8 @@ pub fn has_every_column(table: &Table, values: &[Value]) -> Result<(), Reason> {
 }
 
 /// The rules that a row can be held to by itself: types, NOT NULL, size and CHECK.
-pub fn is_sound(table: &Table, row: &[Cell]) -> Result<(), Reason> {
+/// Without `now`, a comparison with the block's time is unknown.
+pub fn is_sound(table: &Table, row: &[Cell], now: Option<Timestamp>) -> Result<(), Reason> {
     let bytes: usize = row.iter().map(|cell| 10 + cell.bytes().map_or(0, <[u8]>::len)).sum();
     if bytes > row::BYTES_MAX {
         let table = Name::new(&table.name);
@@ -38,7 +39,7 @@ pub fn is_sound(table: &Table, row: &[Cell]) -> Result<(), Reason> {
     for rule in &table.rules {
         let constraint = || Constraint::new(table, &rule.name);
         let key = || Columns::new(table, &table.primary_key, row);
-        match is_met_by(&rule.kind, row) {
+        match is_met_by(&rule.kind, row, now) {
             Ok(true) => {}
             Ok(false) => return Err(Reason::CheckViolation { rule: constraint(), key: key() }),
             Err(why) => {
@@ -49,10 +50,13 @@ pub fn is_sound(table: &Table, row: &[Cell]) -> Result<(), Reason> {
     Ok(())
 }
 
-fn is_met_by(rule: &RuleKind, row: &[Cell]) -> Result<bool, Undefined> {
+fn is_met_by(rule: &RuleKind, row: &[Cell], now: Option<Timestamp>) -> Result<bool, Undefined> {
     match rule {
         // As in SQL, a CHECK that comes out unknown is met.
-        RuleKind::Check(check) => Ok(check.strict_truth(row)? != Some(false)),
+        RuleKind::Check(check) => {
+            let timed = now.filter(|_| check.mentions(ColumnId::NOW)).map(|now| generate::with_time(row, now));
+            Ok(check.strict_truth(timed.as_deref().unwrap_or(row))? != Some(false))
+        }
         // Otherwise a writer could keep a row out of a sum by making the sum's filter overflow.
         RuleKind::Balance(balance) => {
             let mut filters = balance.figures.iter().map(|figure| &figure.condition);

@@ -1,11 +1,11 @@
 //! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
-use super::{Failure, Signer, claims, conflict, governance, keys, rules, tables::Tables, work::Work};
+use super::{Failure, Signer, claims, conflict, generate, governance, keys, rules, tables::Tables, work::Work};
 use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
     Cell, Column, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, Rules, Scalar, SignedTransaction,
-    Statement, Table, TableId, Transaction, Value,
+    Statement, Table, TableId, Timestamp, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -24,6 +24,7 @@ pub fn run(
     {
         return Err(Failure::Rejected(reason));
     }
+    tables.generators.transaction = signed.id().hash;
     reads.iter().try_for_each(|reads| conflict::check(tables, reads))?;
     let mut run = Run { tables, signer, signed, proposal: None, read_height: reads.as_ref().map(|reads| reads.height) };
     statements.iter().try_for_each(|statement| run.statement(statement))?;
@@ -60,6 +61,7 @@ impl<'a> Run<'_, 'a> {
                     let missing = rows.iter().map(|values| table.declared().len().saturating_sub(values.len()));
                     self.tables.work.charge(missing.sum::<usize>() as u64)?;
                 }
+                let rows = generate::filled(self.tables, *id, rows)?;
                 let new =
                     rows.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
                 self.replace(*id, &[], &new.map_err(Failure::Rejected)?)
@@ -68,7 +70,9 @@ impl<'a> Run<'_, 'a> {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
                 let price: Price = set.iter().map(|(_, value)| Price::of_expression(value)).sum();
                 self.tables.work.charge(old.iter().map(|bytes| price.per_row(bytes.len())).sum())?;
-                let new = old.iter().map(|bytes| updated(table, since, set, bytes)).collect::<Result<Vec<_>, _>>()?;
+                let now = self.tables.now().filter(|_| set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)));
+                let new =
+                    old.iter().map(|bytes| updated(table, since, now, set, bytes)).collect::<Result<Vec<_>, _>>()?;
                 self.replace(*id, &old, &new)
             }
             Statement::Delete { table: id, condition } => {
@@ -113,7 +117,7 @@ impl<'a> Run<'_, 'a> {
         }
         for row in new {
             tables.pay_for_rules(id, row)?;
-            rules::is_sound(table, row)
+            rules::is_sound(table, row, tables.now())
                 .and_then(|()| rules::is_owned_by(member, table, row))
                 .map_err(Failure::Rejected)?;
             add_if_key_is_free(tables, id, row)?;
@@ -144,14 +148,18 @@ pub fn inserted<'a>(rules: &Rules, table: &Table, since: Cell<'a>, values: &'a [
 fn updated<'a>(
     table: &Table,
     since: Cell<'a>,
+    now: Option<Timestamp>,
     set: &'a [(ColumnId, Expression)],
     bytes: &'a [u8],
 ) -> Result<Cells<'a>, Failure> {
     let old = row::decode(table, bytes)?;
     let mut new = old.clone();
+    let old = now.map(|now| generate::with_time(&old, now)).unwrap_or(old);
     new[ColumnId::SINCE.index()] = since;
     for (id, value) in set {
-        let Some(column) = table.columns.get(id.index()).filter(|_| id.index() >= ColumnId::HIDDEN) else {
+        let Some(column) =
+            table.columns.get(id.index()).filter(|column| id.index() >= ColumnId::HIDDEN && !column.is_identity())
+        else {
             return Err(Failure::Rejected(Reason::UnsettableColumn { table: Name::new(&table.name), number: id.0 }));
         };
         let undefined =

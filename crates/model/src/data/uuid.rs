@@ -1,11 +1,19 @@
 //! PostgreSQL's UUID.
 
+use crate::Hash;
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Uuid(pub [u8; 16]);
 
 impl Uuid {
+    /// A UUID of version 4.
+    pub fn from_random(Hash(random): Hash) -> Self {
+        let mut bytes: [u8; 16] = std::array::from_fn(|n| random[n]);
+        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+        Self(bytes)
+    }
+
     /// Reads 32 hex digits. As in PostgreSQL, a hyphen may follow any four of them, and braces may surround them all.
     pub fn parse(text: &str) -> Option<Self> {
         let text = text.strip_prefix('{').map_or(Some(text), |rest| rest.strip_suffix('}'))?;

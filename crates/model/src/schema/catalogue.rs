@@ -2,7 +2,7 @@
 
 use super::trailer::{self, IndexId};
 use crate::{
-    Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, digest, system,
+    Column, Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, digest, system,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -131,8 +131,12 @@ impl Catalogue {
             return Err(Malformed("catalogue: it has a constraint that validators cannot enforce").into());
         }
         let mut columns = tables.iter().flat_map(|table| &table.columns);
-        if !rules.has_extended_types && columns.any(|column| column.kind.is_extended()) {
-            return Err(Malformed("catalogue: it has a type that is newer than its rules").into());
+        let is_too_new = |column: &Column| {
+            !rules.has_extended_types && column.kind.is_extended()
+                || !rules.has_generated_values && column.has_generated_default()
+        };
+        if columns.any(is_too_new) {
+            return Err(Malformed("catalogue: it has a type or a default that is newer than its rules").into());
         }
         let mut creation_order = added_indexes(&[], &tables);
         if rules.has_catalogue_trailer {

@@ -78,7 +78,12 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
     match rule {
         RuleKind::System => false,
         RuleKind::OwnedBy(column) => kind(column).is_integer(),
-        RuleKind::Check(condition) => is_well_typed(condition, &table.columns),
+        RuleKind::Check(condition) => {
+            let mut columns = table.columns.clone();
+            columns.resize(ColumnId::NOW.index() + 1, Column::required("", Type::NOW));
+            is_well_typed(condition, &columns)
+                && !(table.columns.len() as u8..ColumnId::NOW.0).any(|absent| condition.mentions(ColumnId(absent)))
+        }
         RuleKind::Unique(columns) => {
             is_column_list(columns) && table.indexes.iter().any(|index| index.serves(table, columns, &[]))
         }

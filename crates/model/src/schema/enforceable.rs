@@ -38,7 +38,10 @@ impl Table {
     pub(crate) fn has_only_enforceable_rules(&self, tables: &[Table]) -> bool {
         self.declares_all(&self.primary_key)
             && self.columns.iter().take(ColumnId::HIDDEN).eq(&Self::new("").columns)
-            && self.columns.iter().all(|column| column.kind.admits(column.default.cell()))
+            && self
+                .columns
+                .iter()
+                .all(|column| column.kind.admits(column.default.cell()) || column.has_generated_default())
             && self.rules.iter().all(|rule| rule.kind.is_enforceable(self, |id| tables.get(usize::from(id.0))))
     }
 

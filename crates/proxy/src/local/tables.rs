@@ -257,5 +257,5 @@ impl Local<'_> {
 }
 
 fn default(column: &Column) -> Option<String> {
-    (column.default != troth_model::Value::Null).then(|| spell::constant(&column.kind, &column.default))
+    spell::default(column).filter(|_| !column.is_identity())
 }

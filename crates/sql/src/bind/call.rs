@@ -2,9 +2,9 @@
 
 use troth_model::{Operator, Period, Type, Version};
 
-use super::Binder;
 use super::arithmetic::{integer, within};
 use super::value::{Typed, is_unix_time, mismatch};
+use super::{Binder, generated};
 use crate::error::{Checked, ErrorKind, Span, one_of};
 use crate::syntax::{Call, Expr};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
@@ -50,6 +50,7 @@ impl Binder<'_> {
         }
         let arguments =
             call.arguments.as_deref().filter(|_| !call.distinct && call.filter.is_none()).unwrap_or_default();
+        let is_plain = call.arguments.as_ref().is_some_and(Vec::is_empty) && call.filter.is_none();
         match (name, arguments, period(name)) {
             (_, [time], Some(period)) => {
                 let typed = self.value(time, &Kind::TIME)?;
@@ -66,6 +67,7 @@ impl Binder<'_> {
                 let typed = self.typed(time)?;
                 self.start_of(period, typed, time.span)
             }
+            (_, [], _) if generated::is_generated(name) && is_plain => self.generated(name, span),
             ("height", [version], _) => {
                 let sides = [self.integer(version, &Kind::INTEGER)?, integer(1 << Version::POSITION_BITS)];
                 Ok((Formula::Arithmetic(Operator::Divide, Box::new(sides)), Kind::INTEGER))

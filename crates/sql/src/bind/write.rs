@@ -6,9 +6,10 @@ use troth_model::{
     Table, TableId, Type, Value,
 };
 
+use super::value::column_value;
 use super::{Binder, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::{Lowering, as_cell, for_servers};
+use crate::pushdown::{as_cell, for_servers};
 use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
 use crate::{Formula, Kind, Operand, grammar};
 
@@ -32,10 +33,16 @@ impl<'a> Binder<'a> {
             }
             let mut given = vec![None; table.declared().len()];
             columns.iter().zip(values).for_each(|(&column, value)| given[column] = Some(value));
-            let row = table.declared().iter().zip(given).map(|(column, given)| match given {
-                Some(Assigned::Value(value)) => self.stored(value, column),
-                Some(Assigned::Default(span)) => default_of(column, *span),
-                None => default_of(column, *span),
+            let row = table.declared().iter().zip(given).map(|(column, given)| {
+                let value = match given {
+                    Some(Assigned::Value(value)) if column.is_identity() => {
+                        return Err(chosen_identity(column, value.span));
+                    }
+                    Some(Assigned::Value(value)) => self.stored(value, column),
+                    Some(Assigned::Default(span)) => default_of(column, *span),
+                    None => default_of(column, *span),
+                }?;
+                self.check_zone_of(&value, column, *span).map(|()| value)
             });
             rows.push(row.collect::<Checked<_>>()?);
         }
@@ -46,6 +53,7 @@ impl<'a> Binder<'a> {
         let (id, table) = writable(catalogue, &update.table)?;
         self.see(&table.name, table);
         let condition = self.filter(update.filter.as_ref())?;
+        self.knows_time = true;
         let columns = find_columns(table, update.set.iter().map(|(name, _)| name))?;
         let set = columns
             .into_iter()
@@ -109,33 +117,41 @@ impl<'a> Binder<'a> {
     /// A condition on the one table in sight, which servers are to judge.
     pub fn filter(&mut self, filter: Option<&Expr>) -> Checked<Condition> {
         let Some(filter) = filter else { return Ok(Condition::TRUE) };
-        Lowering(0..self.width())
-            .condition(&for_servers(self.condition(filter)?))
-            .ok_or_else(|| beyond_servers(filter.span))
+        self.lowering().condition(&for_servers(self.condition(filter)?)).ok_or_else(|| beyond_servers(filter.span))
     }
 
-    /// A constant that `column` can hold.
+    /// A constant that `column` can hold, or a placeholder.
     pub fn stored(&mut self, expr: &Expr, column: &Column) -> Checked<Value> {
+        if let Some(placeholder) = self.placeholder(expr, column)? {
+            return Ok(placeholder);
+        }
         let constant = self.constant(expr, &Kind::of(&column.kind))?;
         self.fitting(&constant, column, expr.span)
     }
 
     fn assigned(&mut self, assigned: &Assigned, column: &Column) -> Checked<Expression> {
-        let expr = match assigned {
-            Assigned::Default(span) => return default_of(column, *span).map(Expression::Value),
-            Assigned::Value(expr) => expr,
-        };
-        let formula = match self.convertible(expr, &Kind::of(&column.kind))? {
-            (Formula::Constant(constant), _) => {
-                return self.fitting(&constant, column, expr.span).map(Expression::Value);
+        let (Assigned::Default(span) | Assigned::Value(Expr { span, .. })) = assigned;
+        let typed = match assigned {
+            _ if column.is_identity() => return Err(chosen_identity(column, *span)),
+            Assigned::Default(_) if !column.has_generated_default() => {
+                return default_of(column, *span).map(Expression::Value);
             }
+            Assigned::Default(_) if column.kind.is_time() => {
+                self.check_zone_of(&column.default, column, *span)?;
+                column_value(ColumnId::NOW.index(), &Type::NOW)
+            }
+            Assigned::Default(_) => self.generated("gen_random_uuid", *span)?,
+            Assigned::Value(expr) => self.convertible(expr, &Kind::of(&column.kind))?,
+        };
+        let formula = match typed {
+            (Formula::Constant(constant), _) => return self.fitting(&constant, column, *span).map(Expression::Value),
             (time, kind) if column.kind == Type::Date && kind != Kind::Date => {
                 Formula::StartOf(Period::Day, time.into())
             }
             (formula, _) => formula,
         };
-        let lowered = as_cell(formula, &column.kind).and_then(|cell| Lowering(0..self.width()).expression(&cell));
-        lowered.ok_or_else(|| beyond_servers(expr.span))
+        let lowered = as_cell(formula, &column.kind).and_then(|cell| self.lowering().expression(&cell));
+        lowered.ok_or_else(|| beyond_servers(*span))
     }
 
     fn fitting(&self, constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
@@ -175,6 +191,11 @@ fn default_of(column: &Column, span: Span) -> Checked<Value> {
             .of(ErrorKind::NotNull));
     }
     Ok(column.default.clone())
+}
+
+fn chosen_identity(column: &Column, span: Span) -> Mistake {
+    let problem = format!("validators generate `{}`, so that no member can take another's id", column.name);
+    span.mistake(problem, "leave the column out, or insert DEFAULT").of(ErrorKind::Forbidden)
 }
 
 fn beyond_servers(span: Span) -> Mistake {

@@ -111,6 +111,8 @@ fn column_rule(input: &mut Input, column: &Name) -> Parsed<Rule> {
         "null".map(|_| Rule::Nullable(column.clone(), true)),
         preceded("default", sum).map(|default| Rule::Default(column.clone(), default)),
         ("primary", symbol("KEY")).map(|_| Rule::PrimaryKey { columns: vec![column.clone()], include: Vec::new() }),
+        ("generated", alt(("always".void(), ("by", "default").void())), symbol("AS"), symbol("IDENTITY"))
+            .map(|_| Rule::Identity(column.clone())),
         "unique".map(|_| Rule::Unique(vec![column.clone()])),
         references.map(|(table, references)| Rule::ForeignKey { columns: vec![column.clone()], table, references }),
         check.map(Rule::Check),

@@ -171,6 +171,10 @@ fn atom(input: &mut Input) -> Parsed<Form> {
         Kind::Word if *token == "null" => Form::Null,
         Kind::Word if *token == "true" => Form::Boolean(true),
         Kind::Word if *token == "false" => Form::Boolean(false),
+        Kind::Word if *token == "current_date" || *token == "current_timestamp" => {
+            let function = Name { text: token.text.to_ascii_lowercase(), span: token.span };
+            Form::Call(Call { function, arguments: Some(Vec::new()), distinct: false, filter: None, over_all: false })
+        }
         _ => {
             let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
             return need(alt(forms), "a value or a column").parse_next(input);

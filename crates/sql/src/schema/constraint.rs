@@ -28,14 +28,17 @@ impl Schema {
     pub(super) fn constrain(&self, id: TableId, table: &mut Table, constraint: &Constraint) -> Checked<()> {
         let Constraint { name, rule, span } = constraint;
         let (kinds, columns, suffix) = match rule {
-            Rule::PrimaryKey { .. } | Rule::Nullable(_, false) => return Ok(()),
+            Rule::PrimaryKey { .. } | Rule::Nullable(_, false) | Rule::Identity(_) => return Ok(()),
             Rule::Nullable(column, true) if table.columns[find_column(table, column)?.index()].nullable => {
                 return Ok(());
             }
             Rule::Nullable(..) => return Err(span.mistake("this column may not be NULL", "drop NULL")),
             Rule::Default(column, default) => {
                 let column = find_column(table, column)?.index();
-                table.columns[column].default = Binder::new(&[]).stored(default, &table.columns[column])?;
+                if table.columns[column].is_identity() {
+                    return Err(span.mistake("an identity column cannot have another default", "drop DEFAULT"));
+                }
+                table.columns[column].default = Binder::under(self.rules).stored(default, &table.columns[column])?;
                 return Ok(());
             }
             Rule::Type(column, written) => {
@@ -52,9 +55,9 @@ impl Schema {
                 return Ok(());
             }
             Rule::Check(condition) => {
-                let mut binder = Binder::new(&[]);
+                let mut binder = Binder::under(self.rules);
                 binder.see(&table.name, table);
-                let condition = binder.filter(Some(condition))?;
+                let condition = binder.check(condition)?;
                 let columns: Vec<_> = table.mentioned_by(&condition).collect();
                 let only_column = if columns.len() == 1 { columns } else { Vec::new() };
                 (vec![RuleKind::Check(condition)], only_column, "check")

@@ -1,9 +1,9 @@
 //! CREATE TABLE.
 
-use troth_model::{Catalogue, Column, Table, TableId};
+use troth_model::{Catalogue, Column, ColumnId, Table, TableId, Value};
 
-use super::{Schema, refuse_system_name, taken};
-use crate::bind::{find_column, find_columns, find_table};
+use super::{Schema, refuse_system_name, taken, types};
+use crate::bind::{Binder, find_column, find_columns, find_table};
 use crate::error::Checked;
 use crate::syntax::{Constraint, CreateTable, Name, Rule};
 
@@ -36,15 +36,34 @@ impl Schema {
                 return Err(taken("column", &column.name));
             }
             check_room_for_column(&table, &column.name)?;
-            table.add_column(Column::optional(&column.name.text, self.find_type(&column.of_type)?));
+            match (self.find_type(&column.of_type), types::serial_type(&column.of_type)) {
+                (Err(_), Some(kind)) => {
+                    table.add_column(Column::optional(&column.name.text, kind));
+                    self.make_identity(&mut table, &column.name)?;
+                }
+                (kind, _) => drop(table.add_column(Column::optional(&column.name.text, kind?))),
+            }
         }
         for constraint in &written.constraints {
             if let Rule::Nullable(name, false) = &constraint.rule {
                 let column = find_column(&table, name)?;
                 table.columns[column.index()].nullable = false;
+            } else if let Rule::Identity(name) = &constraint.rule {
+                self.make_identity(&mut table, name)?;
             }
         }
         Ok(table)
+    }
+
+    fn make_identity(&self, table: &mut Table, name: &Name) -> Checked<()> {
+        Binder::under(self.rules).require_generated_values(name.span)?;
+        let place = find_column(table, name)?.index();
+        let column = &mut table.columns[place];
+        if !column.kind.is_integer() {
+            return Err(name.span.mistake("only a column of integers can be an identity", "use BIGINT"));
+        }
+        (column.nullable, column.default) = (false, Value::PLACEHOLDER);
+        Ok(())
     }
 }
 
@@ -65,7 +84,10 @@ fn set_primary_key(table: &mut Table, written: &CreateTable) -> Checked<()> {
                 span.mistake("a table has one primary key", "write PRIMARY KEY (a, b) for a key of two columns")
             );
         }
-        table.set_primary_key(&find_columns(table, columns)?, &find_columns(table, include)?);
+        // The next id is then found in the summary of the whole table.
+        let identities = (0..).map(ColumnId).zip(&table.columns).filter(|(_, column)| column.is_identity());
+        let include = Vec::from_iter(find_columns(table, include)?.into_iter().chain(identities.map(|(id, _)| id)));
+        table.set_primary_key(&find_columns(table, columns)?, &include);
         if table.primary_key_bytes_max() < size_of::<i64>() * table.primary_key.len() {
             let problem = "this primary key has or includes so many columns that a page might not fit in a reply";
             return Err(span.mistake(problem, "include fewer, or include them in another index"));

@@ -43,7 +43,7 @@ pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checke
         ("numeric" | "decimal", _) if let Some(kind) = numeric_type(modifiers) => return Ok(kind),
         ("numeric" | "decimal", _) => "give up to 38 digits and up to 18 decimal places, as in NUMERIC(14, 2)",
         ("interval", _) => "add days to a date, as in at::date + 30, or seconds to a time, as in at + 3600",
-        ("serial" | "bigserial" | "smallserial", _) => "use BIGINT: writers choose their own ids",
+        ("serial" | "bigserial" | "smallserial", _) => "use it only as the type of a column in CREATE TABLE",
         ("real" | "double" | "float" | "float4" | "float8" | "money", _) => "use NUMERIC(p, s), which is exact",
         _ => {
             "use BIGINT, NUMERIC(p, s), TEXT, VARCHAR(n), CHAR(n), BOOLEAN, DATE, TIMESTAMPTZ, UUID, BYTEA, or an \
@@ -51,6 +51,17 @@ pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checke
         }
     };
     Err(name.span.mistake(format!("the type `{}` cannot be used here", name.text), mend).of(ErrorKind::Unsupported))
+}
+
+/// The type of a column that is declared SERIAL or the like.
+pub fn serial_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Option<Type> {
+    let kind = match name.text.as_str() {
+        "smallserial" | "serial2" => Type::Integer16,
+        "serial" | "serial4" => Type::Integer32,
+        "bigserial" | "serial8" => Type::Integer,
+        _ => return None,
+    };
+    (*is_bare && modifiers.is_empty()).then_some(kind)
 }
 
 fn time_type(precision: u8, has_zone: bool) -> Type {

@@ -4,6 +4,7 @@ mod audits;
 mod audits_at_random;
 mod claims;
 mod costs;
+mod generated;
 mod history;
 mod hostile_keys;
 mod language;

@@ -98,3 +98,24 @@ fn decimals_dates_uuids_and_fractions_of_a_second_are_read_and_shown_exactly() {
     );
     assert!(shown("json", "SELECT sum(amount) FROM entries").contains("[[10000000000000000.00]]"));
 }
+
+/// A write is certified only if a quorum of the validators has computed the same rows.
+#[test]
+fn generated_values_follow_those_that_were_loaded() {
+    let mut site = Site::new();
+    let columns =
+        "id SERIAL PRIMARY KEY, n INT, ref UUID UNIQUE DEFAULT gen_random_uuid(), at TIMESTAMPTZ DEFAULT now()";
+    site.write("schema.sql", format!("CREATE TABLE entries ({columns})"));
+    site.write("times.csv", "n\n7\n7\n");
+    load(&site).expect_complaint(&["line 2", "no block dates"]);
+    site.write("loaded.csv", "n,at\n1,2026-03-01\n1,2026-03-01\n");
+    site.up(&["--servers", "4", "--schema", "schema.sql", "--load", "entries=loaded.csv"]);
+    for _finished_or_not in 0..2 {
+        assert_eq!(site.run(&args("times.csv")).code, 0);
+    }
+    site.write("chosen.csv", "id,n\n9,9\n");
+    site.run(&args("chosen.csv")).expect_complaint(&["validators generate"]);
+    site.sql("INSERT INTO entries (n) VALUES (8)").expect("committed");
+    assert_eq!(site.rows("SELECT id, n FROM entries ORDER BY id"), json!([[1, 1], [2, 1], [3, 7], [4, 7], [5, 8]]));
+    assert_eq!(site.rows("SELECT count(DISTINCT ref), count(DISTINCT at) FROM entries"), json!([[5, 3]]));
+}

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use troth_model::{
     Catalogue, ColumnId, Condition, Expression, Order, Place, Range, Request, Requirement, Rows, Scan, Statement,
-    TableId, Undefined, Value, Versions, row, system, wire,
+    Table, TableId, Undefined, Value, Versions, row, system, wire,
 };
 use troth_sql::Plan;
 
@@ -50,6 +50,11 @@ pub enum Unforeseen {
     Governance,
     #[error("the transaction has changed too much of this table to read it back; read before writing, or after COMMIT")]
     TooMany,
+    #[error(
+        "the transaction has written a generated id or now() to this table, which validators fill in only as it commits; \
+         read before writing, or after COMMIT"
+    )]
+    Generated,
 }
 
 impl OwnWrites {
@@ -67,6 +72,9 @@ impl OwnWrites {
                 None => {}
                 Some(_) if id == system::keys::TABLE => return Err(Unforeseen::Keys.into()),
                 Some(_) if source.reads_versions => return Err(Unforeseen::Versions.into()),
+                Some(table) if own.iter().any(|one| has_generated_value(one, table)) => {
+                    return Err(Unforeseen::Generated.into());
+                }
                 Some(table) => {
                     let conditions: Vec<_> = own.iter().filter_map(condition_of).cloned().collect();
                     let rows = Some(Rows { order: Order::total([], table, Versions::Live), limit: None });
@@ -224,6 +232,18 @@ fn condition_of(statement: &Statement) -> Option<&Condition> {
     match statement {
         Statement::Update { condition, .. } | Statement::Delete { condition, .. } => Some(condition),
         _ => None,
+    }
+}
+
+#[inline(never)]
+fn has_generated_value(statement: &Statement, table: &Table) -> bool {
+    match statement {
+        Statement::Insert { rows, .. } => {
+            let mut cells = rows.iter().flat_map(|values| table.declared().iter().zip(values));
+            cells.any(|(column, value)| column.is_placeholder(value.cell()))
+        }
+        Statement::Update { set, .. } => set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)),
+        _ => false,
     }
 }
 
