@@ -61,6 +61,7 @@ pub use query::{
 pub use reason::Reason;
 pub use rules::{Rules, UnknownRules};
 pub use schema::{
+    annotations::{Annotations, Comment, View},
     catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
     change::{SchemaChange, SchemaEdit},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},

@@ -32,6 +32,8 @@ pub struct Rules {
     pub has_extended_types: bool,
     /// Whether validators fill in placeholders, and let `SET` and `CHECK` read the block's time.
     pub has_generated_values: bool,
+    /// Whether the catalogue may hold views and comments.
+    pub has_annotations: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -67,6 +69,7 @@ impl Rules {
         skips_harmless_sums: false,
         has_extended_types: false,
         has_generated_values: false,
+        has_annotations: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -89,6 +92,7 @@ impl Rules {
         skips_harmless_sums: true,
         has_extended_types: true,
         has_generated_values: true,
+        has_annotations: true,
         ..*Self::V1
     };
 

@@ -15,6 +15,7 @@ mod moment;
 mod parameter;
 mod select;
 mod value;
+mod view;
 mod write;
 mod zone;
 
@@ -27,6 +28,7 @@ use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
 pub use call::{period, period_name};
+pub use view::{columns_of_view, no_column_of_view};
 
 pub fn command(
     dialect: Dialect,
@@ -89,6 +91,8 @@ pub struct Binder<'a> {
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
+    /// Present if names mean the columns of a view, and not those of the tables behind it.
+    view: Option<view::Visible>,
     /// All that the catalogue has, whose enumerations a cast may name.
     all_tables: &'a [Table],
     /// An ON cannot see the tables before the last comma of FROM.
@@ -126,6 +130,7 @@ impl<'a> Binder<'a> {
             knows_time: false,
             unbound: None,
             tables: Vec::new(),
+            view: None,
             all_tables: &[],
             hidden_tables: 0,
             aggregates: None,
@@ -206,6 +211,15 @@ pub fn find_table<'a>(tables: &'a [Table], Name { text, span }: &Name) -> Checke
     let found = (0..).map(TableId).zip(tables).find(|(_, table)| table.name == *text);
     let known = tables.iter().rev().map(|table| table.name.as_str());
     found.ok_or_else(|| span.mistake(format!("there is no table `{text}`"), one_of(known)).of(ErrorKind::UnknownTable))
+}
+
+/// Like [`find_table`], but it says so if the name is a view's.
+fn find_stored_table<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
+    if catalogue.annotations().view(&name.text).is_some() {
+        let problem = format!("`{}` is a view, which can only be the one table of a query", name.text);
+        return Err(name.span.mistake(problem, "use its tables").of(ErrorKind::Unsupported));
+    }
+    find_table(catalogue.tables(), name)
 }
 
 /// A declared column: the hidden ones are the network's to write.

@@ -122,6 +122,11 @@ impl Mistake {
         Mistake { kind, ..self }
     }
 
+    /// For a mistake that was found in another text, which the one at `span` refers to.
+    pub fn moved_to(self, span: Span) -> Mistake {
+        Mistake { span, ..self }
+    }
+
     /// For a mistake that was found in the part of a text that begins at byte `start`.
     pub fn shifted(self, start: usize) -> Mistake {
         Mistake { span: (start + self.span.start..start + self.span.end).into(), ..self }

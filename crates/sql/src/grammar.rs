@@ -67,7 +67,11 @@ pub fn select_list(text: &str) -> Checked<Vec<Item>> {
 
 pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
     whole(dialect, text, |input| {
-        script(input, definition::definition, "CREATE TABLE, CREATE INDEX, CREATE TYPE or ALTER TABLE")
+        script(
+            input,
+            definition::definition,
+            "CREATE TABLE, CREATE INDEX, CREATE TYPE, CREATE VIEW, ALTER TABLE or COMMENT ON",
+        )
     })
 }
 

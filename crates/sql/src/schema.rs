@@ -1,5 +1,6 @@
 //! Schema files to a catalogue. A constraint that servers could not enforce is refused, never ignored.
 
+mod annotation;
 mod change;
 mod constraint;
 pub mod key;
@@ -8,7 +9,9 @@ mod types;
 
 use std::collections::BTreeSet;
 
-use troth_model::{Catalogue, ColumnId, Condition, Index, KeyPart, Rule, RuleKind, Rules, Table, Term, Type, system};
+use troth_model::{
+    Annotations, Catalogue, ColumnId, Condition, Index, KeyPart, Rule, RuleKind, Rules, Table, Term, Type, system,
+};
 
 use crate::bind::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
@@ -24,6 +27,7 @@ pub struct Schema {
     rules: &'static Rules,
     tables: Vec<Table>,
     enumerations: Vec<Type>,
+    annotations: Annotations,
 }
 
 impl Default for Schema {
@@ -40,7 +44,7 @@ impl Schema {
 
     /// The schema of a network that is founded under `rules`. Under released rules, a file always gives the same catalogue.
     pub fn with_rules(rules: &'static Rules) -> Schema {
-        Schema { rules, tables: system::tables(), enumerations: Vec::new() }
+        Schema { rules, tables: system::tables(), enumerations: Vec::new(), annotations: Annotations::default() }
     }
 
     /// Adds all of one file's definitions, or none.
@@ -50,25 +54,30 @@ impl Schema {
     }
 
     pub fn finish(self) -> Catalogue {
-        Catalogue::with_rules(self.rules, self.tables)
+        Catalogue::with_rules(self.rules, self.tables).with_annotations(self.annotations)
     }
 
     fn with(mut self, text: &str) -> Checked<Schema> {
         let dialect = if self.rules.reserves_transaction_words { Dialect::V2 } else { Dialect::V1 };
         let mut definitions = grammar::definitions(dialect, text)?;
         grammar::gather_primary_keys(&mut definitions);
-        definitions.iter().try_for_each(|definition| self.define(definition))?;
+        definitions.iter().try_for_each(|definition| self.define(definition, text))?;
         Ok(self)
     }
 
-    fn define(&mut self, definition: &Definition) -> Checked<()> {
+    /// `text` is what the definition was read from.
+    fn define(&mut self, definition: &Definition, text: &str) -> Checked<()> {
         let name = match definition {
             Definition::Enumeration { name, labels } => self.create_enumeration(name, labels).map(|()| name),
             Definition::Table(table) => self.create_table(table).map(|()| &table.name),
             Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
             Definition::Index(index) => self.create_index(index).map(|()| &index.table),
+            Definition::View { name, query } => self.create_view(name, text, *query).map(|()| name),
+            Definition::Comment { relation, column, text } => {
+                self.comment(relation, column.as_ref(), text.as_deref()).map(|()| relation)
+            }
         }?;
-        if Catalogue::encoded_len(self.rules, &self.tables) > Catalogue::BYTES_MAX {
+        if Catalogue::encoded_len(self.rules, &self.tables, &self.annotations) > Catalogue::BYTES_MAX {
             return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));
         }
         Ok(())

@@ -215,10 +215,24 @@ pub struct TypeName {
 
 #[derive(Debug)]
 pub enum Definition {
-    Enumeration { name: Name, labels: Vec<Name> },
+    Enumeration {
+        name: Name,
+        labels: Vec<Name>,
+    },
     Table(CreateTable),
     Alter(AlterTable),
     Index(CreateIndex),
+    /// The query is known by its place in the text.
+    View {
+        name: Name,
+        query: Span,
+    },
+    /// Without a text, it removes the comment.
+    Comment {
+        relation: Name,
+        column: Option<Name>,
+        text: Option<String>,
+    },
 }
 
 #[derive(Debug)]

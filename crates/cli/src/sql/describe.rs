@@ -10,7 +10,9 @@ pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
         let columns: Vec<_> = table.declared().iter().map(|column| column.name.as_str()).collect();
         [table.name.clone(), columns.join(", ")]
     };
-    print(["table", "columns"], declared_first(catalogue).map(row))
+    let views =
+        catalogue.annotations().views.iter().map(|view| [format!("{} (view)", view.name), view.columns.join(", ")]);
+    print(["table", "columns"], declared_first(catalogue).map(row).chain(views))
 }
 
 pub fn indexes(catalogue: &Catalogue) -> io::Result<()> {
@@ -23,6 +25,11 @@ pub fn indexes(catalogue: &Catalogue) -> io::Result<()> {
 }
 
 pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
+    let annotations = catalogue.annotations();
+    if let Some(view) = annotations.view(name.trim_matches('"')).or_else(|| annotations.view(&name.to_lowercase())) {
+        list("View", view.query.lines().map(String::from))?;
+        return comments(catalogue, &view.name);
+    }
     let Some((_, table)) = catalogue.find(name.trim_matches('"')).or_else(|| catalogue.find(&name.to_lowercase()))
     else {
         show::complain("invalid", &format!(r"there is no table {name}; \dt lists them"));
@@ -43,7 +50,13 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
             .ready_indexes()
             .map(|(_, index)| format!("{} ({}){}", index.name, key(table, index), condition(table, index))),
     )?;
-    list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))
+    list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))?;
+    comments(catalogue, &table.name)
+}
+
+fn comments(catalogue: &Catalogue, relation: &str) -> io::Result<()> {
+    let own = catalogue.annotations().comments.iter().filter(|comment| comment.relation == relation);
+    list("Comments", own.map(|comment| format!("{}: {}", comment.column.as_deref().unwrap_or(relation), comment.text)))
 }
 
 fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {

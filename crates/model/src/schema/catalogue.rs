@@ -2,7 +2,7 @@
 
 use super::trailer::{self, IndexId};
 use crate::{
-    Column, Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, digest, system,
+    Annotations, Column, Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, digest, system,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +34,7 @@ pub struct Catalogue {
     tables: Vec<Table>,
     /// Every index, in the order of its tries' numbers.
     creation_order: Vec<IndexId>,
+    annotations: Annotations,
     bytes: Vec<u8>,
     hash: Hash,
 }
@@ -68,12 +69,19 @@ impl Catalogue {
         let is_partial = |index: &Index| index.condition.is_some();
         assert!(rules.has_partial_indexes || !tables.iter().flat_map(|table| &table.indexes).any(is_partial));
         let creation_order = added_indexes(&[], &tables);
-        Self::assemble(rules, tables, creation_order)
+        Self::assemble(rules, tables, creation_order, Annotations::default())
     }
 
-    /// How many bytes [`Self::with_rules`] would make of `tables`.
-    pub fn encoded_len(rules: &Rules, tables: &[Table]) -> usize {
-        encode(rules, tables, &added_indexes(&[], tables)).len()
+    /// Gives a new network's catalogue its views and comments.
+    #[must_use]
+    pub fn with_annotations(self, annotations: Annotations) -> Self {
+        assert!(self.rules.has_annotations || annotations.is_empty(), "the caller heeds the rules");
+        Self::assemble(self.rules, self.tables, self.creation_order, annotations)
+    }
+
+    /// How many bytes a new network's catalogue would take.
+    pub fn encoded_len(rules: &Rules, tables: &[Table], annotations: &Annotations) -> usize {
+        encode(rules, tables, &added_indexes(&[], tables), annotations).len()
     }
 
     /// Adds [`system::quotas`], which needs a row for each member.
@@ -98,7 +106,7 @@ impl Catalogue {
     fn with_tables(mut self, added: &[Table]) -> Self {
         let tables = [&self.tables, added].concat();
         self.creation_order.extend(added_indexes(&self.tables, &tables));
-        Self::assemble(self.rules, tables, self.creation_order)
+        Self::assemble(self.rules, tables, self.creation_order, self.annotations)
     }
 
     /// The catalogue after a change of the schema or of the rules. Every trie keeps its number, and the tries of new indexes
@@ -116,7 +124,7 @@ impl Catalogue {
         check_bounds(&tables)?;
         let creation_order = self.creation_order.iter().copied().chain(added_indexes(&self.tables, &tables));
         // Decoding it applies every check that clients will.
-        Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order)))
+        Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order), &self.annotations))
     }
 
     /// For bytes that are trusted. A catalogue from a server goes through `troth_verify::catalogue`.
@@ -142,8 +150,21 @@ impl Catalogue {
         if rules.has_catalogue_trailer {
             trailer::read(&mut reader, &mut tables, &mut creation_order)?;
         }
+        let mut annotations = Annotations::default();
+        if rules.has_annotations && !reader.0.is_empty() {
+            annotations = Some(reader.get("catalogue")?)
+                .filter(|read: &Annotations| !read.is_empty())
+                .ok_or(Malformed("catalogue"))?;
+        }
         reader.finish()?;
-        Ok(Self::from_parts(rules, tables, creation_order, bytes.to_vec()))
+        Ok(Self {
+            rules,
+            tables,
+            creation_order,
+            annotations,
+            hash: digest(Domain::Catalogue, bytes),
+            bytes: bytes.to_vec(),
+        })
     }
 
     /// The rules that an encoded catalogue names. The rest of it is not read.
@@ -151,13 +172,18 @@ impl Catalogue {
         read_rules(bytes).map(|(rules, _)| rules)
     }
 
-    fn assemble(rules: &'static Rules, tables: Vec<Table>, creation_order: Vec<IndexId>) -> Self {
-        let bytes = encode(rules, &tables, &creation_order);
-        Self::from_parts(rules, tables, creation_order, bytes)
+    fn assemble(
+        rules: &'static Rules,
+        tables: Vec<Table>,
+        creation_order: Vec<IndexId>,
+        annotations: Annotations,
+    ) -> Self {
+        let bytes = encode(rules, &tables, &creation_order, &annotations);
+        Self { rules, tables, creation_order, annotations, hash: digest(Domain::Catalogue, &bytes), bytes }
     }
 
-    fn from_parts(rules: &'static Rules, tables: Vec<Table>, creation_order: Vec<IndexId>, bytes: Vec<u8>) -> Self {
-        Self { rules, tables, creation_order, hash: digest(Domain::Catalogue, &bytes), bytes }
+    pub fn annotations(&self) -> &Annotations {
+        &self.annotations
     }
 
     pub fn rules(&self) -> &'static Rules {
@@ -206,9 +232,13 @@ impl Catalogue {
     }
 }
 
-fn encode(rules: &Rules, tables: &[Table], creation_order: &[IndexId]) -> Vec<u8> {
+fn encode(rules: &Rules, tables: &[Table], creation_order: &[IndexId], annotations: &Annotations) -> Vec<u8> {
     if rules.has_catalogue_trailer {
-        wire::encode(&(VERSION_MARK, rules.version, tables, trailer::entries(tables, creation_order)))
+        let mut bytes = wire::encode(&(VERSION_MARK, rules.version, tables, trailer::entries(tables, creation_order)));
+        if !annotations.is_empty() {
+            wire::put(&mut bytes, annotations);
+        }
+        bytes
     } else {
         wire::encode(&tables)
     }

@@ -83,6 +83,9 @@ impl SchemaChange {
             }
         }
         check_new_names(catalogue.tables(), &tables)?;
+        if let Some(view) = tables.iter().find_map(|table| catalogue.annotations().view(&table.name)) {
+            return Err(Reason::NameTaken { name: Name::new(&view.name) });
+        }
         if tables.len() > Catalogue::TABLES_MAX.max(catalogue.tables().len()) {
             return Err(Reason::SchemaTooLarge);
         }

@@ -41,7 +41,7 @@ const SETS: [&str; 6] = [
 const KEYWORDS: [&str; 10] =
     ["bit", "char", "extract", "interval", "normalize", "numeric", "position", "time", "timestamp", "varchar"];
 
-/// Nothing has a comment, and sizes are not known without asking a server.
+/// These give NULL, except for the comment on a table or a column. Sizes are not known without asking a server.
 const UNKNOWN: [&str; 10] = [
     "obj_description",
     "col_description",
@@ -133,6 +133,10 @@ impl Scope<'_> {
                 value.compare(other)?.is_none_or(|order| order.is_ne()).then(|| value.clone()).into()
             }
             ("concat", _) => values.iter().filter_map(Value::text).collect::<String>().into(),
+            ("obj_description", [oid, rest @ ..]) if rest.iter().all(|catalogue| *catalogue == "pg_class".into()) => {
+                objects.comment(oid.int()?, Some(0)).into()
+            }
+            ("col_description", [oid, number]) => objects.comment(oid.int()?, number.int()?).into(),
             _ if UNKNOWN.contains(&name) => Value::Null,
             ("format_type", [Value::Null, _]) => Value::Null,
             ("format_type", [oid, modifier]) if let Some(name) = objects.spell_type(oid.int()?, modifier.int()?) => {

@@ -4,7 +4,7 @@ use super::value::Value;
 use crate::types;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{collections::HashSet, sync::LazyLock};
-use troth_model::{Catalogue, Column, ColumnId, RuleKind, Table, Type};
+use troth_model::{Annotations, Catalogue, Column, ColumnId, RuleKind, Table, Type};
 use troth_sql::Kind;
 use troth_sql::spell;
 
@@ -38,6 +38,7 @@ pub struct Objects<'a> {
     pub indexes: Vec<Index<'a>>,
     pub constraints: Vec<Constraint<'a>>,
     pub enumerations: Vec<(i64, &'a str, &'a [String])>,
+    annotations: Option<&'a Annotations>,
     count: i64,
 }
 
@@ -67,7 +68,7 @@ pub struct Constraint<'a> {
 
 impl<'a> Objects<'a> {
     pub fn new(catalogue: &'a Catalogue) -> Self {
-        let mut objects = Self::default();
+        let mut objects = Self { annotations: Some(catalogue.annotations()), ..Self::default() };
         objects.tables = catalogue.tables().iter().map(|table| (objects.next_oid(), table)).collect();
         for table in objects.tables.clone() {
             objects.add_indexes(table);
@@ -161,6 +162,16 @@ impl<'a> Objects<'a> {
             });
         let oid = self.next_oid();
         self.constraints.push(Constraint { oid, name, table, kind, columns, index, parent, definition });
+    }
+
+    /// The comment on a table's column of this number, or with 0 on the table.
+    pub fn comment(&self, oid: Option<i64>, number: Option<i64>) -> Option<String> {
+        let (_, table) = self.tables.iter().find(|(known, _)| Some(*known) == oid)?;
+        let column = match usize::try_from(number?).ok()? {
+            0 => None,
+            number => Some(table.declared().get(number - 1)?.name.as_str()),
+        };
+        self.annotations?.comment(&table.name, column).map(String::from)
     }
 
     /// A column's type, and its modifier.

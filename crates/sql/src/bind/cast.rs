@@ -58,11 +58,11 @@ impl Binder<'_> {
         })
     }
 
-    /// A slot after the tables' own holds an aggregate, which may be any time.
+    /// A slot after the tables' own holds an aggregate, which may be any time. So may any slot of a view's groups.
     fn may_have_fraction(&self, time: &Formula) -> bool {
         match time {
             Formula::Scaled(..) | Formula::Constant(Operand::Decimal(_)) => true,
-            Formula::Slot(slot) => *slot >= self.width(),
+            Formula::Slot(slot) => *slot >= self.width() || self.view.is_some(),
             _ => time.parts().iter().any(|part| self.may_have_fraction(part)),
         }
     }

@@ -3,7 +3,7 @@
 use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Value, Versions, wire};
 
 use super::value::column_value;
-use super::{Binder, find_table, heading};
+use super::{Binder, find_stored_table, heading};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{self, Expr, Form, Item, Select, SystemTime};
 use crate::{Aggregation, Formula, Heading, Join, Kind, Operand, Plan, SortKey, Source, Window, pushdown};
@@ -20,6 +20,15 @@ const SCANS_BYTES_MAX: usize = troth_model::Request::BYTES_MAX / 2;
 
 impl<'a> Binder<'a> {
     pub(super) fn select(mut self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
+        if let Some(view) = catalogue.annotations().view(&select.from.table.text) {
+            return self.select_from_view(select, view, catalogue);
+        }
+        let plan = self.unpushed(select, catalogue)?;
+        self.finish(select, select, plan, catalogue)
+    }
+
+    /// All but OFFSET and LIMIT.
+    pub(super) fn unpushed(&mut self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
         let mut plan = Plan {
             as_of: Moment::Now,
             sources: Vec::new(),
@@ -46,7 +55,17 @@ impl<'a> Binder<'a> {
             self.hidden_tables = 0;
             plan.sources[self.tables.len() - 1].join = Join { keys: Vec::new(), on, left: join.left };
         }
-        self.results(select, &mut plan)?;
+        self.results(select, &mut plan).map(|()| plan)
+    }
+
+    /// `joined` is the query that names the tables: `select` itself, or that of its view.
+    pub(super) fn finish(
+        mut self,
+        select: &Select,
+        joined: &Select,
+        mut plan: Plan,
+        catalogue: &Catalogue,
+    ) -> Checked<Plan> {
         plan.offset = self.count(select.offset.as_ref())?.unwrap_or(0);
         plan.limit = self.count(select.limit.as_ref())?;
 
@@ -55,7 +74,7 @@ impl<'a> Binder<'a> {
         }
         let tables: Vec<_> = self.tables.iter().map(|named| named.table).collect();
         pushdown::push(&mut plan, tables, catalogue.rules()).map_err(|pushdown::NoKey(source)| {
-            let join = &select.joins[source - 1];
+            let join = &joined.joins[source - 1];
             let span = join.on.as_ref().map_or(join.source.table.span, |on| on.span);
             span.mistake("this table is not joined to an earlier one on equal columns", "write JOIN b ON b.x = a.y")
                 .of(ErrorKind::Unsupported)
@@ -101,7 +120,7 @@ impl<'a> Binder<'a> {
     }
 
     fn source(&mut self, written: &'a syntax::Source, catalogue: &'a Catalogue, plan: &mut Plan) -> Checked<()> {
-        let (id, table) = find_table(catalogue.tables(), &written.table)?;
+        let (id, table) = find_stored_table(catalogue, &written.table)?;
         let name = written.alias.as_ref().unwrap_or(&written.table);
         if self.tables_called(Some(name)).is_ok() {
             return Err(name
@@ -116,17 +135,10 @@ impl<'a> Binder<'a> {
                 .of(ErrorKind::TooComplex));
         }
         let mut scan = Scan::new(id, Condition::TRUE);
-        match &written.time {
-            None => {}
-            Some(SystemTime::All) => scan.versions = Versions::All,
-            Some(SystemTime::AsOfHeight(height)) => {
-                let moment = self.count(Some(height))?.map(|height| Moment::Height(Height(height)));
-                self.set_moment(plan, moment, height.span)?;
-            }
-            Some(SystemTime::AsOfTime(time)) => {
-                self.set_moment(plan, self.moment(time)?.map(Moment::Time), time.span)?;
-            }
+        if let Some(SystemTime::All) = written.time {
+            scan.versions = Versions::All;
         }
+        self.as_of(written.time.as_ref(), plan)?;
         let slots = self.see(&name.text, table);
         self.tables[plan.sources.len()].is_aliased = written.alias.is_some();
         let join = Join { keys: Vec::new(), on: Formula::TRUE, left: false };
@@ -141,9 +153,20 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
+    pub(super) fn as_of(&mut self, time: Option<&SystemTime>, plan: &mut Plan) -> Checked<()> {
+        match time {
+            None | Some(SystemTime::All) => Ok(()),
+            Some(SystemTime::AsOfHeight(height)) => {
+                let moment = self.count(Some(height))?.map(|height| Moment::Height(Height(height)));
+                self.set_moment(plan, moment, height.span)
+            }
+            Some(SystemTime::AsOfTime(time)) => self.set_moment(plan, self.moment(time)?.map(Moment::Time), time.span),
+        }
+    }
+
     /// The select list, WHERE, HAVING, ORDER BY and GROUP BY. That is PostgreSQL's order, which decides the type of a
     /// parameter that is used twice.
-    fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<()> {
+    pub(super) fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<()> {
         self.aggregates = Some(Vec::new());
         let mut spans = Vec::new();
         let mut untyped = Vec::new();
@@ -213,6 +236,14 @@ impl<'a> Binder<'a> {
     fn item(&mut self, item: &Item, plan: &mut Plan) -> Checked<Span> {
         let (value, alias) = match item {
             Item::Value { value, alias } => (value, alias),
+            Item::Star { table, span } if let Some(view) = &self.view => {
+                view.check_qualifier(table.as_ref())?;
+                for (heading, formula) in view.columns.clone() {
+                    plan.outputs.push(self.copy(&formula, *span)?);
+                    plan.headings.push(heading);
+                }
+                return Ok(*span);
+            }
             Item::Star { table, span } => {
                 for named in self.tables_called(table.as_ref())? {
                     for (slot, column) in named.slots.clone().zip(&named.table.columns).skip(ColumnId::HIDDEN) {
@@ -241,7 +272,10 @@ impl<'a> Binder<'a> {
 
     /// Unlike in ORDER BY, a table's column goes before an alias of the same name.
     fn group_key(&mut self, key: &Expr, plan: &Plan) -> Checked<Formula> {
-        let has_column = |name: &str| self.tables.iter().any(|named| named.table.column(name).is_some());
+        let has_column = |name: &str| match &self.view {
+            Some(view) => view.find(name).is_some(),
+            None => self.tables.iter().any(|named| named.table.column(name).is_some()),
+        };
         let is_column = matches!(&key.form, Form::Column { name, .. } if has_column(&name.text));
         let is_plain =
             |output: usize| plan.outputs[output].reads_only(&|slot| slot < self.width()) && !plan.is_window(output);

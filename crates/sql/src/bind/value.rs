@@ -112,6 +112,9 @@ impl Binder<'_> {
             }
             Form::Text(text) => return quoted(text, hint, *span),
             Form::Parameter(number) => return self.parameter(*number, hint, *span),
+            Form::Column { table, name, .. } if self.view.is_some() => {
+                return self.column_of_view(table.as_ref(), name);
+            }
             Form::Column { table, name, in_schema } => {
                 if let Some(alias) = table.as_ref().filter(|_| *in_schema)
                     && self.tables_called(Some(alias))?[0].is_aliased

@@ -7,7 +7,7 @@ use troth_model::{
 };
 
 use super::value::column_value;
-use super::{Binder, find_columns, find_table};
+use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::{as_cell, for_servers};
 use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
@@ -174,7 +174,7 @@ impl<'a> Binder<'a> {
 }
 
 fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
-    let (id, table) = find_table(catalogue.tables(), name)?;
+    let (id, table) = find_stored_table(catalogue, name)?;
     if table.rules.iter().any(|rule| rule.kind == RuleKind::System) {
         return Err(name
             .span

@@ -4,11 +4,11 @@ use winnow::Parser;
 use winnow::combinator::{alt, not, opt, preceded, repeat};
 
 use super::expression::{sum, type_name, value};
-use super::statement::order;
+use super::statement::{order, select};
 use super::token::Kind;
 use super::{
-    Input, Parsed, Stop, bracketed, column_name, column_names, eat, list, name, need, next, of_kind, since, symbol,
-    table_name,
+    Input, Parsed, Stop, bracketed, column_name, column_names, eat, label, list, name, need, next, of_kind, since,
+    symbol, table_name,
 };
 use crate::syntax::{
     AddColumn, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, DropIndex, Expr, Name,
@@ -16,8 +16,9 @@ use crate::syntax::{
 };
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
-    let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration));
-    alt((preceded("create", need(kinds, "TABLE, INDEX or TYPE")), alter.map(Definition::Alter))).parse_next(input)
+    let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration, view));
+    alt((preceded("create", need(kinds, "TABLE, INDEX, TYPE or VIEW")), alter.map(Definition::Alter), comment))
+        .parse_next(input)
 }
 
 /// One statement about the schema in a proposal, which is added to `statements`.
@@ -71,6 +72,25 @@ fn enumeration(input: &mut Input) -> Parsed<Definition> {
         .map(|label| Name { text: label.unquoted(), span: label.span });
     let labels = need(bracketed(list(label)), "the labels, in brackets");
     Ok(Definition::Enumeration { name, labels: preceded((symbol("AS"), symbol("ENUM")), labels).parse_next(input)? })
+}
+
+fn view(input: &mut Input) -> Parsed<Definition> {
+    let (_, name, (), query) = ("view", table_name, symbol("AS"), need(select, "SELECT")).parse_next(input)?;
+    Ok(Definition::View { name, query: query.span })
+}
+
+fn comment(input: &mut Input) -> Parsed<Definition> {
+    let whole = preceded(alt(("table", "view")), table_name).map(|relation| (relation, None));
+    let column = ("column", table_name, symbol("."), need(label, "a column's name"));
+    let subject =
+        need(alt((whole, column.map(|(_, relation, (), column)| (relation, Some(column))))), "TABLE, VIEW or COLUMN");
+    let text = need(
+        alt(("null".map(|_| None), of_kind(Kind::Text).map(|text| Some(text.unquoted())))),
+        "text in single quotes",
+    );
+    let (_, (), (relation, column), (), text) =
+        ("comment", symbol("ON"), subject, symbol("IS"), text).parse_next(input)?;
+    Ok(Definition::Comment { relation, column, text })
 }
 
 fn table(input: &mut Input) -> Parsed<CreateTable> {

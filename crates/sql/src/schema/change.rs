@@ -13,7 +13,12 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
     let columns = old.iter().flat_map(Table::declared);
     let enumerations =
         columns.map(|column| column.kind.clone()).filter(|kind| matches!(kind, Type::Enum { .. })).collect();
-    let mut schema = Schema { rules: catalogue.rules(), tables: old.to_vec(), enumerations };
+    let mut schema = Schema {
+        rules: catalogue.rules(),
+        tables: old.to_vec(),
+        enumerations,
+        annotations: catalogue.annotations().clone(),
+    };
 
     let exists = |name: &Name| catalogue.find(&name.text).is_some();
     for definition in &written.definitions {
@@ -24,7 +29,8 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
             Definition::Alter(alter) if exists(&alter.name) => {
                 return Err(only_with_its_table("a constraint or a column's type", &alter.name));
             }
-            _ => schema.define(definition)?,
+            // A proposal's grammar has no views, which alone need the text.
+            _ => schema.define(definition, "")?,
         }
     }
     let created = (0..).map(TableId).zip(&schema.tables).skip(old.len());

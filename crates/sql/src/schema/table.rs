@@ -16,6 +16,9 @@ impl Schema {
         if find_table(&self.tables, name).is_ok() {
             return if written.if_not_exists { Ok(()) } else { Err(taken("table", name)) };
         }
+        if self.annotations.view(&name.text).is_some() {
+            return Err(taken("view", name));
+        }
         if self.tables.len() == TABLES_MAX {
             return Err(name.span.mistake(format!("a network has at most {TABLES_MAX} tables"), "declare fewer"));
         }

@@ -13,6 +13,7 @@ mod pages;
 mod safeguards;
 mod transactions;
 mod types;
+mod views;
 
 use troth_database::Budget;
 use troth_model::{Datum, Ending};

@@ -491,6 +491,13 @@ fn every_type_passes_as_text_and_in_binary() {
 }
 
 #[test]
+fn tools_can_read_comments_and_views() {
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE VIEW v AS SELECT count(*) FROM t;
+        COMMENT ON TABLE t IS 'Gifts'; COMMENT ON COLUMN t.n IS 'Pence'";
+    story_on(schema, "comments");
+}
+
+#[test]
 fn a_time_zone_that_a_client_connects_with_is_not_ignored() {
     story_on("CREATE TABLE times (id INT PRIMARY KEY, at TIMESTAMPTZ, plain TIMESTAMP)", "time_zone");
 }

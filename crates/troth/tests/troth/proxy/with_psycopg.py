@@ -642,6 +642,13 @@ def column_types() -> None:
     )
 
 
+def comments() -> None:
+    connection = connect()
+    described = "obj_description(oid, 'pg_class'), col_description(oid, 1), col_description(oid, 2)"
+    same(connection.execute(f"SELECT {described} FROM pg_class WHERE relname = 't'").fetchone(), ("Gifts", None, "Pence"))
+    same(one(connection, "SELECT * FROM v"), 0)
+
+
 try:
     globals()[STORY]()
 except psycopg.Error as error:

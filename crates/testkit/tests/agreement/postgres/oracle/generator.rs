@@ -89,8 +89,22 @@ impl Generator {
             "CREATE INDEX ON t (code, due, price) INCLUDE (rate, ref, ms, whole)",
             "CREATE INDEX ON u (date_trunc('day', plain), ref) INCLUDE (price, units)",
         ];
+        // Both views have the columns of the tables, so any expression can be asked of them.
+        let names = COLUMNS.map(|(name, ..)| name).join(", ");
+        let extremes = COLUMNS.map(|(name, _, class)| match class {
+            Boolean | Bytes | Uuid | Label | Date => name.into(),
+            Number => format!("sum({name}) AS {name}"),
+            _ => format!("max({name}) AS {name}"),
+        });
+        let views = [
+            format!("CREATE VIEW some_rows AS SELECT id + 1 AS id, {names} FROM t WHERE id <> 3"),
+            format!(
+                "CREATE VIEW totals AS SELECT count(*) AS id, {} FROM u GROUP BY ok, raw, ref, mood, due",
+                extremes.join(", ")
+            ),
+        ];
         let definitions = ["CREATE TYPE mood AS ENUM ('sad', 'ok', 'Glad')".into(), table("t"), table("u")];
-        definitions.iter().map(String::as_str).chain(indexes).map(spelling::plainly).collect()
+        definitions.iter().chain(&views).map(String::as_str).chain(indexes).map(spelling::plainly).collect()
     }
 
     pub fn first_rows(&self) -> Vec<Statement> {
@@ -176,6 +190,7 @@ impl Generator {
                 ("t", &["", "", "", "t.", "public.t."][..]),
                 ("u", &[""]),
                 ("public.t", &[""]),
+                (dice.pick(&["some_rows v", "totals v"]), &["", "v."]),
                 ("\"t\" AS x", &["", "x.", "\"x\".", "", "", "x.", "", "", "x.", "public.x."]),
             ]);
             return (from.into(), Scope::of(qualifiers));
