@@ -43,3 +43,15 @@ importer, the outbox and every binding would have had to learn it. For the same 
 | An integer made of the row's version | It does not fit an INTEGER |
 | A counter in a system table | It adds a write to each insert, and a table to state sync |
 | One more than the greatest value, live or old | Built. The summaries of the primary index already hold it. Members may not choose ids, or one could insert the greatest integer |
+
+## Text functions
+
+A `CHECK` reads them as further columns, which validators work out before they test it. New forms of `Expression` would have reached queries and transactions too,
+and its values are borrowed from the row, which `lower` cannot do.
+
+An index in the order of `lower(name)` would be of no use, because a summary bounds `name` itself, and nearly every subtree would span both cases. In the order of `name`,
+a search opens only the subtrees between whose bounds some spelling lies. So the index is a plain one, and no proof changes.
+
+The prices of regular expressions are guesses on the high side, and have not been measured.
+
+In 159,470 random statements against PostgreSQL 15, four differed because `regex_lite` folds the case of a range such as `[B-a]` in another way. Such ranges are now refused.

@@ -6,6 +6,7 @@ mod claims;
 mod conflict;
 mod effort;
 mod epochs;
+mod folded;
 mod generate;
 mod governance;
 mod harmless;

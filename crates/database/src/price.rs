@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use std::{iter::Sum, ops::Add};
-use troth_model::{ColumnId, Condition, Expression, Figure, Range, RuleKind, Table};
+use troth_model::{ColumnId, Condition, Derived, Expression, Figure, Range, RuleKind, Table, TextFunction, regex};
 
 /// What is much smaller than a unit of work is added up in steps, each of about a nanosecond.
 const STEPS_PER_UNIT: u64 = 256;
@@ -18,6 +18,10 @@ pub struct Price {
 const COMPARISON_STEPS: u64 = 16;
 /// Trying one byte of a pattern against one of a text.
 const LIKE_STEPS: u64 = 3;
+/// Trying one state of a regular expression against one byte.
+const REGEX_STEPS: u64 = 24;
+/// Compiling one state, or one byte of the pattern.
+const REGEX_BUILD_STEPS: u64 = 128;
 /// Finding a row's group among those that the transaction has touched.
 const GROUP_STEPS: u64 = 512;
 
@@ -70,7 +74,10 @@ impl Price {
                 Self::of(condition) + Self::comparisons(32, 0)
             }
             RuleKind::Check(condition) => Self::of(condition),
-            RuleKind::Unique(columns) | RuleKind::References { columns, .. } => {
+            RuleKind::TextCheck { derived, condition } => Self::of_text_check(derived, condition),
+            RuleKind::Unique(columns)
+            | RuleKind::UniqueIgnoringCase { columns, .. }
+            | RuleKind::References { columns, .. } => {
                 Self { per_32_bytes: 2, ..Self::comparisons(2 * columns.len(), 0) }
             }
             RuleKind::Balance(balance) => {
@@ -83,6 +90,23 @@ impl Price {
             }
         };
         table.rules.iter().map(|rule| of_rule(&rule.kind)).sum()
+    }
+
+    /// Padding can make a text longer than its row, so each part also pays for that many more bytes.
+    fn of_text_check(derived: &[Derived], condition: &Condition) -> Self {
+        let padding = |one: &Derived| if let TextFunction::Pad(length) = one.function { length.into() } else { 0 };
+        let of_function = |one: &Derived| match &one.function {
+            TextFunction::Matches { pattern, .. } => {
+                let size = regex::size(pattern).unwrap_or(0) as u64;
+                Self {
+                    fixed: REGEX_BUILD_STEPS * (8 + size + pattern.len() as u64),
+                    per_32_bytes: 32 * REGEX_STEPS * size,
+                }
+            }
+            _ => Self { fixed: 4 * COMPARISON_STEPS, per_32_bytes: 64 },
+        };
+        let all = Self::comparisons(32, 0) + Self::of(condition) + derived.iter().map(of_function).sum();
+        Self { fixed: all.fixed + all.per_32_bytes * derived.iter().map(padding).sum::<u64>() / 32, ..all }
     }
 
     pub fn of_index_conditions(table: &Table) -> Self {

@@ -3,7 +3,9 @@
 pub mod datum;
 pub mod decimal;
 pub mod like;
+pub mod regex;
 pub mod row;
+pub mod text;
 pub mod time;
 pub(crate) mod uuid;
 pub mod value;

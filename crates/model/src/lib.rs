@@ -36,7 +36,9 @@ pub use compatibility::{OtherVersion, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSIO
 pub use data::{
     datum::Datum,
     decimal::Decimal,
-    like, row, time,
+    like, regex, row,
+    text::{Derived, TextFunction},
+    time,
     uuid::Uuid,
     value::{Cell, Type, Value},
 };

@@ -34,6 +34,8 @@ pub struct Rules {
     pub has_generated_values: bool,
     /// Whether the catalogue may hold views and comments.
     pub has_annotations: bool,
+    /// Whether a CHECK may use text functions, and a unique index `lower()`.
+    pub has_text_rules: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -70,6 +72,7 @@ impl Rules {
         has_extended_types: false,
         has_generated_values: false,
         has_annotations: false,
+        has_text_rules: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -93,6 +96,7 @@ impl Rules {
         has_extended_types: true,
         has_generated_values: true,
         has_annotations: true,
+        has_text_rules: true,
         ..*Self::V1
     };
 

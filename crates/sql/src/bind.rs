@@ -14,6 +14,7 @@ mod literal;
 mod moment;
 mod parameter;
 mod select;
+mod text;
 mod value;
 mod view;
 mod write;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::{mem, slice};
 
-use troth_model::{Comparison, Operator, Period, Undefined, like, time};
+use troth_model::{Cell, Comparison, Operator, Period, TextFunction, Undefined, like, time};
 
 use crate::Operand;
 
@@ -30,6 +30,7 @@ pub enum Formula {
     Rounded(i8, Box<Formula>),
     /// At most this many characters of a text.
     Truncated(u32, Box<Formula>),
+    Text(TextFunction, Box<Formula>),
     Coalesce(Vec<Formula>),
     /// A condition and its value, for each branch; then the value if none holds.
     Case(Vec<Formula>),
@@ -114,6 +115,7 @@ impl Formula {
             (Formula::Truncated(length, _), Operand::Bytes(text)) => {
                 Operand::Bytes(String::from_utf8_lossy(text).chars().take(*length as usize).collect::<String>().into())
             }
+            (Formula::Text(function, _), Operand::Bytes(text)) => function.apply(Cell::Bytes(text)).into(),
             (Formula::Compare(comparison, _), _) => {
                 (!second.is_null()).then(|| comparison.holds(first.cmp(&second))).into()
             }
@@ -172,6 +174,7 @@ impl Formula {
             | Absolute(one)
             | Rounded(_, one)
             | Truncated(_, one)
+            | Text(_, one)
             | In(one, _)
             | Like(one, _)
             | IsNull(one)
@@ -193,6 +196,7 @@ impl Formula {
             | Absolute(one)
             | Rounded(_, one)
             | Truncated(_, one)
+            | Text(_, one)
             | In(one, _)
             | Like(one, _)
             | IsNull(one)
@@ -215,6 +219,7 @@ impl PartialEq for Formula {
             (StartOf(a, _), StartOf(b, _)) => a == b,
             (Rounded(a, _), Rounded(b, _)) => a == b,
             (Truncated(a, _), Truncated(b, _)) => a == b,
+            (Text(a, _), Text(b, _)) => a == b,
             (Compare(a, _), Compare(b, _)) => a == b,
             (In(_, a), In(_, b)) => a == b,
             (Like(_, a), Like(_, b)) => a == b,

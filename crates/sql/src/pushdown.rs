@@ -7,6 +7,7 @@ mod join;
 mod lower;
 mod order;
 mod page;
+mod spellings;
 mod totals;
 
 use troth_model::{Rules, Table};

@@ -110,6 +110,11 @@ impl Schema {
         refuse_system_name(&index.table)?;
         let mut table = table.clone();
         let parts = key::parts(&index.key, &table)?;
+        let is_folded = Vec::from_iter(index.key.iter().map(|part| key::folded(part).is_some()));
+        if is_folded.contains(&true) && !self.rules.has_text_rules {
+            let problem = format!("an index cannot use lower() under version {} of the rules", self.rules.version);
+            return Err(index.table.span.mistake(problem, "index the column itself").of(ErrorKind::Unsupported));
+        }
         let include = bind::find_columns(&table, &index.include)?;
         let condition = self.index_condition(index, &table)?;
         let name = self.add_index(&mut table, index.name.as_ref(), &parts, &include, condition, index.table.span)?;
@@ -118,7 +123,16 @@ impl Schema {
                 KeyPart::One(Term::Column(column)) => Ok(*column),
                 _ => Err(written.span.mistake("only plain columns can be unique", "drop UNIQUE")),
             });
-            let kind = RuleKind::Unique(columns.collect::<Checked<_>>()?);
+            let columns: Vec<_> = columns.collect::<Checked<_>>()?;
+            // A column that is also there as it is must agree exactly.
+            let is_only_folded =
+                |column: &ColumnId| columns.iter().zip(&is_folded).all(|(other, folds)| other != column || *folds);
+            let folded = Vec::from_iter(columns.iter().copied().filter(is_only_folded));
+            let kind = if folded.is_empty() {
+                RuleKind::Unique(columns)
+            } else {
+                RuleKind::UniqueIgnoringCase { columns, folded }
+            };
             self.check_enforceable(&kind, &table, index.table.span)?;
             table.rules.push(Rule { name, kind });
         }

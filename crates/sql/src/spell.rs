@@ -1,8 +1,10 @@
 //! A table's rules as SQL again. The catalogue keeps them only as servers run them.
 
+use std::cmp::Ordering;
+
 use troth_model::{
-    Balance, Column, ColumnId, Comparison, Condition, Datum, Decimal, Expression, Figure, Measure, Operator, Table,
-    Type, Value, Width,
+    Balance, Column, ColumnId, Comparison, Condition, Datum, Decimal, Derived, Expression, Figure, Measure, Operator,
+    Table, TextFunction, Type, Value, Width,
 };
 
 pub fn names(table: &Table, columns: &[ColumnId]) -> String {
@@ -16,6 +18,32 @@ pub fn balance(table: &Table, Balance { group_by, figures, claim }: &Balance) ->
     };
     let comparison = formula(&claim.left, claim.comparison, &claim.right, &operand);
     format!("FOR EACH ({}) CHECK ({comparison})", names(table, group_by))
+}
+
+/// The parts of a unique index, some of which ignore case.
+pub fn folded_names(table: &Table, columns: &[ColumnId], folded: &[ColumnId]) -> String {
+    let part = |column: &ColumnId| {
+        if folded.contains(column) { format!("lower({})", name(table, *column)) } else { name(table, *column) }
+    };
+    Vec::from_iter(columns.iter().map(part)).join(", ")
+}
+
+pub fn text_check(table: &Table, derived: &[Derived], check: &Condition) -> String {
+    let mut table = Table { columns: table.columns_of_check(derived), ..Table::new("") };
+    for (n, Derived { function, argument }) in derived.iter().enumerate() {
+        let text = name(&table, *argument);
+        table.columns[Derived::id(n).index()].name = match function {
+            TextFunction::Pad(length) => format!("{text}::char({length})"),
+            TextFunction::Matches { pattern, ignores_case } => {
+                format!("({text} ~{} {})", if *ignores_case { "*" } else { "" }, quoted(pattern))
+            }
+            _ => format!(
+                "{}({text})",
+                TextFunction::NAMED.iter().find(|named| named.1 == *function).map_or("", |named| named.0)
+            ),
+        };
+    }
+    condition(&table, check)
 }
 
 pub fn condition(table: &Table, written: &Condition) -> String {
@@ -194,7 +222,12 @@ fn greatest(written: &Expression, column: &impl Fn(ColumnId) -> Leaf) -> i128 {
 }
 
 fn name(table: &Table, column: ColumnId) -> String {
-    if column == ColumnId::NOW { "now()".into() } else { crate::quoted_name(&table.columns[column.index()].name) }
+    match column.cmp(&ColumnId::NOW) {
+        Ordering::Less => crate::quoted_name(&table.columns[column.index()].name),
+        Ordering::Equal => "now()".into(),
+        // `text_check` has named a derived column by its expression.
+        Ordering::Greater => table.columns[column.index()].name.clone(),
+    }
 }
 
 fn kind_of(table: &Table, column: ColumnId) -> &Type {

@@ -177,6 +177,8 @@ pub enum Form {
         pattern: Box<Expr>,
         escape: Option<Box<Expr>>,
     },
+    /// `~`, or with `true` the `~*` that ignores case.
+    Matches(Box<[Expr; 2]>, bool),
     IsNull(Box<Expr>),
     Not(Box<Expr>),
     And(Vec<Expr>),

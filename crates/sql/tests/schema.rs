@@ -141,7 +141,7 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("CREATE INDEX ON t (n) WHERE _until IS NULL", "_until IS NULL", "`_since` or `_until`"),
         ("CREATE INDEX ON t (n) WHERE s LIKE '%a pattern that is slow'", "s LIKE '%a pattern that is slow'", "short"),
         ("CREATE INDEX ON t USING hash (n)", "hash", "btree"),
-        ("CREATE INDEX ON t (lower(s))", "lower(s)", "cannot be ordered"),
+        ("CREATE INDEX ON t (length(s))", "length(s)", "cannot be ordered"),
         ("CREATE INDEX ON t (month(n))", "n", "TIMESTAMPTZ is needed"),
         ("CREATE INDEX ON t (interleave(n, s))", "s", "only numbers"),
         ("CREATE UNIQUE INDEX ON t (magnitude(n))", "magnitude(n)", "plain columns"),

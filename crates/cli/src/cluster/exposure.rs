@@ -30,8 +30,13 @@ fn owner_of(table: &Table) -> Option<ColumnId> {
 }
 
 fn keys(table: &Table) -> impl Iterator<Item = &Vec<ColumnId>> {
-    let uniques =
-        table.rules.iter().filter_map(|rule| if let RuleKind::Unique(key) = &rule.kind { Some(key) } else { None });
+    let uniques = table.rules.iter().filter_map(|rule| {
+        if let RuleKind::Unique(key) | RuleKind::UniqueIgnoringCase { columns: key, .. } = &rule.kind {
+            Some(key)
+        } else {
+            None
+        }
+    });
     [&table.primary_key].into_iter().chain(uniques)
 }
 

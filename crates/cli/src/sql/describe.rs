@@ -82,6 +82,12 @@ pub fn rule(rule: &Rule, table: &Table, tables: &[Table]) -> String {
         RuleKind::System => "only the network writes here".into(),
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
         RuleKind::Check(check) => format!("CHECK ({})", spell::condition(table, check)),
+        RuleKind::TextCheck { derived, condition } => {
+            format!("CHECK ({})", spell::text_check(table, derived, condition))
+        }
+        RuleKind::UniqueIgnoringCase { columns, folded } => {
+            format!("UNIQUE ({})", spell::folded_names(table, columns, folded))
+        }
         RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
         RuleKind::Balance(balance) => spell::balance(table, balance),
         RuleKind::References { columns, parent, parent_columns } => {

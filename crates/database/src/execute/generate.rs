@@ -72,10 +72,10 @@ pub fn filled<'r>(tables: &mut Tables, id: TableId, rows: &'r [Vec<Value>]) -> R
 }
 
 /// `row` with the block's time in the column [`ColumnId::NOW`].
-pub fn with_time<'a>(row: &[Cell<'a>], now: Timestamp) -> Cells<'a> {
+pub fn with_time<'a>(row: &[Cell<'a>], now: Option<Timestamp>) -> Cells<'a> {
     let mut row = Cells::from_slice(row);
     row.resize(ColumnId::NOW.index(), Cell::Null);
-    row.push(Cell::Int(now.int()));
+    row.push(now.map_or(Cell::Null, |now| Cell::Int(now.int())));
     row
 }
 

@@ -1,8 +1,9 @@
 //! The schema's rules, one named check for each. The reasons given here end up in receipts, under the state root.
 
-use super::{Failure, generate, tables::Tables};
+use super::{Failure, folded, generate, tables::Tables};
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Reason, Rule, RuleKind, Table, TableId, Timestamp, Type, Undefined, Value,
+    Cell, Column, ColumnId, Condition, Derived, Reason, Rule, RuleKind, Table, TableId, Timestamp, Type, Undefined,
+    Value,
     reason::{Columns, Constraint, Name},
     row,
 };
@@ -54,8 +55,18 @@ fn is_met_by(rule: &RuleKind, row: &[Cell], now: Option<Timestamp>) -> Result<bo
     match rule {
         // As in SQL, a CHECK that comes out unknown is met.
         RuleKind::Check(check) => {
-            let timed = now.filter(|_| check.mentions(ColumnId::NOW)).map(|now| generate::with_time(row, now));
+            let timed = now.filter(|_| check.mentions(ColumnId::NOW)).map(|_| generate::with_time(row, now));
             Ok(check.strict_truth(timed.as_deref().unwrap_or(row))? != Some(false))
+        }
+        RuleKind::TextCheck { derived, condition } => {
+            let mut values: Vec<Value> = Vec::with_capacity(derived.len());
+            for Derived { function, argument } in derived {
+                let earlier = argument.index().checked_sub(Derived::id(0).index()).and_then(|n| values.get(n));
+                values.push(function.apply(earlier.map_or(row::cell(row, *argument), Value::cell)));
+            }
+            let mut row = generate::with_time(row, now);
+            row.extend(values.iter().map(Value::cell));
+            Ok(condition.strict_truth(&row)? != Some(false))
         }
         // Otherwise a writer could keep a row out of a sum by making the sum's filter overflow.
         RuleKind::Balance(balance) => {
@@ -123,7 +134,12 @@ pub fn fits_among_others(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resu
 
 /// The same for one of the table's rules.
 pub fn fits_under(rule: &Rule, tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
-    let (RuleKind::Unique(columns) | RuleKind::References { columns, .. }) = &rule.kind else { return Ok(()) };
+    let (RuleKind::Unique(columns)
+    | RuleKind::UniqueIgnoringCase { columns, .. }
+    | RuleKind::References { columns, .. }) = &rule.kind
+    else {
+        return Ok(());
+    };
     if columns.iter().any(|&column| row::cell(row, column) == Cell::Null) {
         return Ok(());
     }
@@ -134,6 +150,10 @@ pub fn fits_under(rule: &Rule, tables: &mut Tables, id: TableId, row: &[Cell]) -
         if tables.select(*parent, &holding(parent_columns, columns, row), 1)?.is_empty() {
             let parent = Name::new(&tables.table(*parent)?.name);
             return Err(Failure::Rejected(Reason::MissingParent { rule: broken(), parent, key: key() }));
+        }
+    } else if let RuleKind::UniqueIgnoringCase { folded, .. } = &rule.kind {
+        if folded::has_twin(tables, id, columns, folded, row)? {
+            return Err(Failure::Rejected(Reason::UniqueViolation { rule: broken(), key: key() }));
         }
     } else if tables.select(id, &holding(columns, columns, row), 2)?.len() > 1 {
         return Err(Failure::Rejected(Reason::UniqueViolation { rule: broken(), key: key() }));

@@ -75,6 +75,32 @@ impl Search<'_> {
         Ok(found)
     }
 
+    /// How many rows pass `test`, up to `most`. Only the subtrees that `may_hold` one are opened.
+    pub fn count_up_to(
+        self,
+        most: usize,
+        may_hold: impl Fn(&mut Summary) -> bool,
+        test: impl Fn(&[Cell]) -> bool,
+    ) -> Result<usize, Failure> {
+        let mut found = 0;
+        self.visit(|met| {
+            Ok(match met {
+                Met::Subtree(summary) => {
+                    if may_hold(summary) {
+                        Next::Open
+                    } else {
+                        Next::Pass
+                    }
+                }
+                Met::Row(_, row) => {
+                    found += usize::from(test(row));
+                    if found < most { Next::Pass } else { Next::Stop }
+                }
+            })
+        })?;
+        Ok(found)
+    }
+
     pub fn figure(self, Figure { condition, measure }: &Figure) -> Result<Tally, Failure> {
         let (totals, layout) =
             (Totals { group_by: Vec::new(), measures: Vec::from_iter(*measure) }, self.walk.shape().layout());

@@ -154,7 +154,7 @@ fn updated<'a>(
 ) -> Result<Cells<'a>, Failure> {
     let old = row::decode(table, bytes)?;
     let mut new = old.clone();
-    let old = now.map(|now| generate::with_time(&old, now)).unwrap_or(old);
+    let old = if now.is_some() { generate::with_time(&old, now) } else { old };
     new[ColumnId::SINCE.index()] = since;
     for (id, value) in set {
         let Some(column) =

@@ -94,8 +94,10 @@ fn check(state: &State, id: TableId, rows: &[Vec<u8>]) -> Result<(), StateBuilde
 /// The columns by which a rule compares a row with others, if it does.
 fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
     match rule {
-        RuleKind::Unique(columns) | RuleKind::References { columns, .. } => Some(columns),
+        RuleKind::Unique(columns)
+        | RuleKind::UniqueIgnoringCase { columns, .. }
+        | RuleKind::References { columns, .. } => Some(columns),
         RuleKind::Balance(balance) => Some(&balance.group_by),
-        RuleKind::System | RuleKind::OwnedBy(_) | RuleKind::Check(_) => None,
+        RuleKind::System | RuleKind::OwnedBy(_) | RuleKind::Check(_) | RuleKind::TextCheck { .. } => None,
     }
 }

@@ -100,6 +100,11 @@ impl Type {
         self.integer_range().is_some()
     }
 
+    /// A CHAR counts.
+    pub fn is_text(&self) -> bool {
+        matches!(self, Self::Text { .. } | Self::Char { .. })
+    }
+
     pub fn is_number(&self) -> bool {
         self.is_integer() || matches!(self, Self::Numeric { .. })
     }

@@ -121,8 +121,8 @@ fn drop_index(table: &mut Table, place: usize) -> Result<(), Reason> {
     let is_needed = table.rules.iter().any(|rule| {
         let (leading, summarised) = match &rule.kind {
             // Whoever drops a unique index expects the constraint to go too, and constraints cannot be dropped.
-            RuleKind::Unique(_) if rule.name == dropped.name => return true,
-            RuleKind::Unique(columns) => (columns.clone(), Vec::new()),
+            RuleKind::Unique(_) | RuleKind::UniqueIgnoringCase { .. } if rule.name == dropped.name => return true,
+            RuleKind::Unique(columns) | RuleKind::UniqueIgnoringCase { columns, .. } => (columns.clone(), Vec::new()),
             RuleKind::Balance(balance) => balance.index_columns(table),
             _ => return false,
         };

@@ -4,8 +4,8 @@
 //! who approve a new table are not shown those details. So a proposer who made them up could stop every server.
 
 use crate::{
-    Catalogue, Column, ColumnId, Condition, Era, Expression, Index, KeyPart, Measure, RuleKind, Table, Term, Type,
-    Value, system,
+    Catalogue, Column, ColumnId, Condition, Derived, Era, Expression, Index, KeyPart, Measure, RuleKind, Table, Term,
+    Type, Value, system,
 };
 use std::collections::BTreeSet;
 
@@ -78,11 +78,12 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
     match rule {
         RuleKind::System => false,
         RuleKind::OwnedBy(column) => kind(column).is_integer(),
-        RuleKind::Check(condition) => {
-            let mut columns = table.columns.clone();
-            columns.resize(ColumnId::NOW.index() + 1, Column::required("", Type::NOW));
-            is_well_typed(condition, &columns)
-                && !(table.columns.len() as u8..ColumnId::NOW.0).any(|absent| condition.mentions(ColumnId(absent)))
+        RuleKind::Check(condition) => is_declarable_check(&[], condition, table),
+        RuleKind::TextCheck { derived, condition } => is_declarable_check(derived, condition, table),
+        RuleKind::UniqueIgnoringCase { columns, folded } => {
+            is_declarable_rule(&RuleKind::Unique(columns.clone()), table, tables)
+                && is_column_list(folded)
+                && folded.iter().all(|column| kind(column).is_text())
         }
         RuleKind::Unique(columns) => {
             is_column_list(columns) && table.indexes.iter().any(|index| index.serves(table, columns, &[]))
@@ -108,6 +109,13 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
                 })
         }
     }
+}
+
+fn is_declarable_check(derived: &[Derived], condition: &Condition, table: &Table) -> bool {
+    let columns = table.columns_of_check(derived);
+    is_well_typed(condition, &columns)
+        && derived.iter().all(|one| columns[one.argument.index()].kind.is_text())
+        && !(table.columns.len() as u8..ColumnId::NOW.0).any(|absent| condition.mentions(ColumnId(absent)))
 }
 
 /// Whether it mentions only `columns`, and compares only like with like. Any other condition would mislead those who approve

@@ -3,7 +3,7 @@
 //! Rules are checked on a row as it is written. The hidden columns are the network's to write, and it sets `_until`
 //! later without checking anything. Nor does it check anything when it changes its own tables.
 
-use crate::{ColumnId, Condition, Figure, Measure, RuleKind, Table, TableId, system};
+use crate::{ColumnId, Condition, Derived, Figure, Measure, RuleKind, Table, TableId, TextFunction, regex, system};
 
 impl RuleKind {
     /// Whether the rule, declared on `table`, uses only declared columns of declared tables.
@@ -12,6 +12,18 @@ impl RuleKind {
             Self::System => true,
             Self::OwnedBy(column) => table.declares(*column),
             Self::Check(condition) => !reads_version(condition),
+            Self::TextCheck { derived, condition } => {
+                let is_sound = |(n, Derived { function, argument }): (usize, &Derived)| {
+                    (table.declares(*argument) || (Derived::id(0)..Derived::id(n)).contains(argument))
+                        && !matches!(function, TextFunction::Matches { pattern, .. } if regex::size(pattern).is_none())
+                };
+                derived.len() <= Derived::PER_CHECK_MAX
+                    && derived.iter().enumerate().all(is_sound)
+                    && !reads_version(condition)
+            }
+            Self::UniqueIgnoringCase { columns, folded } => {
+                table.declares_all(columns) && folded.iter().all(|column| columns.contains(column))
+            }
             Self::Unique(columns) => table.declares_all(columns),
             Self::References { columns, parent, parent_columns } => {
                 let is_target =

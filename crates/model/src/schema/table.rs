@@ -1,6 +1,8 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
-use crate::{Balance, Cell, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Term, Type, Value, sorting, wire};
+use crate::{
+    Balance, Cell, Condition, Derived, Era, Key, KeyPart, Layout, Slot, TableId, Term, Type, Value, sorting, wire,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A column's place in a row. Every row starts with the two hidden columns that hold its version.
@@ -89,6 +91,10 @@ pub enum RuleKind {
     References { columns: Vec<ColumnId>, parent: TableId, parent_columns: Vec<ColumnId> },
     /// An index should start with the columns that it groups by, and summarise those that its figures use.
     Balance(Balance),
+    /// A [`Self::Check`] that also reads the values of text functions.
+    TextCheck { derived: Vec<Derived>, condition: Condition },
+    /// A [`Self::Unique`] that takes a capital letter for a small one in the `folded` columns, which are among the others.
+    UniqueIgnoringCase { columns: Vec<ColumnId>, folded: Vec<ColumnId> },
 }
 
 impl Column {
@@ -208,6 +214,14 @@ impl Table {
         let is_covered = |key: &[ColumnId]| key.iter().all(|column| columns.contains(column));
         let is_covered_unique = |rule: &Rule| matches!(&rule.kind, RuleKind::Unique(key) if is_covered(key));
         is_covered(&self.primary_key) || self.rules.iter().any(is_covered_unique)
+    }
+
+    /// The columns that a CHECK can read, by their numbers. Those between the table's own and the block's time have no name.
+    pub fn columns_of_check(&self, derived: &[Derived]) -> Vec<Column> {
+        let mut columns = self.columns.clone();
+        columns.resize(ColumnId::NOW.index() + 1, Column::required("", Type::NOW));
+        columns.extend(derived.iter().map(|one| Column::optional("", one.function.result())));
+        columns
     }
 
     /// The declared columns that `condition` mentions.

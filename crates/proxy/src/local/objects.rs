@@ -128,6 +128,10 @@ impl<'a> Objects<'a> {
             let (kind, columns, parent, definition) = match &rule.kind {
                 RuleKind::System => continue,
                 RuleKind::Check(condition) => check(spell::condition(table, condition)),
+                RuleKind::TextCheck { derived, condition } => check(spell::text_check(table, derived, condition)),
+                RuleKind::UniqueIgnoringCase { columns, folded } => {
+                    ("u", &columns[..], None, format!("UNIQUE ({})", spell::folded_names(table, columns, folded)))
+                }
                 RuleKind::Balance(balance) => check(spell::balance(table, balance)),
                 RuleKind::OwnedBy(column) => check(format!("OWNED BY ({})", names(table, &[*column]))),
                 RuleKind::Unique(columns) => ("u", &columns[..], None, format!("UNIQUE ({})", names(table, columns))),

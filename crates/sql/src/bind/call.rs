@@ -1,6 +1,6 @@
 //! Functions and aggregates.
 
-use troth_model::{Operator, Period, Type, Version};
+use troth_model::{Operator, Period, TextFunction, Type, Version};
 
 use super::arithmetic::{integer, within};
 use super::value::{Typed, is_unix_time, mismatch};
@@ -26,8 +26,7 @@ const AGGREGATES: [(&str, Function); 5] = [
     ("avg", Function::Mean),
 ];
 
-const OTHERS: &str =
-    "date_trunc('month', time), month(time) and its like, height(version), coalesce(a, b), abs(n), round(n)";
+const OTHERS: &str = "date_trunc('month', time), month(time) and its like, height(version), coalesce(a, b), abs(n), round(n), length(text), lower(text) and its like";
 
 pub fn period(name: &str) -> Option<Period> {
     PERIODS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|&(_, period)| period)
@@ -68,6 +67,11 @@ impl Binder<'_> {
                 self.start_of(period, typed, time.span)
             }
             (_, [], _) if generated::is_generated(name) && is_plain => self.generated(name, span),
+            (_, [text], _)
+                if let Some((_, function)) = TextFunction::NAMED.into_iter().find(|(known, _)| *known == name) =>
+            {
+                self.text_function(function, text)
+            }
             ("height", [version], _) => {
                 let sides = [self.integer(version, &Kind::INTEGER)?, integer(1 << Version::POSITION_BITS)];
                 Ok((Formula::Arithmetic(Operator::Divide, Box::new(sides)), Kind::INTEGER))

@@ -1,6 +1,6 @@
 //! `now()`, `current_date` and `gen_random_uuid()`. Validators work them out as they execute a write.
 
-use troth_model::{Column, ColumnId, Condition, Period, Type, Value};
+use troth_model::{Column, ColumnId, Period, Type, Value};
 
 use super::Binder;
 use super::value::{Typed, column_value};
@@ -17,12 +17,6 @@ pub fn is_generated(function: &str) -> bool {
 }
 
 impl Binder<'_> {
-    /// The condition of a CHECK on the one table in sight.
-    pub fn check(&mut self, condition: &Expr) -> Checked<Condition> {
-        self.knows_time = true;
-        self.filter(Some(condition))
-    }
-
     /// The slots of the one table in sight, and the block's time if that is known.
     pub(super) fn lowering(&self) -> Lowering {
         Lowering(0..if self.knows_time { ColumnId::NOW.index() + 1 } else { self.width() })

@@ -139,6 +139,7 @@ impl Binder<'_> {
             ]),
             Form::In(value, list) => self.among(value, list)?,
             Form::Like { value, pattern, escape } => self.like(value, pattern, escape.as_deref())?,
+            Form::Matches(sides, ignores_case) => self.matches(sides, *ignores_case)?,
             Form::IsNull(value) => Formula::IsNull(Box::new(self.of_any_kind(value)?)),
             Form::Not(inner) => Formula::Not(Box::new(self.condition(inner)?)),
             Form::And(parts) => Formula::And(parts.iter().map(|part| self.condition(part)).collect::<Checked<_>>()?),

@@ -198,10 +198,10 @@ fn chosen_identity(column: &Column, span: Span) -> Mistake {
     span.mistake(problem, "leave the column out, or insert DEFAULT").of(ErrorKind::Forbidden)
 }
 
-fn beyond_servers(span: Span) -> Mistake {
+pub fn beyond_servers(span: Span) -> Mistake {
     span.mistake(
         "servers cannot work this out",
-        "use columns, constants and arithmetic, without CASE, coalesce, abs or the division of a NUMERIC",
+        "use columns, constants and arithmetic, without CASE, coalesce, abs or the division of a NUMERIC; only a CHECK can use text functions",
     )
     .of(ErrorKind::Unsupported)
 }

@@ -73,22 +73,33 @@ fn comparison(input: &mut Input) -> Parsed<Expr> {
 }
 
 fn membership(input: &mut Input) -> Parsed<Expr> {
-    let left = sum(input)?;
+    let left = matching(input)?;
     let (start, before) = (left.span, input.checkpoint());
     let negated = eat(input, "not");
     let form = if eat(input, "between") {
-        let (least, (), greatest) = (sum, symbol("AND"), sum).parse_next(input)?;
+        let (least, (), greatest) = (matching, symbol("AND"), matching).parse_next(input)?;
         Form::Between(Box::new([left, least, greatest]))
     } else if eat(input, "in") {
         Form::In(Box::new(left), need(bracketed(list(value)), "a list in brackets").parse_next(input)?)
     } else if eat(input, "like") {
-        let (pattern, escape) = (sum, opt(preceded("escape", sum))).parse_next(input)?;
+        let (pattern, escape) = (matching, opt(preceded("escape", matching))).parse_next(input)?;
         Form::Like { value: Box::new(left), pattern: Box::new(pattern), escape: escape.map(Box::new) }
     } else {
         input.reset(&before);
         return Ok(left);
     };
     Ok(negated_if(negated, Expr { form, span: since(start, input) }))
+}
+
+fn matching(input: &mut Input) -> Parsed<Expr> {
+    let left = sum(input)?;
+    let Some(sign) = ["~", "~*", "!~", "!~*"].into_iter().find(|sign| eat(input, sign)) else { return Ok(left) };
+    let right = sum(input)?;
+    let span = left.span.to(right.span);
+    Ok(negated_if(
+        sign.starts_with('!'),
+        Expr { form: Form::Matches(Box::new([left, right]), sign.ends_with('*')), span },
+    ))
 }
 
 /// Arithmetic alone. After DEFAULT it leaves the NOT of NOT NULL untaken.
@@ -231,6 +242,8 @@ fn named(input: &mut Input) -> Parsed<Form> {
         let mistake = first.span.mistake("COALESCE is a keyword, and not a function", "drop the quotes");
         return Err(mistake.of(ErrorKind::UnknownOperator).into());
     }
+    // TRIM is a keyword for this function.
+    let first = if !is_quoted && first.text == "trim" { Name { text: "btrim".into(), ..first } } else { first };
     let distinct = eat(input, "distinct");
     let arguments = match next(input).text {
         "*" if !distinct => input.next_token().and(None),

@@ -4,7 +4,7 @@ use std::mem;
 
 use troth_model::{ColumnId, Comparison, Condition, Table, Type, system, wire};
 
-use super::{Lowering, choices::without_choices};
+use super::{Lowering, choices::without_choices, spellings};
 use crate::{Formula, Operand, Plan, Source};
 
 /// A condition is spelt out for a scan only while the scan stays this small, so that no query becomes too long to send.
@@ -62,6 +62,12 @@ fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool) -> bo
     let used = source.scan.condition.size() + source.left_to_phone.iter().map(Condition::size).sum::<usize>();
     let room = SPELT_OUT_SIZE_MAX.saturating_sub(used);
     let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
+    if part.parts().iter().any(|side| matches!(side, Formula::Text(..))) {
+        conditions.extend(
+            spellings::implied_by(part, &Lowering(source.slots.clone())).filter(|implied| implied.size() <= room),
+        );
+        return false;
+    }
     let lowered = without_choices(part).and_then(|part| Lowering(source.slots.clone()).condition(&part));
     let fits =
         |condition: &Condition| condition.size() <= room && wire::encode(condition).len() <= 64 * condition.size();

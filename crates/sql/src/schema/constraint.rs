@@ -57,10 +57,16 @@ impl Schema {
             Rule::Check(condition) => {
                 let mut binder = Binder::under(self.rules);
                 binder.see(&table.name, table);
-                let condition = binder.check(condition)?;
-                let columns: Vec<_> = table.mentioned_by(&condition).collect();
+                let check = binder.check(condition)?;
+                let reads = |column: &ColumnId| match &check {
+                    RuleKind::TextCheck { derived, .. } if derived.iter().any(|one| one.argument == *column) => true,
+                    RuleKind::Check(condition) | RuleKind::TextCheck { condition, .. } => condition.mentions(*column),
+                    _ => false,
+                };
+                let columns =
+                    Vec::from_iter((ColumnId::HIDDEN as u8..table.columns.len() as u8).map(ColumnId).filter(reads));
                 let only_column = if columns.len() == 1 { columns } else { Vec::new() };
-                (vec![RuleKind::Check(condition)], only_column, "check")
+                (vec![check], only_column, "check")
             }
             Rule::ForEach { columns, check } => {
                 let columns = find_columns(table, columns)?;

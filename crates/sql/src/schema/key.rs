@@ -10,12 +10,24 @@ use crate::{Formula, Kind, grammar};
 
 pub const PARTS_MAX: usize = KeyPart::PER_KEY_MAX;
 
+/// The argument of `lower()` or `upper()`, if that is what the part is.
+pub fn folded(written: &Expr) -> Option<&Expr> {
+    if let Some(("lower" | "upper", [text])) = called(written) { Some(text) } else { None }
+}
+
+/// An index on `lower(name)` is in the order of `name`, since summaries bound only the values of columns.
 pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
     if let Some(extra) = written.get(PARTS_MAX) {
         return Err(extra.span.mistake(format!("a key has at most {PARTS_MAX} parts"), "move the rest to INCLUDE"));
     }
     let part = |written: &Expr| match called(written) {
         Some(("interleave", [first, second])) => Ok(KeyPart::Interleave(axis(first, table)?, axis(second, table)?)),
+        _ if let Some(text) = folded(written) => match term(text, table)? {
+            Term::Column(column) if table.columns[column.index()].kind.is_text() => {
+                Ok(KeyPart::One(Term::Column(column)))
+            }
+            _ => Err(text.span.mistake("this is not a column of text", "name one")),
+        },
         _ => term(written, table).map(KeyPart::One),
     };
     written.iter().map(part).collect()
@@ -61,7 +73,8 @@ fn term(written: &Expr, table: &Table) -> Checked<Term> {
             other => columns.cell(&other).map(Term::Column),
         },
     };
-    let mend = "use a column, month(time) or another period, magnitude(number), or interleave of two of those";
+    let mend =
+        "use a column, lower(text), month(time) or another period, magnitude(number), or interleave of two of those";
     term.ok_or_else(|| written.span.mistake("an index cannot be ordered by this", mend))
 }
 

@@ -11,6 +11,7 @@ mod language;
 mod meaning;
 mod pages;
 mod safeguards;
+mod text;
 mod transactions;
 mod types;
 mod views;

@@ -555,7 +555,7 @@ def types_of_parameters():
         connection.execute(f"PREPARE p{n} (kind, kind) AS {sql}")
         same(one(connection, f"EXECUTE p{n} ('zeta', 'alpha')"), True)
         fails("22P02", connection.execute, f"EXECUTE p{n} ('zeta', 'nonsense')")
-    fails("0A000", connection.execute, "PREPARE q (kind) AS SELECT $1 < 'alpha', length('a')")
+    fails("0A000", connection.execute, "PREPARE q (kind) AS SELECT $1 < 'alpha', quote_ident('a')")
     same(one(connection, "SELECT count(*) FROM x WHERE k = ANY(%s)", [["zeta", "alpha"]]), 1)
 
 

@@ -86,6 +86,7 @@ impl Generator {
         };
         let indexes = [
             "CREATE INDEX ON t (n, at) INCLUDE (amount, tiny)",
+            "CREATE UNIQUE INDEX ON u (ok, lower(\"Short\"))",
             "CREATE INDEX ON t (code, due, price) INCLUDE (rate, ref, ms, whole)",
             "CREATE INDEX ON u (date_trunc('day', plain), ref) INCLUDE (price, units)",
         ];

@@ -70,6 +70,20 @@ impl Generator {
                     dice.pick(&["", " , 0", " , 1", " , 2", " , 2", " , -1", " , 18", " , '1'", " , 1::bigint"]);
                 format!("round ( {}{places} )", part(Number))
             }
+            (Integer, 42..48) => {
+                format!(
+                    "{} ( {} )",
+                    dice.pick(&["length", "char_length", "octet_length"]),
+                    part(dice.pick(&[Text, Char]))
+                )
+            }
+            (Text, 25..60) => {
+                format!(
+                    "{} ( {} )",
+                    dice.pick(&["lower", "upper", "trim", "ltrim", "rtrim"]),
+                    part(dice.pick(&[Text, Text, Char]))
+                )
+            }
             (Integer, 36..42) => format!("{} - {}", part(Date), other(Date)),
             (Integer | Number, _) => {
                 let sides = dice.some_of(2..=2, [part(class), other(class)]);
@@ -110,6 +124,15 @@ impl Generator {
             26..34 => format!("{} {}", part(class), dice.pick(&["IS NULL", "IS NOT NULL", "ISNULL", "NOTNULL"])),
             34..42 => format!("{} {not}BETWEEN {} AND {}", part(class), other(), other()),
             42..54 => format!("{} {not}IN ( {} )", part(class), dice.several(1..=3, other).join(" , ")),
+            64..70 => {
+                let pieces = r"a a b B é . ^ $ * + ? | ( ) (a|b) (?:a) [a-b] [^a] [B-a] [a-] [é%] [\s] \w \W \s \\ \. {2} {1,2} {1,} [ ] - {";
+                let pattern = dice.several(0..=4, || dice.pick(&Vec::from_iter(pieces.split(' ')))).concat();
+                format!(
+                    "{} {} '{pattern}'",
+                    part(dice.pick(&[Text, Text, Char])),
+                    dice.pick(&["~", "~", "~*", "!~", "!~*"])
+                )
+            }
             54..64 => {
                 let escape =
                     dice.pick(&["", "", "", " ESCAPE '!'", " ESCAPE ''", " ESCAPE '%'", " ESCAPE 'é'", " ESCAPE NULL"]);

@@ -1,0 +1,114 @@
+//! The regular expressions that PostgreSQL and `regex_lite` read alike.
+
+/// Matching takes at most about this many steps for each byte of the text.
+pub const SIZE_MAX: usize = 1000;
+const PATTERN_BYTES_MAX: usize = 1000;
+const DEPTH_MAX: usize = 16;
+/// PostgreSQL's limit on the numbers in `{m,n}`.
+const REPEATS_MAX: usize = 255;
+const ESCAPABLE: &str = r"\.+*?()|[]{}^$-/";
+
+/// The size of the pattern with its repetitions written out. `None` if it is too large, or is not one that Troth takes.
+pub fn size(pattern: &str) -> Option<usize> {
+    let mut rest = Some(pattern).filter(|pattern| pattern.len() <= PATTERN_BYTES_MAX)?;
+    alternatives(&mut rest, 0).filter(|_| rest.is_empty())
+}
+
+/// Whether `text` has a match anywhere. `None` for a pattern that has no [`size`].
+#[inline(never)]
+pub fn matches(pattern: &str, ignores_case: bool, text: &str) -> Option<bool> {
+    size(pattern)?;
+    let mut builder = regex_lite::RegexBuilder::new(pattern);
+    Some(builder.dot_matches_new_line(true).case_insensitive(ignores_case).build().ok()?.is_match(text))
+}
+
+fn alternatives(rest: &mut &str, depth: usize) -> Option<usize> {
+    let mut size = 1;
+    while !rest.is_empty() && !rest.starts_with(')') {
+        size += match next(rest)? {
+            '|' | '^' | '$' => 1,
+            '*' | '+' | '?' | '{' | '}' | ']' => return None,
+            first => atom(first, rest, depth)? * repetitions(rest)?,
+        };
+        if size > SIZE_MAX {
+            return None;
+        }
+    }
+    Some(size)
+}
+
+fn atom(first: char, rest: &mut &str, depth: usize) -> Option<usize> {
+    match first {
+        '(' if depth < DEPTH_MAX => {
+            skip(rest, "?:");
+            alternatives(rest, depth + 1).filter(|_| skip(rest, ")")).map(|size| size + 2)
+        }
+        '(' => None,
+        '[' => class(rest),
+        '\\' => next(rest).filter(|&letter| ESCAPABLE.contains(letter) || "dswDSW".contains(letter)).and(Some(2)),
+        _ => Some(1),
+    }
+}
+
+/// What follows a `[`. The two engines differ on nested brackets, `&&`, `~~`, `--` and ranges whose ends are not
+/// letters of one case or digits.
+fn class(rest: &mut &str) -> Option<usize> {
+    skip(rest, "^");
+    let mut items = 0;
+    loop {
+        match next(rest)? {
+            ']' => return (items > 0).then_some(1 + items / 2),
+            '\\' => drop(next(rest).filter(|&letter| ESCAPABLE.contains(letter) || "dsw".contains(letter))?),
+            '-' if items == 0 && !rest.starts_with('-') || items > 0 && rest.starts_with(']') => {}
+            '[' | '-' => return None,
+            ':' | '.' | '=' if items == 0 && rest.starts_with(char::is_alphabetic) => return None,
+            doubled @ ('&' | '~') if rest.starts_with(doubled) => return None,
+            first if first.is_alphanumeric() && !rest.starts_with("-]") && skip(rest, "-") => {
+                let family = |end: char| (end.is_ascii(), end.is_ascii_uppercase(), end.is_ascii_lowercase());
+                next(rest).filter(|&last| last.is_alphanumeric() && first <= last && family(first) == family(last))?;
+            }
+            _ => {}
+        }
+        items += 1;
+    }
+}
+
+/// How many copies of an atom the quantifier after it takes, if there is one.
+fn repetitions(rest: &mut &str) -> Option<usize> {
+    if !skip(rest, "{") {
+        return Some(if ["*", "+", "?"].iter().any(|sign| skip(rest, sign)) { 2 } else { 1 });
+    }
+    let bounds;
+    (bounds, *rest) = rest.split_once('}')?;
+    let number = |text: &str| text.parse::<usize>().ok().filter(|n| *n <= REPEATS_MAX && !text.starts_with('+'));
+    let (least, most) = bounds.split_once(',').unwrap_or((bounds, ""));
+    let least = number(least)?;
+    if most.is_empty() {
+        Some(least + 1)
+    } else {
+        number(most).filter(|most| *most >= least).map(|most| 2 * most - least + 1)
+    }
+}
+
+fn next(rest: &mut &str) -> Option<char> {
+    rest.chars().next().inspect(|letter| *rest = &rest[letter.len_utf8()..])
+}
+
+fn skip(rest: &mut &str, prefix: &str) -> bool {
+    rest.strip_prefix(prefix).inspect(|after| *rest = after).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_both_engines_read_alike_is_taken() {
+        assert_eq!(matches(r"^[a-z0-9._-]+@\w+(\.\w{2,})+$", true, "Ana.B@Example.org"), Some(true));
+        for pattern in
+            ["[B-a]", "[0-z]", "[[:alpha:]]", "[a&&b]", r"\b", "(?i)a", "a*?", "a{256}", "(a{200}){200}", "(a"]
+        {
+            assert_eq!(size(pattern), None, "{pattern}");
+        }
+    }
+}
