@@ -36,6 +36,8 @@ pub struct Rules {
     pub has_annotations: bool,
     /// Whether a CHECK may use text functions, and a unique index `lower()`.
     pub has_text_rules: bool,
+    /// Whether a table can forbid updates and deletes.
+    pub has_revoked_writes: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -73,6 +75,7 @@ impl Rules {
         has_generated_values: false,
         has_annotations: false,
         has_text_rules: false,
+        has_revoked_writes: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         work_per_transaction: 64,
@@ -97,6 +100,7 @@ impl Rules {
         has_generated_values: true,
         has_annotations: true,
         has_text_rules: true,
+        has_revoked_writes: true,
         ..*Self::V1
     };
 

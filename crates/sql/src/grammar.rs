@@ -70,7 +70,7 @@ pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
         script(
             input,
             definition::definition,
-            "CREATE TABLE, CREATE INDEX, CREATE TYPE, CREATE VIEW, ALTER TABLE or COMMENT ON",
+            "CREATE TABLE, CREATE INDEX, CREATE TYPE, CREATE VIEW, ALTER TABLE, COMMENT ON or REVOKE",
         )
     })
 }

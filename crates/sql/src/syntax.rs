@@ -277,6 +277,8 @@ pub enum Rule {
     ForEach { columns: Vec<Name>, check: Expr },
     ForeignKey { columns: Vec<Name>, table: Name, references: Option<Vec<Name>> },
     OwnedBy(Name),
+    NoUpdate,
+    NoDelete,
 }
 
 #[derive(Debug)]

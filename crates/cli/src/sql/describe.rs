@@ -80,6 +80,8 @@ pub fn condition(table: &Table, index: &Index) -> String {
 pub fn rule(rule: &Rule, table: &Table, tables: &[Table]) -> String {
     match &rule.kind {
         RuleKind::System => "only the network writes here".into(),
+        RuleKind::NoUpdate => "no member may update a row".into(),
+        RuleKind::NoDelete => "no member may delete a row".into(),
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
         RuleKind::Check(check) => format!("CHECK ({})", spell::condition(table, check)),
         RuleKind::TextCheck { derived, condition } => {

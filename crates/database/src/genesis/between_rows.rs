@@ -98,6 +98,11 @@ fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
         | RuleKind::UniqueIgnoringCase { columns, .. }
         | RuleKind::References { columns, .. } => Some(columns),
         RuleKind::Balance(balance) => Some(&balance.group_by),
-        RuleKind::System | RuleKind::OwnedBy(_) | RuleKind::Check(_) | RuleKind::TextCheck { .. } => None,
+        RuleKind::System
+        | RuleKind::NoUpdate
+        | RuleKind::NoDelete
+        | RuleKind::OwnedBy(_)
+        | RuleKind::Check(_)
+        | RuleKind::TextCheck { .. } => None,
     }
 }

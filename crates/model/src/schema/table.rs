@@ -95,6 +95,10 @@ pub enum RuleKind {
     TextCheck { derived: Vec<Derived>, condition: Condition },
     /// A [`Self::Unique`] that takes a capital letter for a small one in the `folded` columns, which are among the others.
     UniqueIgnoringCase { columns: Vec<ColumnId>, folded: Vec<ColumnId> },
+    /// No member may update a row.
+    NoUpdate,
+    /// No member may delete a row.
+    NoDelete,
 }
 
 impl Column {

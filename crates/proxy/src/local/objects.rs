@@ -126,7 +126,7 @@ impl<'a> Objects<'a> {
         for rule in &table.rules {
             let check = |text: String| ("c", &[][..], None, format!("CHECK ({text})"));
             let (kind, columns, parent, definition) = match &rule.kind {
-                RuleKind::System => continue,
+                RuleKind::System | RuleKind::NoUpdate | RuleKind::NoDelete => continue,
                 RuleKind::Check(condition) => check(spell::condition(table, condition)),
                 RuleKind::TextCheck { derived, condition } => check(spell::text_check(table, derived, condition)),
                 RuleKind::UniqueIgnoringCase { columns, folded } => {

@@ -17,8 +17,12 @@ use crate::syntax::{
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
     let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration, view));
-    alt((preceded("create", need(kinds, "TABLE, INDEX, TYPE or VIEW")), alter.map(Definition::Alter), comment))
-        .parse_next(input)
+    alt((
+        preceded("create", need(kinds, "TABLE, INDEX, TYPE or VIEW")),
+        alt((alter, revoke)).map(Definition::Alter),
+        comment,
+    ))
+    .parse_next(input)
 }
 
 /// One statement about the schema in a proposal, which is added to `statements`.
@@ -57,6 +61,18 @@ fn alter(input: &mut Input) -> Parsed<AlterTable> {
     let constraint = |input: &mut Input| constraint(input, None);
     let added = preceded(symbol("ADD"), need(constraint, "a constraint: columns are declared in CREATE TABLE"));
     Ok(AlterTable { name, constraints: list(alt((new_type, added))).parse_next(input)? })
+}
+
+/// `REVOKE UPDATE, DELETE ON t FROM PUBLIC`. Nothing can TRUNCATE a table anyway.
+fn revoke(input: &mut Input) -> Parsed<AlterTable> {
+    let start = next(input).span;
+    let privilege =
+        alt(("update".map(|_| Some(Rule::NoUpdate)), "delete".map(|_| Some(Rule::NoDelete)), "truncate".map(|_| None)));
+    let rules = preceded("revoke", list(need(privilege, "UPDATE or DELETE"))).parse_next(input)?;
+    let name = preceded((symbol("ON"), opt("table")), table_name).parse_next(input)?;
+    (symbol("FROM"), symbol("PUBLIC")).parse_next(input)?;
+    let constraint = |rule| Constraint { name: None, rule, span: since(start, input) };
+    Ok(AlterTable { name, constraints: rules.into_iter().flatten().map(constraint).collect() })
 }
 
 fn new_type(input: &mut Input) -> Parsed<Constraint> {

@@ -47,8 +47,12 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
 fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
-    let about_schema =
-        alt((("alter", "table"), ("drop", "index"), ("create", alt(("table", "unique", "index", "type")))));
+    let about_schema = alt((
+        ("alter", "table"),
+        ("drop", "index"),
+        ("revoke", alt(("update", "delete"))),
+        ("create", alt(("table", "unique", "index", "type"))),
+    ));
     if let Some(change) = opt(member).parse_next(input)? {
         Ok(Some(change))
     } else if opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)?.is_some() {

@@ -10,6 +10,7 @@ mod hostile_keys;
 mod language;
 mod meaning;
 mod pages;
+mod revoked;
 mod safeguards;
 mod text;
 mod transactions;
