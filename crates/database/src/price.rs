@@ -19,7 +19,7 @@ const COMPARISON_STEPS: u64 = 16;
 /// Trying one byte of a pattern against one of a text.
 const LIKE_STEPS: u64 = 3;
 /// Trying one state of a regular expression against one byte.
-const REGEX_STEPS: u64 = 24;
+const REGEX_STEPS: u64 = 36;
 /// Compiling one state, or one byte of the pattern.
 const REGEX_BUILD_STEPS: u64 = 128;
 /// Finding a row's group among those that the transaction has touched.

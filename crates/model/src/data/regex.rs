@@ -1,4 +1,6 @@
 //! The regular expressions that PostgreSQL and `regex_lite` read alike.
+//!
+//! What is taken, and what it matches, is part of the rules. So nothing here may depend on a version of Unicode.
 
 /// Matching takes at most about this many steps for each byte of the text.
 pub const SIZE_MAX: usize = 1000;
@@ -18,8 +20,25 @@ pub fn size(pattern: &str) -> Option<usize> {
 #[inline(never)]
 pub fn matches(pattern: &str, ignores_case: bool, text: &str) -> Option<bool> {
     size(pattern)?;
-    let mut builder = regex_lite::RegexBuilder::new(pattern);
+    let mut builder = regex_lite::RegexBuilder::new(&without_captures(pattern));
+    // Troth's own limits decide, or a CHECK whose pattern the library refused would count as unknown, and so be met.
+    builder.nest_limit(u32::MAX).size_limit(usize::MAX);
     Some(builder.dot_matches_new_line(true).case_insensitive(ignores_case).build().ok()?.is_match(text))
+}
+
+/// The library clears room for every capture in every state, which would make the cost quadratic in the pattern's size.
+fn without_captures(mut rest: &str) -> String {
+    let (mut plain, mut is_in_class) = (String::new(), false);
+    while let Some(letter) = next(&mut rest) {
+        plain.push(letter);
+        match letter {
+            '\\' => plain.extend(next(&mut rest)),
+            '[' | ']' => is_in_class = letter == '[',
+            '(' if !is_in_class && !rest.starts_with('?') => plain.push_str("?:"),
+            _ => {}
+        }
+    }
+    plain
 }
 
 fn alternatives(rest: &mut &str, depth: usize) -> Option<usize> {
@@ -51,7 +70,7 @@ fn atom(first: char, rest: &mut &str, depth: usize) -> Option<usize> {
 }
 
 /// What follows a `[`. The two engines differ on nested brackets, `&&`, `~~`, `--` and ranges whose ends are not
-/// letters of one case or digits.
+/// both digits, both letters of one case, or both outside ASCII.
 fn class(rest: &mut &str) -> Option<usize> {
     skip(rest, "^");
     let mut items = 0;
@@ -61,16 +80,22 @@ fn class(rest: &mut &str) -> Option<usize> {
             '\\' => drop(next(rest).filter(|&letter| ESCAPABLE.contains(letter) || "dsw".contains(letter))?),
             '-' if items == 0 && !rest.starts_with('-') || items > 0 && rest.starts_with(']') => {}
             '[' | '-' => return None,
-            ':' | '.' | '=' if items == 0 && rest.starts_with(char::is_alphabetic) => return None,
+            ':' | '.' | '=' if items == 0 && rest.starts_with(|letter: char| letter.is_ascii_alphabetic()) => {
+                return None;
+            }
             doubled @ ('&' | '~') if rest.starts_with(doubled) => return None,
-            first if first.is_alphanumeric() && !rest.starts_with("-]") && skip(rest, "-") => {
+            first if may_end_range(first) && !rest.starts_with("-]") && skip(rest, "-") => {
                 let family = |end: char| (end.is_ascii(), end.is_ascii_uppercase(), end.is_ascii_lowercase());
-                next(rest).filter(|&last| last.is_alphanumeric() && first <= last && family(first) == family(last))?;
+                next(rest).filter(|&last| may_end_range(last) && first <= last && family(first) == family(last))?;
             }
             _ => {}
         }
         items += 1;
     }
+}
+
+fn may_end_range(letter: char) -> bool {
+    letter.is_ascii_alphanumeric() || !letter.is_ascii()
 }
 
 /// How many copies of an atom the quantifier after it takes, if there is one.
@@ -110,5 +135,30 @@ mod tests {
         {
             assert_eq!(size(pattern), None, "{pattern}");
         }
+    }
+
+    #[test]
+    fn every_pattern_that_is_taken_can_be_matched() {
+        let deepest = "(a|b".repeat(DEPTH_MAX) + &"){0}".repeat(DEPTH_MAX);
+        assert_eq!(matches(&deepest, false, "c"), Some(true));
+        let mut patterns = vec![String::new()];
+        for _ in 0..5 {
+            let longer =
+                |start: &String| Vec::from_iter(r"a(?:)[^-]\&*|".chars().map(|letter| format!("{start}{letter}")));
+            patterns = patterns.iter().flat_map(longer).collect();
+            for pattern in patterns.iter().filter(|pattern| size(pattern).is_some()) {
+                assert!(matches(pattern, true, "a").is_some(), "{pattern}");
+            }
+        }
+    }
+
+    #[test]
+    fn groups_capture_nothing() {
+        assert_eq!(without_captures(r"(a(?:b))\([(\](](c)"), r"(?:a(?:b))\([(\](](?:c)");
+    }
+
+    #[test]
+    fn a_range_may_end_in_a_character_that_unicode_has_yet_to_assign() {
+        assert_eq!(matches("^[à-\u{e0080}]$", false, "é"), Some(true));
     }
 }
