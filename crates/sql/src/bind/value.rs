@@ -167,8 +167,7 @@ impl Binder<'_> {
             let hint = shared.as_ref().unwrap_or(&Kind::TEXT);
             let typed = if turn < first_untyped { self.value(expr, hint) } else { self.deferred(expr, hint) }?;
             let so_far = shared.unwrap_or_else(|| typed.1.clone());
-            let has_unix_time =
-                (so_far.is_time() && typed.1.is_integer()) || (so_far.is_integer() && typed.1.is_time());
+            let has_unix_time = (so_far.is_time() && typed.1.is_number()) || (so_far.is_number() && typed.1.is_time());
             let common = so_far.with(&typed.1).or(has_unix_time.then_some(Kind::TIME));
             shared = Some(common.ok_or_else(|| mismatch(expr.span, &typed.1, &so_far))?);
             all[n] = typed;
@@ -237,7 +236,9 @@ impl Binder<'_> {
         // If the list has columns, PostgreSQL types its untyped items by only some of the others.
         let has_columns = items[1..].iter().any(|(item, _)| !matches!(item, Formula::Constant(_)));
         let is_mixed = items.iter().any(|(_, kind)| *kind != shared && (!kind.is_text() || shared.is_char()));
-        if has_columns && ((untyped > 0 && is_mixed) || (untyped > 1 && !is_typed && !shared.is_text())) {
+        let is_unclear = (untyped > 0 && is_mixed) || (untyped > 1 && !is_typed && !shared.is_text());
+        // It also reads an untyped item as a number if the tested value is one.
+        if has_columns && is_unclear || untyped > 0 && is_unix_time(&items[0], &shared) {
             let problem = "the types in this list are not clear";
             return Err(value.span.mistake(problem, "cast its values to one type").of(ErrorKind::Unsupported));
         }
@@ -317,9 +318,9 @@ fn work_to_copy(formula: &Formula) -> usize {
     own + formula.parts().iter().map(work_to_copy).sum::<usize>()
 }
 
-/// An extension: where a time is wanted, an integer constant is a number of unix seconds.
+/// An extension: where a time is wanted, a constant number is unix seconds.
 pub fn is_unix_time((formula, kind): &Typed, wanted: &Kind) -> bool {
-    wanted.is_time() && kind.is_integer() && matches!(formula, Formula::Constant(_))
+    wanted.is_time() && kind.is_number() && matches!(formula, Formula::Constant(_))
 }
 
 /// Works out at once whatever reads no column, so that `amount > 10 * 100` prunes as well as `amount > 1000`.

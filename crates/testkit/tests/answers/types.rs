@@ -56,6 +56,17 @@ fn columns_with_different_decimal_places_compare_by_value() {
 }
 
 #[test]
+fn a_time_can_be_written_as_the_unix_seconds_that_json_shows() {
+    let mut test_chain = ledger();
+    expect(&mut test_chain, "SELECT amount FROM gifts WHERE at = 1772323199.999999", "10.01");
+    commit(&mut test_chain, 0, "UPDATE gifts SET at = 1772323205.25 WHERE at IN (1772323201, 0.5)");
+    expect(&mut test_chain, "SELECT at FROM gifts WHERE at > 1772323205.2", "2026-03-01T00:00:05.25Z");
+    let unclear =
+        parse("SELECT 1772323200 IN ('1969-03-01', DATE '2026-03-02') FROM gifts", &[], test_chain.catalogue());
+    assert!(unclear.unwrap_err().problem.contains("not clear"));
+}
+
+#[test]
 fn constraints_hold_and_name_the_values_as_they_are_written() {
     let mut test_chain = ledger();
     let id = "'00000000000000000000000000000003'";

@@ -78,8 +78,8 @@ fn is_arithmetic(failure: &Failure) -> bool {
 
 fn of_types(Failure { code, message }: &Failure) -> Option<&'static str> {
     let says = |choices: &[&str]| choices.iter().any(|words| message.contains(words));
-    let has_integer = says(&["integer", "bigint", "smallint"]);
-    let is_unix_time = has_integer
+    let has_number = says(&["integer", "bigint", "smallint", "numeric"]);
+    let is_unix_time = has_number
         && says(&["timestamp", "date"])
         && !says(&["date +", "date -", "+ date", "*", "/", "%", "- time", "- date"]);
     match &**code {
