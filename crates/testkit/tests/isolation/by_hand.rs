@@ -12,7 +12,7 @@ use troth_testkit::{
 };
 
 const BROKEN_RULES: [&str; 3] = [
-    "SELECT fund FROM entries GROUP BY fund HAVING sum(CASE WHEN kind = 'payment' THEN amount ELSE -amount END) > 0",
+    "SELECT fund FROM entries GROUP BY fund HAVING sum(CASE WHEN kind = 'payment' THEN amount ELSE -amount::numeric END) > 0",
     "SELECT e.id FROM entries e LEFT JOIN funds f ON f.id = e.fund WHERE f.id IS NULL OR f.charity <> e.charity",
     "SELECT e.id FROM entries e JOIN troth_receipts r ON r._since = e._since WHERE r.member <> e.charity",
 ];
