@@ -52,6 +52,18 @@ and its values are borrowed from the row, which `lower` cannot do.
 An index in the order of `lower(name)` would be of no use, because a summary bounds `name` itself, and nearly every subtree would span both cases. In the order of `name`,
 a search opens only the subtrees between whose bounds some spelling lies. So the index is a plain one, and no proof changes.
 
-The prices of regular expressions are guesses on the high side, and have not been measured.
-
 In 159,470 random statements against PostgreSQL 15, four differed because `regex_lite` folds the case of a range such as `[B-a]` in another way. Such ranges are now refused.
+
+## What an independent review found
+
+**The prices of regular expressions were guesses, and too low.** The review timed 22 hostile patterns on an empty text and on 4,000 bytes, as the best of five runs on a busy machine.
+330 empty groups took 66 times their price on an empty text, because the library clears room for every capture in every state. Groups now capture nothing.
+Matching took at most 1.4 times its price, so that price is now half as much again.
+
+**The set of patterns depended on the compiler's version of Unicode,** through the ends of a range. It no longer does. The library's limit on nesting could also refuse a pattern that Troth had taken,
+and the `CHECK` was then always met.
+
+**A time that JSON showed with decimal places could not be written back** without quotes. Now it can.
+
+**The first download was 256,897 bytes** with the work on epochs. The review ran a donor's queries under Node's `--trace-wasm-compilation-times`, which lists the functions that are called, and deferred others.
+That and the loss of Unicode's tables saved 3.6 KB. Another 3.9 KB came from the removal from B-trees, a saved answer's encoding and the constant-time multiplication that tested keys for torsion.

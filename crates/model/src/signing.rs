@@ -7,7 +7,11 @@ mod coefficients;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use coefficients::Coefficients;
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{
+    Scalar,
+    edwards::{CompressedEdwardsY, EdwardsPoint},
+    traits::{IsIdentity, VartimeMultiscalarMul},
+};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -38,7 +42,7 @@ impl PublicKey {
 
     /// Anyone can sign for a key of small order, so such keys are refused when they are registered.
     pub fn is_weak(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order() || !point.is_torsion_free())
+        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order() || !is_torsion_free(point))
     }
 
     /// Whether every one is good. About twice as fast as checking each, and faster still when keys repeat.
@@ -94,6 +98,13 @@ impl SecretKey {
     }
 }
 
+/// Whether the group's order times `point` is the identity. The library's own method would add its constant-time
+/// multiplication to a browser's first download.
+fn is_torsion_free(point: EdwardsPoint) -> bool {
+    let order_less_one = Scalar::ZERO - Scalar::ONE;
+    (EdwardsPoint::vartime_multiscalar_mul([order_less_one], [point]) + point).is_identity()
+}
+
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&hex::encode(self.0))
@@ -115,5 +126,16 @@ impl fmt::Debug for PublicKey {
 impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "the secret key of {}", self.public())
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn torsion_is_found_as_the_library_finds_it() {
+    for multiple in 0..20u64 {
+        for torsion in curve25519_dalek::constants::EIGHT_TORSION {
+            let point = EdwardsPoint::mul_base(&multiple.into()) + torsion;
+            assert_eq!(is_torsion_free(point), point.is_torsion_free());
+        }
     }
 }

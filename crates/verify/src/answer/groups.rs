@@ -33,10 +33,8 @@ impl Groups {
         for part in keys {
             budget::spend(&mut room_if_new, bytes_of([&*key.push_mut(part.evaluate(&row.values)?)]))?;
         }
-        if key.iter().any(|part| part.scale() > 0)
-            && let Some((known, totals)) = self.0.remove_entry(&key)
-        {
-            self.0.insert(known.into_iter().zip(key.clone()).map(longer).collect(), totals);
+        if key.iter().any(|part| part.scale() > 0) {
+            self.lengthen_key(&key);
         }
         let totals = self.0.entry(key).or_insert_with(|| {
             *room = room_if_new.saturating_sub(64 + aggregates.len() * mem::size_of::<Total>());
@@ -46,6 +44,14 @@ impl Groups {
             .iter_mut()
             .zip(aggregates)
             .try_for_each(|(total, aggregate)| total.add(aggregate, &row.values, row.group.as_ref(), room))
+    }
+
+    /// Gives the group that equals `key`, if there is one, at least as many decimal places.
+    #[inline(never)]
+    fn lengthen_key(&mut self, key: &[Operand]) {
+        if let Some((known, totals)) = self.0.remove_entry(key) {
+            self.0.insert(known.into_iter().zip(key.iter().cloned()).map(longer).collect(), totals);
+        }
     }
 
     /// Each group's aggregates and then its keys, in the order of the keys.

@@ -88,7 +88,7 @@ impl Reader {
     pub fn read(&mut self, mut piece: Piece, plan: &Plan, budget: AnswerBudget) -> Vec<Row> {
         let (source, end) = (&plan.sources[0], piece.end.take());
         if plan.totals_come_with_rows() {
-            self.page_totals = piece.groups.pop_first().map(|(_, all)| all);
+            self.page_totals = mem::take(&mut piece.groups).into_iter().next().map(|(_, all)| all);
         }
         match &end {
             Some(end) => self.scan.resume(end.clone()),
