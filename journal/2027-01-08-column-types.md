@@ -67,3 +67,8 @@ and the `CHECK` was then always met.
 
 **The first download was 256,897 bytes** with the work on epochs. The review ran a donor's queries under Node's `--trace-wasm-compilation-times`, which lists the functions that are called, and deferred others.
 That and the loss of Unicode's tables saved 3.6 KB. Another 3.9 KB came from the removal from B-trees, a saved answer's encoding and the constant-time multiplication that tested keys for torsion.
+The work on failover then added 1.4 KB, and deferring the text of values and of types made up for it. Two guesses were wrong, and the browser's tests caught both:
+a closure of the writes is merged with that of queries, and `OwnWrites::adapt` runs for every further page.
+
+In 80,000 more random statements one differed (seed 1826). PostgreSQL moved a `HAVING` below a join, and divided by zero in a row that is not in the answer.
+That is a documented difference, which the test does not recognise in this form.

@@ -44,7 +44,9 @@ pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checke
         ("numeric" | "decimal", _) => "give up to 38 digits and up to 18 decimal places, as in NUMERIC(14, 2)",
         ("interval", _) => "add days to a date, as in at::date + 30, or seconds to a time, as in at + 3600",
         ("serial" | "bigserial" | "smallserial", _) => "use it only as the type of a column in CREATE TABLE",
-        ("real" | "double" | "float" | "float4" | "float8" | "money", _) => "use NUMERIC(p, s), which is exact",
+        ("real" | "double" | "float" | "float4" | "float8" | "money", _) => {
+            "use NUMERIC(p, s) or BIGINT, which are exact"
+        }
         _ => {
             "use BIGINT, NUMERIC(p, s), TEXT, VARCHAR(n), CHAR(n), BOOLEAN, DATE, TIMESTAMPTZ, UUID, BYTEA, or an \
              enumeration declared before"
