@@ -34,10 +34,10 @@ use tokio::{
     sync::Mutex,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use troth_client::Restore;
+use troth_client::{Restore, Stall};
 use troth_model::{
     Freshness, Hash, Height, Malformed, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request, SignedTransaction,
-    Submission, Timestamp, WIRE_VERSION,
+    Submission, TimeReading, Timestamp, WIRE_VERSION,
 };
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -443,8 +443,20 @@ impl Api {
                 (answer.await?, reading)
             }
         };
+        self.refuse_if_just_woken(&reading)?;
         Reply::add_reading(&mut reply, &reading);
         Ok(reply)
+    }
+
+    /// After all machines were suspended, a reading proves a stall although the next block is only a moment away. That
+    /// would end the client's query. `published` leaves out the time of a suspension, and so tells the two apart.
+    fn refuse_if_just_woken(&self, reading: &TimeReading) -> Result<(), Refusal> {
+        // A mirror that starts during a real stall publishes an old header.
+        if self.forwarder.is_none() || reading.header_age() < Stall::LENGTH_MIN {
+            return Ok(());
+        }
+        let newest = self.service.states.newest()?;
+        if newest.published.elapsed() < STALL_MAX { Err(Refusal::Behind(newest.header.height)) } else { Ok(()) }
     }
 
     /// Servers learn of a block at slightly different times, so a client is often just ahead of an honest one.
