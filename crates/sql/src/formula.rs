@@ -52,7 +52,7 @@ impl Formula {
         if scale == 0 { digits } else { Formula::Scaled(scale, Box::new(digits)) }
     }
 
-    /// The reverse of [`Self::scaled`]. The digits sort and group as the number does.
+    /// The reverse of `scaled`. The digits sort and group as the number does.
     pub fn unscaled(&self) -> (&Formula, u8) {
         if let Formula::Scaled(scale, digits) = self { (digits, *scale) } else { (self, 0) }
     }
