@@ -1,0 +1,50 @@
+# The reference run with a pause of the port
+
+## The question
+
+On one machine, overload now ends by itself. That link has no delay, and each server has a third of a core. Only separate machines can show whether twelve servers of four cores carry
+50,000 queries and 5,000 rows a second with three of them killed, and whether a pause of the port harms handshakes that take 50 ms.
+
+A third run asks whether memory or the processor is the limit, by giving the second run's build three times the memory.
+
+## The answer
+
+**The reference run still fails, and memory is now the cause.** Under its cap of 2,925 MB the network collapsed in both runs, and stayed collapsed when the three servers returned.
+With 8,775 MB, the survivors carried the peak on 2.6 of their 4 cores, although one load machine fell behind.
+
+Twelve virtual machines of 8 cores each held a server to a quota of 4, in three sites 80 ms apart. Twenty load machines of 8 cores were 50 ms away, and verified every answer. The ledger had 45M rows with random ids, and all nine indexes.
+Each phase lasted 200 s. All runs used the same seed and machines, and optimised builds without LTO, from before epochs and the new column types. Every process had a hard limit of 20,000 open files, which could not be raised.
+**Each row is one run.** None of the 2,346 answers that were compared with a plain database was wrong, and 224 more were undecided.
+
+| Run | Phase | Queries a second | Rows a second | Failed | p99 in ms: open; connecting | Write p99 |
+|---|---|--:|--:|--:|--:|--:|
+| 1. Before spilled tails and paged crowns; 2,925 MB | healthy | 49,996 | 4,447 | **106,157** | 276; 840 | never |
+| | three dead | **24,349** | 1,351 | 5,571,794 | never | never |
+| | back | **32,651** | 1,535 | 4,150,312 | never | never |
+| 2. With those (d60fbd0c); 2,925 MB | healthy | 49,997 | 5,000 | 0 | 199; 469 | 1,074 |
+| | three dead | **39,710** | 3,070 | 2,207,987 | never | never |
+| | back | **29,431** | 2,445 | 4,497,203 | never | never |
+| 3. The same; 8,775 MB | healthy | 49,610 | 4,971 | 72,902 | 164; never | 5,104 |
+| | three dead | 49,767 | 4,966 | 60,633 | 806; never | 3,363 |
+| | back | 50,027 | 5,008 | 0 | 392; 1,000 | 1,419 |
+| 3, without its one late load machine | healthy | 47,496 | 4,754 | 0 | 131; 293 | 731 |
+| | three dead | 47,497 | 4,748 | 0 | 179; 398 | 897 |
+| | back | 47,515 | 4,756 | 0 | 211; 577 | 1,407 |
+
+Every failure of run 3 was on one load machine, which began its requests up to 14 s late and ran out of sockets. The other nineteen were at most 0.4 s late. We did not find out why, and a busy host is our guess.
+The last three rows leave that machine's results out, but the servers also carried whatever it sent.
+
+## What the metrics show
+
+- **Run 1 fell off the cliff of parked tails after 150 s,** on all twelve servers at once and before any was killed. A save went from 0.1 s to 0.5 s and more, and the device's reads from 40 to over 100 MB a second. The six new indexes probably brought that moment forward.
+- **In run 2 spilling began after about 180 s.** The nine survivors carried the whole load for 50 s, while saves grew from 0.1 to 0.4 s and reads to 75 MB a second. Then headers came over 3 s late, visitors piled up, and the table of connections began to evict.
+  One server was already slow before the kill, and set that phase's p99. It was among the three that were killed.
+- **The collapse outlasts its cause.** Later in run 2, one server had headers under a second old and a core to spare, yet held only 10,000 connections and evicted about 5,000 a second. The load machines were then seconds late and out of sockets, which feeds a collapse too.
+  So the pause of the port, which ends an overload on one machine, did not end this one.
+- **In run 3 nothing was spilled or evicted on the server that we examined,** and reads fell to 14 MB a second. A killed server took 76 to 87 s to answer again after 200 s away, and in run 2 one took 114 s.
+
+## What to try next
+
+1. Run the cap with the three older indexes, and with each new one. If the peak cannot bear them all, move the dearest to `more-indexes.sql`.
+2. Find out why spilling a tail costs a save so much. The store alone carried the peak with 40% of its tails, so the system's cache, which shares the cap, is a suspect.
+3. Keep a visitor's connection when the table is full, and refuse the newcomer, so that a full table does not cost every query a handshake.
