@@ -6,15 +6,17 @@ On one machine, overload now ends by itself. That link has no delay, and each se
 50,000 queries and 5,000 rows a second with three of them killed, and whether a pause of the port harms handshakes that take 50 ms.
 
 A third run asks whether memory or the processor is the limit, by giving the second run's build three times the memory.
+A fourth asks whether the six indexes for audits are what the cap cannot bear.
 
 ## The answer
 
-**The reference run still fails, and memory is now the cause.** Under its cap of 2,925 MB the network collapsed in both runs, and stayed collapsed when the three servers returned.
+**The reference run still fails, and memory is now the cause.** Under its cap of 2,925 MB the network collapsed in both runs with all nine indexes, and stayed collapsed when the three servers returned.
+With only the three older indexes it lasted 150 s longer, and collapsed at about the time of their return.
 With 8,775 MB, the survivors carried the peak on 2.6 of their 4 cores, although one load machine fell behind.
 
-Twelve virtual machines of 8 cores each held a server to a quota of 4, in three sites 80 ms apart. Twenty load machines of 8 cores were 50 ms away, and verified every answer. The ledger had 45M rows with random ids, and all nine indexes.
-Each phase lasted 200 s. All runs used the same seed and machines, and optimised builds without LTO, from before epochs and the new column types. Every process had a hard limit of 20,000 open files, which could not be raised.
-**Each row is one run.** None of the 2,346 answers that were compared with a plain database was wrong, and 224 more were undecided.
+Twelve virtual machines of 8 cores each held a server to a quota of 4, in three sites 80 ms apart. Twenty load machines of 8 cores were 50 ms away, and verified every answer. The ledger had 45M rows with random ids.
+Each phase lasted 200 s. The builds were optimised, without LTO. The first three runs had all nine indexes, shared a seed and their machines, and predate epochs and the new column types. The fourth had new machines, a new seed and 4177eec9's code. Every process had a hard limit of 20,000 open files, which could not be raised.
+**Each row is one run.** None of the 3,303 answers that were compared with a plain database was wrong, and 271 more were undecided.
 
 | Run | Phase | Queries a second | Rows a second | Failed | p99 in ms: open; connecting | Write p99 |
 |---|---|--:|--:|--:|--:|--:|
@@ -30,9 +32,12 @@ Each phase lasted 200 s. All runs used the same seed and machines, and optimised
 | 3, without its one late load machine | healthy | 47,496 | 4,754 | 0 | 131; 293 | 731 |
 | | three dead | 47,497 | 4,748 | 0 | 179; 398 | 897 |
 | | back | 47,515 | 4,756 | 0 | 211; 577 | 1,407 |
+| 4. Three indexes; 2,925 MB | healthy | 50,004 | 4,995 | 0 | 130; 300 | 694 |
+| | three dead | 49,886 | 4,981 | **6,243** | 406; 1,958 | 1,439 |
+| | back | 46,585 | **1,980** | 1,208,011 | 16,081; never | never |
 
 Every failure of run 3 was on one load machine, which began its requests up to 14 s late and ran out of sockets. The other nineteen were at most 0.4 s late. We did not find out why, and a busy host is our guess.
-The last three rows leave that machine's results out, but the servers also carried whatever it sent.
+The second set of rows for run 3 leaves that machine's results out, but the servers also carried whatever it sent.
 
 ## What the metrics show
 
@@ -42,9 +47,11 @@ The last three rows leave that machine's results out, but the servers also carri
 - **The collapse outlasts its cause.** Later in run 2, one server had headers under a second old and a core to spare, yet held only 10,000 connections and evicted about 5,000 a second. The load machines were then seconds late and out of sockets, which feeds a collapse too.
   So the pause of the port, which ends an overload on one machine, did not end this one.
 - **In run 3 nothing was spilled or evicted on the server that we examined,** and reads fell to 14 MB a second. A killed server took 76 to 87 s to answer again after 200 s away, and in run 2 one took 114 s.
+- **Run 4 shows that fewer indexes only put the collapse off.** Saves and the device's traffic grew in the same way after about 420 s, and the three servers returned after 410 s. This run cannot tell those two causes apart.
+  The failures with three dead came in that phase's last seconds, on one load machine.
 
 ## What to try next
 
-1. Run the cap with the three older indexes, and with each new one. If the peak cannot bear them all, move the dearest to `more-indexes.sql`.
-2. Find out why spilling a tail costs a save so much. The store alone carried the peak with 40% of its tails, so the system's cache, which shares the cap, is a suspect.
+1. Find out why spilling a tail costs a save so much. The store alone carried the peak with 40% of its tails, so the system's cache, which shares the cap, is a suspect.
+2. Then weigh each new index again. If the peak cannot bear them all, move the dearest to `more-indexes.sql`.
 3. Keep a visitor's connection when the table is full, and refuse the newcomer, so that a full table does not cost every query a handshake.
