@@ -56,6 +56,8 @@ impl Phone {
         .await
     }
 
+    // With `empty_pages`, a caller hears of a long total's size after its first reply. It is off because other callers
+    // expect rows in every page but the last. Turn it on to show progress. See journal/2027-01-08-a-budget-of-proof.md.
     /// For an answer of any size. With `empty_pages` each reply gives a page, so that a long total can show its progress.
     #[uniffi::method(default(parameters = [], empty_pages = false))]
     pub async fn first_page(self: Arc<Self>, sql: String, parameters: Vec<Cell>, empty_pages: bool) -> Result<Page> {

@@ -69,6 +69,9 @@ struct RunArgs {
     /// The database's own cache [default: what a server would choose]
     #[arg(long, value_name = "MIB")]
     cache: Option<u32>,
+    // These three show what a shortage of memory and a cold disk cost. They are off because a lap otherwise measures a
+    // server that fits its memory. Turn them on to judge a change to spilling or paging. See
+    // journal/2027-01-08-memory-that-follows-the-working-set.md.
     /// Keep only this share of the tails that are in memory at the start, as a server that is short of memory would
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u64).range(..=100))]
     tails: Option<u64>,
