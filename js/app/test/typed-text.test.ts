@@ -23,6 +23,7 @@ test("an entry's text survives Back and the app's closing, and is recorded once"
   await enrol(page, 3);
   await begin(page, "Tents for the camp");
   await page.goBack();
+  await expect(page.getByRole("dialog")).toHaveCount(0);
   await page.goForward();
   await press(page, "Record a payment");
   await expect(page.getByLabel("Memo")).toHaveValue("Tents for the camp");
