@@ -256,7 +256,9 @@ impl Answer {
             self.query = self.ask_with_own_writes()?;
             return Ok(());
         }
-        self.own.complete(&asked.scans[0], &mut pieces[0]);
+        if !self.own.is_empty() {
+            self.own.complete(&asked.scans[0], &mut pieces[0]);
+        }
         self.explanation.iter_mut().for_each(|explanation| explanation.record(first_source, &pieces));
 
         let rows = self.join(pieces)?;
@@ -336,7 +338,7 @@ impl Answer {
             Some(search) => Some(Query { as_of: self.moment(), scans: vec![search.clone()] }),
             None => self.ask(),
         };
-        query.iter_mut().try_for_each(|query| self.own.adapt(&mut query.scans))?;
+        query.iter_mut().filter(|_| !self.own.is_empty()).try_for_each(|query| self.own.adapt(&mut query.scans))?;
         Ok(query)
     }
 

@@ -186,8 +186,11 @@ fn atom(input: &mut Input) -> Parsed<Form> {
             let function = Name { text: token.text.to_ascii_lowercase(), span: token.span };
             Form::Call(Call { function, arguments: Some(Vec::new()), distinct: false, filter: None, over_all: false })
         }
+        Kind::Word if *token == "case" => return case(input),
+        Kind::Word if *token == "cast" => return need(cast_call, "a value or a column").parse_next(input),
+        _ if is_at_subquery(input) => return subquery(input),
         _ => {
-            let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
+            let forms = (bracketed(value).map(|inner| inner.form), typed_text, named);
             return need(alt(forms), "a value or a column").parse_next(input);
         }
     };
@@ -195,6 +198,12 @@ fn atom(input: &mut Input) -> Parsed<Form> {
     Ok(literal)
 }
 
+fn is_at_subquery(input: &Input) -> bool {
+    let start = usize::from(*next(input) == "exists");
+    matches!(&input.input[start..], [bracket, word, ..] if *bracket == "(" && *word == "select")
+}
+
+#[inline(never)]
 fn subquery(input: &mut Input) -> Parsed<Form> {
     let form = if eat(input, "exists") { Form::Exists } else { Form::Subquery };
     // Its LIMIT may be a subquery too, which nothing else would count.
@@ -202,6 +211,7 @@ fn subquery(input: &mut Input) -> Parsed<Form> {
     bracketed(select).map(Box::new).map(form).parse_next(input)
 }
 
+#[inline(never)]
 fn case(input: &mut Input) -> Parsed<Form> {
     if !eat(input, "case") {
         return Err(Stop::Miss);
@@ -212,6 +222,7 @@ fn case(input: &mut Input) -> Parsed<Form> {
     Ok(Form::Case { branches, otherwise: otherwise.map(Box::new) })
 }
 
+#[inline(never)]
 fn cast_call(input: &mut Input) -> Parsed<Form> {
     let (value, (), to) = preceded("cast", bracketed((value, symbol("AS"), type_name))).parse_next(input)?;
     Ok(Form::Cast(Box::new(value), to))

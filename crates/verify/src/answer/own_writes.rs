@@ -120,10 +120,8 @@ impl OwnWrites {
     }
 
     /// Has `scans` pass over the touched rows.
+    #[inline(never)]
     pub fn adapt(&self, scans: &mut Vec<Scan>) -> Result<(), Unforeseen> {
-        if self.is_empty() {
-            return Ok(());
-        }
         // A server would work a link out from rows that lack the transaction's. So a join spells out its keys.
         scans.truncate(1);
         let scan = &mut scans[0];
@@ -135,6 +133,7 @@ impl OwnWrites {
     }
 
     /// Adds to `piece` what the server would have found if the transaction had committed.
+    #[inline(never)]
     pub fn complete(&self, scan: &Scan, piece: &mut Piece) {
         let Some(Written { made, .. }) = self.0.get(&scan.table) else { return };
         let mut requirement = Requirement::new(scan, Condition::TRUE, None);

@@ -2,10 +2,12 @@
 //!
 //! It also lists the functions of `core_bg.wasm`, largest first, in `MODULE.first.txt`.
 
+mod constants;
 mod copies;
 mod deferred;
 mod split;
 
+use constants::Constants;
 use deferred::Deferred;
 use split::Split;
 use std::{error::Error, fs, path::Path};
@@ -23,6 +25,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(true);
     let mut output = glue.remove_producers_section(true).generate_output()?;
     let whole = output.wasm_mut();
+    let constants = Constants::read(&fs::read(module)?)?;
+    for section in ["linking", "reloc.CODE", "reloc.DATA"] {
+        whole.customs.remove_raw(section);
+    }
     copies::share_short_copies(whole)?;
     let renamed = shorten_imports(whole);
 
@@ -30,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for path in deferred.unused(whole.funcs.iter().filter_map(|function| function.name.as_deref())) {
         eprintln!("warning: {list} names {path}, which is not in the module. Was it renamed, or inlined?");
     }
-    let Split { first, mut rest } = split::split(&whole.emit_wasm(), &deferred, SCRIPT)?;
+    let Split { first, mut rest } = split::split(&whole.emit_wasm(), &deferred, &constants, SCRIPT)?;
     fs::write(Path::new(module).with_extension("first.txt"), sizes(&first))?;
     *whole = first;
     output.emit(dir)?;

@@ -1,21 +1,22 @@
 //! Splits the linked module into the *first* part, which every client loads, and the *rest*, which is loaded on demand.
 //!
-//! The rest has code only. It imports the first part's memory, globals and tables, so the two are one program with one
+//! The rest has code, and the constants that only that code leads to. It imports the first part's memory, globals and tables, so the two are one program with one
 //! state. Where the first part calls a function of the rest, it has a stub that loads the rest if need be and then calls
 //! through a table of *links*. The rest imports the first part's functions from that table too.
 //!
 //! So any split runs just as the whole module does, and the choice of what to defer affects only sizes and waits.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
 };
 use walrus::{
-    ConstExpr, ElementItems, ElementKind, ExportItem, FunctionBuilder, FunctionId, FunctionKind, GlobalKind,
+    ConstExpr, DataKind, ElementItems, ElementKind, ExportItem, FunctionBuilder, FunctionId, FunctionKind, GlobalKind,
     ImportKind, ImportedFunction, Module, ModuleConfig, RefType, Result, TableId, ValType,
     ir::{Value, Visitor, dfs_in_order},
 };
 
+use crate::constants::{Constants, Target};
 use crate::deferred::{Deferred, plain};
 
 /// Functions by their positions, which are the same in every parse of one module.
@@ -27,7 +28,7 @@ pub struct Split {
 }
 
 /// `whole` must have its functions' names. The first part imports `loadRest` from `script`.
-pub fn split(whole: &[u8], deferred: &Deferred, script: &str) -> Result<Split> {
+pub fn split(whole: &[u8], deferred: &Deferred, constants: &Constants, script: &str) -> Result<Split> {
     let mut config = ModuleConfig::new();
     config.generate_name_section(false).generate_producers_section(false);
     // Functions of like names have like code, which compresses better side by side.
@@ -35,7 +36,7 @@ pub fn split(whole: &[u8], deferred: &Deferred, script: &str) -> Result<Split> {
         functions.sort_by_cached_key(|function| module.funcs.get(function.id()).name.as_deref().map(plain));
     });
     let (mut first, mut rest) = (config.parse(whole)?, config.parse(whole)?);
-    let (kept, entries) = walk_to_deferred(&first, deferred);
+    let (kept, entries, reached) = walk_to_deferred(&first, deferred, constants);
     let borrowed = callees_among(&first, &entries, &kept);
 
     // The name differs between builds, so that parts of two builds, as from a stale cache, fail to link.
@@ -45,12 +46,17 @@ pub fn split(whole: &[u8], deferred: &Deferred, script: &str) -> Result<Split> {
 
     cut_first(&mut first, &entries, &borrowed, &memory_name, script)?;
     cut_rest(&mut rest, &entries, &borrowed, &memory_name)?;
+    move_constants(&mut first, &mut rest, &constants.unreached(&reached))?;
     Ok(Split { first, rest })
 }
 
-/// Returns the functions that can be reached without passing through a deferred one, and the deferred ones at which
-/// that walk stops. A function in a table counts as reached, since nothing says who calls it.
-fn walk_to_deferred(module: &Module, deferred: &Deferred) -> (Functions, Functions) {
+/// Returns the functions that can be reached without passing through a deferred one, those that need a stub, and what the
+/// former can have pointers to. A stub is for a deferred function at which the walk stops, or any other in the table.
+fn walk_to_deferred(
+    module: &Module,
+    deferred: &Deferred,
+    constants: &Constants,
+) -> (Functions, Functions, BTreeSet<Target>) {
     let name = |id| module.funcs.get(id).name.as_deref().unwrap_or_default();
     let mut pending = Vec::new();
     for export in module.exports.iter() {
@@ -59,21 +65,34 @@ fn walk_to_deferred(module: &Module, deferred: &Deferred) -> (Functions, Functio
         }
     }
     pending.extend(module.start.map(|id| (id, false)));
-    pending.extend(in_tables(module).into_iter().map(|id| (id, deferred.is_mentioned_in(name(id)))));
 
-    let (mut kept, mut entries) = (Functions::new(), Functions::new());
-    while let Some((id, is_deferred)) = pending.pop() {
+    let table = in_tables(module);
+    let (mut kept, mut entries) = (Functions::new(), Functions::from_iter(table.values().map(FunctionId::index)));
+    let (mut pointers, mut reached) = (constants.roots.clone(), BTreeSet::new());
+    loop {
+        while let Some(target) = pointers.pop() {
+            match target {
+                _ if !reached.insert(target) => {}
+                Target::Symbol(symbol) => pointers.extend(constants.pointers_in(symbol)),
+                Target::Slot(slot) => {
+                    pending.extend(table.get(&slot).map(|&id| (id, deferred.is_mentioned_in(name(id)))))
+                }
+            }
+        }
+        let Some((id, is_deferred)) = pending.pop() else { break };
         if is_deferred && !is_import(module, id) {
             entries.insert(id.index());
         } else if kept.insert(id.index()) {
-            pending.extend(callees(module, id).into_iter().map(|id| (id, deferred.names(name(id)))));
+            let Uses { callees, numbers } = uses(module, id);
+            pending.extend(callees.into_iter().map(|id| (id, deferred.names(name(id)))));
+            pointers.extend(numbers.into_iter().flat_map(|number| constants.pointed_to_by(number)));
         }
     }
     let entries = &entries - &kept;
     kept.extend(
         module.funcs.iter().map(|function| function.id()).filter(|&id| is_import(module, id)).map(|id| id.index()),
     );
-    (kept, entries)
+    (kept, entries, reached)
 }
 
 /// Returns the functions of `kept` that the code behind `entries` calls.
@@ -81,7 +100,7 @@ fn callees_among(module: &Module, entries: &Functions, kept: &Functions) -> Func
     let (mut pending, mut seen) = (ids(module, entries), Functions::new());
     while let Some(id) = pending.pop() {
         if seen.insert(id.index()) && !kept.contains(&id.index()) {
-            pending.extend(callees(module, id));
+            pending.extend(uses(module, id).callees);
         }
     }
     &seen & kept
@@ -174,30 +193,65 @@ fn is_import(module: &Module, id: FunctionId) -> bool {
     matches!(module.funcs.get(id).kind, FunctionKind::Import(_))
 }
 
-fn in_tables(module: &Module) -> Vec<FunctionId> {
-    let mut found = Vec::new();
+/// Moves the data at `addresses` from the first part to the rest, which writes it to memory when it is instantiated.
+fn move_constants(first: &mut Module, rest: &mut Module, addresses: &BTreeSet<usize>) -> Result<()> {
+    let memory = rest.get_memory_id()?;
+    for id in Vec::from_iter(first.data.iter().map(|segment| segment.id())) {
+        let segment = first.data.get_mut(id);
+        let DataKind::Active { offset: ConstExpr::Value(Value::I32(start)), .. } = segment.kind else { continue };
+        let start = start as usize;
+        let moved = Vec::from_iter(addresses.range(start..start + segment.value.len()).copied());
+        for run in moved.chunk_by(|address, next| address + 1 == *next) {
+            let bytes = &mut segment.value[run[0] - start..][..run.len()];
+            let offset = ConstExpr::Value(Value::I32(run[0] as i32));
+            rest.data.add(DataKind::Active { memory, offset }, bytes.to_vec());
+            bytes.fill(0);
+        }
+    }
+    Ok(())
+}
+
+/// The functions that pointers can name, by their places in the table.
+fn in_tables(module: &Module) -> BTreeMap<u32, FunctionId> {
+    let mut found = BTreeMap::new();
     for segment in module.elements.iter() {
+        let ElementKind::Active { offset: ConstExpr::Value(Value::I32(start)), .. } = segment.kind else { continue };
         match &segment.items {
-            ElementItems::Functions(ids) => found.extend(ids),
-            ElementItems::Expressions(_, items) => found.extend(items.iter().filter_map(|item| match item {
-                ConstExpr::RefFunc(id) => Some(id),
-                _ => None,
-            })),
+            ElementItems::Functions(ids) => found.extend((start as u32..).zip(ids.iter().copied())),
+            ElementItems::Expressions(_, items) => {
+                found.extend((start as u32..).zip(items).filter_map(|(slot, item)| match item {
+                    ConstExpr::RefFunc(id) => Some((slot, *id)),
+                    _ => None,
+                }));
+            }
         }
     }
     found
 }
 
-fn callees(module: &Module, id: FunctionId) -> Vec<FunctionId> {
-    struct Callees(Vec<FunctionId>);
-    impl Visitor<'_> for Callees {
-        fn visit_function_id(&mut self, id: &FunctionId) {
-            self.0.push(*id);
+/// What a function's instructions name.
+#[derive(Default)]
+struct Uses {
+    callees: Vec<FunctionId>,
+    numbers: Vec<i32>,
+}
+
+impl Visitor<'_> for Uses {
+    fn visit_function_id(&mut self, id: &FunctionId) {
+        self.callees.push(*id);
+    }
+
+    fn visit_const(&mut self, constant: &walrus::ir::Const) {
+        if let Value::I32(number) = constant.value {
+            self.numbers.push(number);
         }
     }
-    let mut callees = Callees(Vec::new());
+}
+
+fn uses(module: &Module, id: FunctionId) -> Uses {
+    let mut uses = Uses::default();
     if let FunctionKind::Local(function) = &module.funcs.get(id).kind {
-        dfs_in_order(&mut callees, function, function.entry_block());
+        dfs_in_order(&mut uses, function, function.entry_block());
     }
-    callees.0
+    uses
 }

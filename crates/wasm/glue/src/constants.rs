@@ -1,0 +1,158 @@
+//! The module's read-only data, and what points to what, by the relocations that the linker has left in it.
+//!
+//! Code gets hold of a constant only through a relocation, either in an instruction or in another constant. So a constant
+//! that no function of the first part leads to cannot be read before the rest is loaded, and can come with the rest.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+    ops::Range,
+};
+use wasmparser::{
+    BinaryReader, DataKind, KnownCustom, Linking, Operator, Parser, Payload, RelocationEntry, RelocationType,
+    SymbolInfo,
+};
+
+/// What a pointer leads to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Target {
+    /// The data of the symbol with this number.
+    Symbol(usize),
+    /// The function at this place in the table.
+    Slot(u32),
+}
+
+#[derive(Default)]
+pub struct Constants {
+    /// The addresses of each symbol. A function's are empty.
+    symbols: Vec<Range<usize>>,
+    read_only: Range<usize>,
+    /// What an `i32.const` of each value may point to.
+    in_code: BTreeMap<i32, BTreeSet<Target>>,
+    /// The pointers in the data, by their own addresses.
+    in_data: BTreeMap<usize, Target>,
+    /// What code reaches by other means than an `i32.const`.
+    pub roots: Vec<Target>,
+}
+
+/// A data segment's place in the file, and its address.
+type Segment = (Range<usize>, usize);
+
+impl Constants {
+    /// `linked` must have been linked with `--emit-relocs`.
+    pub fn read(linked: &[u8]) -> Result<Self, Box<dyn Error>> {
+        let (mut constants, mut segments) = (Self::default(), Vec::<Segment>::new());
+        let (mut code_start, mut data_start) = (0, 0);
+        for payload in Parser::new(0).parse_all(linked) {
+            match payload? {
+                Payload::CodeSectionStart { range, .. } => code_start = range.start,
+                Payload::DataSection(section) => {
+                    data_start = section.range().start;
+                    for segment in section {
+                        let segment = segment?;
+                        let DataKind::Active { offset_expr, .. } = segment.kind else { Err("a segment is passive")? };
+                        let Operator::I32Const { value } = offset_expr.get_operators_reader().read()? else {
+                            Err("a segment has no fixed address")?
+                        };
+                        segments.push((segment.range.end - segment.data.len()..segment.range.end, value as usize));
+                    }
+                }
+                Payload::CustomSection(section) => match (section.name(), section.as_known()) {
+                    (_, KnownCustom::Linking(linking)) => {
+                        linking.into_iter().try_for_each(|part| constants.read_linking(part?, &segments))?;
+                    }
+                    ("reloc.CODE", KnownCustom::Reloc(all)) => {
+                        all.entries().into_iter().try_for_each(|one| constants.in_code(one?, &linked[code_start..]))?;
+                    }
+                    ("reloc.DATA", KnownCustom::Reloc(all)) => {
+                        for relocation in all.entries() {
+                            constants.in_data(relocation?, data_start, linked, &segments)?;
+                        }
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+        }
+        if constants.in_code.is_empty() || constants.in_data.is_empty() {
+            return Err("the module has no relocations; link it with --emit-relocs".into());
+        }
+        Ok(constants)
+    }
+
+    fn read_linking(&mut self, part: Linking, segments: &[Segment]) -> Result<(), Box<dyn Error>> {
+        match part {
+            Linking::SymbolTable(symbols) => {
+                for symbol in symbols {
+                    self.symbols.push(match symbol? {
+                        SymbolInfo::Data { symbol: Some(data), .. } => {
+                            // The linker's own symbols, such as the start of the heap, lie outside their segment.
+                            let start = segments[data.index as usize].1 + data.offset as usize;
+                            start..start + data.size as usize
+                        }
+                        _ => 0..0,
+                    });
+                }
+            }
+            Linking::SegmentInfo(names) => {
+                for (segment, (bytes, address)) in names.into_iter().zip(segments) {
+                    if segment?.name == ".rodata" {
+                        self.read_only = *address..address + bytes.len();
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn in_code(&mut self, relocation: RelocationEntry, code: &[u8]) -> Result<(), Box<dyn Error>> {
+        let value = || BinaryReader::new(&code[relocation.offset as usize..], 0).read_var_i32();
+        let symbol = Target::Symbol(relocation.index as usize);
+        match relocation.ty {
+            RelocationType::MemoryAddrSleb => _ = self.in_code.entry(value()?).or_default().insert(symbol),
+            RelocationType::TableIndexSleb => {
+                self.in_code.entry(value()?).or_default().insert(Target::Slot(value()? as u32));
+            }
+            _ if self.symbols[relocation.index as usize].is_empty() => {}
+            _ => self.roots.push(symbol),
+        }
+        Ok(())
+    }
+
+    fn in_data(
+        &mut self,
+        relocation: RelocationEntry,
+        data_start: usize,
+        linked: &[u8],
+        segments: &[Segment],
+    ) -> Result<(), Box<dyn Error>> {
+        let at = data_start + relocation.offset as usize;
+        let (bytes, address) = segments.iter().find(|(bytes, _)| bytes.contains(&at)).ok_or("a stray relocation")?;
+        let target = match relocation.ty {
+            RelocationType::TableIndexI32 => Target::Slot(BinaryReader::new(&linked[at..], 0).read_u32()?),
+            _ => Target::Symbol(relocation.index as usize),
+        };
+        self.in_data.insert(address + at - bytes.start, target);
+        Ok(())
+    }
+
+    /// A number that merely equals an address counts as a pointer too, which can only keep more in the first part.
+    pub fn pointed_to_by(&self, value: i32) -> impl Iterator<Item = Target> {
+        self.in_code.get(&value).into_iter().flatten().copied()
+    }
+
+    pub fn pointers_in(&self, symbol: usize) -> impl Iterator<Item = Target> {
+        self.in_data.range(self.symbols[symbol].clone()).map(|(_, target)| *target)
+    }
+
+    /// The read-only addresses that belong to some symbol, and to none of those `reached`. Equal strings can share bytes.
+    pub fn unreached(&self, reached: &BTreeSet<Target>) -> BTreeSet<usize> {
+        let addresses = |is_reached: bool| -> BTreeSet<usize> {
+            let symbols = self.symbols.iter().enumerate();
+            let chosen = symbols.filter(|(n, _)| reached.contains(&Target::Symbol(*n)) == is_reached);
+            chosen.flat_map(|(_, addresses)| addresses.clone()).filter(|at| self.read_only.contains(at)).collect()
+        };
+        &addresses(false) - &addresses(true)
+    }
+}
