@@ -219,7 +219,8 @@ fn an_import_goes_on_from_a_record_of_version_1() {
     ];
     let record = borsh::to_vec(&(9u64, 2u64, 0u64, batches)).unwrap();
     let identity = [&site.network().id.0[..], &site.key().public().0, &table.0.to_be_bytes(), file.as_bytes()].concat();
-    assert_eq!(count(&site), 4);
+    // Another client wrote these rows, so only a strict read is sure to see them.
+    assert_eq!(site.sql_with(&["--strict"], "SELECT count(*) FROM entries").expect("verified")["rows"], json!([[4]]));
     site.write(
         &format!("home/{}.import", blake3::hash(&identity)),
         [blake3::hash(&record).as_bytes(), &record[..]].concat(),
