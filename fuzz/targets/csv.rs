@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 use tempfile::TempDir;
-use troth_cli::{Interrupt, cluster::load::{Load, Notation}};
+use troth_cli::{Interrupt, cluster::load::{self, Load, Options}};
 use troth_database::StateBuilder;
 use troth_fuzz::{TEST_CHAIN, seed};
 use troth_trie::MemoryStore;
@@ -25,8 +25,9 @@ libfuzzer_sys::fuzz_target!(init: seed("csv", SEEDS), |bytes: &[u8]| {
     fs::write(&file, bytes).unwrap();
     let mut genesis = StateBuilder::new(Arc::new(MemoryStore::default()), TEST_CHAIN.catalogue().clone(), DIR.path()).unwrap();
     for table in ["entries", "funds"] {
-        let load: Load = format!("{table}={}", file.display()).parse().unwrap();
-        if load.open(TEST_CHAIN.catalogue(), Notation { unix_seconds: bytes.len() % 2 == 0 }).unwrap().pour(&mut genesis, &indicatif::ProgressBar::hidden(), &INTERRUPT).is_ok() {
+        let loads: [Load; 1] = [format!("{table}={}", file.display()).parse().unwrap()];
+        let options = Options { unix_seconds: bytes.len() % 2 == 0, ..Options::default() };
+        if load::open(&loads, &[], &options, TEST_CHAIN.catalogue()).unwrap().remove(0).pour(&mut genesis, &indicatif::ProgressBar::hidden(), &INTERRUPT).is_ok() {
             return drop(genesis.finish());
         }
     }

@@ -9,7 +9,7 @@ mod quotas;
 
 use crate::{Interrupt, files, lab, show};
 use anyhow::{Context, Result, anyhow, ensure};
-use load::{Load, Notation};
+use load::{Load, Options};
 use local::{Cluster, PEER_PORT_OFFSET};
 use std::{
     io::{self, Write},
@@ -108,16 +108,19 @@ struct Contents {
     /// CREATE statements, in place of Openhand's tables. May be repeated
     #[arg(long, value_name = "FILE")]
     schema: Vec<PathBuf>,
-    /// A table's first rows, under a header line. May be repeated
+    /// A table's first rows: a CSV file or a workbook with a header, or - for stdin. May be repeated
     ///
     /// A column that the file lacks takes its default. An empty field is NULL; in a column that is NOT NULL it is the
     /// default, or else empty text. "" is empty text, or empty bytes.
     #[arg(long, value_name = "TABLE=CSV")]
     load: Vec<Load>,
-    #[command(flatten)]
-    notation: Notation,
+    /// The mapping by which a table's files are read, as for `troth import`. May be repeated
+    #[arg(long, value_name = "TABLE=FILE")]
+    mapping: Vec<Load>,
     #[command(flatten)]
     quotas: quotas::Quotas,
+    #[command(flatten)]
+    options: Options,
 }
 
 pub fn liar_help() -> String {
@@ -253,7 +256,7 @@ impl Contents {
         interrupt: &'a Interrupt,
     ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
         show::note(&self.quotas.describe(members)?);
-        let sources = self.load.iter().map(|load| load.open(catalogue, self.notation)).collect::<Result<Vec<_>>>()?;
+        let sources = load::open(&self.load, &self.mapping, &self.options, catalogue)?;
         Ok(move |genesis: &mut StateBuilder| {
             genesis.add_quotas(|member| self.quotas.of(member))?;
             let progress = load::progress_bar(&sources);

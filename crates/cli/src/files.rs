@@ -1,7 +1,12 @@
 //! The small files that commands are given.
 
 use anyhow::{Context, Result, ensure};
-use std::{fs::File, io::Read, path::Path};
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::fd::AsFd,
+    path::Path,
+};
 use troth_model::{Network, SecretKey};
 
 const BYTES_MAX: u64 = 4 << 20;
@@ -24,6 +29,11 @@ pub fn text(path: &Path) -> Result<String> {
 
 pub fn open(path: &Path) -> Result<File> {
     File::open(path).with_context(|| cannot_read(path))
+}
+
+/// `-` is the standard input.
+pub fn open_or_stdin(path: &Path) -> Result<File> {
+    if path == "-" { Ok(io::stdin().as_fd().try_clone_to_owned()?.into()) } else { open(path) }
 }
 
 fn cannot_read(path: &Path) -> String {

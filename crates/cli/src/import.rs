@@ -6,31 +6,37 @@
 mod gather;
 mod groups;
 mod migration;
+mod preview;
 mod progress;
-mod recheck;
 mod record;
+mod repeats;
 mod scratch;
 mod sender;
+mod snapshot;
 mod source;
 mod window;
 
-use crate::{connect, csv, files, show};
+use crate::{
+    connect, files,
+    reader::{self, Mapping},
+    show,
+};
 use anyhow::{Context, Result, bail, ensure};
 use gather::Binding;
 use groups::Groups;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use migration::BatchV1;
 use progress::{BadLine, Progress};
 use record::{Record, Stored};
 use sender::Sender;
-use source::Source;
+use snapshot::Snapshot;
+use source::{Input, Source};
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
 };
-use troth_client::Limits;
+use troth_client::{LightClient, Limits};
 use troth_database::Rehearsal;
-use troth_model::{Height, Table};
+use troth_model::{SecretKey, Table, TableId};
 use window::Window;
 
 #[derive(clap::Args)]
@@ -40,169 +46,217 @@ use window::Window;
     in a new file. Any bad line makes the exit code 1.\n\
     Lines that a FOR EACH equation binds, such as the legs of a double entry, are stored together or not at all, \
     wherever they lie in the file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
-    A finished import sends nothing when it is run again, and fails if its rows have since been deleted or changed."
+    A finished import sends nothing when it is run again, and fails if its rows have since been deleted or changed.\n\n\
+    A mapping takes the options above as keys. With one, lines that the table already holds are passed over:\n  \
+    dates = \"dmy\"\n  [columns]\n  id = { make-id = \"bank\" }\n  fund = { value = 7 }\n  at = \"Date\"\n  \
+    amount = { from = \"Value\", multiply = 100 }\ndocs/importing.md has the rest."
 )]
 pub struct Args {
+    /// The table to fill
     table: String,
-    /// A CSV file, or - for stdin. Its first line names the columns. Those that it leaves out take their defaults
+    /// A CSV file or a workbook, or - for stdin. Its header names the columns. Those that it leaves out take their defaults
     file: PathBuf,
     /// A member's key, to sign with
-    #[arg(long, env = "TROTH_KEY", value_name = "FILE")]
-    key: PathBuf,
+    #[arg(long, env = "TROTH_KEY", value_name = "FILE", required_unless_present = "dry_run")]
+    key: Option<PathBuf>,
+    /// A TOML file that says how the file is written, and which of its columns fill the table's
+    #[arg(long, value_name = "FILE")]
+    mapping: Option<PathBuf>,
+    /// Send nothing. Show the first rows as they would be stored, and the totals
+    #[arg(long)]
+    dry_run: bool,
     /// Import the other lines even if some cannot be read
     #[arg(long)]
     skip_bad_lines: bool,
     #[command(flatten)]
-    notation: csv::Notation,
-    #[command(flatten)]
     connect: connect::Args,
+    #[command(flatten)]
+    options: reader::Options,
 }
 
+/// What every step works on.
 struct Import<'a> {
     args: &'a Args,
+    light_client: &'a LightClient,
+    id: TableId,
     table: &'a Table,
     home: &'a Path,
-    source: Source,
-    record: Record,
-    progress: Progress,
-    /// What a record of version 1 left unsettled.
-    old_batches: Vec<BatchV1>,
-    sender: Sender,
+    bar: ProgressBar,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let network = args.connect.network()?.id;
-    let key = files::key(&args.key)?;
+    let key = args.key.as_deref().filter(|_| !args.dry_run).map(files::key).transpose()?;
     let home = args.connect.home()?;
     let light_client = args.connect.light_client(Limits { write_patience: Window::TIME, ..Limits::default() })?;
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(light_client.refresh_catalogue());
     let catalogue = light_client.catalogue();
-    let (id, table) = csv::table(&catalogue, &args.table)?;
-    let name = || args.file.display().to_string();
+    let (id, table) = reader::table(&catalogue, &args.table)?;
+    let mapping = Mapping::read(args.mapping.as_deref(), &args.options, table)?;
+
+    let mut destination = blake3::Hasher::new();
+    if let Some(key) = &key {
+        destination.update(&light_client.network().0).update(&key.public().0).update(&id.0.to_be_bytes());
+        destination.update(&mapping.identity());
+    }
+    let input = Input::open(&args.file, destination, &home)?;
 
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(0).with_style(style).with_message("checking").with_finish(ProgressFinish::AndClear);
-    let mut destination = blake3::Hasher::new();
-    destination.update(&network.0).update(&key.public().0).update(&id.0.to_be_bytes());
-    let file = Source::open(&args.file)?;
-    let source = Source::read(file, table, args.notation, destination, &home, &bar).with_context(name)?;
-
-    let (record, stored) = Record::open(&home, &source.identity.to_hex())?;
-    let (mut progress, old_batches) = match stored {
-        Stored::Nothing => Default::default(),
-        Stored::V1(old) => old.upgrade(),
-        Stored::V2(progress) => {
-            ensure!(
-                progress.unreadable_lines == source.unreadable_lines,
-                "{}: an earlier run read this file differently; give the same options as then, such as --unix-seconds, \
-                 and put any lines that it skipped in a new file",
-                name()
-            );
-            (progress, Vec::new())
-        }
+    let import = Import { args: &args, light_client: &light_client, id, table, home: &home, bar };
+    let ended = match key {
+        Some(key) => runtime.block_on(import.run(&input, mapping, key)),
+        None => runtime.block_on(import.dry_run(&input, &mapping)),
     };
-    progress.unreadable_lines = source.unreadable_lines;
-    let sender = Sender { light_client, network, key, table: id, bar, window: Window::default() };
-    let import = Import { args: &args, table, home: &home, source, record, progress, old_batches, sender };
-    runtime.block_on(import.run()).with_context(name)
+    ended.with_context(|| args.file.display().to_string())
 }
 
 impl Import<'_> {
-    async fn run(mut self) -> Result<ExitCode> {
-        self.confirm_earlier_runs().await?;
-        let had_ended = self.progress.ended_at().is_some();
-        let last_group = self.progress.last_group;
-        let groups = self.prepare().await?;
+    async fn run(&self, input: &Input, mut mapping: Mapping, key: SecretKey) -> Result<ExitCode> {
+        let (record, stored) = Record::open(self.home, &input.identity.to_hex())?;
+        let (mut progress, old_batches) = match stored {
+            Stored::Nothing => Default::default(),
+            Stored::V1(old) => old.upgrade(),
+            Stored::V2(progress) => (progress, Vec::new()),
+        };
+        // That is how version 1 read the first part of the file.
+        mapping.options.verbatim |= progress.settled_by_v1.up_to > 0;
+        let mut source = self.read(input, &mapping)?;
+        ensure!(
+            progress.last_group == 0 || progress.unreadable_lines == source.unreadable_lines,
+            "an earlier run read this file differently; give the same options as then, such as --unix-seconds, and put \
+             any lines that it skipped in a new file"
+        );
+        progress.unreadable_lines = source.unreadable_lines;
+        self.confirm_earlier_runs(&source, &progress, &record).await?;
+        let had_ended = progress.ended_at().is_some();
+        let last_group = progress.last_group;
 
-        self.sender.bar.reset();
-        self.sender.bar.set_length(self.source.last_line);
-        self.sender.bar.set_message("sending");
-        let sent = self.sender.send_all(groups, &mut self.progress, &self.record).await;
-        self.sender.bar.finish_and_clear();
+        progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
+        self.check_lines(&source, &progress)?;
+        input.ensure_unchanged()?;
+        let Self { light_client, bar, .. } = self;
+        let network = light_client.network();
+        let mut sender = Sender { light_client, network, key, table: self.id, bar, window: Window::default() };
+        if !old_batches.is_empty() {
+            migration::settle(&old_batches, &mut progress, &mut sender).await?;
+            progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
+        }
+        let groups = self.plan(&source, &mut progress).await?;
 
-        let Progress { imported, bad, .. } = self.progress;
-        let is_repeat = had_ended && self.progress.last_group == last_group;
+        bar.reset();
+        bar.set_length(source.last_line);
+        bar.set_message("sending");
+        let sent = sender.send_all(groups, &mut progress, &record).await;
+        bar.finish_and_clear();
+
+        let Progress { imported, bad, .. } = progress;
+        let is_repeat = had_ended && progress.last_group == last_group;
         let when = if is_repeat { " by an earlier run, and none by this one" } else { "" };
         show::note(&format!("{} imported{when}; {}", show::count(imported, "row"), show::count(bad, "bad line")));
         sent?;
-        self.source.unreadable_rest.map_or(Ok(if bad == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }), Err)
+        source.unreadable_rest.map_or(Ok(ExitCode::from(u8::from(bad > 0))), Err)
     }
 
-    async fn confirm_earlier_runs(&self) -> Result<()> {
-        if !self.progress.has_begun() {
+    async fn dry_run(&self, input: &Input, mapping: &Mapping) -> Result<ExitCode> {
+        let source = self.read(input, mapping)?;
+        let mut progress = Progress::default();
+        self.check_lines(&source, &progress)?;
+        let groups = self.plan(&source, &mut progress).await?;
+        self.bar.finish_and_clear();
+        let rows = preview::print(self.table, &source.filled_places, groups)?;
+        show::note(&format!("{} would be sent. This was a dry run, so nothing was.", show::count(rows, "row")));
+        source.unreadable_rest.map_or(Ok(ExitCode::from(u8::from(source.unreadable_lines > 0))), Err)
+    }
+
+    fn read(&self, input: &Input, mapping: &Mapping) -> Result<Source> {
+        let source = Source::read(input, self.table, mapping, self.home, &self.bar)?;
+        source.notes.iter().for_each(|note| self.note(note));
+        Ok(source)
+    }
+
+    fn note(&self, text: &str) {
+        self.bar.suspend(|| show::note(text));
+    }
+
+    async fn confirm_earlier_runs(&self, source: &Source, progress: &Progress, record: &Record) -> Result<()> {
+        if !progress.has_begun() {
             return Ok(());
         }
-        let light_client = &self.sender.light_client;
-        let record = self.record.path().display();
+        let record = record.path().display();
         // The record counts rows of the history that this home has seen. Only a current header shows that it still stands.
-        light_client.header(Height(0)).await.context("cannot confirm what an earlier run imported")?;
-        let rows = show::count(self.progress.imported, "row");
-        let note = format!("Resuming after {rows}. To import this file afresh, delete {record}");
-        self.sender.bar.suspend(|| show::note(&note));
+        let snapshot = Snapshot::newest(self.light_client, self.table).await;
+        let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
+        let rows = show::count(progress.imported, "row");
+        self.note(&format!("Resuming after {rows}. To import this file afresh, delete {record}"));
 
         // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
-        if let Some(last_line) = self.progress.ended_at().filter(|_| self.progress.bad == 0) {
-            let lines = self.source.lines.items();
-            if let Some(line) = recheck::first_missing_line(light_client, self.table, lines, last_line).await? {
-                bail!(
-                    "an earlier run imported this file, but the row of line {line} has since been deleted or changed. \
-                     Nothing was imported now. To import the file afresh, delete {record}"
-                );
-            }
+        if let Some(last_line) = progress.ended_at().filter(|_| progress.bad == 0)
+            && let Some(key) = repeats::lookup_key(self.table, &source.filled_places)
+            && let Some(line) = repeats::first_missing_line(snapshot, key, source.lines.items(), last_line).await?
+        {
+            bail!(
+                "an earlier run imported this file, but the row of line {line} has since been deleted or changed. \
+                 Nothing was imported now. To import the file afresh, delete {record}"
+            );
         }
         Ok(())
     }
 
-    /// Makes every check that can refuse the file, and returns its groups.
-    async fn prepare(&mut self) -> Result<Groups> {
-        self.progress.settled_by_v1.remove_from(&mut self.source.lines, self.home)?;
-        self.check_lines()?;
-        self.source.ensure_unchanged()?;
-        if !self.old_batches.is_empty() {
-            migration::settle(&self.old_batches, &mut self.progress, &mut self.sender).await?;
-            self.progress.settled_by_v1.remove_from(&mut self.source.lines, self.home)?;
-        }
+    /// Returns the groups to send, unless one of them refuses the file.
+    async fn plan(&self, source: &Source, progress: &mut Progress) -> Result<Groups> {
         let binding = Binding::of(self.table);
-        self.progress.keeps_order = !matches!(binding, Binding::None);
-        self.progress.keeps_groups_whole = matches!(binding, Binding::Equations(_));
-        let refusal = if self.progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
-        let gathered = binding.gather(&self.source, self.home).context(refusal)?;
-        if self.progress.keeps_groups_whole {
-            let rehearsal = Rehearsal::new((*self.sender.light_client.catalogue()).clone(), self.sender.table)?;
+        progress.keeps_order = !matches!(binding, Binding::None);
+        progress.keeps_groups_whole = matches!(binding, Binding::Equations(_));
+        let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
+        let mut gathered = binding.gather(source, self.home).context(refusal)?;
+        if self.args.mapping.is_some()
+            && let Some(key) = repeats::lookup_key(self.table, &source.filled_places)
+        {
+            let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+            let (new_lines, stored) = repeats::without_stored(snapshot, key, gathered.items(), self.home).await?;
+            gathered = new_lines;
+            if stored > 0 {
+                self.note(&format!("The table already holds {} of the file.", show::count(stored, "line")));
+            }
+        }
+        if progress.keeps_groups_whole {
+            let rehearsal = Rehearsal::new((*self.light_client.catalogue()).clone(), self.id)?;
             gather::limit_work(Groups::new(gathered.items())?, &rehearsal).context(refusal)?;
         }
         Ok(Groups::new(gathered.items())?)
     }
 
     /// Lists the lines that cannot be read, and fails unless they may be skipped.
-    fn check_lines(&self) -> Result<()> {
+    fn check_lines(&self, source: &Source, progress: &Progress) -> Result<()> {
         // The run that took the first group had listed them all.
-        if self.args.skip_bad_lines && self.progress.last_group > 0 {
+        if self.args.skip_bad_lines && progress.last_group > 0 {
             return Ok(());
         }
         let mut count = 0;
-        let mut lines = self.source.lines.items();
-        while self.source.unreadable_lines > 0
+        let mut first = None;
+        let mut lines = source.lines.items();
+        while source.unreadable_lines > 0
             && let Some(line) = lines.read()?
         {
             if let Err(unreadable) = line.row {
-                self.sender.print(BadLine { line: line.number, why: unreadable.why })?;
+                first.get_or_insert_with(|| format!("line {}: {}", line.number, unreadable.why));
+                sender::print(&self.bar, BadLine { line: line.number, why: unreadable.why })?;
                 count += 1;
             }
         }
-        let problem = match &self.source.unreadable_rest {
+        let problem = match &source.unreadable_rest {
             _ if self.args.skip_bad_lines => return Ok(()),
             Some(error) => format!("{error:#}"),
-            None if count > 0 => format!("{} cannot be read", show::count(count, "line")),
+            None if let Some(first) = first => format!("{first}.\n{} cannot be read", show::count(count, "line")),
             None => return Ok(()),
         };
-        if self.progress.has_begun() {
+        if progress.has_begun() {
             bail!(
                 "{problem}. Nothing more was imported. An earlier run has sent part of this file, so finish it with \
                  --skip-bad-lines, and put the mended lines in a new file"
             );
         }
-        bail!("{problem}. Nothing was imported. Mend the file, or give --skip-bad-lines if the other lines are right")
+        bail!("{problem}. Nothing was imported. To import the other lines all the same, give --skip-bad-lines")
     }
 }

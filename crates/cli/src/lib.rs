@@ -2,7 +2,6 @@
 
 pub mod cluster;
 mod connect;
-mod csv;
 mod disk;
 pub mod files;
 mod header;
@@ -14,6 +13,7 @@ mod mirror;
 mod outcome;
 mod proposal;
 mod proxy;
+mod reader;
 mod serve;
 pub mod show;
 mod sql;
@@ -44,7 +44,7 @@ enum Command {
     Key(key::Args),
     /// List, read or sign proposals to change the network
     Proposal(proposal::Args),
-    /// Send a CSV file to a running network. It can be interrupted, and run again
+    /// Send a CSV file or a workbook to a running network. It can be interrupted, and run again
     Import(import::Args),
     /// Fetch and check the header of any block
     Header(header::Args),

@@ -1,18 +1,19 @@
-//! `--load`: CSV files, streamed into the state at height 0.
+//! `--load`: CSV files and workbooks, streamed into the state at height 0.
 
-pub use crate::csv::Notation;
+pub use crate::reader::Options;
 
 use crate::{
-    Interrupt,
-    csv::{self, Rows},
-    files,
+    Interrupt, files,
+    reader::{self, Mapping, Rows},
+    show,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use std::{borrow::Cow, fs::File, io::Read, path::PathBuf, str::FromStr, time::Duration};
+use std::{borrow::Cow, fs::File, path::PathBuf, str::FromStr, time::Duration};
 use troth_database::StateBuilder;
 use troth_model::{Catalogue, Domain, Table, TableId, Type, Value, digest, wire};
 
+/// `TABLE=FILE`.
 #[derive(Clone)]
 pub struct Load {
     table: String,
@@ -24,7 +25,7 @@ pub struct Source<'a> {
     load: &'a Load,
     table: (TableId, &'a Table),
     file: File,
-    notation: Notation,
+    mapping: Mapping,
 }
 
 impl FromStr for Load {
@@ -36,11 +37,24 @@ impl FromStr for Load {
     }
 }
 
-impl Load {
-    pub fn open<'a>(&'a self, catalogue: &'a Catalogue, notation: Notation) -> Result<Source<'a>> {
-        let table = csv::table(catalogue, &self.table).context("--load")?;
-        Ok(Source { load: self, table, file: files::open(&self.path)?, notation })
+pub fn open<'a>(
+    loads: &'a [Load],
+    mappings: &[Load],
+    options: &Options,
+    catalogue: &'a Catalogue,
+) -> Result<Vec<Source<'a>>> {
+    for Load { table, .. } in mappings {
+        let count = |files: &[Load]| files.iter().filter(|file| file.table == *table).count();
+        ensure!(count(loads) > 0, "--mapping names the table {table}, but no --load does");
+        ensure!(count(mappings) == 1, "--mapping names the table {table} twice; keep one");
     }
+    let open = |load: &'a Load| {
+        let table = reader::table(catalogue, &load.table).context("--load")?;
+        let saved = mappings.iter().find(|mapping| mapping.table == load.table).map(|mapping| &*mapping.path);
+        let mapping = Mapping::read(saved, options, table.1)?;
+        Ok(Source { load, table, file: files::open_or_stdin(&load.path)?, mapping })
+    };
+    loads.iter().map(open).collect()
 }
 
 /// It is drawn only on a terminal.
@@ -67,14 +81,17 @@ pub fn follow(genesis: &mut StateBuilder, bar: &ProgressBar) {
 impl Source<'_> {
     pub fn pour(self, genesis: &mut StateBuilder, progress: &ProgressBar, interrupt: &Interrupt) -> Result<()> {
         progress.set_message(format!("loading {}", self.load.table));
-        let mut rows = Rows::new(progress.wrap_read(self.file), self.table.1, self.notation);
-        let poured = pour(&mut rows, self.table, genesis, interrupt);
-        poured.with_context(|| format!("{}, line {}", self.load.path.display(), rows.line()))
+        let path = self.load.path.display();
+        let rows = Rows::open(progress.wrap_read(self.file), self.table.1, &self.mapping, &std::env::temp_dir());
+        let mut rows = rows.map_err(|error| anyhow!("{path}, {error:#}"))?;
+        pour(&mut rows, self.table, genesis, interrupt).with_context(|| format!("{path}, line {}", rows.line()))?;
+        progress.suspend(|| rows.notes().iter().for_each(|note| show::note(&format!("{path}: {note}"))));
+        Ok(())
     }
 }
 
 fn pour(
-    rows: &mut Rows<impl Read>,
+    rows: &mut Rows,
     (id, table): (TableId, &Table),
     genesis: &mut StateBuilder,
     interrupt: &Interrupt,

@@ -67,6 +67,14 @@ impl<T: BorshDeserialize> Items<T> {
     }
 }
 
+impl<T: BorshDeserialize> Iterator for Items<T> {
+    type Item = io::Result<T>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
+    }
+}
+
 impl Read for Section {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let most = (self.bytes.end - self.bytes.start).min(buffer.len() as u64) as usize;

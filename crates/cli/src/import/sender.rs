@@ -25,23 +25,23 @@ use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement,
 /// So many rounds in a row in which everything expired mean that the network is taking no writes.
 const IDLE_ROUNDS_MAX: u32 = 3;
 
-pub struct Sender {
-    pub light_client: LightClient,
+pub struct Sender<'a> {
+    pub light_client: &'a LightClient,
     pub network: Hash,
     pub key: SecretKey,
     pub table: TableId,
-    pub bar: ProgressBar,
+    pub bar: &'a ProgressBar,
     pub window: Window,
 }
 
-impl Sender {
+impl Sender<'_> {
     pub async fn send_all(&mut self, mut groups: Groups, progress: &mut Progress, record: &Record) -> Result<()> {
         let mut idle_rounds = 0;
         loop {
             while progress.wants_more()
                 && let Some(group) = groups.read()?
             {
-                progress.take(group).into_iter().try_for_each(|line| self.print(line))?;
+                progress.take(group).into_iter().try_for_each(|line| print(self.bar, line))?;
             }
             let round = self.sign_round(progress).await?;
             // Nothing is sent before this, and every bad line so far has been printed.
@@ -51,7 +51,7 @@ impl Sender {
             }
             let (fates, over_quota) = self.send(&round).await?;
             idle_rounds = if fates.iter().all(|fate| *fate == Fate::Expired) { idle_rounds + 1 } else { 0 };
-            progress.settle(fates).into_iter().try_for_each(|line| self.print(line))?;
+            progress.settle(fates).into_iter().try_for_each(|line| print(self.bar, line))?;
             self.bar.set_message(show::count(progress.imported, "row"));
             self.bar.set_position(progress.imported + progress.bad);
             if let Some(reason) = over_quota {
@@ -105,8 +105,8 @@ impl Sender {
         }
         Ok((fates, over_quota.take()))
     }
+}
 
-    pub fn print(&self, BadLine { line, why }: BadLine) -> io::Result<()> {
-        self.bar.suspend(|| writeln!(io::stdout(), "line {line}: {}", show::inert(&why)))
-    }
+pub fn print(bar: &ProgressBar, BadLine { line, why }: BadLine) -> io::Result<()> {
+    bar.suspend(|| writeln!(io::stdout(), "line {line}: {}", show::inert(&why)))
 }

@@ -4,8 +4,8 @@
 
 use super::scratch::{Run, Spool};
 use crate::{
-    csv::{Notation, Rows},
     files,
+    reader::{Mapping, Rows},
 };
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,10 +13,19 @@ use indicatif::ProgressBar;
 use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom},
-    os::fd::AsFd,
     path::Path,
 };
 use troth_model::{Table, Value};
+
+/// The file, or a copy of what came through a pipe.
+pub struct Input {
+    /// An import is known by what its file holds, so that a moved file is resumed and a changed one is not.
+    pub identity: blake3::Hash,
+    file: File,
+    /// Where reading begins.
+    start: u64,
+    destination: blake3::Hasher,
+}
 
 pub struct Source {
     pub lines: Run<Line>,
@@ -24,12 +33,10 @@ pub struct Source {
     pub unreadable_lines: u64,
     /// Why the end of a record could not be found, so that nothing from there on is among the lines.
     pub unreadable_rest: Option<anyhow::Error>,
-    /// An import is known by what its file holds, so that a moved file is resumed and a changed one is not.
-    pub identity: blake3::Hash,
-    file: File,
-    /// Where reading began, unless the input is a pipe.
-    start: Option<u64>,
-    destination: blake3::Hasher,
+    /// The places of the columns that the file or its mapping fills.
+    pub filled_places: Vec<usize>,
+    /// What was passed over.
+    pub notes: Vec<String>,
 }
 
 /// One record of the file.
@@ -48,29 +55,53 @@ pub struct Unreadable {
     pub values: Vec<Option<Value>>,
 }
 
-impl Source {
-    /// `-` is the standard input.
-    pub fn open(path: &Path) -> Result<File> {
-        if path == "-" { Ok(io::stdin().as_fd().try_clone_to_owned()?.into()) } else { files::open(path) }
+impl Input {
+    /// `-` is the standard input. `destination` has hashed where the rows go. A copy is made in `dir`.
+    pub fn open(path: &Path, destination: blake3::Hasher, dir: &Path) -> Result<Self> {
+        let mut file = files::open_or_stdin(path)?;
+        if !file.metadata()?.is_file() {
+            let mut copy = tempfile::tempfile_in(dir)?;
+            let cannot_copy = || format!("cannot read {} into a file in {}", path.display(), dir.display());
+            io::copy(&mut file, &mut copy).with_context(cannot_copy)?;
+            copy.rewind()?;
+            file = copy;
+        }
+        let start = file.stream_position()?;
+        let identity = destination.clone().update_reader(&file)?.finalize();
+        Ok(Self { identity, file, start, destination })
     }
 
-    /// `destination` has hashed where the rows go. The scratch file is made in `dir`.
-    pub fn read(
-        mut file: File,
-        table: &Table,
-        notation: Notation,
-        destination: blake3::Hasher,
-        dir: &Path,
-        bar: &ProgressBar,
-    ) -> Result<Self> {
-        let metadata = file.metadata()?;
-        let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
-        bar.set_length(metadata.len());
-        let mut input = Hashing { input: bar.wrap_read(&file), hasher: destination.clone() };
-        let mut rows = Rows::new(&mut input, table, notation);
-        rows.read_header().with_context(|| format!("line {}", rows.line()))?;
-        if let Some(column) = rows.named_columns().find(|column| column.is_identity()) {
-            bail!("validators generate the column {}, so remove it from the file", column.name);
+    /// A file that was being written while it was read may have given a torn row, or rows of two versions.
+    pub fn ensure_unchanged(&self) -> Result<()> {
+        self.ensure_read_unchanged(self.hashing(&self.file)?)
+    }
+
+    /// `reader` must read the file, which this rewinds.
+    fn hashing<R>(&self, reader: R) -> io::Result<Hashing<R>> {
+        (&self.file).seek(SeekFrom::Start(self.start))?;
+        Ok(Hashing { input: reader, hasher: self.destination.clone() })
+    }
+
+    fn ensure_read_unchanged(&self, mut reader: Hashing<impl Read>) -> Result<()> {
+        io::copy(&mut reader, &mut io::sink())?;
+        ensure!(
+            reader.hasher.finalize() == self.identity,
+            "the file changed while it was checked, so nothing was sent; run this again once it is complete"
+        );
+        Ok(())
+    }
+}
+
+impl Source {
+    /// The scratch file is made in `dir`.
+    pub fn read(input: &Input, table: &Table, mapping: &Mapping, dir: &Path, bar: &ProgressBar) -> Result<Self> {
+        bar.set_length(input.file.metadata()?.len());
+        let mut reader = input.hashing(bar.wrap_read(&input.file))?;
+        let mut rows = Rows::open(&mut reader, table, mapping, dir)?;
+        let filled_places = rows.filled_places();
+        let mut filled = filled_places.iter().map(|&place| &table.declared()[place]);
+        if let Some(column) = filled.find(|column| column.is_identity()) {
+            bail!("validators generate the column {}, so leave it out, as with --skip-column", column.name);
         }
 
         let cannot_copy = || format!("cannot keep a copy of the rows in {}", dir.display());
@@ -91,21 +122,11 @@ impl Source {
             spool.push(&Line { group: rows.line(), number: rows.line(), row }).with_context(cannot_copy)?;
         };
         let last_line = rows.line();
-        io::copy(&mut input, &mut io::sink())?;
-        let identity = input.hasher.finalize();
+        let notes = rows.notes();
+        drop(rows);
+        input.ensure_read_unchanged(reader)?;
         let lines = spool.end_run().with_context(cannot_copy)?;
-        Ok(Self { lines, last_line, unreadable_lines, unreadable_rest, identity, file, start, destination })
-    }
-
-    /// A file that was being written while it was read may have given a torn row, or rows of two versions.
-    pub fn ensure_unchanged(&mut self) -> Result<()> {
-        let Some(start) = self.start else { return Ok(()) };
-        self.file.seek(SeekFrom::Start(start))?;
-        ensure!(
-            self.destination.clone().update_reader(&self.file)?.finalize() == self.identity,
-            "the file changed while it was checked, so nothing was sent; run this again once it is complete"
-        );
-        Ok(())
+        Ok(Self { lines, last_line, unreadable_lines, unreadable_rest, filled_places, notes })
     }
 }
 

@@ -63,6 +63,7 @@ impl Sheet {
 }
 
 /// As PostgreSQL writes it, and `--load` reads it: NULL is nothing, and empty text is `""`.
+/// Text with a space at either end is quoted too, since `--load` would otherwise drop that space.
 fn csv_line(row: &[Datum], is_for_terminal: bool, out: &mut impl Write) -> io::Result<()> {
     for (n, datum) in row.iter().enumerate() {
         if n > 0 {
@@ -73,7 +74,7 @@ fn csv_line(row: &[Datum], is_for_terminal: bool, out: &mut impl Write) -> io::R
             continue;
         };
         let text = if is_for_terminal { inert(text) } else { Cow::from(text) };
-        if text.is_empty() || text.contains([',', '"', '\r', '\n']) {
+        if text.is_empty() || text.trim() != text || text.contains([',', '"', '\r', '\n']) {
             write!(out, "\"{}\"", text.replace('"', "\"\""))?;
         } else {
             out.write_all(text.as_bytes())?;

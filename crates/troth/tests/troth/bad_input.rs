@@ -19,8 +19,8 @@ fn expect_no_network(site: &Site, args: &[&str], words: &[&str]) {
 fn a_bad_csv_file_founds_nothing() {
     let site = Site::new();
     let cases: [(&[u8], &[&str]); 15] = [
-        (b"id;charity;name\n", &["line 1", "semicolons"]),
-        (b"\xff\xfei\0d\0\n\0", &["line 1", "UTF-8"]),
+        (b"id;charity;name\n1,1,a\n", &["line 2", "header has 3"]),
+        (b"i\0d\0\n\0", &["line 1", "UTF-8"]),
         (b"id,charity\n\"1,000\",1\n", &["line 2", "thousands"]),
         (b"", &["funds.csv, line 1", "empty"]),
         (b"id,charity,nome\n", &["funds.csv, line 1", "nome", "name"]),

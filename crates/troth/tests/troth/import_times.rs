@@ -32,7 +32,7 @@ fn a_time_that_could_be_misread_is_refused_with_its_cause() {
         ("4.3.26 12:00", "order"),
         ("4-Mar-26", "by name"),
         ("2026-02-30", "does not exist"),
-        ("2026-03-04 01:00 PM", "write it as"),
+        ("2026-03-04 13:00 PM", "write it as"),
     ]);
     let mut site = Site::new();
     site.write("schema.sql", SCHEMA);
@@ -78,7 +78,7 @@ fn decimals_dates_uuids_and_fractions_of_a_second_are_read_and_shown_exactly() {
     site.write("loaded.csv", file(1, "9999999999999999.99"));
     site.up(&["--servers", "1", "--schema", "schema.sql", "--load", "entries=loaded.csv"]);
     for (amount, cause) in
-        [("1.250", "thousands"), ("1.005", "decimal places"), ("0.1234", "round it"), ("\"1,5\"", "comma")]
+        [("1.250", "thousands"), ("1000.005", "decimal places"), ("0.1234", "round it"), ("\"1,500\"", "comma")]
     {
         site.write("bad.csv", file(2, amount));
         let output = site.run(&args("bad.csv"));
@@ -94,7 +94,8 @@ fn decimals_dates_uuids_and_fractions_of_a_second_are_read_and_shown_exactly() {
     let first = "SELECT * FROM entries ORDER BY id LIMIT 1";
     assert!(shown("json", first).contains(&format!(r#"[["{id}",9999999999999999.99,"2026-03-01","GB ",-0.25]]"#)));
     assert!(
-        shown("csv", first).ends_with(&format!("{id},9999999999999999.99,2026-03-01,GB ,1969-12-31T23:59:59.75Z\n"))
+        shown("csv", first)
+            .ends_with(&format!("{id},9999999999999999.99,2026-03-01,\"GB \",1969-12-31T23:59:59.75Z\n"))
     );
     assert!(shown("json", "SELECT sum(amount) FROM entries").contains("[[10000000000000000.00]]"));
 }

@@ -31,6 +31,7 @@ mod governance;
 mod halts;
 mod harness;
 mod import;
+mod import_mappings;
 mod import_times;
 mod import_whole;
 mod isolation;

@@ -1,5 +1,9 @@
 use super::*;
-use crate::import::{gather::Binding, groups::Groups, source::Source};
+use crate::import::{
+    gather::Binding,
+    groups::Groups,
+    source::{Input, Source},
+};
 use std::collections::BTreeMap;
 use troth_model::Value;
 
@@ -77,9 +81,9 @@ fn import_double_entries(lines: &[String], more_rules: &str, window_bytes: usize
     let path = dir.path().join("t.csv");
     let body = String::from_iter(lines.iter().zip(2..).map(|(line, id)| format!("{id},{line}\n")));
     std::fs::write(&path, format!("id,entry,amount,fund,memo\n{body}")).unwrap();
-    let file = Source::open(&path).unwrap();
+    let input = Input::open(&path, Default::default(), dir.path()).unwrap();
     let bar = indicatif::ProgressBar::hidden();
-    let source = Source::read(file, table, Default::default(), Default::default(), dir.path(), &bar).unwrap();
+    let source = Source::read(&input, table, &Default::default(), dir.path(), &bar).unwrap();
     let mut groups = Groups::new(Binding::of(table).gather(&source, dir.path()).unwrap().items()).unwrap();
 
     let mut progress = Progress { keeps_order: true, keeps_groups_whole: true, ..Progress::default() };

@@ -1,4 +1,4 @@
-//! CSV records, read strictly by RFC 4180.
+//! CSV records, read strictly by RFC 4180, except that spaces may surround a field.
 //!
 //! The `csv` crate never fails: it guesses what a stray quote or carriage return means, and a wrong guess cuts a field
 //! short or swallows the rows that follow. It also hides whether an empty field was quoted, which tells empty text from NULL.
@@ -6,30 +6,25 @@
 //! A line ends in a line feed, with any carriage returns before it. A carriage return alone ends a line only if the
 //! first record ended so. Every record starts on a later line than the one before it ended on.
 
-use anyhow::{Result, bail, ensure};
-use std::{
-    io::{self, BufRead, BufReader, Read},
-    ops::Range,
-};
+use super::record::{Form, Record};
+use anyhow::{Result, bail};
+use std::io::{self, BufRead, BufReader, Read};
 use troth_model::row;
 
 /// Room for the longest row, even if it is written in hex.
 const RECORD_BYTES_MAX: usize = 4 * row::BYTES_MAX;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 const STRAY_QUOTE: &str =
     "a quote stands in a field that does not start with one; quote the field, and double the quote";
 const TEXT_AFTER_QUOTE: &str = "text follows a closing quote; is a quote left open, or not doubled?";
 const STRAY_RETURN: &str = "a carriage return stands within the line; quote its field, or remove it";
+const EMPTY_LINE: &str = "the line is empty; remove it, or write \"\" for empty text";
 
 pub struct Records<R> {
     input: BufReader<R>,
-    bytes: Vec<u8>,
-    /// `None` for a field with nothing in it, not even quotes.
-    fields: Vec<Option<Range<usize>>>,
-    flaw: Option<&'static str>,
-    line: u64,
-    last_line: u64,
+    separator: u8,
+    /// Whether spaces around a field belong to it.
+    is_verbatim: bool,
     next_line: u64,
     /// `None` until the first record has been read.
     layout: Option<Layout>,
@@ -50,84 +45,67 @@ enum Place {
     Unquoted,
     InQuotes,
     AfterQuote,
+    /// Spaces have followed the closing quote.
+    Closed,
 }
 
 impl<R: Read> Records<R> {
-    pub fn new(input: R) -> Self {
-        let (input, bytes, fields) = (BufReader::with_capacity(1 << 18, input), Vec::new(), Vec::new());
-        Self { input, bytes, fields, flaw: None, line: 1, last_line: 1, next_line: 1, layout: None }
+    pub fn new(input: R, separator: u8, is_verbatim: bool) -> Self {
+        Self { input: BufReader::with_capacity(1 << 16, input), separator, is_verbatim, next_line: 1, layout: None }
     }
 
-    /// Moves to the next record, and says whether there is one. An error means that its end cannot be told.
+    /// Reads the next record, and says whether there was one. An error means that its end cannot be told.
     ///
-    /// An empty line is no record, except in a file of one column, where it is how NULL is written.
-    pub fn advance(&mut self) -> Result<bool> {
-        while self.peek().inspect_err(|_| self.line = self.next_line)?.is_some() {
-            let has_bare_returns = self.read_record()?;
-            if !self.is_empty_line() || self.layout.is_some_and(|layout| layout.has_one_column) {
-                self.layout.get_or_insert(Layout { has_one_column: self.fields.len() == 1, has_bare_returns });
-                return Ok(true);
+    /// An empty line is no record, except in a verbatim file of one column, where it is how NULL is written.
+    pub fn read(&mut self, record: &mut Record) -> Result<bool> {
+        while self.peek().inspect_err(|_| record.line = self.next_line)?.is_some() {
+            let has_bare_returns = self.read_record(record)?;
+            if record.flaw.is_none() && matches!(record.fields[..], [(_, Form::Nothing)]) {
+                if !self.is_verbatim || self.layout.is_none_or(|layout| !layout.has_one_column) {
+                    continue;
+                }
+                record.flaw = Some(EMPTY_LINE);
             }
+            self.layout.get_or_insert(Layout { has_one_column: record.len() == 1, has_bare_returns });
+            return Ok(true);
         }
         Ok(false)
     }
 
-    /// An error is this record's alone.
-    pub fn fields(&self) -> Result<impl ExactSizeIterator<Item = Option<&[u8]>>> {
-        if let Some(flaw) = self.flaw {
-            bail!(flaw);
-        }
-        ensure!(!self.is_empty_line(), "the line is empty; remove it, or write \"\" for empty text");
-        Ok(self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range])))
-    }
-
-    /// Where the record starts, counted from 1.
-    pub fn line(&self) -> u64 {
-        self.line
-    }
-
-    /// Where the record ends.
-    pub fn last_line(&self) -> u64 {
-        self.last_line
-    }
-
-    fn is_empty_line(&self) -> bool {
-        self.flaw.is_none() && self.fields == [None]
-    }
-
     /// Returns whether the record ended in a carriage return alone.
-    fn read_record(&mut self) -> Result<bool> {
-        self.bytes.clear();
-        self.fields.clear();
-        (self.flaw, self.line, self.last_line) = (None, self.next_line, self.next_line);
+    fn read_record(&mut self, record: &mut Record) -> Result<bool> {
+        record.text.clear();
+        record.fields.clear();
+        (record.flaw, record.line, record.last_line) = (None, self.next_line, self.next_line);
         self.next_line += 1;
         let has_bare_returns = self.layout.map(|layout| layout.has_bare_returns);
         let (mut start, mut place) = (0, Place::Start);
         let ends_in_bare_return = loop {
             match (place, self.next()?) {
                 (Place::InQuotes, None) => {
-                    bail!(self.flaw.unwrap_or("a quote is never closed; close it, or double it"))
+                    bail!(record.flaw.unwrap_or("a quote is never closed; close it, or double it"))
                 }
                 (Place::InQuotes, Some(b'"')) => place = Place::AfterQuote,
                 (Place::InQuotes, Some(byte)) => {
-                    self.bytes.push(byte);
+                    record.text.push(byte);
                     if byte == b'\n' || (byte == b'\r' && has_bare_returns == Some(true) && self.peek()? != Some(b'\n'))
                     {
-                        self.last_line += 1;
+                        record.last_line += 1;
                         self.next_line += 1;
                     }
                 }
                 (_, Some(b'"')) => {
                     match place {
-                        Place::AfterQuote => self.bytes.push(b'"'),
-                        Place::Unquoted => _ = self.flaw.get_or_insert(STRAY_QUOTE),
+                        Place::AfterQuote => record.text.push(b'"'),
+                        Place::Unquoted => _ = record.flaw.get_or_insert(STRAY_QUOTE),
+                        Place::Closed => _ = record.flaw.get_or_insert(TEXT_AFTER_QUOTE),
                         _ => {}
                     }
                     place = Place::InQuotes;
                 }
-                (_, Some(b',')) => {
-                    self.fields.push((place != Place::Start).then_some(start..self.bytes.len()));
-                    (start, place) = (self.bytes.len(), Place::Start);
+                (_, Some(byte)) if byte == self.separator => {
+                    self.end_field(record, start, place);
+                    (start, place) = (record.text.len(), Place::Start);
                 }
                 (_, None | Some(b'\n')) => break false,
                 (_, Some(b'\r')) if has_bare_returns == Some(true) => break !self.skip(b'\n')?,
@@ -142,35 +120,45 @@ impl<R: Read> Records<R> {
                         self.next_line += more_returns;
                         break true;
                     }
-                    self.flaw.get_or_insert(STRAY_RETURN);
+                    record.flaw.get_or_insert(STRAY_RETURN);
                 }
+                (Place::Start, Some(b' ' | b'\t')) if !self.is_verbatim => {}
+                (Place::AfterQuote | Place::Closed, Some(b' ' | b'\t')) if !self.is_verbatim => place = Place::Closed,
                 (_, Some(byte)) => {
-                    if place == Place::AfterQuote {
-                        self.flaw.get_or_insert(TEXT_AFTER_QUOTE);
+                    if matches!(place, Place::AfterQuote | Place::Closed) {
+                        record.flaw.get_or_insert(TEXT_AFTER_QUOTE);
                     }
-                    self.bytes.push(byte);
+                    record.text.push(byte);
                     place = Place::Unquoted;
-                    if self.layout.is_none()
-                        && self.line == 1
-                        && self.fields.is_empty()
-                        && self.bytes == BYTE_ORDER_MARK
-                    {
-                        self.bytes.clear();
-                        place = Place::Start;
-                    }
                 }
             }
             // The lines within its quotes may be other records, and the next line may be the middle of a field.
-            if let Some(flaw) = self.flaw.filter(|_| self.last_line > self.line) {
+            if let Some(flaw) = record.flaw.filter(|_| record.last_line > record.line) {
                 bail!(flaw);
             }
-            if self.bytes.len() + self.fields.len() > RECORD_BYTES_MAX {
-                let mend = self.flaw.unwrap_or("is a quote left open?");
+            if record.text.len() + record.fields.len() > RECORD_BYTES_MAX {
+                let mend = record.flaw.unwrap_or("is a quote left open?");
                 bail!("the record is over {} KiB; {mend}", RECORD_BYTES_MAX >> 10);
             }
         };
-        self.fields.push((place != Place::Start).then_some(start..self.bytes.len()));
+        self.end_field(record, start, place);
         Ok(ends_in_bare_return)
+    }
+
+    fn end_field(&self, record: &mut Record, start: usize, place: Place) {
+        let mut range = start..record.text.len();
+        let bytes = &record.text[start..];
+        let is_bare = bytes.first().is_some_and(u8::is_ascii_graphic) && bytes.last().is_some_and(u8::is_ascii_graphic);
+        if place == Place::Unquoted
+            && !self.is_verbatim
+            && !is_bare
+            && let Ok(text) = str::from_utf8(bytes)
+        {
+            range.start = range.end - text.trim_start().len();
+            range.end = range.start + text.trim().len();
+        }
+        let is_nothing = range.is_empty() && matches!(place, Place::Start | Place::Unquoted);
+        record.fields.push((range, if is_nothing { Form::Nothing } else { Form::Text }));
     }
 
     #[inline]
@@ -195,18 +183,19 @@ mod tests {
 
     /// Each record as its line and its fields, with `-` for none.
     fn read(text: &str) -> Result<Vec<String>> {
-        let (mut records, mut all) = (Records::new(text.as_bytes()), Vec::new());
-        while records.advance()? {
-            let show = |field: Option<&[u8]>| field.map_or("-".into(), |field| String::from_utf8_lossy(field).into());
-            let fields: Vec<String> = records.fields().map_or(vec!["bad".into()], |all| all.map(show).collect());
-            all.push(format!("{}:{}", records.line(), fields.join("|")));
+        let mut records = Records::new(text.as_bytes(), b',', true);
+        let (mut record, mut all) = (Record::default(), Vec::new());
+        while records.read(&mut record)? {
+            let show = |n| if record.form(n) == Form::Nothing { "-" } else { record.str(n).unwrap() };
+            let fields = record.check().map_or(vec!["bad"], |()| (0..record.len()).map(show).collect());
+            all.push(format!("{}:{}", record.line, fields.join("|")));
         }
         Ok(all)
     }
 
     #[test]
     fn quotes_tell_empty_text_from_nothing() {
-        let text = "\u{feff}a,b\r\n,\"\"\r\n\r\n\"x,\n\"\"y\"\"\",\n\"\",z";
+        let text = "a,b\r\n,\"\"\r\n\r\n\"x,\n\"\"y\"\"\",\n\"\",z";
         assert_eq!(read(text).unwrap(), ["1:a|b", "2:-|", "4:x,\n\"y\"|-", "6:|z"]);
     }
 
@@ -232,7 +221,7 @@ mod tests {
     #[test]
     fn every_kind_of_line_end_is_counted() {
         for end in ["\n", "\r\n", "\r", "\r\r\n"] {
-            let text = "\u{feff}\"a\",b\n\n1,\"x\ny\"\n\n2,z\n".replace('\n', end);
+            let text = "\"a\",b\n\n1,\"x\ny\"\n\n2,z\n".replace('\n', end);
             assert_eq!(read(&text).unwrap(), ["1:a|b", &format!("3:1|x{end}y"), "6:2|z"]);
         }
     }

@@ -1,4 +1,4 @@
-//! Randomly damaged files, read as `troth import` and `--load` read them, and by PostgreSQL's COPY.
+//! Randomly damaged files, read as `troth import` and `--load` read them with `--verbatim`, and by PostgreSQL's COPY.
 //!
 //! Every line must be empty, part of a row, or named as bad. COPY must read the same rows from the lines of the good
 //! records, and from the whole file if both accept it.
@@ -7,7 +7,7 @@
 #[allow(dead_code, unused_imports, clippy::duplicate_mod, reason = "only its server is used here")]
 mod oracle;
 
-use super::{Notation, Rows};
+use super::{Mapping, Options, Rows};
 use oracle::{Connection, Engine, Server};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Rng, seq::IndexedRandom};
 use std::{fs::Permissions, os::unix::fs::PermissionsExt};
@@ -108,7 +108,8 @@ struct PagedQuery {
 
 /// Also checks that no line goes unaccounted for.
 fn read(file: &[u8], table: &Table, case: &str) -> PagedQuery {
-    let (lines, mut rows) = (lines(file), Rows::new(file, table, Notation::default()));
+    let mapping = Mapping { options: Options { verbatim: true, ..Options::default() }, ..Mapping::default() };
+    let (lines, mut rows) = (lines(file), Rows::open(file, table, &mapping, &std::env::temp_dir()).unwrap());
     let mut reading = PagedQuery { rows: Vec::new(), good_lines: Vec::new(), is_whole: true };
     let mut done = 1;
     loop {
@@ -118,7 +119,7 @@ fn read(file: &[u8], table: &Table, case: &str) -> PagedQuery {
         if !matches!(has_more, Ok(true)) {
             return PagedQuery { is_whole: reading.is_whole && has_more.is_ok(), ..reading };
         }
-        done = rows.records.last_line() as usize;
+        done = rows.record.last_line as usize;
         match rows.row() {
             Ok(row) => {
                 reading.rows.push(row[1..].iter().map(show).collect());

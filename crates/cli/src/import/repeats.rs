@@ -1,0 +1,98 @@
+//! Which lines of a file the table already holds.
+
+use super::{
+    scratch::{Items, Run, Spool},
+    snapshot::{Snapshot, holding_any, keys_per_query, values_in},
+    source::Line,
+};
+use crate::reader::{self, place};
+use anyhow::{Result, bail};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use std::{path::Path, pin::pin};
+use troth_model::{ColumnId, Datum, Table, Value};
+
+const QUERIES_AT_ONCE: usize = 8;
+
+/// The first key that the file gives or makes. Rows have none if validators generate their only key.
+pub fn lookup_key<'a>(table: &'a Table, filled_places: &[usize]) -> Option<&'a [ColumnId]> {
+    let is_filled = |column: &ColumnId| filled_places.contains(&place(*column));
+    let is_known = |column: &ColumnId| is_filled(column) || !table.columns[column.index()].has_generated_default();
+    reader::keys(table).find(|key| key.iter().all(is_known) && key.iter().any(is_filled))
+}
+
+/// Returns the first line up to `last_line` whose row is not in the table, or differs there.
+///
+/// The record of a finished import is kept, since its run may have been killed before it could report. So the record
+/// cannot tell such a rerun from a wish to load the file again after its rows were deleted. Only the table can.
+pub async fn first_missing_line(
+    snapshot: Snapshot<'_>,
+    key: &[ColumnId],
+    lines: Items<Line>,
+    last_line: u64,
+) -> Result<Option<u64>> {
+    let mut looked_up = pin!(look_up(snapshot, key, lines));
+    while let Some((line, is_stored)) = looked_up.try_next().await?.filter(|(line, _)| line.number <= last_line) {
+        if let Err(row) = line.row {
+            bail!("an earlier run imported line {}, which is now refused: {}", line.number, row.why);
+        }
+        if is_stored == Some(false) {
+            return Ok(Some(line.number));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the lines that the table does not hold, and the number of the others.
+pub async fn without_stored(
+    snapshot: Snapshot<'_>,
+    key: &[ColumnId],
+    lines: Items<Line>,
+    dir: &Path,
+) -> Result<(Run<Line>, u64)> {
+    let mut looked_up = pin!(look_up(snapshot, key, lines));
+    let mut new_lines = Spool::new(dir)?;
+    let mut stored = 0;
+    while let Some((line, is_stored)) = looked_up.try_next().await? {
+        match is_stored {
+            Some(true) => stored += 1,
+            _ => new_lines.push(&line)?,
+        }
+    }
+    Ok((new_lines.end_run()?, stored))
+}
+
+/// Each line, with whether the table holds its very row. That is unknown if it is unreadable or has no key.
+fn look_up(
+    snapshot: Snapshot<'_>,
+    key: &[ColumnId],
+    lines: Items<Line>,
+) -> impl Stream<Item = Result<(Line, Option<bool>)>> {
+    let chunks = stream::iter(lines).try_chunks(keys_per_query(key));
+    let lookups = chunks.map(move |chunk| async move {
+        let lines = chunk.map_err(|error| error.1)?;
+        let rows = Vec::from_iter(lines.iter().map(|line| row_with_key(snapshot.table, key, line)));
+        let keys = rows.iter().flatten().map(|row| values_in(key, row));
+        let stored = snapshot.select("*", holding_any(key, keys), "").await?;
+        let is_stored = |row| is_among(snapshot.table, row, &stored);
+        let found = Vec::from_iter(rows.iter().map(|row| row.map(is_stored)));
+        anyhow::Ok(stream::iter(lines.into_iter().zip(found).map(Ok)))
+    });
+    lookups.buffered(QUERIES_AT_ONCE).try_flatten()
+}
+
+fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&'l [Value]> {
+    let row = line.row.as_deref().ok()?;
+    let is_known = |&column: &ColumnId| {
+        let value = &row[place(column)];
+        *value != Value::Null && !table.columns[column.index()].is_placeholder(value.cell())
+    };
+    key.iter().all(is_known).then_some(row)
+}
+
+/// A value that validators generate may be anything.
+fn is_among(table: &Table, row: &[Value], stored: &[Vec<Datum>]) -> bool {
+    let cells = table.declared().iter().zip(row.iter().map(Value::cell)).enumerate();
+    let known = cells.filter(|(_, (column, cell))| !column.is_placeholder(*cell));
+    let known = Vec::from_iter(known.map(|(place, (column, cell))| (place, Datum::new(&column.kind, cell))));
+    stored.iter().any(|stored| known.iter().all(|(place, datum)| stored[*place] == *datum))
+}

@@ -1,0 +1,218 @@
+//! A CSV file or a workbook as the rows of one table, for `troth import` and `--load`. Its manual is docs/importing.md.
+//!
+//! [`input`] turns the bytes into records and finds the header. A [`Layout`] binds the header to the table, by name or
+//! by a [`Mapping`], and then makes a row of each record.
+
+#[cfg(test)]
+mod against_postgres;
+mod csv;
+mod field;
+mod ids;
+mod input;
+mod layout;
+mod mapping;
+mod number;
+mod options;
+mod record;
+#[cfg(test)]
+mod tests;
+mod time;
+mod workbook;
+
+pub use mapping::Mapping;
+pub use options::Options;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ids::Ids;
+use input::Input;
+use layout::Layout;
+use options::Totals;
+use record::Record;
+use std::{io::Read, path::Path};
+use troth_model::{Catalogue, ColumnId, RuleKind, Table, TableId, Value, system};
+
+pub struct Rows<'a> {
+    input: Input<'a>,
+    layout: Layout<'a>,
+    ids: Option<Ids<'a>>,
+    table: &'a Table,
+    options: &'a Options,
+    record: Record,
+    row: Vec<Value>,
+    /// Why the current record is no row.
+    flaw: Option<anyhow::Error>,
+    /// For each declared column, the sum of the numbers in the rows so far.
+    sums: Vec<i128>,
+    rows_read: u64,
+    lines_left_out: u64,
+}
+
+/// One of the schema's own tables.
+pub fn table<'a>(catalogue: &'a Catalogue, name: &str) -> Result<(TableId, &'a Table)> {
+    let is_declared = |table: &Table| !table.name.starts_with(system::PREFIX);
+    catalogue.find(name).filter(|(_, table)| is_declared(table)).with_context(|| {
+        let names: Vec<_> = catalogue.tables().iter().filter(|t| is_declared(t)).map(|t| t.name.as_str()).collect();
+        format!("the table {name:?} is not in the schema; use one of: {}", names.join(", "))
+    })
+}
+
+/// A column's place in a row of the declared columns.
+pub fn place(column: ColumnId) -> usize {
+    column.index() - ColumnId::HIDDEN
+}
+
+/// The primary key, and then the columns of each `UNIQUE`.
+pub fn keys(table: &Table) -> impl Iterator<Item = &[ColumnId]> {
+    let unique = table.rules.iter().filter_map(|rule| match &rule.kind {
+        RuleKind::Unique(columns) => Some(&columns[..]),
+        _ => None,
+    });
+    [&table.primary_key[..]].into_iter().chain(unique)
+}
+
+impl<'a> Rows<'a> {
+    /// Reads up to the header. Scratch files are made in `dir`.
+    pub fn open(bytes: impl Read + 'a, table: &'a Table, mapping: &'a Mapping, dir: &Path) -> Result<Self> {
+        let options = &mapping.options;
+        let input = Input::open(bytes, &mapping.expected_names(table), options, dir)?;
+        let in_header = || format!("line {}", input.header.line);
+        let layout = Layout::bind(&input, table, mapping).with_context(in_header)?;
+        let ids = Ids::new(&layout, table, mapping, dir)?;
+        let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
+        let sums = vec![0; row.len()];
+        let record = Record::default();
+        Ok(Self { input, layout, ids, table, options, record, row, flaw: None, sums, rows_read: 0, lines_left_out: 0 })
+    }
+
+    /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
+    pub fn advance(&mut self) -> Result<bool> {
+        while self.input.read(&mut self.record)? {
+            let mut is_wanted = self.read_row();
+            if !matches!(is_wanted, Ok(false)) && self.is_totals(is_wanted.is_ok()) {
+                is_wanted = match self.options.totals {
+                    Some(Totals::Skip) => Ok(false),
+                    _ => Err(anyhow!(
+                        "this looks like a row of totals; give --totals skip to leave such rows out, or --totals keep \
+                         if it is data"
+                    )),
+                };
+            }
+            match is_wanted {
+                Ok(false) => {
+                    self.lines_left_out += 1;
+                    continue;
+                }
+                Ok(true) => self.accept_row()?,
+                // Two stray quotes can make one record of many lines, and none of those lines may go unnamed.
+                Err(why) if self.record.last_line > self.record.line => {
+                    self.flaw = Some(why.context(format!("the record that ends on line {}", self.record.last_line)));
+                }
+                Err(why) => self.flaw = Some(why),
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// A value for each declared column. An error is this row's alone.
+    pub fn row(&self) -> Result<&[Value]> {
+        self.flaw.as_ref().map_or(Ok(&self.row), |why| Err(anyhow!("{why:#}")))
+    }
+
+    /// For a row that cannot be read whole: the value of each declared column, where that is certain.
+    pub fn readable_values(&mut self) -> Vec<Option<Value>> {
+        let mut values = Vec::from_iter(self.table.declared().iter().map(|column| Some(column.default.clone())));
+        // If fields are missing or extra, none can be matched with its column.
+        let has_shape = self.check_shape().is_ok();
+        for field in &mut self.layout.fields {
+            values[field.place] = field.read(&self.record).ok().filter(|_| has_shape || field.is_constant());
+        }
+        if let Some(ids) = &self.ids {
+            values[ids.place] = None;
+        }
+        values
+    }
+
+    /// Where the row starts, counted from 1.
+    pub fn line(&self) -> u64 {
+        self.record.line
+    }
+
+    /// The places of the columns that the file or its mapping fills.
+    pub fn filled_places(&self) -> Vec<usize> {
+        self.layout.fields.iter().map(|field| field.place).chain(self.ids.iter().map(|ids| ids.place)).collect()
+    }
+
+    /// Tells what has been passed over so far.
+    pub fn notes(&self) -> Vec<String> {
+        let mut notes = Vec::new();
+        if !self.input.titles.is_empty() {
+            notes.push(format!("The header is on line {}; the lines above it are not read.", self.input.header.line));
+        }
+        if !self.layout.unused_names.is_empty() {
+            notes.push(format!("These columns of the file are not stored: {}.", self.layout.unused_names.join(", ")));
+        }
+        if self.lines_left_out > 0 {
+            let lines = crate::show::count(self.lines_left_out, "line");
+            notes.push(format!("Left out as totals or by the mapping: {lines}."));
+        }
+        notes
+    }
+
+    /// Returns whether the mapping wants the record.
+    fn read_row(&mut self) -> Result<bool> {
+        // A footer that the mapping leaves out may have fewer fields than the header.
+        if self.record.flaw.is_none() && self.record.len() <= self.input.width && self.layout.is_excepted(&self.record)
+        {
+            return Ok(false);
+        }
+        self.check_shape()?;
+        let is_wanted = self.layout.read(&self.record, &mut self.row)?;
+        self.ids.iter().filter(|_| is_wanted).try_for_each(|ids| ids.check(&self.record))?;
+        Ok(is_wanted)
+    }
+
+    fn check_shape(&self) -> Result<()> {
+        self.record.check()?;
+        let (got, wanted) = (self.record.len(), self.input.width);
+        let others = if wanted == self.input.header.len() { "the header has" } else { "the other lines have" };
+        ensure!(got == wanted, "there are {got} fields, and {others} {wanted}; quote a field that holds the separator");
+        Ok(())
+    }
+
+    fn accept_row(&mut self) -> Result<()> {
+        if let Some(ids) = &mut self.ids {
+            self.row[ids.place] = ids.make(&self.record, &self.row)?;
+        }
+        for (sum, value) in self.sums.iter_mut().zip(&self.row) {
+            *sum += i128::from(value.cell().int().unwrap_or(0));
+        }
+        self.rows_read += 1;
+        self.flaw = None;
+        Ok(())
+    }
+
+    /// A row of totals has a label such as "Total", or else is unreadable and holds the sum of a column.
+    fn is_totals(&mut self, is_readable: bool) -> bool {
+        if self.options.totals.map_or(self.options.verbatim, |totals| totals == Totals::Keep) {
+            return false;
+        }
+        let record = &self.record;
+        if let Some(label) = record.totals_label() {
+            // A sound line with a key of its own is data, even if its memo is "Total".
+            let is_own_key = |field: &field::Field| {
+                self.table.primary_key.iter().any(|&column| place(column) == field.place)
+                    && !field.is_constant()
+                    && field.sources.iter().all(|&source| source != label && !record.bytes(source).is_empty())
+            };
+            return !is_readable || !self.layout.fields.iter().any(is_own_key);
+        }
+        if is_readable || self.rows_read < 2 || !record.bytes(0).is_empty() || record.worded_fields().next().is_some() {
+            return false;
+        }
+        let mut numbers = self.layout.fields.iter_mut().filter(|field| field.column.kind.is_number());
+        numbers.any(|field| {
+            matches!(field.read(record), Ok(Value::Int(n)) if n != 0 && i128::from(n) == self.sums[field.place])
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! Which fields of a file fill which columns of the table.
+
+use super::{
+    field::{self, Field},
+    input::Input,
+    mapping::{Mapping, Rule, Texts, column_names},
+    record::{NOT_UTF_8, Record, find_name, is_alike},
+};
+use anyhow::{Context, Result, bail, ensure};
+use std::{collections::BTreeMap, sync::LazyLock};
+use troth_model::{Column, Table, Value};
+
+static AS_IT_IS: LazyLock<Rule> = LazyLock::new(Rule::default);
+
+pub struct Layout<'a> {
+    pub fields: Vec<Field<'a>>,
+    /// The fields from which an id is made, if the mapping names any.
+    pub id_sources: Vec<usize>,
+    pub unused_names: Vec<String>,
+    only: Vec<Filter<'a>>,
+    except: Vec<Filter<'a>>,
+    require: Vec<Filter<'a>>,
+    /// For each field of the header, whether a record may have a value there.
+    may_be_filled: Vec<bool>,
+}
+
+struct Filter<'a> {
+    name: &'a str,
+    field: usize,
+    texts: &'a [String],
+}
+
+/// The names in the header.
+struct Names(Vec<String>);
+
+impl<'a> Layout<'a> {
+    pub fn bind(input: &Input, table: &'a Table, mapping: &'a Mapping) -> Result<Self> {
+        let header = &input.header;
+        ensure!(!header.text.contains(&0), "this is not UTF-8; if it is UTF-16, give --encoding utf-16le");
+        header.check()?;
+        let names = Names((0..header.len()).map(|n| String::from_utf8_lossy(header.bytes(n)).trim().into()).collect());
+        let is_skipped = |name: &str| mapping.options.skip_column.iter().any(|skipped| is_alike(skipped, name));
+        let mut layout = Self {
+            fields: Vec::new(),
+            id_sources: Vec::new(),
+            unused_names: Vec::new(),
+            only: names.filters(&mapping.only)?,
+            except: names.filters(&mapping.except)?,
+            require: names.filters(&mapping.require)?,
+            may_be_filled: Vec::from_iter(
+                names.0.iter().map(|name| !name.is_empty() || is_skipped("") || !mapping.columns.is_empty()),
+            ),
+        };
+        layout.bind_rules(&names, table, mapping)?;
+        for (source, name) in names.0.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+            if !is_skipped(name) && !layout.stores(source) {
+                layout.bind_by_name(source, name, table, mapping)?;
+            }
+        }
+        let is_filled = |column: &Column| {
+            mapping.columns.contains_key(&column.name) || layout.fields.iter().any(|field| field.column == column)
+        };
+        let unfilled = Vec::from_iter(table.declared().iter().filter(|column| !is_filled(column)));
+        for (source, name) in names.0.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+            if layout.stores(source) {
+                continue;
+            }
+            let is_unexplained = mapping.columns.is_empty() && !is_skipped(name) && !layout.consults(source);
+            if is_unexplained && unfilled.iter().any(|column| may_be_meant_for(column, source, &input.first_rows)) {
+                ensure!(!name.contains(char::REPLACEMENT_CHARACTER), NOT_UTF_8);
+                bail!(
+                    "{} has no column {name:?}, but only {}; give a --mapping that says which column it fills, or \
+                     --skip-column {name:?} to pass over it",
+                    table.name,
+                    column_names(table)
+                );
+            }
+            layout.unused_names.push(name.clone());
+        }
+        match unfilled.iter().find(|column| !column.nullable && column.default == Value::Null) {
+            None => Ok(layout),
+            Some(Column { name, .. }) => {
+                bail!("the column {name} is NOT NULL and has no default; add it to the file, or fill it by a --mapping")
+            }
+        }
+    }
+
+    pub fn is_excepted(&self, record: &Record) -> bool {
+        self.except.iter().any(|filter| filter.field < record.len() && filter.matches(record).unwrap_or(false))
+    }
+
+    /// Fills `row`, or returns false if the mapping does not want the record.
+    pub fn read(&mut self, record: &Record, row: &mut [Value]) -> Result<bool> {
+        let is_stray = |&n: &usize| self.may_be_filled.get(n) != Some(&true) && !record.bytes(n).is_empty();
+        if let Some(field) = (0..record.len()).find(is_stray) {
+            bail!(
+                "field {} has no name in the header; quote a field that holds the separator, or give \
+                 --skip-column '' to pass over columns with no name",
+                field + 1
+            );
+        }
+        for filter in &self.only {
+            if !filter.matches(record)? {
+                return Ok(false);
+            }
+        }
+        for filter @ Filter { name, field, texts } in &self.require {
+            ensure!(
+                filter.matches(record)?,
+                "{name} is {:?}, but the mapping requires {}",
+                record.str(*field)?,
+                texts.join(" or ")
+            );
+        }
+        for field in &mut self.fields {
+            row[field.place] = field.read(record).with_context(|| format!("column {}", field.column.name))?;
+        }
+        Ok(true)
+    }
+
+    fn bind_rules(&mut self, names: &Names, table: &'a Table, mapping: &'a Mapping) -> Result<()> {
+        for (place, column) in table.declared().iter().enumerate() {
+            let Some(rule) = mapping.columns.get(&column.name) else { continue };
+            let sources = rule.from.0.iter().chain(&rule.minus).map(|name| names.find(name)).collect::<Result<_>>()?;
+            if rule.make_id.is_some() {
+                self.id_sources = sources;
+            } else {
+                let field = Field::new(place, column, sources, rule, &mapping.options);
+                self.fields.push(field.with_context(|| format!("the mapping's column {}", column.name))?);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a column of the file that no rule stores.
+    fn bind_by_name(&mut self, source: usize, name: &str, table: &'a Table, mapping: &'a Mapping) -> Result<()> {
+        let columns = table.declared();
+        match find_name(columns.iter().map(|column| &column.name), name) {
+            Some(place) if mapping.columns.is_empty() => {
+                let is_new = self.fields.iter().all(|field| field.place != place);
+                ensure!(is_new, "the column {name} is named twice; keep one");
+                self.fields.push(Field::new(place, &columns[place], vec![source], &AS_IT_IS, &mapping.options)?);
+            }
+            // Storing it could publish what was not meant to be, and dropping it could lose what was.
+            Some(place) => ensure!(
+                self.consults(source) || mapping.columns.contains_key(&columns[place].name),
+                "both the file and the table have a column {name}, which the mapping does not mention; add it under \
+                 [columns], or give --skip-column {name:?}"
+            ),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn consults(&self, source: usize) -> bool {
+        let mut filters = self.only.iter().chain(&self.except).chain(&self.require);
+        self.id_sources.contains(&source) || filters.any(|filter| filter.field == source)
+    }
+
+    fn stores(&self, source: usize) -> bool {
+        self.fields.iter().any(|field| field.sources.contains(&source))
+    }
+}
+
+/// Whether a column of the file with an unknown name may be this `column`, to judge by its first values.
+fn may_be_meant_for(column: &Column, source: usize, rows: &[Record]) -> bool {
+    let fits = |text: &str| {
+        text.contains(|character: char| character.is_ascii_digit())
+            || field::parse(text, &column.kind, &Default::default()).is_ok()
+    };
+    let texts = rows.iter().map(|row| String::from_utf8_lossy(row.bytes(source)));
+    let mut texts = texts.filter(|text| !text.is_empty()).peekable();
+    column.kind.is_text() || texts.peek().is_none() || texts.any(|text| fits(&text))
+}
+
+impl Filter<'_> {
+    fn matches(&self, record: &Record) -> Result<bool> {
+        let found = record.str(self.field).with_context(|| format!("column {}", self.name))?;
+        Ok(self.texts.iter().any(|text| is_alike(text, found)))
+    }
+}
+
+impl Names {
+    /// `#3` is the third column, whatever its name.
+    fn find(&self, wanted: &str) -> Result<usize> {
+        let numbered = || wanted.strip_prefix('#')?.parse::<usize>().ok()?.checked_sub(1).filter(|&n| n < self.0.len());
+        let is_alone = |&place: &usize| self.0.iter().filter(|name| **name == self.0[place]).count() == 1;
+        if let Some(place) = find_name(self.0.iter(), wanted).filter(is_alone).or_else(numbered) {
+            return Ok(place);
+        }
+        if let Some(first) = self.0.iter().position(|name| is_alike(name, wanted)) {
+            bail!("several columns are named {wanted:?}; in the mapping, give its number, as in \"#{}\"", first + 1);
+        }
+        let names = self.0.join(", ");
+        ensure!(!names.contains(char::REPLACEMENT_CHARACTER), NOT_UTF_8);
+        bail!("the mapping names a column {wanted:?}, but the file has only: {names}")
+    }
+
+    fn filters<'a>(&self, section: &'a BTreeMap<String, Texts>) -> Result<Vec<Filter<'a>>> {
+        section.iter().map(|(name, texts)| Ok(Filter { name, field: self.find(name)?, texts: &texts.0 })).collect()
+    }
+}

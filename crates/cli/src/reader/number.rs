@@ -1,0 +1,134 @@
+//! Numbers as people and banks write them: `-1,250.00`, `1.250,00 €`, `(£25)`, `25.00 DR`.
+
+use super::options::DecimalMark;
+use anyhow::{Result, anyhow, bail, ensure};
+use regex::Regex;
+use std::{num::NonZeroI64, sync::LazyLock};
+use troth_model::{Decimal, Type, Value};
+
+/// The digits, with the signs and the currency that may surround them.
+static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    let currency = r"[A-Z]{0,2}\p{Sc}|[A-Z]{3}";
+    let pattern = format!(
+        r"(?x) ^ (?<before> [-+−–(\s]* (?<currency>{currency})? [-+−–(\s]* )
+        (?<digits> [.,]?[0-9] (?:[0-9.,'’\s]*[0-9])? \.? )
+        (?<after> [-+)\s]* (?<currency_after>{currency})? [-+)\s]* (?i:CR|DR)? ) $"
+    );
+    Regex::new(&pattern).expect("the pattern is sound")
+});
+
+/// Reads the numbers of one column.
+pub struct Numbers {
+    kind: Type,
+    /// How many of the column's units make one of the file's, if the mapping says.
+    factor: Option<NonZeroI64>,
+    mark: Option<DecimalMark>,
+    /// That of the first amount that named one.
+    currency: Option<String>,
+}
+
+impl Numbers {
+    pub fn new(kind: &Type, factor: Option<NonZeroI64>, mark: Option<DecimalMark>) -> Self {
+        Self { kind: kind.clone(), factor, mark, currency: None }
+    }
+
+    pub fn parse(&mut self, text: &str) -> Result<Decimal> {
+        if let Ok(whole) = text.parse::<i64>() {
+            return Ok(i128::from(whole).into());
+        }
+        let Some(parts) = AMOUNT.captures(text) else { return self.parse_exponent(text) };
+        for currency in ["currency", "currency_after"].into_iter().filter_map(|name| parts.name(name)) {
+            let first = self.currency.get_or_insert_with(|| currency.as_str().into());
+            ensure!(first == currency.as_str(), "{text:?} is in another currency than the amounts in {first} above");
+        }
+        let around = [&parts["before"], &parts["after"]].concat();
+        let around = self.currency.as_ref().map_or(around.clone(), |currency| around.replace(currency, ""));
+        let is_negative = match String::from_iter(around.split_whitespace()).to_uppercase().as_str() {
+            "" | "+" | "CR" => false,
+            "-" | "−" | "–" | "()" | "DR" => true,
+            _ => return Err(self.no_number(text)),
+        };
+        let number = self.parse_digits(&parts["digits"], text)?;
+        Ok(Decimal { digits: if is_negative { -number.digits } else { number.digits }, ..number })
+    }
+
+    /// Refuses money in a column of whole numbers, unless the mapping states the unit.
+    pub fn check_unit(&self, text: &str) -> Result<()> {
+        if !self.kind.is_integer() || self.factor.is_some() || text.parse::<i64>().is_ok() {
+            return Ok(());
+        }
+        let Some(parts) = AMOUNT.captures(text.trim()) else { return Ok(()) };
+        // Data frames write a whole number as 7.0, while money has two places.
+        let is_whole = self.parse_digits(&parts["digits"], text).is_ok_and(|n| n.scale < 2 && n.whole().is_some());
+        ensure!(
+            is_whole && parts.name("currency").or(parts.name("currency_after")).is_none(),
+            "{text:?} is not a plain whole number, so the file's units may differ from the column's, as pounds do \
+             from pence; state the unit in a --mapping, as multiply = 100"
+        );
+        Ok(())
+    }
+
+    /// PostgreSQL would round what the column has no places for. In a file that is more likely a wrong unit or mark.
+    pub fn fit(&self, number: Decimal, text: &str) -> Result<Value> {
+        let factor = self.factor.map_or(1, NonZeroI64::get);
+        let digits = number.digits.checked_mul(factor.into()).ok_or_else(|| self.no_number(text))?;
+        let number = Decimal { digits, ..number }.trimmed();
+        let places = self.kind.scale();
+        if number.scale > places {
+            let times = if factor == 1 { String::new() } else { format!(" times {factor}") };
+            bail!("{text:?}{times} has more decimal places than the column's {places}; round it");
+        }
+        self.kind.fit(number).ok_or_else(|| self.no_number(text))
+    }
+
+    fn parse_exponent(&self, text: &str) -> Result<Decimal> {
+        let number = Decimal::parse(text).ok_or_else(|| self.no_number(text))?;
+        // 7E+00 has all its digits, and 1.23457E+11 may not.
+        let written = text.bytes().take_while(|byte| !byte.is_ascii_alphabetic()).filter(u8::is_ascii_digit).count();
+        ensure!(
+            !self.kind.is_integer() || number.digits.unsigned_abs().to_string().len() <= written,
+            "{text:?} has an exponent, so a spreadsheet may have rounded it; write all its digits"
+        );
+        Ok(number)
+    }
+
+    fn parse_digits(&self, digits: &str, text: &str) -> Result<Decimal> {
+        // With three places, 1.250 is read as SQL reads it. So a comma may not pass for the mark on another line.
+        let has_three_places = self.kind.scale() >= 3;
+        match (self.mark, with_mark(digits, '.'), with_mark(digits, ',')) {
+            (_, None, None) => Err(self.no_number(text)),
+            (Some(DecimalMark::Point), Some(number), _) | (Some(DecimalMark::Comma), _, Some(number)) => Ok(number),
+            (Some(_), ..) => bail!("{text:?} does not have the decimal mark that --decimal states"),
+            (None, Some(number), other) if has_three_places && !digits.contains(',') || other == Some(number) => {
+                Ok(number)
+            }
+            (None, Some(number), None) => Ok(number),
+            (None, None, Some(number)) if !has_three_places => Ok(number),
+            (None, ..) => bail!(
+                "in {text:?}, the {} may mark decimals or separate thousands; give --decimal point or --decimal comma",
+                if digits.contains(',') { "comma" } else { "point" }
+            ),
+        }
+    }
+
+    fn no_number(&self, text: &str) -> anyhow::Error {
+        if self.kind.is_number() {
+            anyhow!("{text:?} is not a {}: write {}", self.kind, self.kind.spelling())
+        } else {
+            anyhow!("{text:?} is not a number")
+        }
+    }
+}
+
+/// Reads digits with this decimal mark. One other character may part them in threes, or in India's twos and a last three.
+fn with_mark(digits: &str, mark: char) -> Option<Decimal> {
+    let (whole, places) = digits.split_once(mark).unwrap_or((digits, ""));
+    let Some(separator) = whole.chars().find(|character| !character.is_ascii_digit()) else {
+        return Decimal::parse(&format!("{whole}.{places}"));
+    };
+    let groups = Vec::from_iter(whole.split(separator));
+    let [first, middle @ .., last] = &groups[..] else { return None };
+    let has_groups_of = |size| (1..=size).contains(&first.len()) && middle.iter().all(|group| group.len() == size);
+    let is_grouped = !first.starts_with('0') && last.len() == 3 && (has_groups_of(3) || has_groups_of(2));
+    Decimal::parse(&format!("{}.{places}", groups.concat())).filter(|_| is_grouped)
+}

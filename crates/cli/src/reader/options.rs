@@ -1,0 +1,111 @@
+//! How a file is written. Each option is a flag of every command that reads rows, and a key of a mapping.
+
+use encoding_rs::Encoding;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
+
+#[derive(clap::Args, Clone, Default)]
+#[group(id = "reading")]
+pub struct Options {
+    /// The order of day, month and year in dates that do not start with a full year
+    #[arg(long, value_enum, value_name = "ORDER", help_heading = HEADING)]
+    pub dates: Option<Dates>,
+    /// The zone of times that have no offset, such as Europe/London [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = time_zone, help_heading = HEADING)]
+    pub time_zone: Option<TimeZone>,
+    /// Take every whole number in a column of times as seconds since 1970
+    ///
+    /// Otherwise a number is refused unless it has ten digits, no leading zero, and no reading as YYYYMMDDHH.
+    #[arg(long, help_heading = HEADING)]
+    pub unix_seconds: bool,
+    /// What stands before the decimals of a number
+    #[arg(long, value_enum, value_name = "MARK", help_heading = HEADING)]
+    pub decimal: Option<DecimalMark>,
+    /// The encoding of a CSV file with no byte order mark, such as windows-1252 [default: UTF-8]
+    #[arg(long, value_name = "NAME", value_parser = encoding, help_heading = HEADING)]
+    pub encoding: Option<&'static Encoding>,
+    /// What separates the fields of a CSV file [default: whichever of , ; | and tab the header has]
+    #[arg(long, value_name = "CHARACTER", value_parser = separator, help_heading = HEADING)]
+    pub separator: Option<u8>,
+    /// The sheet to read, if a workbook has several
+    #[arg(long, value_name = "NAME", help_heading = HEADING)]
+    pub sheet: Option<String>,
+    /// The line that names the columns [default: the one that names the most]
+    #[arg(long, value_name = "NUMBER", help_heading = HEADING)]
+    pub header_line: Option<u64>,
+    /// A column of the file that is not to be stored. May be repeated
+    #[arg(long, value_name = "NAME", help_heading = HEADING)]
+    pub skip_column: Vec<String>,
+    /// What to do with a line that looks like a row of totals [default: refuse it]
+    #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
+    pub totals: Option<Totals>,
+    /// Take the first line as the header and every other as a row, keep the spaces around text, and read only plain numbers
+    #[arg(long, help_heading = HEADING)]
+    pub verbatim: bool,
+}
+
+const HEADING: &str = "How the file is written";
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Dates {
+    /// 31/03/2026
+    Dmy,
+    /// 03/31/2026
+    Mdy,
+    /// 26/03/31 or 20260331
+    Ymd,
+    /// 46112, as a spreadsheet counts days
+    Serial,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum DecimalMark {
+    /// 1,250.00
+    #[value(alias = ".")]
+    Point,
+    /// 1.250,00
+    #[value(alias = ",")]
+    Comma,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Totals {
+    /// Leave it out
+    Skip,
+    /// Read it as any other line
+    Keep,
+}
+
+impl Options {
+    /// These options, with those of `saved` where these say nothing.
+    pub fn or(self, saved: Self) -> Self {
+        Self {
+            dates: self.dates.or(saved.dates),
+            time_zone: self.time_zone.or(saved.time_zone),
+            unix_seconds: self.unix_seconds || saved.unix_seconds,
+            decimal: self.decimal.or(saved.decimal),
+            encoding: self.encoding.or(saved.encoding),
+            separator: self.separator.or(saved.separator),
+            sheet: self.sheet.or(saved.sheet),
+            header_line: self.header_line.or(saved.header_line),
+            skip_column: [self.skip_column, saved.skip_column].concat(),
+            totals: self.totals.or(saved.totals),
+            verbatim: self.verbatim || saved.verbatim,
+        }
+    }
+}
+
+fn time_zone(name: &str) -> Result<TimeZone, &'static str> {
+    TimeZoneDatabase::bundled().get(name).map_err(|_| "write the name of a zone, such as Europe/London")
+}
+
+fn encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes()).ok_or("write a name such as windows-1252 or utf-16le")
+}
+
+fn separator(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" | b"\t" => Ok(b'\t'),
+        &[byte] if byte.is_ascii_punctuation() && byte != b'"' => Ok(byte),
+        _ => Err("write one punctuation mark, or tab"),
+    }
+}

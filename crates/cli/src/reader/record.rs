@@ -1,0 +1,112 @@
+//! One record of a CSV file, or one row of a sheet.
+
+use anyhow::{Result, bail};
+use regex::bytes::Regex;
+use std::{ops::Range, sync::LazyLock};
+
+pub const NOT_UTF_8: &str = "this is not UTF-8; name the file's encoding, as in --encoding windows-1252";
+
+static TOTALS_LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?ix) ^\W* (
+        (grand\ |sub-?\ ?)? total(s|e|es)? | totaa?l\ \w+ | totaal | totaux | sum | summa | somme | razem
+        | (gesamt|zwischen|end)? summe | gesamt
+        | (opening|closing|beginning|ending)\ balance | balance\ (brought|carried)\ forward
+        | (anfangs|end|schluss)? saldo | (alter\ |neuer\ )? kontostand | solde
+    ) [\W\d]*$";
+    Regex::new(pattern).expect("the pattern is sound")
+});
+
+#[derive(Clone, Default)]
+pub struct Record {
+    pub text: Vec<u8>,
+    pub fields: Vec<(Range<usize>, Form)>,
+    /// Why its fields cannot be told apart.
+    pub flaw: Option<&'static str>,
+    /// Where it starts, counted from 1.
+    pub line: u64,
+    pub last_line: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Form {
+    /// There is nothing in the field, not even quotes.
+    Nothing,
+    Text,
+    /// A sheet's number. It has a decimal point and no separators, however the sheet shows it.
+    Number,
+    /// A sheet's cell that holds no value. Its text is the reason.
+    Error,
+}
+
+impl Record {
+    pub fn len(&self) -> usize {
+        self.fields.len()
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.flaw.map_or(Ok(()), |flaw| bail!(flaw))
+    }
+
+    /// A field beyond the last is empty.
+    pub fn bytes(&self, field: usize) -> &[u8] {
+        self.fields.get(field).map_or(&[], |(range, _)| &self.text[range.clone()])
+    }
+
+    pub fn form(&self, field: usize) -> Form {
+        self.fields.get(field).map_or(Form::Nothing, |(_, form)| *form)
+    }
+
+    pub fn str(&self, field: usize) -> Result<&str> {
+        match str::from_utf8(self.bytes(field)) {
+            Ok(reason) if self.form(field) == Form::Error => bail!("{reason}"),
+            Ok(text) => Ok(text),
+            Err(_) => bail!(NOT_UTF_8),
+        }
+    }
+
+    /// The fields that hold more than spaces.
+    pub fn filled_fields(&self) -> impl DoubleEndedIterator<Item = usize> {
+        (0..self.len()).filter(|&field| !self.bytes(field).trim_ascii().is_empty())
+    }
+
+    /// The number of fields up to the last that is filled.
+    pub fn filled_len(&self) -> usize {
+        self.filled_fields().next_back().map_or(0, |last| last + 1)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.flaw.is_none() && self.filled_fields().next().is_none()
+    }
+
+    /// The fields with more letters than an amount, a time or the code of a currency has.
+    pub fn worded_fields(&self) -> impl Iterator<Item = usize> {
+        (0..self.len()).filter(|&field| {
+            let bytes = self.bytes(field);
+            bytes.iter().filter(|byte| byte.is_ascii_alphabetic()).nth(3).is_some()
+                || bytes.get(..3).is_some_and(|start| start.eq_ignore_ascii_case(b"sum"))
+        })
+    }
+
+    /// The field that says "Total" or the like, if no other has words.
+    pub fn totals_label(&self) -> Option<usize> {
+        let mut worded = self.worded_fields();
+        worded.next().filter(|&field| worded.next().is_none() && TOTALS_LABEL.is_match(self.bytes(field)))
+    }
+}
+
+/// Names and labels are compared without regard to letter case, and to spaces, hyphens or underscores between words.
+pub fn is_alike(one: &str, other: &str) -> bool {
+    fn letters(text: &str) -> impl Iterator<Item = char> {
+        let words = text.split_whitespace().flat_map(|word| word.chars().chain([' ']));
+        words.map(|letter| if matches!(letter, '_' | '-') { ' ' } else { letter }).flat_map(char::to_lowercase)
+    }
+    letters(one).eq(letters(other))
+}
+
+/// The place of the name that equals `wanted`, or else of the only one that is like it.
+pub fn find_name<'a>(names: impl Iterator<Item = &'a String> + Clone, wanted: &str) -> Option<usize> {
+    names.clone().position(|name| name == wanted).or_else(|| {
+        let mut alike = names.enumerate().filter(|(_, name)| is_alike(name, wanted));
+        alike.next().filter(|_| alike.next().is_none()).map(|(place, _)| place)
+    })
+}

@@ -1,0 +1,157 @@
+//! Dates and times as files have them. Each is rewritten in ISO 8601, and then read as SQL reads it.
+
+use super::options::{Dates, Options};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use jiff::{Timestamp, tz::Offset};
+use regex::{Captures, Regex};
+use std::sync::LazyLock;
+use troth_model::{
+    Decimal, Operator, Type, Value,
+    time::{self, WrittenTime},
+};
+
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+
+/// A spreadsheet's number for 1 January 1970.
+const SERIAL_OF_1970: i64 = 25_569;
+
+static DATE_AND_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?ix) ^ (?: (?:mon|tue|wed|thu|fri|sat|sun) [a-z]* [.,]? \s+ )?
+        (?: (?<first> [0-9]{1,4}|[a-z]{3,9}) (?:st|nd|rd|th)? (?<gap> [-/\ ]|\.\ ? )
+            (?<second> [0-9]{1,2}|[a-z]{3,9}) (?:st|nd|rd|th)? (?<second_gap> [-/\ ]|[.,]\ ? ) (?<third> [0-9]{1,4}) \.?
+          | (?<day> [0-9]{1,2}) (?<month> [a-z]{3}) (?<year> [0-9]{2,4}) )
+        (?: (?: T | ,?\s+ ) (?<hour> [0-9]{1,2}) (?<rest> :[0-9]{2} (?: :[0-9]{2} (?:\.[0-9]+)? )? )
+            \s* (?: (?<half>[ap]) \.?m\.? )? \s* (?<zone> Z|UTC|GMT)? \s* (?<offset> [-+][0-9:]+)? )? $";
+    Regex::new(pattern).expect("the pattern is sound")
+});
+
+pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
+    let number = Decimal::parse(&text.replace(',', "."));
+    if let Ok(seconds) = text.parse::<i128>()
+        && (options.unix_seconds || cannot_be_a_date(text))
+    {
+        let outside = || format!("{text:?} as unix seconds is outside the years 1 to 9998; is it milliseconds?");
+        return kind.fit(seconds.into()).with_context(outside);
+    }
+    let iso = match number {
+        Some(number) => from_number(text, number, options.dates),
+        None if let Some(value) = read_iso(text, kind, options) => return Ok(value),
+        None => match DATE_AND_TIME.captures(text) {
+            Some(parts) => from_parts(&parts, options.dates),
+            None => Err(anyhow!("is not a {kind}: write it as 2026-03-01 or 2026-03-01T12:00:00Z")),
+        },
+    };
+    let value = read_iso(&iso.map_err(|flaw| anyhow!("{text:?} {flaw}"))?, kind, options);
+    let hint = if options.dates.is_some() { "; is --dates right?" } else { "" };
+    value.with_context(|| format!("{text:?} names a day or a time of day that does not exist{hint}"))
+}
+
+fn read_iso(text: &str, kind: &Type, options: &Options) -> Option<Value> {
+    let is_instant = matches!(kind, Type::Time | Type::PreciseTime { has_zone: true, .. });
+    let has_offset = || text.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-', 'z', 'Z', 'u', 'U']));
+    let Some(zone) = options.time_zone.as_ref().filter(|_| is_instant && !has_offset()) else {
+        return kind.parse_literal(text);
+    };
+    let local = WrittenTime::parse(text)?.without_zone();
+    let seconds = time::checked(local.floor())?;
+    // As in PostgreSQL, a time that the clocks skip or repeat is the later of its two readings.
+    let instant = zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(Timestamp::from_second(seconds).ok()?)).later();
+    let offset = i128::from(seconds - instant.ok()?.as_second());
+    kind.fit(local.apply(Operator::Subtract, offset.into()).ok()?)
+}
+
+fn from_number(text: &str, number: Decimal, order: Option<Dates>) -> Result<String> {
+    let is_whole = text.bytes().all(|byte| byte.is_ascii_digit());
+    match order {
+        // Spreadsheets disagree about the days before March 1900.
+        Some(Dates::Serial) if (61..1_000_000).contains(&number.floor()) => {
+            let days: f64 = number.to_string().parse()?;
+            let seconds = (days * time::DAY as f64).round() as i64 - SERIAL_OF_1970 * time::DAY;
+            Ok(time::format(seconds).replace('Z', ""))
+        }
+        Some(order @ (Dates::Dmy | Dates::Mdy | Dates::Ymd)) if is_whole && text.len() == 8 => {
+            let (first, rest) = text.split_at(if order == Dates::Ymd { 4 } else { 2 });
+            let iso = date([first, &rest[..2], &rest[2..]], Some(order))?;
+            // Otherwise 20120304 would pass for 20 December 304.
+            Some(iso).filter(|iso| matches!(&iso[..2], "19" | "20")).context("is not in the order that --dates states")
+        }
+        _ if (10_000..100_000).contains(&number.floor()) => bail!(
+            "may be a date as a spreadsheet counts them, in days: give --dates serial if it is, or --unix-seconds if \
+             it counts seconds since 1970"
+        ),
+        _ if text.parse::<i128>().is_ok() => bail!(
+            "may be a date or a unix time: write it as 2026-03-01, give --dates with the order of a date of eight \
+             digits, or give --unix-seconds if it counts seconds since 1970"
+        ),
+        _ => bail!("is a number with decimals, which names no time: write it as 2026-03-01T12:00:00Z"),
+    }
+}
+
+fn from_parts(parts: &Captures, order: Option<Dates>) -> Result<String> {
+    let part = |name| parts.name(name).map(|found| found.as_str());
+    let names = if part("first").is_some() { ["first", "second", "third"] } else { ["day", "month", "year"] };
+    let has_name = names.iter().any(|&name| parts[name].starts_with(char::is_alphabetic));
+    ensure!(
+        has_name || part("gap") == part("second_gap"),
+        "has unlike marks between its parts: write it as 2026-03-01"
+    );
+    let date = date(names.map(|name| &parts[name]), order)?;
+    let Some(hour) = part("hour") else { return Ok(date) };
+    let hour = match (hour.parse::<u8>()?, part("half")) {
+        (hour, None) => hour,
+        (hour @ 1..=12, Some(half)) => hour % 12 + if half.eq_ignore_ascii_case("p") { 12 } else { 0 },
+        _ => bail!("has an hour that does not go with AM or PM: write it as 2026-03-01 13:00"),
+    };
+    let offset = part("offset").or(part("zone").map(|_| "Z")).unwrap_or("");
+    Ok(format!("{date}T{hour:02}{}{offset}", &parts["rest"]))
+}
+
+/// A date's own form tells its order if it starts with a full year, or names its month and has a full year.
+///
+/// A day above 12 would tell it too, but only for that line, and a file is read in one way throughout.
+fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<String> {
+    let is_name = |part: &str| part.starts_with(char::is_alphabetic);
+    let (year, month, day) = match stated {
+        _ if is_name(first) => (third, first, second),
+        _ if first.len() == 4 => (first, second, third),
+        _ if is_name(second) && third.len() == 4 => (third, second, first),
+        Some(Dates::Ymd) => (first, second, third),
+        Some(Dates::Mdy) if !is_name(second) => (third, first, second),
+        Some(Dates::Dmy | Dates::Mdy) => (third, second, first),
+        _ if is_name(second) => bail!("gives its month by name, but either number may be the year; give --dates dmy"),
+        _ => bail!(
+            "does not start with a full year, and countries order the parts differently; give --dates dmy if the day \
+             comes first, or --dates mdy if the month does"
+        ),
+    };
+    let named = || MONTHS.iter().position(|name| name.starts_with(&month.to_lowercase())).map(|place| place + 1);
+    let month = month.parse().ok().or_else(named).context("has no English name of a month: write it as 2026-03-01")?;
+    let year = match (year.len(), year.parse::<u16>()) {
+        (4, Ok(year)) => year,
+        (2, Ok(year)) => year + if year < 69 { 2000 } else { 1900 },
+        _ => bail!("has no year of two or four digits where one is expected"),
+    };
+    Ok(format!("{year:04}-{month:02}-{day:0>2}"))
+}
+
+/// Whether a whole number has ten digits, no sign or leading zero, and no reading as YYYYMMDDHH in 1900 to 2099.
+fn cannot_be_a_date(number: &str) -> bool {
+    let is_date_and_hour = || {
+        let (date, hour) = number.split_at(8);
+        matches!(&date[..2], "19" | "20") && WrittenTime::parse(&format!("{date} {hour}:00")).is_some()
+    };
+    number.len() == 10 && !number.starts_with(['0', '+', '-']) && !is_date_and_hour()
+}

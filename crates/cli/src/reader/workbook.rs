@@ -1,0 +1,206 @@
+//! One sheet of an xlsx, xlsb, xls or ods workbook, as records. A record's line is the number of its row.
+//!
+//! A cell is read by its value and not as it is shown, so its numbers and dates are never ambiguous.
+
+use super::{
+    Options,
+    record::{Form, Record},
+};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use calamine::{Data, ExcelDateTime, Reader, SheetType, SheetVisible, Sheets};
+use std::{
+    fs::File,
+    io::{self, Read, Seek},
+    mem,
+    ops::ControlFlow,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+};
+
+/// A spreadsheet keeps 15 significant digits. Any more are noise from binary fractions, or were lost on entry.
+const DIGITS: usize = 15;
+const COLUMNS_MAX: usize = 1 << 14;
+const UNPACKED_BYTES_MAX: u64 = 1 << 30;
+const ZIP_START: [u8; 4] = *b"PK\x03\x04";
+const COMPOUND_FILE_START: [u8; 4] = *b"\xd0\xcf\x11\xe0";
+
+type Workbook = Sheets<Arc<File>>;
+
+/// The library's stream of cells borrows its workbook, so a thread owns both.
+pub struct Sheet {
+    /// `None` marks the end, so that the death of the thread is not taken for it.
+    rows: mpsc::Receiver<Result<Option<Record>>>,
+    has_ended: bool,
+}
+
+/// Whether a workbook has these first bytes.
+pub fn starts_with(start: &[u8]) -> bool {
+    start == ZIP_START || start == COMPOUND_FILE_START
+}
+
+impl Sheet {
+    pub fn open(mut bytes: impl Read, options: &Options, dir: &Path) -> Result<Self> {
+        // An archive is read from its end, which a pipe does not allow.
+        let mut copy = tempfile::tempfile_in(dir)?;
+        io::copy(&mut bytes, &mut copy)?;
+        check_archive(&copy).context("the workbook cannot be read")?;
+        copy.rewind()?;
+        let (sender, rows) = mpsc::sync_channel(256);
+        let options = options.clone();
+        thread::spawn(move || {
+            let send = |record| sender.send(Ok(Some(record))).map_or(ControlFlow::Break(()), ControlFlow::Continue);
+            drop(sender.send(read_sheet(copy, &options, send).map(|()| None)));
+        });
+        Ok(Self { rows, has_ended: false })
+    }
+
+    pub fn read(&mut self, record: &mut Record) -> Result<bool> {
+        if !self.has_ended {
+            let next = self.rows.recv().unwrap_or_else(|_| Err(anyhow!("the workbook is damaged")));
+            self.has_ended = next.inspect_err(|_| record.line += 1)?.map(|next| *record = next).is_none();
+        }
+        Ok(!self.has_ended)
+    }
+}
+
+/// Gives a row the header's `width`, unless it has a value beyond that. A sheet does not store empty cells.
+pub fn pad(record: &mut Record, width: usize) {
+    if width > 0 && record.filled_len() > width {
+        record.flaw = Some("a cell lies to the right of the last column; name its column in the header, or clear it");
+    }
+    record.fields.resize(width.max(record.filled_len()), (0..0, Form::Nothing));
+}
+
+/// The library stops reading each part before its checksum, so it could take damaged digits for sound ones.
+fn check_archive(file: &File) -> Result<()> {
+    let mut start = [0; 4];
+    file.read_exact_at(&mut start, 0)?;
+    if start != ZIP_START {
+        return Ok(());
+    }
+    let mut archive = zip::ZipArchive::new(file)?;
+    let mut room = UNPACKED_BYTES_MAX;
+    for part in 0..archive.len() {
+        room -= io::copy(&mut archive.by_index(part)?.take(room), &mut io::sink())?;
+        ensure!(room > 0, "it unpacks to over {} GiB; save the sheet as CSV", UNPACKED_BYTES_MAX >> 30);
+    }
+    Ok(())
+}
+
+fn read_sheet(file: File, options: &Options, mut send: impl FnMut(Record) -> ControlFlow<()>) -> Result<()> {
+    let mut workbook = calamine::open_workbook_auto_from_rs(Arc::new(file))
+        .map_err(|_| anyhow!("this is no workbook that can be read; is it damaged, or protected by a password?"))?;
+    let name = choose_sheet(&mut workbook, options.sheet.as_deref())?;
+    let mut record = Record::default();
+    let mut is_in_order = true;
+    let read = visit_cells(&mut workbook, &name, |row, column, cell| {
+        let line = row as u64 + 1;
+        is_in_order = (line, column) >= (record.line, record.len()) && column < COLUMNS_MAX;
+        if !is_in_order {
+            return ControlFlow::Break(());
+        }
+        if line > record.line {
+            let previous = mem::replace(&mut record, Record { line, last_line: line, ..Record::default() });
+            if previous.line > 0 {
+                send(previous)?;
+            }
+        }
+        let (text, form) = text_of(cell);
+        let text = if options.verbatim { &text } else { text.trim() };
+        let start = record.text.len();
+        record.text.extend(text.bytes());
+        record.fields.resize(column, (0..0, Form::Nothing));
+        record.fields.push((start..record.text.len(), if text.is_empty() { Form::Nothing } else { form }));
+        ControlFlow::Continue(())
+    });
+    read.context("the workbook is damaged")?;
+    ensure!(is_in_order, "the workbook is damaged: its cells are out of order");
+    if record.line > 0 {
+        let _ = send(record);
+    }
+    Ok(())
+}
+
+fn choose_sheet(workbook: &mut Workbook, wanted: Option<&str>) -> Result<String> {
+    if let Some(wanted) = wanted {
+        let names = workbook.sheet_names();
+        let found = super::record::find_name(names.iter(), wanted).map(|place| names[place].clone());
+        return found.with_context(|| format!("there is no sheet {wanted:?}; use one of: {}", names.join(", ")));
+    }
+    let mut filled = Vec::new();
+    for sheet in workbook.sheets_metadata().to_vec() {
+        if sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible {
+            visit_cells(workbook, &sheet.name, |_, _, _| {
+                filled.push(sheet.name.clone());
+                ControlFlow::Break(())
+            })?;
+        }
+    }
+    match &filled[..] {
+        [] => bail!("the workbook is empty"),
+        [only] => Ok(only.clone()),
+        _ => bail!("the workbook has several sheets; give --sheet with one of: {}", filled.join(", ")),
+    }
+}
+
+/// Visits the cells that are not empty, row by row. Only xlsx is streamed; a sheet in another format is held in memory.
+fn visit_cells(
+    workbook: &mut Workbook,
+    sheet: &str,
+    mut visit: impl FnMut(usize, usize, &Data) -> ControlFlow<()>,
+) -> Result<()> {
+    let Sheets::Xlsx(xlsx) = workbook else {
+        let range = workbook.worksheet_range(sheet)?;
+        let (top, left) = range.start().map_or((0, 0), |(row, column)| (row as usize, column as usize));
+        let _ = range.used_cells().try_for_each(|(row, column, cell)| visit(top + row, left + column, cell));
+        return Ok(());
+    };
+    let mut cells = xlsx.worksheet_cells_reader(sheet)?;
+    while let Some(cell) = cells.next_cell_with_formula()? {
+        let value = match Data::from(cell.value) {
+            Data::Empty if cell.formula.is_none() => continue,
+            Data::Empty => Data::Error(calamine::CellErrorType::Other("a formula that was never computed".into())),
+            value => value,
+        };
+        if visit(cell.pos.0 as usize, cell.pos.1 as usize, &value).is_break() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn text_of(cell: &Data) -> (String, Form) {
+    match cell {
+        Data::Int(number) => (number.to_string(), Form::Number),
+        Data::Float(number) if number.abs() < 10f64.powi(DIGITS as i32) => {
+            let rounded: f64 = format!("{number:.*e}", DIGITS - 1).parse().expect("it was just written");
+            (rounded.to_string(), Form::Number)
+        }
+        Data::Float(number) => {
+            (format!("a spreadsheet keeps only {DIGITS} digits of {number}; give the cell as text"), Form::Error)
+        }
+        Data::DateTime(time) => time_text(time),
+        Data::Error(error) => (format!("the cell holds {error}; mend it, and save the workbook again"), Form::Error),
+        other => (other.to_string(), Form::Text),
+    }
+}
+
+fn time_text(time: &ExcelDateTime) -> (String, Form) {
+    /// The count of days at which the year 10000 begins.
+    const DAYS_END: f64 = 2_958_466.0;
+    let days = time.as_f64();
+    if !(0.0..if time.is_duration() { 1.0 } else { DAYS_END }).contains(&days) {
+        return (format!("the cell's {days} days are no date or time of day"), Form::Error);
+    }
+    let (year, month, day, hour, minute, second, milli) = time.to_ymd_hms_milli();
+    let date = format!("{year:04}-{month:02}-{day:02}");
+    let clock = format!("{hour:02}:{minute:02}:{second:02}.{milli:03}");
+    let text = match clock.trim_end_matches(".000") {
+        clock if days < 1.0 => clock.into(),
+        "00:00:00" => date,
+        clock => format!("{date} {clock}"),
+    };
+    (text, Form::Text)
+}
