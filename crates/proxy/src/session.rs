@@ -136,14 +136,17 @@ impl<'a> Session<'a> {
     /// Takes the only statement of a simple query, and refuses it if it looks like a write at which a file was cut off.
     ///
     /// psql sends each statement of a file with its `;`, and then whatever is left. Drivers and `psql -c` need no `;`,
-    /// and nothing tells `-c` from a file until a first statement has come.
+    /// and nothing tells `-c` from a file until a first statement has come. Until then, only a write that may have lost its
+    /// whole WHERE is refused.
     pub fn check_not_cut_off(&mut self, sql: &str) -> Checked<()> {
         if self.settings.get("application_name").is_ok_and(|name| name == "psql") {
             let mut splitter = Splitter::new();
             splitter.push(sql);
             if splitter.next_statement().is_some() {
                 self.has_sent_semicolon = true;
-            } else if self.has_sent_semicolon && troth_sql::is_write(sql) {
+            } else if (self.has_sent_semicolon && troth_sql::is_write(sql))
+                || (self.ledger.key().is_ok() && troth_sql::changes_every_row(sql))
+            {
                 return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off")
                     .hint("if it is whole, add `;`"));
             }

@@ -49,6 +49,15 @@ pub fn is_write(text: &str) -> bool {
     !matches!(statement(text), Err(_) | Ok(Select(_) | Explain(_) | Begin { .. } | Commit | Rollback))
 }
 
+/// Whether `text` is an UPDATE or a DELETE without WHERE.
+pub fn changes_every_row(text: &str) -> bool {
+    match statement(text) {
+        Ok(Statement::Update(update)) => update.filter.is_none(),
+        Ok(Statement::Delete(delete)) => delete.filter.is_none(),
+        _ => false,
+    }
+}
+
 /// Whether `text` starts with PROPOSE. A change of the schema holds only for the catalogue that it was read by.
 pub fn is_proposal(text: &str) -> bool {
     token::first_word(text).eq_ignore_ascii_case("propose")

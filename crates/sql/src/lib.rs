@@ -28,8 +28,8 @@ pub use bind::period_name;
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{
-    Boundary, boundary, comment_swallows_begin, hex_bytes, is_proposal, is_write, may_hide_begin, quoted_name,
-    selects_all_columns, swallows_boundary,
+    Boundary, boundary, changes_every_row, comment_swallows_begin, hex_bytes, is_proposal, is_write, may_hide_begin,
+    quoted_name, selects_all_columns, swallows_boundary,
 };
 pub use kind::Kind;
 pub use operand::Operand;

@@ -50,6 +50,19 @@ fn a_file_that_is_cut_off_in_a_later_write_does_not_send_it() {
 }
 
 #[test]
+fn a_file_that_is_cut_off_before_its_first_where_changes_no_row() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    for script in ["DELETE FROM funds\n  WHERE ", "UPDATE funds SET budget = 100 -- the new year\nWHERE "] {
+        for end in 0..=script.len() {
+            psql_file(&site, &proxy, &script[..end]);
+        }
+    }
+    assert_nothing_was_sent(&site);
+    assert_eq!(proxy.psql("DELETE FROM entries;").ok(), "DELETE 0\n");
+}
+
+#[test]
 fn scripts_from_windows_run_as_clean_ones() {
     let site = Site::openhand(1);
     let proxy = Proxy::start(&site, &KEY);
