@@ -1,5 +1,6 @@
 //! The core, driven by tokio, HTTP and files. Every future here needs a tokio runtime.
 
+mod hello;
 mod home;
 mod http;
 mod latency_cache;
@@ -11,6 +12,7 @@ mod sockets;
 mod transaction;
 mod versions;
 
+pub use hello::{HTTP_PROTOCOL, announced_nonce};
 pub use http::{HttpClient, tls_provider};
 pub use light_client::{LightClient, Native};
 pub use servers::{Arriving, Restore, ServerStatus, Servers, SetupError, Sighting};

@@ -29,7 +29,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Freshness, Height, Reply, Request, Timestamp};
+use troth_model::{Freshness, Height, Nonce, Reply, Request, Timestamp};
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
@@ -121,6 +121,8 @@ pub struct Call {
     /// What follows the server's URL.
     pub target: String,
     pub body: Vec<u8>,
+    /// The nonce in `body`, if it asks for an ordinary time reading. A device may announce it while it connects.
+    pub nonce: Option<Nonce>,
     pub bytes_max: usize,
     /// When to end it as silent, if it is a probe. [`crate::LightClientOn`] does that, so a device need not.
     pub until: Option<Duration>,
@@ -199,6 +201,7 @@ impl Call {
             target,
             body,
             bytes_max: Reply::BYTES_MAX,
+            nonce: None,
             until: None,
             arrival_max: None,
             promised: Arc::default(),
@@ -470,6 +473,7 @@ impl<Q: Question> RequestTask<Q> {
             fault,
         });
 
+        let nonce = if let Freshness::Nonce(nonce) = request.freshness { Some(nonce) } else { None };
         let body = if shared.is_some() { Vec::new() } else { self.question_for(server).encode(request) };
         let least_patience = client.limits.patience.max(if self.is_link_slow { TURN } else { Duration::ZERO });
         let patience = match self.schedule.expected {
@@ -502,6 +506,7 @@ impl<Q: Question> RequestTask<Q> {
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
         let is_slow_to_connect = client.selector.budget.is_slow_to_connect.clone();
         Call {
+            nonce,
             bytes_max,
             until: is_probe.then(|| now.steady + TURN),
             arrival_max,

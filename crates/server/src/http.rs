@@ -6,6 +6,7 @@ mod bodies;
 mod cached;
 mod connections;
 pub mod cors;
+mod early_reading;
 mod encoded;
 mod followers;
 mod forwarding;
@@ -52,6 +53,7 @@ use admission::{
     fair_queue::{Class, Source},
     link_throttle::LinkThrottle,
 };
+use early_reading::{BeginReading, EarlyReading};
 use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
 use problem::Refused;
@@ -182,7 +184,9 @@ pub fn serve(
     let api = Arc::new(api);
     metrics::declare_refusals(problem::Code::VARIANTS);
     health::note_serving(&api);
-    connections::serve(listener, threads.desks, &table, &handler(api), validators.as_ref());
+    let readings = api.service.readings.clone();
+    let begin_reading: BeginReading = Arc::new(move |nonce| EarlyReading::new(nonce, readings.read_time(nonce)));
+    connections::serve(listener, threads.desks, &table, &handler(api), &begin_reading, validators.as_ref());
 }
 
 /// Queries and writes are nearly all of the requests, so they go straight to their endpoints. The router takes the rest.
@@ -246,7 +250,7 @@ async fn query(
     if let Some(reply) = api.forward(flags.as_deref(), &admission, &request, None).await {
         return Ok(reply);
     }
-    Ok(api.dated(request.freshness, api.answer(request, &admission)).await?)
+    Ok(api.dated(request.freshness, &admission, api.answer(request, &admission)).await?)
 }
 
 /// Take a signed transaction
@@ -307,7 +311,7 @@ async fn submit(
         }
         api.answer(request, &admission).await
     };
-    Ok(api.dated(freshness, answer).await?)
+    Ok(api.dated(freshness, &admission, answer).await?)
 }
 
 fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
@@ -427,12 +431,16 @@ impl Api {
     async fn dated(
         &self,
         freshness: Freshness,
+        admission: &Admission,
         answer: impl Future<Output = Result<Vec<u8>, Refusal>>,
     ) -> Result<Vec<u8>, Refusal> {
         let (mut reply, reading) = match freshness {
             Freshness::Known => return answer.await,
             Freshness::Nonce(nonce) => {
-                let reading = self.service.readings.read_time(nonce);
+                let reading = match admission.early_reading.as_ref().and_then(|early| early.take(nonce)) {
+                    Some(early) => early.left_future(),
+                    None => self.service.readings.read_time(nonce).right_future(),
+                };
                 (answer.await?, reading.await?)
             }
             Freshness::Strict(nonce) => {

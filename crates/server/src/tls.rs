@@ -12,7 +12,7 @@ pub(crate) use session::Session;
 use rustls::{ServerConfig, server::NoServerSessionStorage};
 use std::{path::Path, sync::Arc};
 use tokio::runtime::Handle;
-use troth_client::tls_provider;
+use troth_client::{HTTP_PROTOCOL, tls_provider};
 
 use reload::CurrentCertificate;
 
@@ -37,7 +37,7 @@ impl Acceptor {
             .expect("the provider supports TLS 1.3")
             .with_no_client_auth()
             .with_cert_resolver(certificate.clone());
-        config.alpn_protocols = vec![b"http/1.1".into()];
+        config.alpn_protocols = vec![HTTP_PROTOCOL.into()];
         // Resumption saves little CPU and no round trip, and most clients never come back to the same server.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;

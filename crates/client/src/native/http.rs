@@ -4,8 +4,9 @@
 
 use super::{
     SetupError,
+    hello::protocols_announcing,
     servers::Watcher,
-    sockets::{Abrupt, WatchedConnector},
+    sockets::{Abrupt, CALL_CONTEXT, WatchedConnector},
 };
 use crate::{Call, Fault};
 use bytes::Bytes;
@@ -67,7 +68,7 @@ impl HttpClient {
     }
 
     fn with_config(tls: Arc<ClientConfig>, watcher: Watcher, idle_max: usize) -> Self {
-        let connector = Connector(HttpsConnector::from((WatchedConnector { watcher }, tls.clone())));
+        let connector = Connector { tcp: WatchedConnector { watcher }, tls: tls.clone() };
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(idle_max)
@@ -103,7 +104,10 @@ pub fn tls_provider() -> CryptoProvider {
 }
 
 #[derive(Clone, Debug)]
-struct Connector(HttpsConnector<WatchedConnector>);
+struct Connector {
+    tcp: WatchedConnector,
+    tls: Arc<ClientConfig>,
+}
 
 impl Service<Uri> for Connector {
     type Response = Abrupt;
@@ -111,13 +115,17 @@ impl Service<Uri> for Connector {
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
     fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
-        self.0.poll_ready(context)
+        self.tcp.poll_ready(context).map_err(Into::into)
     }
 
     /// The pool goes on connecting after a request has found another connection. Without a time limit, a server that
     /// never finishes its handshakes could make the client hold any number of sockets.
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let connecting = timeout(Call::TIME_MAX, self.0.call(uri));
+        let mut tls = self.tls.clone();
+        if let Ok(Some(nonce)) = CALL_CONTEXT.try_with(|call| call.nonce) {
+            Arc::make_mut(&mut tls).alpn_protocols = protocols_announcing(nonce);
+        }
+        let connecting = timeout(Call::TIME_MAX, HttpsConnector::from((self.tcp.clone(), tls)).call(uri));
         Box::pin(async {
             connecting.await?.map(Abrupt).map_err(|error| explain_handshake(&*error).map_or(error, Into::into))
         })

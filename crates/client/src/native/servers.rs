@@ -3,7 +3,7 @@
 use super::{
     ServerVersions, WIRE_VERSION_HEADER,
     http::{HttpClient, unreachable},
-    sockets::IS_SLOW_TO_CONNECT,
+    sockets::{CALL_CONTEXT, CallContext},
 };
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
@@ -279,9 +279,9 @@ impl Servers {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let (bytes_max, promised) = (call.bytes_max, call.promised.clone());
-        let is_slow_to_connect = call.is_slow_to_connect.clone();
+        let context = CallContext { is_slow_to_connect: call.is_slow_to_connect.clone(), nonce: call.nonce };
         let exchange = server.exchange(self.request(call), time_max, bytes_max, &promised, heard);
-        let ending = IS_SLOW_TO_CONNECT.scope(is_slow_to_connect, exchange).await;
+        let ending = CALL_CONTEXT.scope(context, exchange).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 

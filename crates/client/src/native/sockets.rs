@@ -32,6 +32,7 @@ use tokio::{
     time::timeout,
 };
 use tower_service::Service;
+use troth_model::Nonce;
 
 /// How long one of a host's addresses has to itself, before the next is tried as well. It is less if there are so many that
 /// the last would otherwise get no turn. The least bounds the sockets that a liar's name can make one call open, at 20.
@@ -41,8 +42,14 @@ const HEAD_START_MIN: Duration = Duration::from_millis(100);
 const LAST_HANDSHAKE_WRITE: u32 = 2;
 
 tokio::task_local! {
-    /// The [`Call::is_slow_to_connect`] of the call that is being polled. The pool tells a connector nothing but the address.
-    pub(super) static IS_SLOW_TO_CONNECT: Arc<AtomicBool>;
+    /// This is set while a call is polled, since the pool tells a connector nothing but the address.
+    pub(super) static CALL_CONTEXT: CallContext;
+}
+
+/// The fields of a [`Call`] that a new connection needs.
+pub(super) struct CallContext {
+    pub is_slow_to_connect: Arc<AtomicBool>,
+    pub nonce: Option<Nonce>,
 }
 
 /// A handshake that has only just begun says nothing yet. Otherwise each hedge would forbid the next.
@@ -93,7 +100,7 @@ impl Service<Uri> for WatchedConnector {
     fn call(&mut self, uri: Uri) -> Self::Future {
         self.watcher.tell(Sighting::SocketOpened);
         let closing = ReportClosing(self.watcher.clone());
-        let is_slow = IS_SLOW_TO_CONNECT.try_with(Arc::clone).unwrap_or_default();
+        let is_slow = CALL_CONTEXT.try_with(|call| call.is_slow_to_connect.clone()).unwrap_or_default();
         let connect = async move {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);

@@ -63,5 +63,5 @@ async fn answer(
     let request = EncodedRequest::check(bytes.into())?;
     // Nobody will ask with the same nonce again.
     let keeping = if request.freshness == Freshness::Known { BRIEFLY } else { NEVER };
-    Ok((keeping, api.dated(request.freshness, api.answer(request, admission)).await?))
+    Ok((keeping, api.dated(request.freshness, admission, api.answer(request, admission)).await?))
 }

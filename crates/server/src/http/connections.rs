@@ -20,6 +20,7 @@ use super::{
     balancer::{Balancer, Placement},
     bodies::{self, UNCHARGED_BYTES_MAX},
     cors,
+    early_reading::{BeginReading, EarlyReading},
     head::{Framing, Head, Persistence},
     metrics::RequestTimer,
     problem::Refused,
@@ -43,6 +44,7 @@ struct ServingThread {
     table: Arc<ConnectionTable>,
     acceptor: Acceptor,
     handler: Handler,
+    begin_reading: BeginReading,
     validators: Option<Validators>,
 }
 
@@ -65,6 +67,7 @@ pub fn serve(
     threads: Vec<Handle>,
     table: &Arc<ConnectionTable>,
     handler: &Handler,
+    begin_reading: &BeginReading,
     validators: Option<&Validators>,
 ) {
     let start = |runtime| {
@@ -74,6 +77,7 @@ pub fn serve(
             table: table.clone(),
             acceptor: listener.acceptor(),
             handler: handler.clone(),
+            begin_reading: begin_reading.clone(),
             validators: validators.cloned(),
         })
     };
@@ -146,11 +150,9 @@ impl Connection {
     ) -> io::Result<Option<Placement>> {
         // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
         stream.readable().await?;
-        if is_new {
-            Box::pin(self.open(stream)).await?;
-        }
+        let mut early_reading = if is_new { Box::pin(self.open(stream)).await? } else { None };
         let here = placement.thread;
-        while Box::pin(self.exchange(stream)).await? != Persistence::Close {
+        while Box::pin(self.exchange(stream, early_reading.take())).await? != Persistence::Close {
             if stream.buffer_bytes() == 0 {
                 self.slot.note_idle();
                 stream.readable().await?;
@@ -164,7 +166,7 @@ impl Connection {
     }
 
     /// Waits for the connection's first turn, and spends it on the handshake.
-    async fn open(&self, stream: &mut Stream) -> io::Result<()> {
+    async fn open(&self, stream: &mut Stream) -> io::Result<Option<Arc<EarlyReading>>> {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
         let turn = unless_hung_up(stream, self.caller.turn_or_refusal()).await?;
         counted.end_wait(turn.is_ok());
@@ -173,13 +175,16 @@ impl Connection {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         self.slot.note_handshake();
-        stream.handshake(&self.thread.acceptor).await
+        let ServingThread { acceptor, begin_reading, .. } = &*self.thread;
+        let mut early_reading = None;
+        stream.handshake(acceptor, |nonce| early_reading = Some(Arc::new(begin_reading(nonce)))).await?;
+        Ok(early_reading)
     }
 
     /// Reads one request and sends its response.
-    async fn exchange(&self, stream: &mut Stream) -> io::Result<Persistence> {
+    async fn exchange(&self, stream: &mut Stream, early_reading: Option<Arc<EarlyReading>>) -> io::Result<Persistence> {
         let (response, persistence) = match self.receive_head(stream).await? {
-            Ok(head) => self.respond(stream, head).await?,
+            Ok(head) => self.respond(stream, self.admit(&head, early_reading), head).await?,
             Err(status) => (Response::empty(status), Persistence::Close),
         };
         if !response.status.is_success() {
@@ -209,8 +214,12 @@ impl Connection {
         }
     }
 
-    async fn respond(&self, stream: &mut Stream, head: Head) -> io::Result<(Response, Persistence)> {
-        let admission = self.admit(&head);
+    async fn respond(
+        &self,
+        stream: &mut Stream,
+        admission: Admission,
+        head: Head,
+    ) -> io::Result<(Response, Persistence)> {
         let body = match self.receive_body(stream, &head).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 return Ok((Response::empty(StatusCode::BAD_REQUEST), Persistence::Close));
@@ -229,7 +238,7 @@ impl Connection {
         Ok((response, persistence))
     }
 
-    fn admit(&self, head: &Head) -> Admission {
+    fn admit(&self, head: &Head, early_reading: Option<Arc<EarlyReading>>) -> Admission {
         let Self { thread, caller, slot, .. } = self;
         let credential = thread.validators.as_ref().zip(head.authorization.as_ref());
         let validator = credential.and_then(|(validators, credential)| validators.authenticate(credential));
@@ -239,7 +248,7 @@ impl Connection {
         if validator.is_some() || head.target.path() != "/v1/submit" {
             caller.set_exempt(validator.is_some());
         }
-        Admission { validator, caller: caller.clone(), slot: slot.clone() }
+        Admission { validator, caller: caller.clone(), slot: slot.clone(), early_reading }
     }
 
     async fn receive_body(&self, stream: &mut Stream, head: &Head) -> io::Result<Bytes> {

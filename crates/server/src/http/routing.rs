@@ -12,6 +12,7 @@ use tower_service::Service;
 
 use super::{
     admission::{connection_table::Slot, scheduler::Caller},
+    early_reading::EarlyReading,
     openapi::BINARY,
     problem::Refused,
 };
@@ -32,6 +33,8 @@ pub struct Admission {
     pub validator: Option<usize>,
     pub caller: Arc<Caller>,
     pub slot: Arc<Slot>,
+    /// Only a connection's first request can have one.
+    pub early_reading: Option<Arc<EarlyReading>>,
 }
 
 pub struct Response {

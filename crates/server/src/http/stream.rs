@@ -8,6 +8,7 @@ use tokio::{
     net::TcpStream,
     task::coop::consume_budget,
 };
+use troth_model::Nonce;
 
 use crate::tls::{Acceptor, Session};
 
@@ -53,11 +54,11 @@ impl Stream {
         &self.socket
     }
 
-    /// Runs the whole TLS handshake, if `acceptor` has one.
-    pub async fn handshake(&mut self, acceptor: &Acceptor) -> io::Result<()> {
+    /// Runs the whole TLS handshake, if `acceptor` has one. It calls `on_nonce` as soon as the client has announced one.
+    pub async fn handshake(&mut self, acceptor: &Acceptor, mut on_nonce: impl FnMut(Nonce)) -> io::Result<()> {
         self.session = acceptor.config().map(Session::new).transpose()?.map(Box::new);
         while self.session.as_ref().is_some_and(|session| session.is_handshaking()) {
-            self.receive().await?;
+            self.receive_noting(&mut on_nonce).await?;
             let outgoing = self.session.as_mut().map(|session| session.take_outgoing());
             self.socket.write_all(&outgoing.unwrap_or_default()).await?;
         }
@@ -101,16 +102,20 @@ impl Stream {
 
     /// Reads what is known to have arrived, and never waits.
     pub fn receive_now(&mut self) -> io::Result<()> {
-        if self.is_readable { self.read().map(drop) } else { Ok(()) }
+        if self.is_readable { self.read(drop).map(drop) } else { Ok(()) }
     }
 
     /// Waits for bytes and reads them. That adds nothing to [`Self::received`] if it brings only a part of a TLS record.
     pub async fn receive(&mut self) -> io::Result<()> {
+        self.receive_noting(drop).await
+    }
+
+    async fn receive_noting(&mut self, mut on_nonce: impl FnMut(Nonce)) -> io::Result<()> {
         // A client that never stops sending must not keep the thread.
         consume_budget().await;
         loop {
             self.readable().await?;
-            if self.read()? {
+            if self.read(&mut on_nonce)? {
                 return Ok(());
             }
         }
@@ -124,7 +129,7 @@ impl Stream {
     }
 
     /// Reads from the socket once, and returns whether it had anything.
-    fn read(&mut self) -> io::Result<bool> {
+    fn read(&mut self, on_nonce: impl FnOnce(Nonce)) -> io::Result<bool> {
         let mut socket = &*SockRef::from(&self.socket);
         let mut buffer = [0; READ_BYTES];
         let read = socket.read(&mut buffer);
@@ -144,7 +149,10 @@ impl Stream {
             // The alert only tells the client why its connection closes, so it is not worth a wait.
             let _ = socket.write(&session.take_outgoing());
         }
-        decrypted.map(|()| true)
+        if let Some(nonce) = decrypted? {
+            on_nonce(nonce);
+        }
+        Ok(true)
     }
 
     /// Takes the runtime's next announcement that bytes have arrived, or that the client has hung up.

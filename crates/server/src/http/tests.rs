@@ -53,7 +53,12 @@ fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
 
 fn admission() -> Extension<Admission> {
     let turns = Scheduler::start(&tokio::runtime::Handle::current());
-    Extension(Admission { validator: None, caller: Caller::new(&turns, Source::numbered(0)), slot: table().admit() })
+    Extension(Admission {
+        validator: None,
+        caller: Caller::new(&turns, Source::numbered(0)),
+        slot: table().admit(),
+        early_reading: None,
+    })
 }
 
 #[test]

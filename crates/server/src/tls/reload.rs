@@ -81,7 +81,8 @@ impl CurrentCertificate {
 }
 
 impl ResolvesServerCert for CurrentCertificate {
-    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        super::session::note_hello(&hello);
         Some(self.0.load().chain_and_key.clone())
     }
 }

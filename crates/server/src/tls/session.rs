@@ -4,14 +4,26 @@
 
 use rustls::{
     ServerConfig,
-    server::UnbufferedServerConnection,
+    server::{ClientHello, UnbufferedServerConnection},
     unbuffered::{ConnectionState, EncodeError, EncodeTlsData, EncryptError, UnbufferedStatus, WriteTraffic},
 };
-use std::{io, mem, sync::Arc};
+use std::{cell::Cell, io, mem, sync::Arc};
+use troth_client::announced_nonce;
+use troth_model::Nonce;
 
 /// The largest record takes 16,645 bytes. Without this limit, rustls would collect a handshake message of 64 KiB, which
 /// is more than the connection table allows for.
 const UNDECRYPTED_BYTES_MAX: usize = 24 << 10;
+
+thread_local! {
+    /// rustls shows a hello only to the resolver of certificates, which all sessions share. It leaves the nonce here for
+    /// the session that called it.
+    static ANNOUNCED_NONCE: Cell<Option<Nonce>> = const { Cell::new(None) };
+}
+
+pub(super) fn note_hello(hello: &ClientHello) {
+    ANNOUNCED_NONCE.set(hello.alpn().and_then(announced_nonce));
+}
 
 pub struct Session {
     connection: UnbufferedServerConnection,
@@ -43,13 +55,20 @@ impl Session {
         mem::take(&mut self.outgoing)
     }
 
-    /// Takes bytes from the socket, and appends their content to `plaintext`.
-    pub fn decrypt(&mut self, incoming: &[u8], plaintext: &mut Vec<u8>) -> io::Result<()> {
+    /// Takes bytes from the socket, and appends their content to `plaintext`. If they complete a hello that announces a
+    /// nonce, it returns that.
+    pub fn decrypt(&mut self, incoming: &[u8], plaintext: &mut Vec<u8>) -> io::Result<Option<Nonce>> {
         self.undecrypted.reserve_exact(incoming.len());
         self.undecrypted.extend_from_slice(incoming);
-        self.advance(plaintext, &[])?;
+        let advanced = self.advance(plaintext, &[]);
+        let nonce = ANNOUNCED_NONCE.take();
+        advanced?;
         self.undecrypted.shrink_to_fit();
-        if self.undecrypted.len() > UNDECRYPTED_BYTES_MAX { Err(invalid("a TLS message is too long")) } else { Ok(()) }
+        if self.undecrypted.len() > UNDECRYPTED_BYTES_MAX {
+            Err(invalid("a TLS message is too long"))
+        } else {
+            Ok(nonce)
+        }
     }
 
     /// Returns the records that carry `plaintext`. The handshake must have ended.
