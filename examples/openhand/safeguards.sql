@@ -1,4 +1,4 @@
--- Keeps one charity from spoiling the others' writes and answers. A real network needs it. Give this after schema.sql:
+-- Keeps one charity from spoiling the others' writes and answers. It is part of the default schema. Give it after schema.sql:
 --     troth cluster up DIR --schema schema.sql --schema solvency.sql --schema safeguards.sql
 -- It is not in schema.sql, because the benchmark's schema is fixed, and writers must choose their ids by the rule below.
 -- No figure was measured for it. See journal/bugs/2027-01-05-bug-H3-a-validator-took-the-ids-of-anothers-inserts.md.

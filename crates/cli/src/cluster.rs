@@ -28,7 +28,11 @@ const PORT: u16 = 7400;
 /// A trial network has Openhand's members, and its tables unless `--schema` gives others.
 const MEMBERS: u16 = 40;
 const MEMBER_NAME: &str = "charity";
-const DEFAULT_SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+const DEFAULT_SCHEMA: &str = concat!(
+    include_str!("../../../examples/openhand/schema.sql"),
+    include_str!("../../../examples/openhand/safeguards.sql"),
+    include_str!("../../../examples/openhand/closed-books.sql"),
+);
 const DEFAULT_SCHEMA_OF_RULES_1: &str = include_str!("cluster/default_schema_of_rules_1.sql");
 /// A test in `troth-lab` keeps this list true.
 pub const LIAR_KINDS: &str =
@@ -105,7 +109,7 @@ struct Init {
 /// The state at height 0.
 #[derive(clap::Args)]
 struct Contents {
-    /// CREATE statements, in place of Openhand's tables. May be repeated
+    /// CREATE statements, in place of Openhand's tables with their safeguards and closed books. May be repeated
     #[arg(long, value_name = "FILE")]
     schema: Vec<PathBuf>,
     /// A table's first rows: a CSV file or a workbook with a header, or - for stdin. May be repeated

@@ -6,6 +6,7 @@ pub use troth_testkit::openhand::{ID_STEP, MEMBER_NAME, MEMBERS, Rules, SAFEGUAR
 
 use rayon::prelude::*;
 use std::{
+    collections::HashSet,
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,7 +17,7 @@ use troth_database::{Quota, StateBuilder, StateBuilderError};
 use troth_model::{Height, Network, SecretKey, TableId, Value, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, SqlError};
-use troth_testkit::workload::{Entry, Ledger};
+use troth_testkit::workload::{Entry, Ledger, Memo};
 
 /// How many rows a block holds at the peak.
 pub const PEAK_BLOCK_ROWS: u64 = 1_250;
@@ -102,7 +103,19 @@ pub(crate) fn fill(
 ) -> Result<(), OpenhandError> {
     fill_funds(genesis, ledger)?;
     let entries = table(genesis, "entries")?;
-    each_entry(ledger, interrupt, |n, _, values| Ok(genesis.insert_at(entries, version(n), values)?))
+    if genesis.catalogue().table(entries).is_some_and(|table| table.column("reverses").is_none()) {
+        return each_entry(ledger, interrupt, |n, _, values| Ok(genesis.insert_at(entries, version(n), values)?));
+    }
+    // Under closed books a reversal names its entry. The ledger may reverse one entry twice, and that is left out.
+    let mut reversed = HashSet::new();
+    each_entry(ledger, interrupt, |n, entry, values| {
+        let reversal = match entry.memo {
+            Memo::Reversal { of } if reversed.insert(of) => [of.into(), (-entry.amount).into()],
+            Memo::Reversal { .. } => return Ok(()),
+            _ => [Value::Null, Value::Null],
+        };
+        Ok(genesis.insert_at(entries, version(n), &[values, &reversal].concat())?)
+    })
 }
 
 fn table(genesis: &StateBuilder, name: &'static str) -> Result<TableId, OpenhandError> {

@@ -271,6 +271,7 @@ pub enum Rule {
     Default(Name, Expr),
     Identity(Name),
     Type(Name, TypeName),
+    NewColumn(ColumnDefinition),
     PrimaryKey { columns: Vec<Name>, include: Vec<Name> },
     Unique(Vec<Name>),
     Check(Expr),

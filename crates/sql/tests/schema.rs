@@ -154,7 +154,7 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
             "ALTER s TYPE VARCHAR(1)",
             "default",
         ),
-        ("ALTER TABLE t ADD COLUMN m INT", "COLUMN", "declared in CREATE TABLE"),
+        ("ALTER TABLE t ADD COLUMN m INT GENERATED ALWAYS AS IDENTITY", "m", "in CREATE TABLE"),
         ("ALTER TABLE troth_keys ADD CHECK (member > 0)", "troth_keys", "network's own"),
         ("ALTER TABLE t ADD CHECK (sum(n) > 0)", "sum(n)", "FOR EACH"),
         ("ALTER TABLE t ADD FOR EACH (s) CHECK (max(n) < 9)", "max(n) < 9", "only counts and sums"),

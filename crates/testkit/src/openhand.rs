@@ -6,6 +6,7 @@ use troth_sql::Schema;
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
 pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
 pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
+pub const CLOSED_BOOKS: &str = include_str!("../../../examples/openhand/closed-books.sql");
 /// Under [`SAFEGUARDS`], an id divided by this leaves its charity's number.
 pub const ID_STEP: i64 = 100;
 pub const MEMBERS: u16 = 40;
@@ -19,7 +20,7 @@ pub enum Rules {
     Plain,
     /// [`SOLVENCY`] as well.
     Solvent,
-    /// [`SOLVENCY`] and [`SAFEGUARDS`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
+    /// [`SOLVENCY`], [`SAFEGUARDS`] and [`CLOSED_BOOKS`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
     Safeguarded,
 }
 
@@ -30,7 +31,7 @@ pub fn catalogue(rules: Rules) -> Catalogue {
         schema.read(SOLVENCY).expect("the example is valid");
     }
     if rules == Rules::Safeguarded {
-        schema.read(SAFEGUARDS).expect("the example is valid");
+        schema.read(&[SAFEGUARDS, CLOSED_BOOKS].concat()).expect("the example is valid");
     }
     schema.finish()
 }

@@ -3,7 +3,7 @@
 import { createHash, X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { chromium, expect } from "@playwright/test";
-import { freePorts, startTroth } from "../../testing/troth";
+import { freePorts, ROOT, startTroth } from "../../testing/troth";
 import { appFiles, host } from "./host";
 import { expectChecked, file, stamp, test } from "./phone";
 
@@ -12,6 +12,7 @@ test("the app reads over TLS, and shows nothing if it does not trust the certifi
   launchOptions,
 }) => {
   const shape = ["--tls", "--servers", "1", "--port", `${await freePorts()}`, "--load", `funds=${file("funds")}`];
+  shape.push("--schema", `${ROOT}examples/openhand/schema.sql`);
   const cluster = await startTroth(["cluster", "up", file("tls"), ...shape], /ready:/);
   const site = await host({ ...appFiles("/"), "/network.json": readFileSync(file("tls/network.json")) });
   // A page cannot add a root to its browser, so this browser is told to accept this one server's key.

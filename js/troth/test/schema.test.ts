@@ -19,7 +19,7 @@ test("phones that know only the first schema follow a change of it", async () =>
   const phone = () => connect(readFileSync(network, "utf8"), { storage: memoryStorage(), strict: true });
   const mine = await phone();
   const own = await key(0);
-  await mine.write(own, sql`INSERT INTO funds VALUES (1, 0, 'Wells')`);
+  await mine.write(own, sql`INSERT INTO funds VALUES (100, 0, 'Wells')`);
 
   const proposed = await mine.write(own, sql`PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$`);
   const id = (proposed.status === "committed" && proposed.proposal) || "";
@@ -29,5 +29,5 @@ test("phones that know only the first schema follow a change of it", async () =>
 
   expect((await (await phone()).write(own, sql`UPDATE funds SET goal = 50`)).status).toBe("committed");
   const { rows } = await (await phone()).query(sql`SELECT * FROM funds`);
-  expect(rows).toEqual([{ id: 1n, charity: 0n, name: "Wells", budget: 0n, goal: 50n }]);
+  expect(rows).toEqual([{ id: 100n, charity: 0n, name: "Wells", budget: 0n, goal: 50n }]);
 });

@@ -18,7 +18,7 @@ test("a client writes and reads over TLS, trusting the roots in the network's fi
   const phone = await connect(read("network.json"), { storage: memoryStorage() });
   expect(phone.servers[0]).toMatch(/^https:/);
   const key = await importKey(read("keys/charity-0.key"));
-  const outcome = await phone.write(key, sql`INSERT INTO funds (id, charity, name) VALUES (7, 0, 'Wells')`);
+  const outcome = await phone.write(key, sql`INSERT INTO funds (id, charity, name) VALUES (700, 0, 'Wells')`);
   expect(outcome.status).toBe("committed");
   expect((await phone.query(sql`SELECT name FROM funds`)).rows).toEqual([{ name: "Wells" }]);
 });

@@ -78,7 +78,7 @@ async fn keep_writing(ledger: Ledger, phone: Arc<LightClient>, keys: Keys) {
     let mut ticks = tokio::time::interval(Duration::from_secs(1) / WRITES_PER_S);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for n in 0.. {
-        let Write::Insert(entry) = ledger.write(n) else { continue };
+        let Write::Insert(entry @ Entry { amount: 1.., .. }) = ledger.write(n) else { continue };
         ticks.tick().await;
         let (phone, key) = (phone.clone(), keys.of(entry.charity).clone());
         let sql = Write::Insert(Entry { at: now(), ..entry }).sql();

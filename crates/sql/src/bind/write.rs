@@ -51,7 +51,6 @@ impl<'a> Binder<'a> {
 
     pub(super) fn update(mut self, update: &Update, catalogue: &'a Catalogue) -> Checked<Statement> {
         let (id, table) = writable(catalogue, &update.table)?;
-        refuse_revoked(table, &RuleKind::NoUpdate, update.table.span)?;
         self.see(&table.name, table);
         let condition = self.filter(update.filter.as_ref())?;
         self.knows_time = true;
@@ -63,9 +62,9 @@ impl<'a> Binder<'a> {
         Ok(Statement::Update { table: id, set: set.collect::<Checked<_>>()?, condition })
     }
 
+    #[inline(never)]
     pub(super) fn delete(mut self, delete: &Delete, catalogue: &'a Catalogue) -> Checked<Statement> {
         let (id, table) = writable(catalogue, &delete.table)?;
-        refuse_revoked(table, &RuleKind::NoDelete, delete.table.span)?;
         self.see(&table.name, table);
         Ok(Statement::Delete { table: id, condition: self.filter(delete.filter.as_ref())? })
     }
@@ -184,14 +183,6 @@ fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a 
             .of(ErrorKind::Forbidden));
     }
     Ok((id, table))
-}
-
-fn refuse_revoked(table: &Table, forbidding: &RuleKind, span: Span) -> Checked<()> {
-    if table.rules.iter().any(|rule| rule.kind == *forbidding) {
-        let problem = format!("this kind of write has been revoked on {}", table.name);
-        return Err(span.mistake(problem, "insert a row that corrects the old one").of(ErrorKind::Forbidden));
-    }
-    Ok(())
 }
 
 fn default_of(column: &Column, span: Span) -> Checked<Value> {

@@ -19,7 +19,7 @@ pub fn definition(input: &mut Input) -> Parsed<Definition> {
     let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration, view));
     alt((
         preceded("create", need(kinds, "TABLE, INDEX, TYPE or VIEW")),
-        alt((alter, revoke)).map(Definition::Alter),
+        alt((new_columns, alter, revoke)).map(Definition::Alter),
         comment,
     ))
     .parse_next(input)
@@ -59,7 +59,8 @@ fn added_columns(input: &mut Input) -> Parsed<Vec<AddColumn>> {
 fn alter(input: &mut Input) -> Parsed<AlterTable> {
     let name = preceded(("alter", symbol("TABLE"), opt("only")), table_name).parse_next(input)?;
     let constraint = |input: &mut Input| constraint(input, None);
-    let added = preceded(symbol("ADD"), need(constraint, "a constraint: columns are declared in CREATE TABLE"));
+    let added =
+        preceded(symbol("ADD"), need(constraint, "a constraint; a column needs ADD COLUMN in a statement of its own"));
     Ok(AlterTable { name, constraints: list(alt((new_type, added))).parse_next(input)? })
 }
 
@@ -73,6 +74,19 @@ fn revoke(input: &mut Input) -> Parsed<AlterTable> {
     (symbol("FROM"), symbol("PUBLIC")).parse_next(input)?;
     let constraint = |rule| Constraint { name: None, rule, span: since(start, input) };
     Ok(AlterTable { name, constraints: rules.into_iter().flatten().map(constraint).collect() })
+}
+
+/// `ALTER TABLE t ADD COLUMN ...` in a schema file.
+fn new_columns(input: &mut Input) -> Parsed<AlterTable> {
+    let table = preceded(("alter", "table", opt("only")), table_name).parse_next(input)?;
+    let column = |input: &mut Input| -> Parsed<Vec<Constraint>> {
+        let (_, _, name, of_type) = ("add", "column", column_name, type_name).parse_next(input)?;
+        let mut all: Vec<_> = repeat(0.., |input: &mut Input| constraint(input, Some(&name))).parse_next(input)?;
+        all.push(Constraint { name: None, span: name.span, rule: Rule::NewColumn(ColumnDefinition { name, of_type }) });
+        Ok(all)
+    };
+    let columns: Vec<_> = winnow::combinator::separated(1.., column, ",").parse_next(input)?;
+    Ok(AlterTable { name: table, constraints: columns.into_iter().flatten().collect() })
 }
 
 fn new_type(input: &mut Input) -> Parsed<Constraint> {

@@ -14,6 +14,7 @@ impl Schema {
         refuse_system_name(name)?;
         let (id, table) = find_table(&self.tables, name)?;
         let mut table = table.clone();
+        self.add_new_columns(&mut table, constraints)?;
         for constraint in constraints {
             if let Rule::PrimaryKey { .. } = constraint.rule {
                 let mend = "declare it once, in the file that creates the table";
@@ -28,7 +29,9 @@ impl Schema {
     pub(super) fn constrain(&self, id: TableId, table: &mut Table, constraint: &Constraint) -> Checked<()> {
         let Constraint { name, rule, span } = constraint;
         let (kinds, columns, suffix) = match rule {
-            Rule::PrimaryKey { .. } | Rule::Nullable(_, false) | Rule::Identity(_) => return Ok(()),
+            Rule::PrimaryKey { .. } | Rule::Nullable(_, false) | Rule::Identity(_) | Rule::NewColumn(_) => {
+                return Ok(());
+            }
             Rule::Nullable(column, true) if table.columns[find_column(table, column)?.index()].nullable => {
                 return Ok(());
             }

@@ -58,6 +58,30 @@ impl Schema {
         Ok(table)
     }
 
+    /// Adds the columns that an ALTER TABLE in a schema file declares, and settles their NOT NULL.
+    pub(super) fn add_new_columns(&self, table: &mut Table, constraints: &[Constraint]) -> Checked<()> {
+        for constraint in constraints {
+            match &constraint.rule {
+                Rule::NewColumn(column) if table.column(&column.name.text).is_some() => {
+                    return Err(taken("column", &column.name));
+                }
+                Rule::NewColumn(column) => {
+                    check_room_for_column(table, &column.name)?;
+                    let name = &column.name.text;
+                    let requires =
+                        |one: &Constraint| matches!(&one.rule, Rule::Nullable(of, false) if of.text == *name);
+                    let nullable = !constraints.iter().any(requires);
+                    table.add_column(Column { nullable, ..Column::optional(name, self.find_type(&column.of_type)?) });
+                }
+                Rule::Identity(name) => {
+                    return Err(name.span.mistake("an identity column cannot be added", "declare it in CREATE TABLE"));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     fn make_identity(&self, table: &mut Table, name: &Name) -> Checked<()> {
         Binder::under(self.rules).require_generated_values(name.span)?;
         let place = find_column(table, name)?.index();

@@ -3,6 +3,7 @@
 mod audits;
 mod audits_at_random;
 mod claims;
+mod closed_books;
 mod costs;
 mod generated;
 mod history;

@@ -1,7 +1,7 @@
 //! What `troth demo --app` serves: the app's files, its network, and the levers that only a demo has.
 
 use crate::{
-    harness::{Site, payment},
+    harness::Site,
     sandbox::{Run, read_until},
 };
 use reqwest::{Client, Method, RequestBuilder, Response};
@@ -138,7 +138,8 @@ async fn a_granted_key_can_pay(browser: &Browser, light_client: &LightClient) {
     for _ in 0..2 {
         assert_eq!(browser.grant(key.public(), proof).await, (200, json!({ "charity": 7 })));
     }
-    let outcome = openhand::write(light_client, &key, &payment(900_000_307, 7, 7, 500)).await.unwrap();
+    let payment = "INSERT INTO entries VALUES (900000307, 7, 7, 'payment', 500, now())";
+    let outcome = openhand::write(light_client, &key, payment).await.unwrap();
     assert!(
         matches!(&outcome, Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed),
         "{outcome:?}"

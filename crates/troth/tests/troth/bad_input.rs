@@ -156,3 +156,23 @@ fn a_founding_says_what_its_schema_lets_one_member_do_to_the_others() {
     let safe = site.run(&["cluster", "init", "safe", "--server", "a", "--schema", "safe.sql"]);
     assert!(safe.code == 0 && !safe.stderr.contains("Warning"), "{}", safe.stderr);
 }
+
+#[test]
+fn the_default_schema_has_the_safeguards_and_closed_books() {
+    let mut site = Site::new();
+    let server = format!("127.0.0.1:{}", site.ports.first());
+    let founded =
+        crate::harness::Output::of(&mut site.troth_as_typed(&["cluster", "init", "net", "--server", &server]));
+    assert!(founded.code == 0 && !founded.stderr.contains("Warning"), "{}", founded.stderr);
+    site.serve(0);
+    site.sql("INSERT INTO funds (id, charity) VALUES (1, 1)").expect("committed");
+    site.sql("INSERT INTO entries VALUES (101, 1, 1, 'payment', 9900000, now())").expect("committed");
+    for (sql, rule) in [
+        ("DELETE FROM entries WHERE id = 101", "entries_no_delete"),
+        ("UPDATE entries SET amount = 99000", "entries_no_update"),
+        ("INSERT INTO entries VALUES (201, 1, 1, 'payment', 5, '2020-03-14')", "period_is_open"),
+        ("INSERT INTO entries VALUES (202, 1, 1, 'payment', 5, now())", "own_entry_id"),
+    ] {
+        assert!(site.sql(sql).expect("rejected")["reason"].to_string().contains(rule), "{sql}");
+    }
+}

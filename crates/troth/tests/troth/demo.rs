@@ -12,6 +12,9 @@ fn the_demo_tells_its_story_its_hints_work_and_it_leaves_nothing_behind() {
     for wanted in ["│ Blankets, a late bill", "complete · height", "server 3 lied", "already seen", "rejected at"] {
         assert!(story.contains(wanted), "no {wanted:?} in {story}");
     }
+    for rule in ["entries_no_delete", "entries_no_update", "period_is_open"] {
+        assert!(story.contains(rule), "no {rule} in {story}");
+    }
     assert!(hints.contains("--app"), "{hints}");
     let servers = demo.server_pids();
     assert_eq!(servers.len(), 12);

@@ -19,6 +19,9 @@ use troth_model::{Network, SecretKey, ServerAddress};
 /// Long enough for a busy machine. Only a test that fails waits it out.
 const PATIENCE: Duration = Duration::from_secs(55);
 
+/// Unlike the default schema, it takes any ids and dates, UPDATE and DELETE.
+const BENCHMARK_SCHEMA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/openhand/schema.sql");
+
 /// A folder in which `troth` runs, with the network in `net` and the client's home in `home`.
 pub struct Site {
     pub ports: Ports,
@@ -57,7 +60,18 @@ impl Site {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
+    /// A trial network gets the benchmark's schema, unless `args` name another.
     pub fn troth(&self, args: &[&str]) -> Command {
+        let mut command = self.troth_as_typed(args);
+        if let ["cluster", "up" | "init", ..] = args
+            && !args.iter().any(|arg| arg.starts_with("--schema") || *arg == "--parties")
+        {
+            command.args(["--schema", BENCHMARK_SCHEMA]);
+        }
+        command
+    }
+
+    pub fn troth_as_typed(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_troth"));
         command.args(args).current_dir(&self.dir).env_clear();
         if let ["serve" | "disk", ..] | ["cluster", "up", ..] = args {
@@ -72,8 +86,8 @@ impl Site {
 
     /// Returns the process id of `cluster up`, once it has said that it is ready.
     pub fn up(&mut self, args: &[&str]) -> u32 {
-        let mut up = self.troth(&["cluster", "up", "net", "--port", &self.ports.first().to_string()]);
-        let mut up = up.args(args).stdout(Stdio::piped()).spawn().unwrap();
+        let mut up = self.troth(&[&["cluster", "up", "net", "--port", &self.ports.first().to_string()], args].concat());
+        let mut up = up.stdout(Stdio::piped()).spawn().unwrap();
         let (pid, mut line) = (up.id(), String::new());
         BufReader::new(up.stdout.take().unwrap()).read_line(&mut line).unwrap();
         self.processes.push(up);

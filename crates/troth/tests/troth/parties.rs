@@ -1,6 +1,6 @@
 //! A network that is founded from public keys, by a founder whom nobody trusts.
 
-use crate::harness::{Output, Site, payment};
+use crate::harness::{Output, Site};
 use rcgen::{CertificateParams, CertifiedKey, DnType, KeyPair};
 use serde_json::json;
 use std::fs;
@@ -37,7 +37,7 @@ fn agree(scheme: &str) -> Site {
     let server = |n: u8| format!("server {scheme}127.0.0.1:{} {}\n", site.ports.first() + u16::from(n), public(n));
     let members = format!("\n# The charities\nmember 0 {}\nmember 1 {} # Wells\n", public(10), public(11));
     site.write("parties.txt", (0..4).map(server).collect::<String>() + &members);
-    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    site.write("funds.csv", "id,charity,name\n701,1,Wells\n");
     [0, 1, 2, 3, 10, 11].into_iter().for_each(|n| site.write(&format!("{n}.key"), key(n).to_hex()));
     site
 }
@@ -80,10 +80,11 @@ fn a_network_with_tls_runs_though_its_founder_has_seen_no_secret() {
         site.write(&format!("net/server-{n}/tls/key.pem"), certificate.signing_key.serialize_pem());
         site.serve(n.into());
     }
-    site.sql_with(&["--key", "11.key"], &payment(65, 1, 7, 100)).expect("committed");
+    site.sql_with(&["--key", "11.key"], "INSERT INTO entries VALUES (601, 1, 701, 'payment', 100, now())")
+        .expect("committed");
     let rows = |sql| site.sql_with(&["--key", "11.key"], sql).expect("verified")["rows"].take();
     assert_eq!(rows("SELECT member FROM troth_keys ORDER BY member"), json!([[0], [1]]));
-    assert_eq!(rows("SELECT id FROM entries"), json!([[65]]));
+    assert_eq!(rows("SELECT id FROM entries"), json!([[601]]));
     run(&site, &join(0, "net")).expect_complaint(&["not empty"]);
 }
 
@@ -103,7 +104,7 @@ fn every_party_notices_a_founding_that_is_not_the_agreed_one() {
         (parties.replace(&public(10), &public(FOUNDER)), funds.clone(), "", "members' keys"),
         (format!("{parties}member 2 {}", public(FOUNDER)), funds.clone(), "", "members' keys"),
         (parties.replace("127.0.0.1", "founder.example"), funds.clone(), "", "addresses"),
-        (parties.clone(), format!("{funds}8,1,Forged\n"), "", "first rows"),
+        (parties.clone(), format!("{funds}801,1,Forged\n"), "", "first rows"),
         (parties.clone(), funds.clone(), " --schema other.sql", "schema"),
         (parties.clone(), funds.clone(), " --quota 1=999999", "quotas"),
         (parties.clone(), funds.clone(), " --quota-per-day 0=1", "quotas"),
@@ -220,6 +221,7 @@ fn a_founding_by_the_first_release_is_still_the_agreed_one() {
     let released = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/troth/parties/rules-1");
     for (network, schema) in [("default.json", ""), ("declared.json", " --schema schema.sql")] {
         let site = agree("");
+        site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
         fs::create_dir(site.path("net")).unwrap();
         for (from, to) in [(network, "net/network.json"), ("parties.txt", "parties.txt"), ("schema.sql", "schema.sql")]
         {
@@ -271,7 +273,7 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
         StateBuilder::new(std::sync::Arc::new(MemoryStore::default()), catalogue.clone(), &site.path("")).unwrap();
     (0..2).for_each(|member| genesis.add_key(member.into(), key(10 + member).public()).unwrap());
     genesis.add_quotas(|_| Quota { bytes: 50_000_000_000, bytes_per_day: 1_000_000_000 }).unwrap();
-    let wells = [7.into(), 1.into(), troth_model::Value::Bytes(b"Wells".into()), 1.into()];
+    let wells = [701.into(), 1.into(), troth_model::Value::Bytes(b"Wells".into()), 1.into()];
     genesis.insert(catalogue.find("funds").unwrap().0, wells).unwrap();
     let mut network = site.network();
     network.founding.tries = genesis.finish().unwrap().tries();
@@ -290,7 +292,7 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
 #[test]
 fn a_founding_from_early_unix_times_is_checked_and_joined_on_request() {
     let site = agree("");
-    site.write("entries.csv", "id,charity,fund,kind,amount,at\n1,1,7,donation,5,46085\n");
+    site.write("entries.csv", "id,charity,fund,kind,amount,at\n1,1,701,donation,5,46085\n");
     let load = "--load entries=entries.csv";
     for command in [format!("cluster init founded {AGREED}"), check(1, "founded"), join(0, "founded")] {
         run(&site, &format!("{command} {load}")).expect_complaint(&["line 2", "--unix-seconds"]);

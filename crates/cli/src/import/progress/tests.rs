@@ -15,7 +15,7 @@ fn single(line: u64) -> Gathered {
 /// A rejected batch is sent again in parts, which doubles the work.
 #[test]
 fn a_full_batch_of_payments_leaves_room_for_the_longer_paths_of_a_large_table() {
-    let catalogue = crate::cluster::catalogue(troth_model::Rules::NEWEST, &[]).unwrap();
+    let catalogue = troth_testkit::openhand::catalogue(troth_testkit::openhand::Rules::Plain);
     let entries = catalogue.find("entries").unwrap().0;
     let payment = |n: i64| {
         let id = n.wrapping_mul(0x1e37_79b9_7f4a_7c15) & i64::MAX;

@@ -27,7 +27,7 @@ const LIAR_WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub struct Story<'a> {
     sandbox: &'a Sandbox,
-    last_march: Range<i64>,
+    last_month: Range<i64>,
 }
 
 const LIES: [(Lie, &str); 4] = [
@@ -56,7 +56,7 @@ pub fn open(ledger: &Ledger, servers: usize) {
 
 impl<'a> Story<'a> {
     pub fn new(sandbox: &'a Sandbox, now: i64) -> Self {
-        Self { sandbox, last_march: last_march(now) }
+        Self { sandbox, last_month: last_month(now) }
     }
 
     pub fn begin(&self, writes_per_s: u32) {
@@ -82,18 +82,14 @@ impl<'a> Story<'a> {
         Ok(dupes.swap_remove(0).liar)
     }
 
-    /// The condition of "every payment over 1,000 from fund 7 last March", on two lines.
+    /// The condition of "every payment over 1,000 from fund 7 last month", on two lines.
     pub fn condition(&self) -> String {
-        let (start, end) = (date(self.last_march.start), date(self.last_march.end));
+        let (start, end) = (date(self.last_month.start), date(self.last_month.end));
         format!("WHERE fund = 7 AND kind = 'payment' AND amount > 100000\n  AND at >= '{start}' AND at < '{end}'")
     }
 
     pub fn payment(&self, id: i64, cents: i64, memo: &str) -> String {
-        let day = date(Period::Day.start(self.last_march.end - 1));
-        format!(
-            "INSERT INTO entries (id, charity, fund, kind, amount, at, memo)\n\
-             VALUES ({id}, {OWNER}, 7, 'payment', {cents}, '{day}', '{memo}')"
-        )
+        payment_at(self.last_month.end - 1, id, cents, memo)
     }
 
     fn query(&self) -> String {
@@ -102,7 +98,7 @@ impl<'a> Story<'a> {
 
     async fn pay(&self) -> Result<()> {
         voice::heading("1. A charity signs a payment");
-        voice::say("Charity 7 finds a bill from last March. Amounts are in cents.");
+        voice::say("Charity 7 finds a bill from last month. Amounts are in cents.");
         let started = Instant::now();
         let (receipt, warrant) =
             self.write(OWNER, &self.payment(900_000_107, 125_000, "Blankets, a late bill")).await?;
@@ -117,7 +113,7 @@ impl<'a> Story<'a> {
     }
 
     async fn audit(&self) -> Result<Vec<Vec<Datum>>> {
-        voice::heading("2. A donor asks one server for every payment over 1,000 from fund 7 last March");
+        voice::heading("2. A donor asks one server for every payment over 1,000 from fund 7 last month");
         voice::code(&self.query());
         let answer = openhand::ask(&self.phone(self.sandbox.network())?, &self.query()).await?;
         let mut sheet = Sheet::new(Format::Table, answer.columns.iter().map(|column| &column.name));
@@ -175,9 +171,18 @@ impl<'a> Story<'a> {
     }
 
     async fn tamper(&self) -> Result<()> {
-        voice::heading("4. Charity 8 tries to change charity 7's payment");
-        let (receipt, _) = self.write(STRANGER, "UPDATE entries SET amount = 1 WHERE id = 900000107").await?;
-        let Ending::Rejected(reason) = receipt.ending else { bail!("the update was not rejected") };
+        voice::heading("4. Charity 8 tries to spend charity 7's money");
+        self.fail(STRANGER, &self.payment(900_000_307, 500_000, "Not mine")).await?;
+        voice::heading("5. Charity 7 tries to rewrite its own books");
+        self.fail(OWNER, "DELETE FROM entries WHERE id = 900000107").await?;
+        self.fail(OWNER, "UPDATE entries SET amount = amount / 100 WHERE id = 900000107").await?;
+        let long_ago = self.last_month.start - 270 * time::DAY;
+        self.fail(OWNER, &payment_at(long_ago, 900_000_307, 9_900_000, "Water filters")).await
+    }
+
+    async fn fail(&self, charity: i64, sql: &str) -> Result<()> {
+        let (receipt, _) = self.write(charity, sql).await?;
+        let Ending::Rejected(reason) = receipt.ending else { bail!("the write was not rejected") };
         voice::refused(&format!("rejected at height {}, with proof: {reason}", receipt.version.height()));
         Ok(())
     }
@@ -199,28 +204,20 @@ impl<'a> Story<'a> {
     }
 }
 
-/// The latest March that is over.
-fn last_march(now: i64) -> Range<i64> {
-    let march_of = |time| {
-        let start = Period::Month.next(Period::Month.next(Period::Year.start(time)));
-        start..Period::Month.next(start)
-    };
-    if march_of(now).end <= now { march_of(now) } else { march_of(Period::Year.start(now) - 1) }
+fn payment_at(time: i64, id: i64, cents: i64, memo: &str) -> String {
+    let day = date(time);
+    format!(
+        "INSERT INTO entries (id, charity, fund, kind, amount, at, memo)\n\
+         VALUES ({id}, {OWNER}, 7, 'payment', {cents}, '{day}', '{memo}')"
+    )
+}
+
+/// Its books are still open.
+fn last_month(now: i64) -> Range<i64> {
+    let end = Period::Month.start(now);
+    Period::Month.start(end - 1)..end
 }
 
 fn date(seconds: i64) -> String {
     time::format(seconds)[..10].into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn last_march_is_the_latest_that_is_over() {
-        for (today, year) in [("2027-01-04", 2026), ("2027-03-31", 2026), ("2027-04-01", 2027), ("2027-12-31", 2027)] {
-            let march = last_march(time::parse(today).unwrap());
-            assert_eq!([date(march.start), date(march.end)], [format!("{year}-03-01"), format!("{year}-04-01")]);
-        }
-    }
 }

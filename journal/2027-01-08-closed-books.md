@@ -1,0 +1,22 @@
+# Closed books
+
+In an independent review, a charity deleted a payment of 99,000.00, added another dated ten months back, and cut a third to a hundredth. Every proof stayed right.
+
+## Closing a period
+
+One option was a table in which each charity records the date up to which it has closed its books. That needs a new kind of constraint, and a dishonest charity would never close anything.
+A `CHECK` on the block's time closes each month by itself, and needed no change to execution. The month stays open for 90 days, since the workload back-dates entries by up to that much.
+
+## Reversals
+
+| Option | Outcome |
+|---|---|
+| A new kind of constraint that compares a row with its negated parent | One column fewer, but new code in every validator |
+| A rule over sums, by the id of the original entry | Every ordinary entry would have to repeat its own id, which breaks every writer |
+| A foreign key over the entry's id and amount, a `CHECK` and a `UNIQUE` | Chosen. It is plain SQL, and ordinary entries do not change. It costs one more index |
+
+## What else had to change
+
+The client used to refuse a revoked write by itself, so its writer had no proof that validators would. It now sends the write, and gets a proven rejection.
+
+The demo's first step was to record a bill from last March, which is one of the three rewrites. It now audits last month, and ends by having all three rejected.
