@@ -97,7 +97,7 @@ def _after_fork():
     _waker_lock = _threading.Lock()
     if _waker:
         _is_forked = True
-        for shared in Phone, Rest, Transaction:
+        for shared in Phone, Rest, Subscription, Transaction:
             # Every method begins with the first of these.
             shared._uniffi_clone_handle = _refuse_if_forked
             shared.__del__ = lambda self: None
@@ -108,6 +108,19 @@ def _after_fork():
 
 if hasattr(_os, "register_at_fork"):
     _os.register_at_fork(after_in_child=_after_fork)
+
+
+# Subscriptions. UniFFI has no iterators.
+
+
+async def _next_change(self: Subscription) -> Change:
+    while (change := self.take()) is None:
+        await self.poll()
+    return change
+
+
+Subscription.__aiter__ = lambda self: self
+Subscription.__anext__ = _next_change
 
 
 # Transactions. A task that is cancelled before it starts runs no code, so nothing can notice that its statement is

@@ -19,6 +19,7 @@ pub mod show;
 mod sql;
 mod status;
 pub mod verify;
+mod watch;
 
 pub use interrupt::Interrupt;
 
@@ -36,6 +37,8 @@ enum Command {
     Demo,
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
+    /// Print each proven change to a query's rows
+    Watch(watch::Args),
     /// Let psql and PostgreSQL's drivers ask, and pass on only what is proven
     Proxy(proxy::Args),
     /// Find out how a write ended, if that was unknown or its client died
@@ -81,6 +84,7 @@ pub fn main() -> ExitCode {
             lab::launch()
         }
         Command::Sql(args) => sql::run(args),
+        Command::Watch(args) => watch::run(args),
         Command::Proxy(args) => proxy::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),

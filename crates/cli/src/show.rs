@@ -1,6 +1,6 @@
 //! What commands print, for people and for programs.
 
-mod json;
+pub(crate) mod json;
 mod report;
 mod saved;
 mod sheet;

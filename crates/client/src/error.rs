@@ -77,7 +77,7 @@ pub struct TooLarge {
     pub bytes: usize,
 }
 
-/// Why a transaction came to nothing before any server heard of it.
+/// Why a transaction came to nothing before any server heard of it, or a subscription did not begin.
 #[derive(Debug, thiserror::Error)]
 pub enum Unsent {
     #[error(transparent)]
@@ -96,6 +96,8 @@ pub enum Invalid {
     Sql(#[from] SqlError),
     #[error(transparent)]
     Answer(#[from] AnswerError),
+    #[error(transparent)]
+    Unwatchable(#[from] troth_sql::Unwatchable),
     #[error("a transaction is already open; ROLLBACK and begin again")]
     Nested,
     #[error("this COMMIT matches a nested BEGIN; the outer transaction is still open and cannot commit, so ROLLBACK")]

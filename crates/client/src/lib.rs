@@ -20,6 +20,7 @@ mod platform;
 mod reaction;
 mod request;
 mod selector;
+mod subscription;
 #[cfg(test)]
 mod tests;
 mod trust;
@@ -40,6 +41,7 @@ pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
 pub use platform::{Platform, SharedClient};
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
+pub use subscription::{Change, Subscription};
 pub use trust::{
     certifier::Certifier,
     client::{Client, Limits},

@@ -12,6 +12,7 @@ mod reading;
 mod transaction;
 mod value;
 mod warrant;
+mod watching;
 mod writing;
 
 uniffi::setup_scaffolding!("troth");

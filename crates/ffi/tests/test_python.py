@@ -183,6 +183,24 @@ class Writing(WithPhone):
         self.assertEqual((rejected.code, rejected.constraint), ("check_violation", "funds_budget_check"))
         self.assertEqual(await self.phone.outstanding(), [])
 
+    async def test_a_subscription_gives_each_change_once_and_resumes(self):
+        query = "SELECT n FROM samples WHERE id = $1"
+        changes = await self.phone.watch(query, [7001])
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.wait_for(anext(changes), 0.01)
+        await self.write("INSERT INTO samples (id, n) VALUES (7001, 5)")
+        await self.write("UPDATE samples SET n = 8 WHERE id = 7001")
+        await self.write("DELETE FROM samples WHERE id = 7001")
+        record = []
+        async for change in changes:
+            record.append((change.added, change.removed))
+            if len(record) == 2:
+                break
+        self.assertEqual(record, [([[5]], []), ([[8]], [[5]])])
+        last = await anext(await (await connect()).watch(query, [7001], after=changes.height()))
+        self.assertEqual((last.added, last.removed), ([], [[8]]))
+        await self.refuses(self.phone.watch("SELECT count(*) FROM samples"), "can be watched")
+
     async def test_a_member_over_its_quota_is_told_when_there_will_be_room(self):
         key = troth.import_key(cluster().key_file.with_name("charity-39.key").read_text())
         large = "DELETE FROM funds WHERE id = -1 AND name IN ($1, $2, $3, $4, $5, $6, $7, $8)"

@@ -9,6 +9,7 @@
 //! A [`Schema`] reads schema files into a catalogue, and a [`Splitter`] cuts a stream of text into statements.
 
 mod bind;
+mod changes;
 mod error;
 mod formula;
 mod grammar;
@@ -25,6 +26,7 @@ use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
 pub use bind::period_name;
+pub use changes::{ChangePlan, Unwatchable};
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{

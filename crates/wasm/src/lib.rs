@@ -8,6 +8,7 @@ mod reading;
 mod rows;
 mod values;
 mod verdict;
+mod watching;
 mod writing;
 
 use futures_util::future::{Either, select};

@@ -5,5 +5,6 @@ export { PreciseDate } from "./precise-date.js";
 export type { PageOptions, QueryOptions } from "./reading.js";
 export { type Parameter, Sql, sql } from "./sql.js";
 export { type Change, memoryStorage, type Storage } from "./storage.js";
+export type { RowChange, Subscription, WatchOptions } from "./subscription.js";
 export type { Transaction } from "./transaction.js";
 export type * from "./types.js";

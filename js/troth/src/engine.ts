@@ -1,7 +1,7 @@
 // The part of a client that runs beside the WebAssembly core, and so in a worker if there is one.
 // Everything that its methods take and give can be posted between threads, except for `cancelled`, which comes last.
 
-import type { Core, Draft, Reading } from "../core/core.js";
+import type { Core, Draft, Reading, Watch } from "../core/core.js";
 import { Host } from "./host.js";
 import { type Key, signWith } from "./key.js";
 import type { PackedRows } from "./rows.js";
@@ -44,6 +44,12 @@ export interface Step {
   date?: Uint8Array;
 }
 
+/** What one poll of a subscription gave, and the height up to which all its changes have now been given. */
+export interface Polled {
+  change?: { height: bigint; added: PackedRows; removed: PackedRows };
+  height: bigint;
+}
+
 export type Engine = Pick<LocalEngine, keyof LocalEngine>;
 
 /** The caller numbers its queries and transactions with handles, so that starting one takes no extra message. */
@@ -55,6 +61,7 @@ export class LocalEngine {
   readonly #fetch: typeof fetch;
   readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean }>();
   readonly #drafts = new Map<number, Draft>();
+  readonly #watches = new Map<number, Watch>();
 
   constructor(instance: Instance, storage: Storage, fetch = globalThis.fetch) {
     this.#instance = instance;
@@ -113,6 +120,29 @@ export class LocalEngine {
     return step;
   }
 
+  async watch(
+    handle: number,
+    { text, parameters }: ReturnType<typeof Sql.spell>,
+    after: bigint | undefined,
+    cancelled: Promise<void>,
+  ): Promise<{ columns: Column[]; height: bigint }> {
+    if (after !== undefined && (typeof after !== "bigint" || BigInt.asUintN(63, after) !== after)) {
+      throw { kind: "invalid", message: "`after` must be a height, as a bigint" };
+    }
+    await this.#loadWrites(cancelled);
+    const watch = await this.#core.watch(text, parameters, after, cancelled);
+    const columns = watch.columns();
+    checkDistinct(columns);
+    this.#watches.set(handle, watch);
+    return { columns, height: watch.height() };
+  }
+
+  async poll(handle: number, cancelled: Promise<void>): Promise<Polled> {
+    const watch = this.#watches.get(handle);
+    if (!watch) throw new Error("this subscription has ended");
+    return { change: await watch.next(cancelled), height: watch.height() };
+  }
+
   /** The write's timeout begins now. */
   async sign(draft: number, key: Key, cancelled: Promise<void>): Promise<Uint8Array> {
     await this.#loadWrites(cancelled);
@@ -136,12 +166,14 @@ export class LocalEngine {
     return this.#core.settle(id, cancelled);
   }
 
-  /** Frees a query or a transaction, on which no call may be under way. */
+  /** Frees a query, a transaction or a subscription, on which no call may be under way. */
   async close(handle: number) {
     this.#queries.get(handle)?.reading.free();
     this.#queries.delete(handle);
     this.#drafts.get(handle)?.free();
     this.#drafts.delete(handle);
+    this.#watches.get(handle)?.free();
+    this.#watches.delete(handle);
   }
 
   async identify(signed: Uint8Array): Promise<string> {

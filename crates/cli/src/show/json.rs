@@ -3,7 +3,7 @@
 use super::{Report, Saved, Sheet, Style};
 use serde_json::{Value, json};
 use std::io::{self, Write};
-use troth_client::{Stall, Warrant};
+use troth_client::{Change, Stall, Warrant};
 use troth_model::{Datum, Reason, time};
 
 pub fn print(report: Report) -> io::Result<()> {
@@ -67,6 +67,18 @@ fn stalled(status: &str, reason: &str, Stall { height, age, answer, .. }: &Stall
         write!(out, "]")?;
     }
     writeln!(out, "}}}}")
+}
+
+/// A line of `troth watch`. It is written at once, so that a signal does not cut it.
+pub fn change(Change { height, added, removed }: &Change) -> io::Result<()> {
+    let mut line = format!("{{\"height\":{height}").into_bytes();
+    for (name, rows) in [("added", added), ("removed", removed)] {
+        write!(line, ",\"{name}\":[")?;
+        rows.iter().enumerate().try_for_each(|(n, values)| row(values, n == 0, &mut line))?;
+        line.push(b']');
+    }
+    line.extend(b"}\n");
+    io::stdout().write_all(&line)
 }
 
 /// An object without its closing brace, since rows that do not fit in memory may follow.

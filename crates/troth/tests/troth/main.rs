@@ -74,4 +74,5 @@ mod transactions;
 mod versions;
 #[cfg(target_os = "linux")]
 mod volumes;
+mod watch;
 mod writes;

@@ -1,0 +1,111 @@
+//! `troth watch`.
+
+use crate::{
+    connect,
+    show::{self, Format, Report, Sheet, Style},
+};
+use anyhow::{Context, Result, ensure};
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+use troth_client::{Change, Error, LightClient, Limits, Subscription, Unsent};
+use troth_model::{Datum, Height};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It runs until it is interrupted. While no server proves that there is no news, it says so on stderr."
+)]
+pub struct Args {
+    /// A SELECT of one table's rows, without totals or a LIMIT
+    #[arg(short = 'c', long = "command", value_name = "SQL")]
+    sql: String,
+    /// Begin with the changes above this height, and not with those from now on
+    #[arg(long, value_name = "HEIGHT")]
+    after: Option<u64>,
+    /// Keep the last height that was printed in this file. If the file exists, resume after its height
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    #[command(flatten)]
+    connect: connect::Args,
+    /// `table`, or `json` for one line for each block that changed the rows
+    #[arg(long, value_enum, default_value_t, hide_possible_values = true)]
+    format: Format,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!(args.format != Format::Csv, "changes cannot be printed as CSV; use --format json or table");
+    let light_client = args.connect.light_client(Limits::default())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let report = runtime.block_on(watch(&args, &light_client))?;
+    let exit_code = report.exit_code();
+    report.print(args.format, Style::default())?;
+    Ok(exit_code.into())
+}
+
+/// Returns why it cannot go on.
+async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
+    let cursor = args.cursor.as_deref();
+    let after = cursor.map(read_cursor).transpose()?.flatten().or(args.after).map(Height);
+    let mut subscription = match light_client.watch(&args.sql, &[], after).await {
+        Ok(subscription) => subscription,
+        Err(Unsent::Unanswered(error)) => return Ok(error.into()),
+        Err(invalid) => return Ok(Report::invalid(invalid.to_string())),
+    };
+    let keep = |height| cursor.map_or(Ok(()), |path| write_cursor(path, height));
+    keep(subscription.height())?;
+    show::note(&format!("Watching for changes after height {}.", subscription.height()));
+    let mut is_cut_off = false;
+    loop {
+        match light_client.poll(&mut subscription).await {
+            Ok(()) if std::mem::take(&mut is_cut_off) => show::note("Servers answer again, and nothing was missed."),
+            Ok(()) => {}
+            Err(error @ (Error::Timeout(_) | Error::Stalled(_) | Error::Refused(_))) => {
+                if !std::mem::replace(&mut is_cut_off, true) {
+                    show::note(&format!("Nothing is proven after height {}: {error}", subscription.height()));
+                }
+            }
+            Err(error) => return Ok(error.into()),
+        }
+        while let Some(change) = subscription.take() {
+            print(&change, &subscription, args.format)?;
+            keep(subscription.height())?;
+        }
+    }
+}
+
+fn print(change: &Change, subscription: &Subscription, format: Format) -> io::Result<()> {
+    if format == Format::Json {
+        return show::json::change(change);
+    }
+    let names = subscription.columns().iter().map(|column| column.name.as_str());
+    let mut sheet = Sheet::new(format, ["height", "change"].into_iter().chain(names));
+    for (word, rows) in [("removed", &change.removed), ("added", &change.added)] {
+        let prefix = [Datum::Integer(change.height.0.into()), Datum::Text(word.into())];
+        rows.iter().try_for_each(|row| sheet.push(&[&prefix[..], row].concat()))?;
+    }
+    sheet.print(Style::default())
+}
+
+fn read_cursor(path: &Path) -> Result<Option<u64>> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        text => text.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    text.trim().parse().map(Some).with_context(|| format!("{} does not hold a height", path.display()))
+}
+
+/// Replaces the file in one step, so that a crash leaves the old height or the new one.
+fn write_cursor(path: &Path, height: Height) -> Result<()> {
+    let write = || {
+        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        writeln!(file, "{height}")?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(dir)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,85 @@
+//! Subscriptions to a query's changes.
+
+use crate::{
+    background,
+    error::Result,
+    phone::Phone,
+    value::{self, Cell, Column},
+};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use troth_model::Height;
+
+/// What one block did to a query's rows. A row that it changed is in both lists.
+#[derive(uniffi::Record)]
+pub struct Change {
+    pub height: u64,
+    pub added: Vec<Vec<Cell>>,
+    pub removed: Vec<Vec<Cell>>,
+}
+
+/// Every change to a query's rows, once each and in order. Fetching and taking are separate calls, so that a cancelled call
+/// cannot lose a change. In Python it is also an asynchronous iterator.
+#[derive(uniffi::Object)]
+pub struct Subscription {
+    phone: Arc<Phone>,
+    state: Mutex<troth_client::Subscription>,
+    polling: tokio::sync::Mutex<()>,
+}
+
+#[uniffi::export]
+impl Phone {
+    /// Subscribes to the changes above the height `after`, or else to those from now on.
+    #[uniffi::method(default(parameters = [], after = None))]
+    pub async fn watch(
+        self: Arc<Self>,
+        sql: String,
+        parameters: Vec<Cell>,
+        after: Option<u64>,
+    ) -> Result<Subscription> {
+        background::run(async move {
+            let state = self.core.watch(&sql, &value::parameters(&sql, parameters)?, after.map(Height)).await?;
+            Ok(Subscription { phone: self, state: state.into(), polling: ().into() })
+        })
+        .await
+    }
+}
+
+#[uniffi::export]
+impl Subscription {
+    pub fn columns(&self) -> Vec<Column> {
+        self.state().columns().iter().map(Column::from).collect()
+    }
+
+    /// Every change up to this height has been taken, and none above it. Watch after it to resume.
+    pub fn height(&self) -> u64 {
+        self.state().height().0
+    }
+
+    /// The next change that `poll` has fetched.
+    pub fn take(&self) -> Option<Change> {
+        let troth_client::Change { height, added, removed } = self.state().take()?;
+        Some(Change { height: height.0, added: value::rows(added), removed: value::rows(removed) })
+    }
+
+    /// Waits until the next poll is due, and makes it, unless a change is ready. After an error it can be called again.
+    pub async fn poll(self: Arc<Self>) -> Result<()> {
+        background::run(async move {
+            let _turn = self.polling.lock().await;
+            if self.state().has_change() {
+                return Ok(());
+            }
+            // There is nothing to take meanwhile, so the copy cannot fall behind.
+            let mut state = self.state().clone();
+            let polled = self.phone.core.poll(&mut state).await;
+            *self.state() = state;
+            Ok(polled?)
+        })
+        .await
+    }
+}
+
+impl Subscription {
+    fn state(&self) -> MutexGuard<'_, troth_client::Subscription> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

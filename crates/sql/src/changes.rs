@@ -1,0 +1,79 @@
+//! Turns a query into one for the versions of its rows that have begun or ended since some height.
+
+use troth_model::{Catalogue, ColumnId, Comparison, Condition, Height, Moment, Order, Rows, Version, Versions};
+
+use crate::{Formula, Heading, Kind, Plan};
+
+/// A query whose result changes only where a row of its one table does.
+#[derive(Clone, Debug)]
+pub struct ChangePlan(Plan);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("only a query for the present rows of one table can be watched, and this {0}")]
+pub struct Unwatchable(pub &'static str);
+
+impl ChangePlan {
+    /// An `ORDER BY` is dropped, since it decides no row.
+    pub fn new(mut plan: Plan, catalogue: &Catalogue) -> Result<Self, Unwatchable> {
+        check_watchable(&plan)?;
+        let scan = &mut plan.sources[0].scan;
+        let table = catalogue.table(scan.table).ok_or(Unwatchable("reads no stored table"))?;
+        scan.versions = Versions::All;
+        scan.rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
+        plan.order.clear();
+        plan.read_in_order = false;
+        for column in [ColumnId::SINCE, ColumnId::UNTIL] {
+            plan.outputs.push(Formula::Slot(column.index()));
+            plan.headings.push(Heading { name: table.columns[column.index()].name.clone(), kind: Kind::INTEGER });
+        }
+        Ok(Self(plan))
+    }
+
+    /// Those of the query itself.
+    pub fn headings(&self) -> &[Heading] {
+        &self.0.headings[..self.0.headings.len() - ColumnId::HIDDEN]
+    }
+
+    /// The versions that began or ended later than `after`, as of `until`. Each row ends in its `_since` and `_until`.
+    pub fn between(&self, after: Height, until: Moment) -> Plan {
+        let is_later = |column| Condition::Compare(column, Comparison::Greater, Version::end_of(after).0.into());
+        let has_changed = Condition::Or(vec![is_later(ColumnId::SINCE), is_later(ColumnId::UNTIL)]);
+        let mut plan = Plan { as_of: until, ..self.0.clone() };
+        match &mut plan.sources[0].scan.condition {
+            Condition::And(parts) => parts.push(has_changed),
+            other => *other = Condition::And(vec![other.clone(), has_changed]),
+        }
+        plan
+    }
+}
+
+fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
+    // No field is left out, so that whoever adds one must decide whether it can be watched.
+    let Plan {
+        as_of,
+        sources,
+        filter,
+        aggregation,
+        windows,
+        outputs,
+        headings: _,
+        distinct,
+        order: _,
+        read_in_order: _,
+        offset,
+        limit,
+    } = plan;
+    let [source] = &sources[..] else { return Err(Unwatchable("has a join")) };
+    let reads_until = |formula: &Formula| !formula.reads_only(&|slot| slot != ColumnId::UNTIL.index());
+    if aggregation.is_some() || !windows.is_empty() || *distinct {
+        Err(Unwatchable("has totals, groups or DISTINCT"))
+    } else if limit.is_some() || *offset > 0 {
+        Err(Unwatchable("has a LIMIT or an OFFSET"))
+    } else if *as_of != Moment::Now || source.scan.versions == Versions::All {
+        Err(Unwatchable("has FOR SYSTEM_TIME"))
+    } else if source.scan.condition.mentions(ColumnId::UNTIL) || outputs.iter().chain([filter]).any(reads_until) {
+        Err(Unwatchable("reads _until"))
+    } else {
+        Ok(())
+    }
+}
