@@ -1,15 +1,18 @@
 //! `troth import`, whose manual is docs/importing.md.
 //!
-//! It reads the whole file ([`source`]), gathers the lines that must share a transaction ([`gather`]), and only then
+//! It reads the whole file ([`source`]), decides which lines go together and in what order ([`plan`]), and only then
 //! sends them ([`sender`]). A [`Record`] in the client's home lets a later run go on where this one stopped.
 
 mod gather;
 mod groups;
+mod ledger;
 mod migration;
+mod plan;
 mod preview;
 mod progress;
 mod record;
 mod repeats;
+mod schedule;
 mod scratch;
 mod sender;
 mod snapshot;
@@ -22,9 +25,8 @@ use crate::{
     show,
 };
 use anyhow::{Context, Result, bail, ensure};
-use gather::Binding;
-use groups::Groups;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use plan::Plan;
 use progress::{BadLine, Progress};
 use record::{Record, Stored};
 use sender::Sender;
@@ -35,9 +37,11 @@ use std::{
     process::ExitCode,
 };
 use troth_client::{LightClient, Limits};
-use troth_database::Rehearsal;
 use troth_model::{SecretKey, Table, TableId};
 use window::Window;
+
+const READ_DIFFERENTLY: &str = "an earlier run read this file differently; give the same options as then, such as \
+    --unix-seconds, and put any lines that it skipped in a new file";
 
 #[derive(clap::Args)]
 #[command(
@@ -122,11 +126,7 @@ impl Import<'_> {
         // That is how version 1 read the first part of the file.
         mapping.options.verbatim |= progress.settled_by_v1.up_to > 0;
         let mut source = self.read(input, &mapping)?;
-        ensure!(
-            progress.last_group == 0 || progress.unreadable_lines == source.unreadable_lines,
-            "an earlier run read this file differently; give the same options as then, such as --unix-seconds, and put \
-             any lines that it skipped in a new file"
-        );
+        ensure!(progress.last_group == 0 || progress.unreadable_lines == source.unreadable_lines, READ_DIFFERENTLY);
         progress.unreadable_lines = source.unreadable_lines;
         self.confirm_earlier_runs(&source, &progress, &record).await?;
         let had_ended = progress.ended_at().is_some();
@@ -142,12 +142,15 @@ impl Import<'_> {
             migration::settle(&old_batches, &mut progress, &mut sender).await?;
             progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
         }
-        let groups = self.plan(&source, &mut progress).await?;
-
-        bar.reset();
-        bar.set_length(source.last_line);
-        bar.set_message("sending");
-        let sent = sender.send_all(groups, &mut progress, &record).await;
+        // A finished import needs no plan, and the table's rules may have changed since it made one.
+        let mut sent = Ok(());
+        if !had_ended || last_group == 0 {
+            let groups = self.plan(&source, &mut progress).await?.groups()?;
+            bar.reset();
+            bar.set_length(source.last_line);
+            bar.set_message("sending");
+            sent = sender.send_all(groups, &mut progress, &record).await;
+        }
         bar.finish_and_clear();
 
         let Progress { imported, bad, .. } = progress;
@@ -162,10 +165,16 @@ impl Import<'_> {
         let source = self.read(input, mapping)?;
         let mut progress = Progress::default();
         self.check_lines(&source, &progress)?;
-        let groups = self.plan(&source, &mut progress).await?;
+        let plan = self.plan(&source, &mut progress).await?;
         self.bar.finish_and_clear();
-        let rows = preview::print(self.table, &source.filled_places, groups)?;
+        let rows = preview::print(self.table, &source.filled_places, plan.groups()?)?;
         show::note(&format!("{} would be sent. This was a dry run, so nothing was.", show::count(rows, "row")));
+        if let Some((count, first)) = plan.doomed {
+            bail!(
+                "the servers would reject {}, starting with line {first}, for a FOR EACH rule or a missing parent",
+                show::count(count, "line")
+            );
+        }
         source.unreadable_rest.map_or(Ok(ExitCode::from(u8::from(source.unreadable_lines > 0))), Err)
     }
 
@@ -203,28 +212,28 @@ impl Import<'_> {
         Ok(())
     }
 
-    /// Returns the groups to send, unless one of them refuses the file.
-    async fn plan(&self, source: &Source, progress: &mut Progress) -> Result<Groups> {
-        let binding = Binding::of(self.table);
-        progress.keeps_order = !matches!(binding, Binding::None);
-        progress.keeps_groups_whole = matches!(binding, Binding::Equations(_));
+    /// Makes the plan, or makes again that of an earlier run.
+    async fn plan(&self, source: &Source, progress: &mut Progress) -> Result<Plan> {
+        let Self { light_client, table, .. } = *self;
+        let is_resumed = progress.last_group > 0;
+        if !is_resumed {
+            progress.planned_at = Snapshot::newest(light_client, table).await?.height;
+        }
+        let snapshot = Snapshot { light_client, table, height: progress.planned_at };
         let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
-        let mut gathered = binding.gather(source, self.home).context(refusal)?;
-        if self.args.mapping.is_some()
-            && let Some(key) = repeats::lookup_key(self.table, &source.filled_places)
-        {
-            let snapshot = Snapshot::newest(self.light_client, self.table).await?;
-            let (new_lines, stored) = repeats::without_stored(snapshot, key, gathered.items(), self.home).await?;
-            gathered = new_lines;
-            if stored > 0 {
-                self.note(&format!("The table already holds {} of the file.", show::count(stored, "line")));
-            }
+        let plan =
+            Plan::make(source, self.id, snapshot, self.args.mapping.is_some(), self.home).await.context(refusal)?;
+        let hash = plan.hash(&source.filled_places)?;
+        ensure!(
+            !is_resumed || progress.plan_hash == hash,
+            "{READ_DIFFERENTLY}. If the table's rules have changed since then, import the file afresh"
+        );
+        progress.plan_hash = hash;
+        progress.keeps_order = plan.keeps_order;
+        if plan.stored_lines > 0 {
+            self.note(&format!("The table already holds {} of the file.", show::count(plan.stored_lines, "line")));
         }
-        if progress.keeps_groups_whole {
-            let rehearsal = Rehearsal::new((*self.light_client.catalogue()).clone(), self.id)?;
-            gather::limit_work(Groups::new(gathered.items())?, &rehearsal).context(refusal)?;
-        }
-        Ok(Groups::new(gathered.items())?)
+        Ok(plan)
     }
 
     /// Lists the lines that cannot be read, and fails unless they may be skipped.

@@ -24,6 +24,7 @@ pub mod work;
 
 pub use admit::{Inadmissible, Signer, Standings};
 pub use epochs::Transition;
+pub use harmless::is_harmless;
 pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;

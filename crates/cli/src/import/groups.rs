@@ -1,4 +1,4 @@
-//! The unit that an import sends: lines that go in one transaction. Without a `FOR EACH` rule, each line is a group.
+//! The unit that an import sends: lines that go in one transaction. Unless a rule binds it to others, each line is a group.
 
 use super::{scratch::Items, source::Line};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,7 +23,8 @@ pub struct Size {
 
 /// A group as it stands in the file.
 pub struct Gathered {
-    pub first_line: u64,
+    pub number: u64,
+    pub stage: u64,
     pub readable: Group,
     pub unreadable_lines: u64,
 }
@@ -40,8 +41,8 @@ impl Groups {
     }
 
     pub fn read(&mut self) -> io::Result<Option<Gathered>> {
-        let Some(&Line { group, .. }) = self.next.as_ref() else { return Ok(None) };
-        let mut gathered = Gathered { first_line: group, readable: Group::default(), unreadable_lines: 0 };
+        let Some(&Line { group, stage, .. }) = self.next.as_ref() else { return Ok(None) };
+        let mut gathered = Gathered { number: group, stage, readable: Group::default(), unreadable_lines: 0 };
         while let Some(line) = self.next.take_if(|line| line.group == group) {
             match line.row {
                 Ok(row) => {
@@ -59,10 +60,6 @@ impl Groups {
 impl Group {
     pub fn size(&self) -> Size {
         self.rows.iter().fold(Size::default(), |size, row| size + Size::of(row))
-    }
-
-    pub fn into_single_lines(self) -> impl Iterator<Item = Self> {
-        self.lines.into_iter().zip(self.rows).map(|(line, row)| Self { lines: vec![line], rows: vec![row] })
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     window::{ENVELOPE_BYTES, TRANSACTION_OVERHEAD},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use troth_model::Version;
+use troth_model::{Height, Version};
 
 /// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
 const BATCH_MAX: Size = Size { rows: 1500, bytes: 200 << 10 };
@@ -24,9 +24,13 @@ const PARTS: usize = 16;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
-    /// The first line of the last group that was taken. Groups come in the order of their first lines, so a change to how
-    /// they are gathered needs a new version of the record.
+    /// The number of the last group that was taken. A change to how groups are gathered or ordered needs a new version of
+    /// the record.
     pub last_group: u64,
+    /// Every run orders the groups by what the table held at this height.
+    pub planned_at: Height,
+    /// A hash of the rows in their order. A run that finds others must not go on from this record.
+    pub plan_hash: [u8; 32],
     pub imported: u64,
     pub bad: u64,
     /// In the whole file. A run whose options make it read the file differently must not go on from this record.
@@ -35,13 +39,10 @@ pub struct Progress {
     pub settled_by_v1: SettledLines,
     /// In the order of their groups.
     batches: Vec<Batch>,
-    /// If the table has a rule on a group's totals, a round is a single batch, since a later line that committed first could
-    /// get a sound one rejected, as a payment does that uses up the money.
+    /// Whether a line that committed early could get a sound one rejected, as a payment does that uses up the money.
+    /// A round then has only batches of one stage.
     #[borsh(skip)]
     pub keeps_order: bool,
-    /// Whether all the lines of a rejected group are bad. Otherwise they are tried apart.
-    #[borsh(skip)]
-    pub keeps_groups_whole: bool,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -52,6 +53,9 @@ pub struct Batch {
     /// Its size so far, while more groups may join it.
     #[borsh(skip)]
     open_size: Option<Size>,
+    /// That of all its groups. It has none if they differ, or once it has been sent.
+    #[borsh(skip)]
+    stage: Option<u64>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -91,23 +95,25 @@ impl Progress {
     }
 
     /// Takes the next group of the file, unless an earlier run did. Returns the sound lines that are skipped with it.
-    pub fn take(&mut self, Gathered { first_line, readable: group, unreadable_lines }: Gathered) -> Vec<BadLine> {
-        if first_line <= self.last_group {
+    pub fn take(&mut self, Gathered { number, stage, readable: group, unreadable_lines }: Gathered) -> Vec<BadLine> {
+        if number <= self.last_group {
             return Vec::new();
         }
-        self.last_group = first_line;
+        self.last_group = number;
         if unreadable_lines > 0 {
             self.bad += unreadable_lines;
-            return self.give_up(&group, "another of its lines cannot be read");
+            return self.give_up(&group, "another line of its group cannot be read");
         }
         let size = group.size();
-        if let Some(Batch { groups, signed: None, open_size: Some(so_far) }) = self.batches.last_mut()
+        if let Some(Batch { groups, signed: None, open_size: Some(so_far), stage: shared_stage }) =
+            self.batches.last_mut()
             && (*so_far + size).fits(BATCH_MAX)
         {
             *so_far = *so_far + size;
+            shared_stage.take_if(|shared| *shared != stage);
             groups.push(group);
         } else {
-            self.batches.push(Batch { groups: vec![group], signed: None, open_size: Some(size) });
+            self.batches.push(Batch { groups: vec![group], signed: None, open_size: Some(size), stage: Some(stage) });
         }
         Vec::new()
     }
@@ -121,10 +127,19 @@ impl Progress {
         self.batches.iter_mut().take(count)
     }
 
+    /// How many of the first batches may commit in any order. Stages count on every line before them being stored.
+    fn independent_batches(&self) -> usize {
+        match self.batches.first().and_then(|first| first.stage).filter(|_| self.bad == 0) {
+            _ if !self.keeps_order => self.batches.len(),
+            Some(stage) => self.batches.iter().take_while(|batch| batch.stage == Some(stage)).count(),
+            None => 1,
+        }
+    }
+
     /// Returns how many batches fit in `bytes`, after splitting the first that does not. At least one group is taken.
     fn split_after(&mut self, bytes: usize) -> usize {
         let is_filling = !self.wants_more() && self.batches.last().is_some_and(|last| last.open_size.is_some());
-        let most = if self.keeps_order { 1 } else { ROUND_MAX }.min(self.batches.len() - usize::from(is_filling));
+        let most = self.independent_batches().min(ROUND_MAX).min(self.batches.len() - usize::from(is_filling));
         let mut used = 0;
         for (place, batch) in self.batches.iter_mut().enumerate().take(most) {
             used += TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
@@ -137,7 +152,7 @@ impl Progress {
                 Some(0) => return place,
                 Some(groups) if groups == batch.groups.len() => return place + 1,
                 Some(groups) => {
-                    let rest = Batch::closed(batch.groups.split_off(groups));
+                    let rest = Batch { stage: batch.stage, ..Batch::closed(batch.groups.split_off(groups)) };
                     self.batches.insert(place + 1, rest);
                     return place + 1;
                 }
@@ -155,13 +170,12 @@ impl Progress {
         let mut bad = Vec::new();
         let mut last_commit = None;
         for (fate, Batch { groups, .. }) in fates.into_iter().zip(&mut batches) {
-            let is_indivisible = groups.len() == 1 && (self.keeps_groups_whole || groups[0].lines.len() == 1);
             match fate {
                 Fate::Committed(version) => {
                     self.imported += groups.iter().map(|group| group.rows.len() as u64).sum::<u64>();
                     last_commit = last_commit.max(Some(version));
                 }
-                Fate::Rejected(..) if !is_indivisible => self.retry_in_parts(groups),
+                Fate::Rejected(..) if groups.len() > 1 => self.retry_in_parts(groups),
                 Fate::Rejected(at, why) if self.batches.is_empty() && last_commit < Some(at) => {
                     bad.extend(self.give_up(&groups[0], &why));
                 }
@@ -173,9 +187,6 @@ impl Progress {
     }
 
     fn retry_in_parts(&mut self, mut groups: Vec<Group>) {
-        if groups.len() == 1 {
-            groups = groups.into_iter().flat_map(Group::into_single_lines).collect();
-        }
         let part = groups.len().div_ceil(PARTS);
         while !groups.is_empty() {
             self.batches.push(Batch::closed(groups.drain(..part.min(groups.len())).collect()));
@@ -184,8 +195,8 @@ impl Progress {
 
     fn give_up(&mut self, group: &Group, why: &str) -> Vec<BadLine> {
         self.bad += group.lines.len() as u64;
-        let why = match group.lines.first() {
-            Some(first) if self.keeps_groups_whole => format!("the group of line {first} is left out: {why}"),
+        let why = match group.lines[..] {
+            [first, _, ..] => format!("the group of line {first} is left out: {why}"),
             _ => why.into(),
         };
         group.lines.iter().map(|&line| BadLine { line, why: why.clone() }).collect()

@@ -2,7 +2,7 @@
 
 use super::{
     scratch::{Items, Run, Spool},
-    snapshot::{Snapshot, holding_any, keys_per_query, values_in},
+    snapshot::{QUERIES_AT_ONCE, Snapshot, holding_any, keys_per_query, values_in},
     source::Line,
 };
 use crate::reader::{self, place};
@@ -10,8 +10,6 @@ use anyhow::{Result, bail};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use std::{path::Path, pin::pin};
 use troth_model::{ColumnId, Datum, Table, Value};
-
-const QUERIES_AT_ONCE: usize = 8;
 
 /// The first key that the file gives or makes. Rows have none if validators generate their only key.
 pub fn lookup_key<'a>(table: &'a Table, filled_places: &[usize]) -> Option<&'a [ColumnId]> {

@@ -141,6 +141,36 @@ impl<T: BorshDeserialize + Ord> Sorted<T> {
     }
 }
 
+/// Items that are found by their offsets.
+pub struct Shelf<T> {
+    file: Arc<File>,
+    end: u64,
+    items: PhantomData<T>,
+}
+
+impl<T: BorshSerialize + BorshDeserialize> Shelf<T> {
+    pub fn new(dir: &Path) -> io::Result<Self> {
+        Ok(Self { file: Arc::new(tempfile::tempfile_in(dir)?), end: 0, items: PhantomData })
+    }
+
+    /// Returns its offset.
+    pub fn push(&mut self, item: &T) -> io::Result<u64> {
+        let offset = self.end;
+        self.end += borsh::object_length(item)? as u64;
+        self.set(offset, item).map(|()| offset)
+    }
+
+    pub fn get(&self, offset: u64) -> io::Result<T> {
+        let section = Section { file: self.file.clone(), bytes: offset..self.end };
+        T::deserialize_reader(&mut BufReader::with_capacity(512, section))
+    }
+
+    /// The item's encoding must be as long as that of the one which it replaces.
+    pub fn set(&self, offset: u64, item: &T) -> io::Result<()> {
+        self.file.write_all_at(&borsh::to_vec(item)?, offset)
+    }
+}
+
 /// A union-find of the numbers from 1 up, in which each set is known by its least member.
 ///
 /// The file has 8 bytes for each number, which hold its parent, or 0 if it has none.

@@ -3,8 +3,10 @@
 use crate::reader::place;
 use anyhow::{Context, Result, bail};
 use troth_client::LightClient;
-use troth_model::{ColumnId, Condition, Datum, Height, Scan, Table, Value};
+use troth_model::{ColumnId, Condition, Datum, Figure, Height, Measure, Scan, Table, Value};
 use troth_sql::Command;
+
+pub const QUERIES_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Snapshot<'a> {
@@ -19,6 +21,37 @@ impl<'a> Snapshot<'a> {
         Ok(Self { light_client, table, height: reply.warrant.as_of })
     }
 
+    pub async fn is_empty(&self) -> Result<bool> {
+        Ok(self.select("*", Condition::TRUE, "LIMIT 1").await?.is_empty())
+    }
+
+    /// The figure's digits for each of the `keys`, which are values of the `columns`.
+    pub async fn totals(&self, figure: &Figure, columns: &[ColumnId], keys: Vec<Vec<Value>>) -> Result<Vec<i128>> {
+        let column = |id: ColumnId| &self.table.columns[id.index()];
+        let total = match figure.measure {
+            None => "count(*)".into(),
+            Some(Measure::Sum(id)) => format!("sum({})", quoted(&column(id).name)),
+            Some(count) => format!("count({})", quoted(&column(count.column()).name)),
+        };
+        let names = Vec::from_iter(columns.iter().map(|&id| quoted(&column(id).name))).join(", ");
+        // A value that validators have yet to generate is in no stored row.
+        let is_known =
+            |key: &&Vec<Value>| columns.iter().zip(*key).all(|(&id, value)| !column(id).is_placeholder(value.cell()));
+        let sought = holding_any(columns, keys.iter().filter(is_known).cloned());
+        let condition = Condition::And(vec![figure.condition.clone(), sought]);
+        let rows = self.select(&format!("{total}, {names}"), condition, &format!("GROUP BY {names}")).await?;
+        let total_of = |key: &Vec<Value>| {
+            let key =
+                Vec::from_iter(columns.iter().zip(key).map(|(&id, value)| Datum::new(&column(id).kind, value.cell())));
+            match rows.iter().find(|row| row[1..] == key).map(|row| &row[0]) {
+                Some(Datum::Integer(total)) => Some(*total),
+                Some(Datum::Decimal(total)) => total.shifted(figure.scale(self.table))?.whole(),
+                _ => Some(0),
+            }
+        };
+        keys.iter().map(total_of).collect::<Option<_>>().context("a total in the table is too large")
+    }
+
     /// The answer to `SELECT list FROM table WHERE condition clauses`.
     pub async fn select(&self, list: &str, condition: Condition, clauses: &str) -> Result<Vec<Vec<Datum>>> {
         let table = quoted(&self.table.name);
@@ -31,7 +64,7 @@ impl<'a> Snapshot<'a> {
     }
 }
 
-pub fn quoted(name: &str) -> String {
+fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
@@ -46,6 +79,9 @@ pub fn values_in(columns: &[ColumnId], row: &[Value]) -> Vec<Value> {
 
 /// Selects the rows whose `columns` hold one of the `keys`.
 pub fn holding_any(columns: &[ColumnId], keys: impl IntoIterator<Item = Vec<Value>>) -> Condition {
-    let holds = |(&column, value)| Condition::equal(column, value);
+    let holds = |(&column, value)| match value {
+        Value::Null => Condition::IsNull(column),
+        value => Condition::equal(column, value),
+    };
     Condition::Or(keys.into_iter().map(|key| Condition::And(columns.iter().zip(key).map(holds).collect())).collect())
 }

@@ -2,7 +2,10 @@
 //!
 //! Everything that is sent comes from that copy, so what is sent is what was checked, and a pipe works as a file does.
 
-use super::scratch::{Run, Spool};
+use super::{
+    groups::Size,
+    scratch::{Run, Spool},
+};
 use crate::{
     files,
     reader::{Mapping, Rows},
@@ -42,9 +45,11 @@ pub struct Source {
 /// One record of the file.
 #[derive(BorshSerialize, BorshDeserialize, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Line {
-    /// The number of the first line of its group.
+    /// Groups are sent in the order of these numbers.
     pub group: u64,
     pub number: u64,
+    /// The groups of one stage may commit in any order.
+    pub stage: u64,
     pub row: Result<Vec<Value>, Unreadable>,
 }
 
@@ -53,6 +58,13 @@ pub struct Unreadable {
     pub why: String,
     /// The value of each declared column, if it could be read.
     pub values: Vec<Option<Value>>,
+}
+
+impl Line {
+    /// What it adds to a transaction.
+    pub fn size(&self) -> Size {
+        self.row.as_deref().map(Size::of).unwrap_or_default()
+    }
 }
 
 impl Input {
@@ -119,7 +131,7 @@ impl Source {
             let row = rows.row().map(<[_]>::to_vec);
             let row = row.map_err(|why| Unreadable { why: format!("{why:#}"), values: rows.readable_values() });
             unreadable_lines += u64::from(row.is_err());
-            spool.push(&Line { group: rows.line(), number: rows.line(), row }).with_context(cannot_copy)?;
+            spool.push(&Line { group: rows.line(), number: rows.line(), stage: 0, row }).with_context(cannot_copy)?;
         };
         let last_line = rows.line();
         let notes = rows.notes();

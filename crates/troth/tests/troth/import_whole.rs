@@ -8,9 +8,9 @@ use serde_json::json;
 use std::{io::Write, process::Stdio};
 use troth_model::{Statement, Value};
 
-const BALANCED: &str = ", FOR EACH (entry) CHECK (sum(amount) = 0)";
+pub const BALANCED: &str = ", FOR EACH (entry) CHECK (sum(amount) = 0)";
 
-fn site(rules: &str) -> Site {
+pub fn site(rules: &str) -> Site {
     let mut site = Site::new();
     let columns = "id BIGINT PRIMARY KEY, entry BIGINT, amount BIGINT NOT NULL, tag TEXT";
     site.write("schema.sql", format!("CREATE TABLE entries ({columns} {rules});"));
@@ -19,7 +19,7 @@ fn site(rules: &str) -> Site {
 }
 
 /// Each line holds an entry, an amount and a tag. Its id is its number in the file, which starts from 2.
-fn csv(lines: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+pub fn csv(lines: impl IntoIterator<Item = impl AsRef<str>>) -> String {
     let lines = lines.into_iter().zip(2..).map(|(line, id)| format!("{id},{}\n", line.as_ref()));
     format!("id,entry,amount,tag\n{}", String::from_iter(lines))
 }
@@ -30,16 +30,16 @@ fn debits_then_credits(entries: i64) -> impl Iterator<Item = String> {
 }
 
 /// Puts more sound lines between the two parts than one transaction holds.
-fn far_apart(start: &[&str], end: &[&str]) -> String {
+pub fn far_apart(start: &[&str], end: &[&str]) -> String {
     let owned = |lines: &[&str]| Vec::from_iter(lines.iter().map(|line| line.to_string()));
     csv(owned(start).into_iter().chain(debits_then_credits(3000)).chain(owned(end)))
 }
 
-fn count(site: &Site) -> u64 {
+pub fn count(site: &Site) -> u64 {
     site.rows("SELECT count(*) FROM entries")[0][0].as_u64().unwrap()
 }
 
-fn bad_lines(output: &Output) -> Vec<u64> {
+pub fn bad_lines(output: &Output) -> Vec<u64> {
     let mut lines = Vec::from_iter(output.stdout.lines().map(|line| line[5..line.find(':').unwrap()].parse().unwrap()));
     lines.sort();
     assert_eq!(output.code, i32::from(!lines.is_empty()), "{}", output.stderr);
@@ -167,8 +167,8 @@ fn under_an_inequality_a_line_waits_for_those_that_make_up_for_it() {
 #[test]
 fn entries_stay_whole_when_the_import_is_killed() {
     let site = site(BALANCED);
-    site.write("a.csv", csv(debits_then_credits(10_000).chain(debits_then_credits(10_000))));
-    let halves = "SELECT count(*) FILTER (WHERE id < 20002), count(*) FILTER (WHERE id >= 20002) FROM entries";
+    site.write("a.csv", csv(debits_then_credits(30_000).chain(debits_then_credits(30_000))));
+    let halves = "SELECT count(*) FILTER (WHERE id < 60002), count(*) FILTER (WHERE id >= 60002) FROM entries";
     let mut seen = 0;
     for _ in 0..3 {
         let mut import = site.troth(&args("a.csv")).spawn().unwrap();
@@ -179,9 +179,9 @@ fn entries_stay_whole_when_the_import_is_killed() {
         assert_eq!(halves[0][0], halves[0][1]);
         seen = count(&site);
     }
-    assert!(seen < 40_000, "it was never interrupted");
+    assert!(seen < 120_000, "it was never interrupted");
     assert_eq!(bad_lines(&site.run(&args("a.csv"))), [0; 0]);
-    assert_eq!(count(&site), 40_000);
+    assert_eq!(count(&site), 120_000);
     assert_eq!(site.rows("SELECT count(*) FROM troth_receipts WHERE ending <> 'committed'"), json!([[0]]));
 }
 

@@ -32,6 +32,7 @@ mod halts;
 mod harness;
 mod import;
 mod import_mappings;
+mod import_order;
 mod import_times;
 mod import_whole;
 mod isolation;

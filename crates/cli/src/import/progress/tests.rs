@@ -1,6 +1,6 @@
 use super::*;
 use crate::import::{
-    gather::Binding,
+    gather::gather,
     groups::Groups,
     source::{Input, Source},
 };
@@ -9,7 +9,7 @@ use troth_model::Value;
 
 fn single(line: u64) -> Gathered {
     let readable = Group { lines: vec![line], rows: vec![vec![(line as i64).into()]] };
-    Gathered { first_line: line, readable, unreadable_lines: 0 }
+    Gathered { number: line, stage: 0, readable, unreadable_lines: 0 }
 }
 
 /// A rejected batch is sent again in parts, which doubles the work.
@@ -67,6 +67,21 @@ fn rounds_of_any_size_take_each_line_once_and_in_order() {
     }
 }
 
+#[test]
+fn only_batches_of_one_stage_share_a_round_and_only_until_a_line_is_bad() {
+    for (bad, expected) in [(0, &[2, 1, 3][..]), (1, &[1; 6])] {
+        let mut progress = Progress { keeps_order: true, bad, ..Progress::default() };
+        for line in 1..=9000 {
+            progress.take(Gathered { stage: u64::from(line > 4000), ..single(line) });
+        }
+        for &batches in expected {
+            assert_eq!(progress.round(usize::MAX).count(), batches);
+            progress.settle((0..batches).map(|_| Fate::Committed(Version(1))).collect());
+        }
+        assert_eq!(progress.imported, 9000);
+    }
+}
+
 /// Imports lines of an entry, an amount, a fund and a memo, where each entry must sum to 0.
 /// Returns the lines that were stored, in that order, and the bad ones. The first line is number 2.
 fn import_double_entries(lines: &[String], more_rules: &str, window_bytes: usize) -> (Vec<u64>, Vec<u64>) {
@@ -84,9 +99,9 @@ fn import_double_entries(lines: &[String], more_rules: &str, window_bytes: usize
     let input = Input::open(&path, Default::default(), dir.path()).unwrap();
     let bar = indicatif::ProgressBar::hidden();
     let source = Source::read(&input, table, &Default::default(), dir.path(), &bar).unwrap();
-    let mut groups = Groups::new(Binding::of(table).gather(&source, dir.path()).unwrap().items()).unwrap();
+    let mut groups = Groups::new(gather(table, &source, dir.path()).unwrap().items()).unwrap();
 
-    let mut progress = Progress { keeps_order: true, keeps_groups_whole: true, ..Progress::default() };
+    let mut progress = Progress { keeps_order: true, ..Progress::default() };
     let mut stored = Vec::new();
     let mut bad = Vec::new();
     for version in (1..).map(Version) {
