@@ -4,7 +4,7 @@
 
 use super::{
     Options, csv,
-    record::{Record, is_alike},
+    record::{Form, Record, is_alike},
     workbook::{self, Sheet},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -43,6 +43,10 @@ enum Source<'a> {
 
 impl<'a> Input<'a> {
     pub fn open(bytes: impl Read + 'a, names: &[&str], options: &Options, dir: &Path) -> Result<Self> {
+        ensure!(
+            options.header_line.is_some() || !names.iter().all(|name| name.starts_with('#')),
+            "the mapping names no column by which to find the header; give --header-line, with 0 if there is none"
+        );
         let (start, bytes) = peek(bytes, 4)?;
         let mut ahead = VecDeque::new();
         let (source, sample) = if workbook::starts_with(&start) {
@@ -67,7 +71,12 @@ impl<'a> Input<'a> {
             is_verbatim,
         };
         let found = best_header(&sample, names).filter(|_| !is_verbatim).map_or(0, |(_, header)| header.line);
-        input.read_header(options.header_line.unwrap_or(found))?;
+        if options.header_line == Some(0) {
+            input.width = sample.iter().map(Record::len).max().unwrap_or(0);
+            input.header.fields.resize(input.width, (0..0, Form::Nothing));
+        } else {
+            input.read_header(options.header_line.unwrap_or(found))?;
+        }
         input.first_rows = sample.into_iter().filter(|record| record.line > input.header.line).collect();
         if options.header_line.is_none() {
             input.check_titles()?;
@@ -167,7 +176,8 @@ fn open_csv<'a>(
         let all = std::iter::from_fn(|| records.read(&mut record).ok()?.then(|| record.clone()));
         (separator, Vec::from_iter(all.filter(|record| !record.is_blank()).take(SAMPLE_RECORDS)))
     };
-    let separators = options.separator.as_ref().map_or(&SEPARATORS[..], std::slice::from_ref);
+    let stated = options.separator.or((options.header_line == Some(0)).then_some(b','));
+    let separators = stated.as_ref().map_or(&SEPARATORS[..], std::slice::from_ref);
     let samples = separators.iter().copied().map(sample_by);
     let best = samples.min_by_key(|(_, sample)| Reverse(best_header(sample, names).map(|(score, _)| score)));
     let (separator, sample) = best.expect("there is a separator");

@@ -6,9 +6,14 @@ use regex::Regex;
 use std::{num::NonZeroI64, sync::LazyLock};
 use troth_model::{Decimal, Type, Value};
 
+/// Not any three capitals will do, or `MAR-25` and `25 MIO` would be amounts.
+const CURRENCY_CODES: &str = "AED|ARS|AUD|BDT|BGN|BRL|CAD|CHF|CLP|CNY|COP|CZK|DKK|EGP|ETB|EUR|GBP|GHS|HKD|HUF|IDR|ILS|\
+    INR|ISK|JOD|JPY|KES|KRW|LKR|MAD|MXN|MYR|NGN|NOK|NPR|NZD|PEN|PHP|PKR|PLN|RON|RSD|RUB|RWF|SAR|SEK|SGD|THB|TRY|TWD|TZS|\
+    UAH|UGX|USD|VND|XAF|XOF|ZAR";
+
 /// The digits, with the signs and the currency that may surround them.
 static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
-    let currency = r"[A-Z]{0,2}\p{Sc}|[A-Z]{3}";
+    let currency = format!(r"[A-Z]{{0,2}}\p{{Sc}}|{CURRENCY_CODES}");
     let pattern = format!(
         r"(?x) ^ (?<before> [-+−–(\s]* (?<currency>{currency})? [-+−–(\s]* )
         (?<digits> [.,]?[0-9] (?:[0-9.,'’\s]*[0-9])? \.? )

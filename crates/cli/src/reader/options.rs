@@ -29,7 +29,7 @@ pub struct Options {
     /// The sheet to read, if a workbook has several
     #[arg(long, value_name = "NAME", help_heading = HEADING)]
     pub sheet: Option<String>,
-    /// The line that names the columns [default: the one that names the most]
+    /// The line that names the columns, or 0 if none does [default: the one that names the most]
     #[arg(long, value_name = "NUMBER", help_heading = HEADING)]
     pub header_line: Option<u64>,
     /// A column of the file that is not to be stored. May be repeated

@@ -103,6 +103,14 @@ fn nothing_that_may_belong_in_the_table_is_dropped_unasked() {
 }
 
 #[test]
+fn the_first_row_of_a_file_with_no_header_is_not_taken_for_one() {
+    let columns = "id INT PRIMARY KEY, memo TEXT";
+    let mapping = "columns = { id = '#2', memo = '#1' }";
+    expect(read(columns, mapping, "Gift,1,x\nFee,2,y\n"), &["!--header-line, with 0"]);
+    expect(read(columns, &format!("header-line = 0\n{mapping}"), "Gift,1,x\nFee,2,y\n"), &["1|Gift", "2|Fee"]);
+}
+
+#[test]
 fn a_row_of_totals_is_named_and_can_be_skipped() {
     for totals in ["Total,,28.50,,", ",,28.50,,", ",,28.50,2026-03-31,Closing balance:", "Summe,\"28,50 EUR\""] {
         let file = format!("{CLEAN}{totals}\n");
@@ -123,7 +131,8 @@ fn a_number_is_read_only_if_it_has_one_meaning() {
                  25.00- => -25.00; 25 DR => -25.00; 25.00CR => 25.00; −3 => -3.00; CHF 1'250.10 => 1250.10; 25 IDR => 25.00; \
                  1\u{202f}250,00 => 1250.00; 1,25,000 => 125000.00; 1.250.000 => 1250000.00; 0.250 => 0.25; 1e3 => 1000.00; \
                  1.250 => !--decimal; 1,250 => !--decimal; 0.125 => !round it; 1,2,3 => !not a; 12,50.00 => !not a; \
-                 04.03.2026 => !not a; --5 => !not a; (5 => !not a; -5 DR => !not a; 5% => !not a; 1.5k => !not a";
+                 04.03.2026 => !not a; --5 => !not a; (5 => !not a; -5 DR => !not a; 5% => !not a; 1.5k => !not a; \
+                 MAR-25 => !not a; 25 MIO => !not a";
     expect_values(money, "", cases);
     expect_values(money, "decimal = 'comma'", "1.250 => 1250.00; 1,250 => 1.25; 12.50 => !--decimal states");
     expect_values(money, "decimal = '.'", "1.250 => 1.25; 1,250 => 1250.00; 12,50 => !--decimal states");
