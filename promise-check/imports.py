@@ -9,7 +9,7 @@ HEADER, DAY = "id,amount,at,memo", "2026-03-14"
 
 
 def line(id, memo, amount=1, at=DAY):
-    return f"{id},{amount},{at}," + ('"' + memo.replace('"', '""') + '"' if re.search('[",\r\n]', memo) else memo)
+    return f"{id},{amount},{at}," + ('"' + memo.replace('"', '""') + '"' if re.search(r'[",\r\n]|^\s|\s$', memo) else memo)
 
 
 def begin(run, options, name, prefix=()):
