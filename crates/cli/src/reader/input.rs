@@ -44,7 +44,7 @@ enum Source<'a> {
 impl<'a> Input<'a> {
     pub fn open(bytes: impl Read + 'a, names: &[&str], options: &Options, dir: &Path) -> Result<Self> {
         ensure!(
-            options.header_line.is_some() || !names.iter().all(|name| name.starts_with('#')),
+            options.header_line.is_some() || names.is_empty() || !names.iter().all(|name| name.starts_with('#')),
             "the mapping names no column by which to find the header; give --header-line, with 0 if there is none"
         );
         let (start, bytes) = peek(bytes, 4)?;
