@@ -70,18 +70,23 @@ impl Prepared {
 
     /// The ledger is tried first, so nothing can stand in for one of its tables.
     pub fn of_sql(text: &str, words: Words, declared: &[Oid], sight: &Sight) -> Checked<Self> {
-        let refusal = match Self::of_ledger(text, &words, declared, sight.catalogue) {
-            Ok(prepared) => return Ok(prepared),
+        let on_ledger = match Self::of_ledger(text, &words, declared, sight.catalogue) {
+            Ok((prepared, true)) => return Ok(prepared),
             Err(_) if troth_sql::swallows_boundary(text) => {
                 return Err(Problem::new("42601", "this statement runs into one that begins or ends a transaction")
                     .hint("end it with `;`, or put its last word in double quotes if that is a name"));
             }
-            Err(refusal) => refusal,
+            other => other.map(|(prepared, _)| prepared),
         };
         if let Some(constants) = Self::of_constants(text, declared, sight.catalogue) {
             return constants;
         }
-        let query = local::Query::read(words.into_tokens(), declared, sight).ok_or(refusal)??;
+        // A query of no table costs a server's reply only if the proxy cannot read it as one on the catalogues.
+        let query = match local::Query::read(words.into_tokens(), declared, sight) {
+            Some(Ok(query)) => query,
+            Some(Err(problem)) => return on_ledger.or(Err(problem)),
+            None => return on_ledger,
+        };
         let (parameters, fields) = (query.parameters.clone(), Some(query.fields.clone()));
         Ok(Self { parameters, fields, ..Self::new(text, Body::Local(query)) })
     }
@@ -112,7 +117,8 @@ impl Prepared {
         }
     }
 
-    fn of_ledger(text: &str, words: &Words, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
+    /// Also says whether the statement needs a server: for a table, or for the time.
+    fn of_ledger(text: &str, words: &Words, declared: &[Oid], catalogue: &Catalogue) -> Checked<(Self, bool)> {
         let (text, lists) = lists::find(text, words);
         let is_list = |n| lists.iter().any(|list| list.parameter == n);
         if (0..declared.len()).any(|n| types::array::element(declared[n]).is_some() && !is_list(n)) {
@@ -128,8 +134,9 @@ impl Prepared {
             None if is_list(n) => types::array::of(types::of_kind(kind)),
             None => types::of_kind(kind),
         });
+        let needs_server = !matches!(&command, Command::Select(plan) if plan.sources.is_empty() && plan.compound.as_ref().is_some_and(|query| !query.uses_now));
         let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
-        Ok(Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists }) })
+        Ok((Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists }) }, needs_server))
     }
 
     /// Whether a change of the schema could alter its result, though it names nothing new.

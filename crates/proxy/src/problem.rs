@@ -86,6 +86,7 @@ impl From<Error> for Problem {
             Error::Busy(_) => "53000",
             Error::Refused(_) | Error::Fork(_) => "XX001",
             Error::Answer(AnswerError::Undefined(undefined)) => sqlstate::of_arithmetic(*undefined),
+            Error::Answer(AnswerError::Invalid(kind, _)) => sqlstate::of_error(*kind),
             Error::Answer(AnswerError::Unforeseen(
                 Unforeseen::Versions | Unforeseen::Keys | Unforeseen::Governance,
             )) => "0A000",

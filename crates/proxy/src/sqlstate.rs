@@ -22,6 +22,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
         ErrorKind::NulInText => "22021",
         ErrorKind::InvalidEscape => "22025",
         ErrorKind::InvalidArgument => "22023",
+        ErrorKind::TooManyRows => "21000",
         ErrorKind::NotNull => "23502",
         ErrorKind::TextTooLong => "22001",
         ErrorKind::NumberOutOfRange => "22003",

@@ -5,6 +5,7 @@ pub mod binary;
 
 use super::problem::{Checked, Problem};
 use troth_model::{Datum, Type};
+pub use troth_sql::postgres_text as text;
 use troth_sql::{Heading, Kind};
 
 pub type Oid = u32;
@@ -27,6 +28,7 @@ pub const VARCHAR: Oid = 1043;
 pub const DATE: Oid = 1082;
 pub const TIMESTAMP: Oid = 1114;
 pub const TIMESTAMPTZ: Oid = 1184;
+pub const INTERVAL: Oid = 1186;
 pub const NUMERIC: Oid = 1700;
 pub const UUID: Oid = 2950;
 pub const FIRST_USER_OID: Oid = 16_384;
@@ -45,7 +47,7 @@ const fn built_in(oid: Oid, name: &'static str, spelling: &'static str, size: i1
     BuiltIn { oid, name, spelling, size, array }
 }
 
-pub const BUILT_IN: [BuiltIn; 18] = [
+pub const BUILT_IN: [BuiltIn; 19] = [
     built_in(BOOL, "bool", "boolean", 1, 1000),
     built_in(BYTEA, "bytea", "bytea", -1, 1001),
     built_in(18, "char", "\"char\"", 1, 1002),
@@ -62,6 +64,7 @@ pub const BUILT_IN: [BuiltIn; 18] = [
     built_in(DATE, "date", "date", 4, 1182),
     built_in(TIMESTAMP, "timestamp", "timestamp without time zone", 8, 1115),
     built_in(TIMESTAMPTZ, "timestamptz", "timestamp with time zone", 8, 1185),
+    built_in(INTERVAL, "interval", "interval", 16, 1187),
     built_in(NUMERIC, "numeric", "numeric", -1, 1231),
     built_in(UUID, "uuid", "uuid", 16, 2951),
 ];
@@ -98,6 +101,7 @@ impl Field {
     pub fn text(&self, datum: Datum) -> Option<String> {
         match datum {
             Datum::Time(_) | Datum::PreciseTime(_) => text(datum).map(|text| without_zone(self.oid, text)),
+            Datum::Decimal(number) if self.oid == FLOAT8 => number.to_string().parse().ok().map(troth_sql::float_text),
             _ => text(datum),
         }
     }
@@ -154,6 +158,8 @@ pub fn of_kind(kind: &Kind) -> Oid {
                 TIMESTAMP
             }
         }
+        Kind::Float => FLOAT8,
+        Kind::Interval => INTERVAL,
         Kind::Of(Type::Uuid) => UUID,
         Kind::Of(Type::Char { .. }) => BPCHAR,
         Kind::Of(Type::Boolean) => BOOL,
@@ -173,6 +179,8 @@ pub fn kind_of(oid: Oid) -> Option<Kind> {
         NUMERIC => Kind::Numeric,
         BOOL => Kind::Of(Type::Boolean),
         DATE => Kind::Date,
+        INTERVAL => Kind::Interval,
+        FLOAT8 => Kind::Float,
         TIMESTAMP => Kind::Of(Type::TimeWithoutZone),
         TIMESTAMPTZ => Kind::TIME,
         UUID => Kind::Of(Type::Uuid),
@@ -180,16 +188,6 @@ pub fn kind_of(oid: Oid) -> Option<Kind> {
         BYTEA => Kind::Of(Type::Bytes),
         TEXT | VARCHAR | FIRST_USER_OID.. => Kind::TEXT,
         _ => return None,
-    })
-}
-
-pub fn text(datum: Datum) -> Option<String> {
-    Some(match datum {
-        Datum::Null => return None,
-        Datum::Text(text) => text,
-        Datum::Boolean(truth) => if truth { "t" } else { "f" }.into(),
-        Datum::Time(_) | Datum::PreciseTime(_) => datum.to_string().replace('T', " ").replace('Z', "+00"),
-        other => other.to_string(),
     })
 }
 

@@ -1,18 +1,22 @@
 //! Looks up names and checks types.
 
+mod aggregate;
 mod arithmetic;
 mod call;
 mod cast;
 mod chars;
 mod claim;
 pub mod constants;
+mod function;
 mod generated;
 mod governance;
 mod group;
 mod heading;
 mod literal;
 mod moment;
+mod nested;
 mod parameter;
+mod row;
 mod select;
 mod text;
 mod value;
@@ -28,7 +32,6 @@ use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
-pub use call::{period, period_name};
 pub use view::{columns_of_view, no_column_of_view};
 
 pub fn command(
@@ -92,8 +95,10 @@ pub struct Binder<'a> {
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
-    /// Present if names mean the columns of a view, and not those of the tables behind it.
-    view: Option<view::Visible>,
+    /// How many slots those and any subqueries of FROM take.
+    width: usize,
+    /// Present in a compound query, where it says what names mean.
+    nesting: Option<Box<nested::Nesting<'a>>>,
     /// All that the catalogue has, whose enumerations a cast may name.
     all_tables: &'a [Table],
     /// An ON cannot see the tables before the last comma of FROM.
@@ -118,6 +123,7 @@ struct Named<'a> {
     /// Whether its `_since` has been named.
     is_dated: bool,
     is_aliased: bool,
+    shows_all_versions: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -131,7 +137,8 @@ impl<'a> Binder<'a> {
             knows_time: false,
             unbound: None,
             tables: Vec::new(),
-            view: None,
+            width: 0,
+            nesting: None,
             all_tables: &[],
             hidden_tables: 0,
             aggregates: None,
@@ -167,12 +174,20 @@ impl<'a> Binder<'a> {
     /// Makes the table's columns visible, and returns their slots.
     pub fn see(&mut self, name: &'a str, table: &'a Table) -> Range<usize> {
         let slots = self.width()..self.width() + table.columns.len();
-        self.tables.push(Named { name, table, slots: slots.clone(), is_dated: false, is_aliased: false });
+        self.tables.push(Named {
+            name,
+            table,
+            slots: slots.clone(),
+            is_dated: false,
+            is_aliased: false,
+            shows_all_versions: false,
+        });
+        self.width = slots.end;
         slots
     }
 
     fn width(&self) -> usize {
-        self.tables.last().map_or(0, |last| last.slots.end)
+        self.width
     }
 
     /// The tables that a column written with this qualifier could be in.
@@ -217,7 +232,7 @@ pub fn find_table<'a>(tables: &'a [Table], Name { text, span }: &Name) -> Checke
 /// Like [`find_table`], but it says so if the name is a view's.
 fn find_stored_table<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
     if catalogue.annotations().view(&name.text).is_some() {
-        let problem = format!("`{}` is a view, which can only be the one table of a query", name.text);
+        let problem = format!("`{}` is a view, which can only be queried", name.text);
         return Err(name.span.mistake(problem, "use its tables").of(ErrorKind::Unsupported));
     }
     find_table(catalogue.tables(), name)

@@ -47,6 +47,8 @@ pub enum ErrorKind {
     NulInText,
     InvalidEscape,
     InvalidArgument,
+    /// A subquery that must give one value gives several.
+    TooManyRows,
     NotNull,
     TextTooLong,
     NumberOutOfRange,
@@ -54,6 +56,31 @@ pub enum ErrorKind {
     Arithmetic(Undefined),
     /// The statement writes to one of the network's own tables.
     Forbidden,
+}
+
+/// Why a formula has no value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ValueError {
+    #[error(transparent)]
+    Undefined(#[from] Undefined),
+    #[error("{1}")]
+    Invalid(ErrorKind, &'static str),
+}
+
+impl ValueError {
+    /// For a formula of constants, which is worked out as it is read.
+    #[inline(never)]
+    pub(crate) fn at(self, span: Span) -> Mistake {
+        match self {
+            Self::Undefined(undefined) => {
+                span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
+            }
+            Self::Invalid(kind, message) => {
+                let (problem, mend) = message.split_once("; ").unwrap_or((message, "change the arguments"));
+                span.mistake(problem, mend).of(kind)
+            }
+        }
+    }
 }
 
 impl SqlError {
@@ -78,6 +105,10 @@ impl Span {
     /// A syntax error, unless [`Mistake::of`] gives it another kind.
     pub fn mistake(self, problem: impl Into<String>, mend: impl Into<String>) -> Mistake {
         Mistake { kind: ErrorKind::Syntax, span: self, problem: problem.into(), mend: mend.into() }
+    }
+
+    pub fn unsupported(self, problem: &str, mend: &str) -> Mistake {
+        self.mistake(problem, mend).of(ErrorKind::Unsupported)
     }
 
     /// PostgreSQL's clients would take a NUL for the end of the text, so no value and no name may hold one.
@@ -118,6 +149,10 @@ pub(crate) struct Mistake {
 pub(crate) type Checked<T> = Result<T, Mistake>;
 
 impl Mistake {
+    pub fn kind(&self) -> ErrorKind {
+        self.kind
+    }
+
     pub fn of(self, kind: ErrorKind) -> Mistake {
         Mistake { kind, ..self }
     }

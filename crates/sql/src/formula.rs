@@ -1,11 +1,13 @@
 //! An expression whose names are resolved and whose types agree, and its value for one row.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::{mem, slice};
 
 use troth_model::{Cell, Comparison, Operator, Period, TextFunction, Undefined, like, time};
 
-use crate::Operand;
+use crate::callee::Callee;
+use crate::{Operand, ValueError};
 
 #[derive(Clone, Debug)]
 pub enum Formula {
@@ -42,6 +44,8 @@ pub enum Formula {
     Not(Box<Formula>),
     And(Vec<Formula>),
     Or(Vec<Formula>),
+    /// Whatever no scan can evaluate.
+    Call(Arc<Callee>, Vec<Formula>),
 }
 
 impl Formula {
@@ -58,11 +62,11 @@ impl Formula {
     }
 
     /// Whether it is true of `row`, as WHERE, ON and HAVING demand.
-    pub fn holds(&self, row: &[impl Clone + Into<Operand>]) -> Result<bool, Undefined> {
+    pub fn holds(&self, row: &[impl Clone + Into<Operand>]) -> Result<bool, ValueError> {
         Ok(self.evaluate(row)?.truth() == Some(true))
     }
 
-    pub fn evaluate(&self, row: &[impl Clone + Into<Operand>]) -> Result<Operand, Undefined> {
+    pub fn evaluate(&self, row: &[impl Clone + Into<Operand>]) -> Result<Operand, ValueError> {
         match self {
             Formula::Slot(slot) => Ok(row.get(*slot).cloned().map_or(Operand::Null, Into::into)),
             Formula::Constant(constant) => Ok(constant.clone()),
@@ -71,6 +75,7 @@ impl Formula {
                 values.find(|value| *value != Ok(Operand::Null)).unwrap_or(Ok(Operand::Null))
             }
             Formula::Case(_) => self.chosen(row)?.evaluate(row),
+            Formula::Call(callee, parts) => callee.evaluate(parts, &|part| part.evaluate(row)),
             Formula::And(parts) => decided_by(false, parts, row),
             Formula::Or(parts) => decided_by(true, parts, row),
             _ => {
@@ -82,7 +87,7 @@ impl Formula {
     }
 
     /// The value that a `CASE` takes for `row`. Any other formula is its own.
-    pub fn chosen(&self, row: &[impl Clone + Into<Operand>]) -> Result<&Formula, Undefined> {
+    pub fn chosen(&self, row: &[impl Clone + Into<Operand>]) -> Result<&Formula, ValueError> {
         static NULL: Formula = Formula::Constant(Operand::Null);
         let Formula::Case(parts) = self else { return Ok(self) };
         for branch in parts.chunks(2) {
@@ -94,7 +99,7 @@ impl Formula {
     }
 
     /// The value of an operator that always evaluates all of its one or two parts.
-    fn apply(&self, first: Operand, second: Operand) -> Result<Operand, Undefined> {
+    fn apply(&self, first: Operand, second: Operand) -> Result<Operand, ValueError> {
         let zero = Operand::Int(0);
         Ok(match (self, &first) {
             (Formula::IsNull(_), _) => Some(first.is_null()).into(),
@@ -104,7 +109,7 @@ impl Formula {
             (Formula::Numeric(operator, _), _) => first.apply_numeric(*operator, &second)?,
             (Formula::Within(range, _), _) if first.decimal().is_some_and(|n| range.contains(&n.digits)) => first,
             (Formula::InCalendar(_), Operand::Int(seconds)) if time::checked(*seconds).is_some() => first,
-            (Formula::Within(..) | Formula::InCalendar(_), _) => return Err(Undefined::Overflow),
+            (Formula::Within(..) | Formula::InCalendar(_), _) => return Err(Undefined::Overflow.into()),
             (Formula::NullIfZero(_), _) if first == zero => Operand::Null,
             (Formula::Absolute(_), _) if first < zero => zero.apply_numeric(Operator::Subtract, &first)?,
             (Formula::NullIfZero(_) | Formula::Absolute(_), _) => first,
@@ -124,7 +129,7 @@ impl Formula {
             }
             (Formula::Like(_, pattern), Operand::Bytes(text)) => Some(like::matches(pattern, text)).into(),
             (Formula::Not(_), _) => first.truth().map(|truth| !truth).into(),
-            _ => return Err(Undefined::WrongType),
+            _ => return Err(Undefined::WrongType.into()),
         })
     }
 
@@ -161,6 +166,33 @@ impl Formula {
         }
     }
 
+    /// Whether `test` passes for the formula, or for anything in it.
+    pub(crate) fn has(&self, test: &dyn Fn(&Formula) -> bool) -> bool {
+        test(self) || self.parts().iter().any(|part| part.has(test))
+    }
+
+    /// Whether its value can be worked out without a row.
+    pub(crate) fn is_constant(&self) -> bool {
+        !self.has(&|part| matches!(part, Formula::Slot(_)) || part.callee().is_some_and(Callee::is_pending))
+    }
+
+    /// Roughly the work to copy it.
+    pub(crate) fn size(&self) -> usize {
+        let of_constant =
+            |constant: &Operand| if let Operand::Bytes(bytes) = constant { 1 + bytes.len() / 16 } else { 1 };
+        let own = match self {
+            Formula::Constant(constant) => of_constant(constant),
+            Formula::In(_, constants) => constants.iter().map(of_constant).sum(),
+            Formula::Like(_, pattern) => 1 + pattern.len() / 16,
+            _ => 1,
+        };
+        own + self.parts().iter().map(Formula::size).sum::<usize>()
+    }
+
+    pub(crate) fn callee(&self) -> Option<&Callee> {
+        if let Formula::Call(callee, _) = self { Some(callee) } else { None }
+    }
+
     pub(crate) fn parts(&self) -> &[Formula] {
         use Formula::*;
         match self {
@@ -179,7 +211,7 @@ impl Formula {
             | Like(one, _)
             | IsNull(one)
             | Not(one) => slice::from_ref(one),
-            Coalesce(parts) | Case(parts) | And(parts) | Or(parts) => parts,
+            Coalesce(parts) | Case(parts) | And(parts) | Or(parts) | Call(_, parts) => parts,
         }
     }
 
@@ -201,7 +233,7 @@ impl Formula {
             | Like(one, _)
             | IsNull(one)
             | Not(one) => slice::from_mut(one),
-            Coalesce(parts) | Case(parts) | And(parts) | Or(parts) => parts,
+            Coalesce(parts) | Case(parts) | And(parts) | Or(parts) | Call(_, parts) => parts,
         }
     }
 }
@@ -223,6 +255,7 @@ impl PartialEq for Formula {
             (Compare(a, _), Compare(b, _)) => a == b,
             (In(_, a), In(_, b)) => a == b,
             (Like(_, a), Like(_, b)) => a == b,
+            (Call(a, _), Call(b, _)) => a.is_same_as(b),
             (
                 InCalendar(_) | NullIfZero(_) | Absolute(_) | Coalesce(_) | Case(_) | IsNull(_) | Not(_) | And(_)
                 | Or(_),
@@ -236,8 +269,20 @@ impl PartialEq for Formula {
 
 impl Eq for Formula {}
 
+/// What holds just if `comparison` does not.
+pub(crate) fn opposite(comparison: Comparison) -> Comparison {
+    match comparison {
+        Comparison::Less => Comparison::GreaterOrEqual,
+        Comparison::LessOrEqual => Comparison::Greater,
+        Comparison::Equal => Comparison::NotEqual,
+        Comparison::NotEqual => Comparison::Equal,
+        Comparison::GreaterOrEqual => Comparison::Less,
+        Comparison::Greater => Comparison::LessOrEqual,
+    }
+}
+
 /// One false part decides an AND, and one true part an OR.
-fn decided_by(decisive: bool, parts: &[Formula], row: &[impl Clone + Into<Operand>]) -> Result<Operand, Undefined> {
+fn decided_by(decisive: bool, parts: &[Formula], row: &[impl Clone + Into<Operand>]) -> Result<Operand, ValueError> {
     let mut truth = Some(!decisive);
     for part in parts {
         match part.evaluate(row)?.truth() {

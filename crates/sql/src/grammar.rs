@@ -4,11 +4,14 @@
 //! applies, the rest is wrapped in [`need`], and a miss there becomes the error that the writer sees.
 
 mod boundary;
+mod call;
 mod definition;
 mod expression;
+mod from;
 mod governance;
 mod keyword;
 mod primary_keys;
+mod query;
 mod statement;
 mod token;
 
@@ -63,15 +66,18 @@ pub fn is_proposal(text: &str) -> bool {
     token::first_word(text).eq_ignore_ascii_case("propose")
 }
 
-/// Whether `text` is a query with a `*` in its list, whose columns therefore depend on the catalogue.
+/// Whether `text` has a `*` in a select list, so that its columns may depend on the catalogue.
 pub fn selects_all_columns(text: &str) -> bool {
-    let is_star = |item: &Item| matches!(item, Item::Star { .. });
-    text.contains('*') && matches!(statement(text), Ok(Statement::Select(select)) if select.items.iter().any(is_star))
+    let is_star =
+        |pair: &[Token]| pair[1] == "*" && ["select", "all", "distinct", ",", "."].iter().any(|word| pair[0] == *word);
+    let ends_list = |pair: &[Token]| pair[0] == "*" && (pair[1] == "from" || pair[1] == ",");
+    text.contains('*')
+        && token::tokens(text).is_ok_and(|tokens| tokens.windows(2).any(|pair| is_star(pair) || ends_list(pair)))
 }
 
 /// A SELECT that has nothing after its list.
 pub fn select_list(text: &str) -> Checked<Vec<Item>> {
-    whole(Dialect::default(), text, |input| delimited("select", list(statement::item), opt(";")).parse_next(input))
+    whole(Dialect::default(), text, |input| delimited("select", list(query::item), opt(";")).parse_next(input))
 }
 
 pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
@@ -205,6 +211,11 @@ fn eat(input: &mut Input, text: &str) -> bool {
     *next(input) == text && input.next_token().is_some()
 }
 
+/// Whether one of these keywords or symbols comes next.
+fn is_at(input: &Input, words: &[&str]) -> bool {
+    words.iter().any(|word| next(input) == word)
+}
+
 /// One or more, with commas between.
 fn list<'t, T>(mut item: impl Parser<Input<'t>, T, Stop>) -> impl Parser<Input<'t>, Vec<T>, Stop> {
     move |input: &mut Input<'t>| {
@@ -285,17 +296,9 @@ fn expected(input: &Input, what: &str) -> Mistake {
 }
 
 /// SQL that people reach for and Troth lacks, by the word at which the grammar stops.
-const LACKING: [(&str, &str); 12] = [
-    ("select", "there are no subqueries, and each statement ends with `;`: use a join, or two statements"),
-    ("with", "there are no subqueries: use a join, or two statements"),
-    ("union", "ask each query by itself, or join their conditions with OR"),
-    ("except", "use a LEFT JOIN, and keep the rows where it found nothing"),
-    ("intersect", "use a JOIN"),
-    ("right", "swap the tables and use LEFT JOIN"),
-    ("full", "only JOIN and LEFT JOIN can be proven"),
-    ("cross", "join on equal columns: JOIN b ON b.x = a.y"),
-    ("natural", "name the columns: JOIN b ON b.x = a.y"),
-    ("ilike", "use LIKE, which tells upper case from lower"),
+const LACKING: [(&str, &str); 4] = [
+    ("select", "put a subquery in brackets, and end each statement with `;`"),
+    ("array", "there are no arrays: use IN for a list, or string_agg to gather values"),
+    ("similar", "use LIKE, or ~ with a regular expression"),
     ("returning", "read the rows back with SELECT"),
-    ("fetch", "use LIMIT"),
 ];

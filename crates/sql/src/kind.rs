@@ -5,7 +5,8 @@ use std::fmt;
 use troth_model::time::{self, WrittenTime};
 use troth_model::{Cell, Datum, Decimal, Type, Undefined};
 
-use crate::Operand;
+use crate::builtin::convert;
+use crate::{Interval, Operand};
 
 /// The type of an expression. Its times and numbers may have any decimal places, whereas a column has a fixed count of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +18,10 @@ pub enum Kind {
     /// A NUMERIC that cannot have decimal places, such as a sum of BIGINTs. It is shown as an integer.
     WholeNumeric,
     Numeric,
+    /// DOUBLE PRECISION. It is shown as the shortest decimal that stands for it.
+    Float,
+    /// It is shown as text.
+    Interval,
 }
 
 /// In each list, a value of one type converts to any later type without loss.
@@ -78,6 +83,9 @@ impl Kind {
         if self.is_text() && other.is_char() {
             return Some(other.clone());
         }
+        if (*self == Kind::Float && other.is_number()) || (self.is_number() && *other == Kind::Float) {
+            return Some(Kind::Float);
+        }
         let list = WIDENINGS.iter().find(|list| list.contains(self) && list.contains(other))?;
         list.iter().rfind(|kind| *kind == self || *kind == other).cloned()
     }
@@ -92,6 +100,8 @@ impl Kind {
             Kind::Of(Type::Time) => time(WrittenTime::in_utc),
             Kind::Of(Type::TimeWithoutZone) => time(WrittenTime::without_zone),
             Kind::Of(kind) => kind.parse_literal(text).map(Operand::from),
+            Kind::Float => convert::read_float(text.trim_ascii()),
+            Kind::Interval => Interval::parse(text).map(Operand::Interval),
             Kind::Date => Type::Date.parse_literal(text).map(Operand::from),
             Kind::WholeNumeric | Kind::Numeric => Decimal::parse(text.trim_ascii()).map(Operand::from),
         }
@@ -102,7 +112,8 @@ impl Kind {
         match self {
             Kind::Of(kind) => kind.spelling(),
             Kind::Date => Type::Date.spelling(),
-            Kind::WholeNumeric | Kind::Numeric => "a number of at most 38 digits".into(),
+            Kind::Interval => "a length of time, such as '1 month 2 days 03:00'".into(),
+            Kind::WholeNumeric | Kind::Numeric | Kind::Float => "a number of at most 38 digits".into(),
         }
     }
 
@@ -111,6 +122,7 @@ impl Kind {
         match operand {
             Operand::Int(seconds) if self.is_time() && time::checked(seconds).is_none() => Err(Undefined::Overflow),
             Operand::Decimal(seconds) if self.is_time() => Datum::time(seconds).ok_or(Undefined::Overflow),
+            Operand::Float(number) => convert::shortest_decimal(number).map(Datum::Decimal).ok_or(Undefined::Overflow),
             _ => Ok(self.show(operand)),
         }
     }
@@ -119,6 +131,8 @@ impl Kind {
     pub fn show(&self, operand: Operand) -> Datum {
         match (self, operand) {
             (_, Operand::Null) => Datum::Null,
+            (_, Operand::Float(number)) => convert::shortest_decimal(number).map_or(Datum::Null, Datum::Decimal),
+            (_, Operand::Interval(interval)) => Datum::Text(interval.to_string()),
             (_, Operand::Decimal(seconds))
                 if self.is_time()
                     && let Some(time) = Datum::time(seconds) =>
@@ -150,6 +164,8 @@ impl fmt::Display for Kind {
             Kind::Of(Type::TimeWithoutZone) => f.write_str("TIMESTAMP"),
             Kind::Of(Type::Char { .. }) => f.write_str("CHAR"),
             Kind::Of(kind) => kind.fmt(f),
+            Kind::Float => f.write_str("DOUBLE PRECISION"),
+            Kind::Interval => f.write_str("INTERVAL"),
             Kind::Date => f.write_str("DATE"),
             Kind::WholeNumeric | Kind::Numeric => f.write_str("NUMERIC"),
         }

@@ -6,38 +6,55 @@
 //! 3. `pushdown` moves all that it soundly can into scans, where summaries prove it cheaply. What is left of the
 //!    [`Plan`] is done on the client.
 //!
+//! A query that is more than one plan can say is a [`Compound`], and an [`Evaluation`] works it out from several plans.
+//!
 //! A [`Schema`] reads schema files into a catalogue, and a [`Splitter`] cuts a stream of text into statements.
 
 mod bind;
 mod changes;
+mod builtin;
+mod callee;
 mod error;
+mod evaluation;
 mod formula;
 mod grammar;
+mod interval;
 mod kind;
+mod lookup;
 mod operand;
+mod period;
 mod plan;
 mod pushdown;
+mod relation;
+mod rewrite;
 mod schema;
 pub mod spell;
 mod split;
 mod syntax;
+mod total;
 
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
-pub use bind::period_name;
 pub use changes::{ChangePlan, Unwatchable};
-pub use error::{ErrorKind, SqlError};
+pub use builtin::convert::{float_text, postgres_text};
+pub use builtin::{Builtin, Class};
+pub use error::{ErrorKind, SqlError, ValueError};
+pub use evaluation::{Evaluation, EvaluationError, Step};
 pub use formula::Formula;
 pub use grammar::{
     Boundary, boundary, changes_every_row, comment_swallows_begin, hex_bytes, is_proposal, is_write, may_hide_begin,
     quoted_name, selects_all_columns, swallows_boundary,
 };
+pub use interval::Interval;
 pub use kind::Kind;
 pub use operand::Operand;
-pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};
+pub use period::period_name;
+pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Sorted, Source, Window};
+pub use relation::Compound;
 pub use schema::Schema;
 pub use split::Splitter;
+pub use total::Total;
 
 /// The version of the way in which a query becomes scans, which a saved answer records.
 ///

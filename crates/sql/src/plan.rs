@@ -1,10 +1,12 @@
 //! A SELECT, ready to run: the scans to have proven, and what the client then does with their rows.
 
+use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
-use troth_model::{ColumnId, Condition, Moment, Scan};
+use troth_model::{ColumnId, Condition, Moment, Scan, Table, TableId};
 
-use crate::{Formula, Kind};
+use crate::{Compound, Formula, Kind, Operand};
 
 /// The fields are in the order in which rows meet them.
 ///
@@ -21,6 +23,7 @@ pub struct Plan {
     pub windows: Vec<Window>,
     /// One for each heading. A window's is NULL until its total is known.
     pub outputs: Vec<Formula>,
+    /// Empty if the rows are for an [`crate::Evaluation`], which takes them as operands.
     pub headings: Vec<Heading>,
     pub distinct: bool,
     /// What the client sorts by. Empty if no order is asked for, or if the only scan's order is all it takes.
@@ -29,6 +32,8 @@ pub struct Plan {
     pub read_in_order: bool,
     pub offset: u64,
     pub limit: Option<u64>,
+    /// If it is present, it is the query. Only `as_of` and `headings` count then, and `sources` lists any tables that it reads.
+    pub compound: Option<Arc<Compound>>,
 }
 
 /// One table of the FROM clause.
@@ -77,6 +82,10 @@ pub struct Aggregate {
     /// Which measures of a scan's totals stand in for the argument. A mean has two: the sum, then the count.
     /// If the argument is a `CASE`, they stand in only for those of its values that are not constants.
     pub measures: Range<usize>,
+    /// The separator of a concatenation, or the fraction of a percentile.
+    pub parameter: Formula,
+    /// Only for [`Function::Sorted`].
+    pub order: Vec<SortKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +95,16 @@ pub enum Function {
     Min,
     Max,
     Mean,
+    /// These need all of a group's rows at once, so only a compound query has them.
+    Sorted(Sorted),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sorted {
+    Concatenation,
+    DiscretePercentile,
+    ContinuousPercentile,
+    Mode,
 }
 
 /// `aggregate OVER ()`: a total of all the rows, shown on each.
@@ -109,6 +128,39 @@ pub struct SortKey {
 }
 
 impl Plan {
+    /// One that reads nothing and shows nothing.
+    pub(crate) const EMPTY: Plan = Plan {
+        as_of: Moment::Now,
+        sources: Vec::new(),
+        filter: Formula::TRUE,
+        aggregation: None,
+        windows: Vec::new(),
+        outputs: Vec::new(),
+        headings: Vec::new(),
+        distinct: false,
+        order: Vec::new(),
+        read_in_order: false,
+        offset: 0,
+        limit: None,
+        compound: None,
+    };
+
+    /// The outputs and the sort keys.
+    pub(crate) fn results(&self) -> impl Iterator<Item = &Formula> {
+        self.outputs.iter().chain(self.order.iter().map(|key| &key.by))
+    }
+
+    /// The formulas that read joined rows, and those that read groups. It leaves out those of joins and of `windows`.
+    pub(crate) fn formulas_mut(&mut self) -> [Vec<&mut Formula>; 2] {
+        let results = self.outputs.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.by));
+        let Some(Aggregation { keys, aggregates, having }) = &mut self.aggregation else {
+            return [results.chain([&mut self.filter]).collect(), Vec::new()];
+        };
+        let mut on_rows = Vec::from_iter(keys.iter_mut().chain([&mut self.filter]));
+        on_rows.extend(aggregates.iter_mut().flat_map(Aggregate::formulas_mut));
+        [on_rows, results.chain([having]).collect()]
+    }
+
     /// How many slots a joined row has.
     pub fn width(&self) -> usize {
         self.sources.iter().map(|source| source.slots.len()).sum()
@@ -129,7 +181,51 @@ impl Plan {
     }
 }
 
+impl Aggregate {
+    pub(crate) fn formulas_mut(&mut self) -> impl Iterator<Item = &mut Formula> {
+        [&mut self.argument, &mut self.filter, &mut self.parameter]
+            .into_iter()
+            .chain(self.order.iter_mut().map(|key| &mut key.by))
+    }
+
+    pub(crate) fn new(function: Function, argument: Formula, filter: Formula) -> Aggregate {
+        Aggregate {
+            function,
+            argument,
+            distinct: false,
+            filter,
+            measures: 0..0,
+            parameter: Formula::NULL,
+            order: Vec::new(),
+        }
+    }
+}
+
+impl SortKey {
+    /// Compares two rows by their values for the keys of `order`.
+    pub fn compare(order: &[SortKey], a: &[Operand], b: &[Operand]) -> Ordering {
+        let mut orderings = order.iter().zip(a.iter().zip(b)).map(|(key, (a, b))| {
+            // An operand's own order puts NULL first.
+            let reversed = if a.is_null() || b.is_null() { !key.nulls_first } else { key.descending };
+            if reversed { b.cmp(a) } else { a.cmp(b) }
+        });
+        orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+    }
+}
+
 impl Source {
+    /// All of a table, whose columns lie in a joined row from `first_slot` on.
+    pub(crate) fn new(id: TableId, table: &Table, first_slot: usize) -> Source {
+        Source {
+            name: table.name.clone(),
+            scan: Scan::new(id, Condition::TRUE),
+            left_to_phone: Vec::new(),
+            slots: first_slot..first_slot + table.columns.len(),
+            join: Join { keys: Vec::new(), on: Formula::TRUE, left: false },
+            reads_versions: false,
+        }
+    }
+
     /// The column of this source that lies at `slot`.
     pub fn column_at(&self, slot: usize) -> Option<ColumnId> {
         self.slots.contains(&slot).then(|| ColumnId((slot - self.slots.start) as u8))

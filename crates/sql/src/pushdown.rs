@@ -10,13 +10,26 @@ mod page;
 mod spellings;
 mod totals;
 
-use troth_model::{Rules, Table};
+use troth_model::{Query, Rules, Scan, Table, wire};
 
 use crate::Plan;
 
 pub use fixed_point::{aligned, as_cell, for_servers};
 pub use join::NoKey;
 pub use lower::{Lowering, whole_seconds};
+
+/// One scan of a query is kept for finding the height of a time.
+pub const TABLES_MAX: usize = Query::SCANS_MAX - 1;
+
+/// Half of what a server takes, which leaves room for cursors and the keys of joins.
+const SCAN_SIZE_MAX: usize = Scan::SIZE_MAX / 2;
+pub const SCANS_BYTES_MAX: usize = troth_model::Request::BYTES_MAX / 2;
+
+pub fn fits_in_request(plan: &Plan) -> bool {
+    let scans = plan.sources.iter().map(|source| &source.scan);
+    scans.clone().all(|scan| scan.size() <= SCAN_SIZE_MAX)
+        && scans.map(|scan| wire::encode(scan).len()).sum::<usize>() <= SCANS_BYTES_MAX
+}
 
 /// `tables` holds each source's table.
 pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules) -> Result<(), NoKey> {

@@ -1,8 +1,11 @@
 //! What the text says, before any name is looked up. Whatever an error may point at carries its span.
 
+use std::sync::Arc;
+
 use troth_model::{Change, Comparison, Decimal, Operator};
 
 use crate::error::Span;
+use crate::relation::{Frame, SetOperator};
 
 /// Folded to lower case unless it was quoted.
 #[derive(Clone, Debug)]
@@ -13,8 +16,8 @@ pub struct Name {
 
 #[derive(Debug)]
 pub enum Statement {
-    Select(Select),
-    Explain(Select),
+    Select(Box<Select>),
+    Explain(Box<Select>),
     Insert(Insert),
     Update(Update),
     Delete(Delete),
@@ -57,15 +60,19 @@ pub struct DropIndex {
     pub if_exists: bool,
 }
 
-#[derive(Debug)]
+/// A set operation or a VALUES is held as `SELECT * FROM` it.
+#[derive(Debug, Default)]
 pub struct Select {
+    pub with: Vec<CommonTable>,
     pub distinct: bool,
+    pub distinct_on: Vec<Expr>,
     pub items: Vec<Item>,
-    pub from: Source,
+    pub from: Option<Source>,
     pub joins: Vec<Join>,
     pub filter: Option<Expr>,
     pub group_by: Vec<Expr>,
     pub having: Option<Expr>,
+    pub windows: Arc<[(Name, Over)]>,
     pub order_by: Vec<Order>,
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
@@ -85,11 +92,45 @@ pub enum Item {
     },
 }
 
+/// One query of a WITH.
+#[derive(Debug)]
+pub struct CommonTable {
+    pub name: Name,
+    pub columns: Vec<Name>,
+    pub query: Select,
+    pub may_recurse: bool,
+}
+
 #[derive(Debug)]
 pub struct Source {
-    pub table: Name,
+    pub origin: Origin,
     pub alias: Option<Name>,
+    /// New names for its first columns.
+    pub columns: Vec<Name>,
     pub time: Option<SystemTime>,
+    pub span: Span,
+}
+
+impl Source {
+    /// Its name, if it is a table or a view whose columns keep theirs.
+    pub fn table(&self) -> Option<&Name> {
+        if let (Origin::Table(name), []) = (&self.origin, &self.columns[..]) { Some(name) } else { None }
+    }
+}
+
+#[derive(Debug)]
+pub enum Origin {
+    Table(Name),
+    Query {
+        select: Box<Select>,
+        is_lateral: bool,
+    },
+    /// Joins in brackets.
+    Joined(Box<Source>, Vec<Join>),
+    Function(Name, Vec<Expr>),
+    Values(Vec<Vec<Expr>>),
+    /// The operators apply from left to right.
+    Set(Box<Select>, Vec<(SetOperator, Select)>),
 }
 
 #[derive(Debug)]
@@ -101,10 +142,27 @@ pub enum SystemTime {
 
 #[derive(Debug)]
 pub struct Join {
-    pub left: bool,
+    pub kind: JoinKind,
     pub source: Source,
-    /// `None` after a comma, when WHERE says how the tables meet.
-    pub on: Option<Expr>,
+    pub on: On,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    /// It binds less tightly than the others.
+    Comma,
+    Inner,
+    Left,
+    Right,
+    Full,
+}
+
+#[derive(Debug)]
+pub enum On {
+    Always,
+    Condition(Expr),
+    Using(Vec<Name>),
+    Natural,
 }
 
 #[derive(Debug)]
@@ -176,6 +234,7 @@ pub enum Form {
         value: Box<Expr>,
         pattern: Box<Expr>,
         escape: Option<Box<Expr>>,
+        ignores_case: bool,
     },
     /// `~`, or with `true` the `~*` that ignores case.
     Matches(Box<[Expr; 2]>, bool),
@@ -183,7 +242,13 @@ pub enum Form {
     Not(Box<Expr>),
     And(Vec<Expr>),
     Or(Vec<Expr>),
+    IsDistinct(Box<[Expr; 2]>),
+    /// `IS TRUE`, `IS FALSE`, or with `None` `IS UNKNOWN`.
+    Is(Box<Expr>, Option<bool>),
+    Row(Vec<Expr>),
     Case {
+        /// What each WHEN is compared with, if those are values.
+        subject: Option<Box<Expr>>,
         branches: Vec<(Expr, Expr)>,
         otherwise: Option<Box<Expr>>,
     },
@@ -191,6 +256,8 @@ pub enum Form {
     Call(Call),
     Subquery(Box<Select>),
     Exists(Box<Select>),
+    /// `value = ANY (SELECT ...)` and its like. IN and ALL are spelt with it.
+    Any(Box<Expr>, Comparison, Box<Select>),
 }
 
 #[derive(Debug)]
@@ -201,8 +268,48 @@ pub struct Call {
     pub distinct: bool,
     /// `FILTER (WHERE ...)`
     pub filter: Option<Box<Expr>>,
-    /// Followed by `OVER ()`.
-    pub over_all: bool,
+    /// The ORDER BY of an aggregate, which is among its arguments unless it `is_within_group`.
+    pub order: Vec<Order>,
+    pub is_within_group: bool,
+    pub over: Option<Box<Over>>,
+}
+
+impl Call {
+    pub fn new(function: Name, arguments: Vec<Expr>) -> Call {
+        let arguments = Some(arguments);
+        Call {
+            function,
+            arguments,
+            distinct: false,
+            filter: None,
+            order: Vec::new(),
+            is_within_group: false,
+            over: None,
+        }
+    }
+
+    /// The arguments, if it has none of the clauses of an aggregate.
+    pub fn plain_arguments(&self) -> Option<&[Expr]> {
+        let is_plain = !self.distinct && self.filter.is_none() && self.order.is_empty() && self.over.is_none();
+        self.arguments.as_deref().filter(|_| is_plain)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Over {
+    /// The window of the WINDOW clause that it builds on.
+    pub base: Option<Name>,
+    /// Whether it is just that name, without brackets.
+    pub is_bare: bool,
+    pub partition: Vec<Expr>,
+    pub order: Vec<Order>,
+    pub frame: Option<Frame<Expr>>,
+}
+
+impl Over {
+    pub fn is_empty(&self) -> bool {
+        self.base.is_none() && self.partition.is_empty() && self.order.is_empty() && self.frame.is_none()
+    }
 }
 
 #[derive(Debug)]

@@ -5,6 +5,7 @@
 //! Every query after the first is pinned to the first reply's height, so writes meanwhile change nothing.
 //!
 //! Inside a transaction, `own` adds its writes to the pieces, and `footprint` notes what the answer depended on.
+//! A compound query is answered in `steps`, each of which is such a SELECT.
 
 mod advice;
 mod budget;
@@ -17,9 +18,10 @@ mod own_writes;
 mod read_set;
 mod reader;
 mod row;
+mod steps;
 
 use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Statement, Undefined};
-use troth_sql::{Heading, Plan, Source};
+use troth_sql::{ErrorKind, Heading, Plan, Source, ValueError};
 
 pub(crate) use self::handover::is_order_of_an_index;
 pub use self::{budget::AnswerBudget, handover::Handover};
@@ -55,6 +57,8 @@ pub struct Answer {
     own: OwnWrites,
     /// Kept only for a transaction.
     footprint: Option<ReadSetBuilder>,
+    /// Present for a compound query. All else is then about the plan that is being read for it.
+    steps: Option<Box<steps::Steps>>,
 }
 
 /// Why an answer was given up. None of these shows a lie, though a server that cuts its pieces badly can cause the first two.
@@ -77,6 +81,13 @@ pub enum AnswerError {
     TooMuchEvidence(usize),
     #[error("{0}; guard it with CASE")]
     Undefined(#[from] Undefined),
+    #[error("{1}")]
+    Invalid(ErrorKind, &'static str),
+    #[error(
+        "the query's subqueries, joins or windows need over {0} bytes of memory, which is this client's budget; \
+         narrow it, or raise the limit on bytes of proof, which that budget follows"
+    )]
+    TooLargeToCompute(usize),
     #[error(transparent)]
     Unforeseen(#[from] Unforeseen),
     #[error("a column has been added that makes this query invalid; run it again to see why")]
@@ -86,8 +97,20 @@ pub enum AnswerError {
     NotAsked,
 }
 
+impl From<ValueError> for AnswerError {
+    fn from(error: ValueError) -> AnswerError {
+        match error {
+            ValueError::Undefined(undefined) => AnswerError::Undefined(undefined),
+            ValueError::Invalid(kind, problem) => AnswerError::Invalid(kind, problem),
+        }
+    }
+}
+
 impl Answer {
     pub fn new(plan: Plan, budget: AnswerBudget) -> Answer {
+        if let Some(compound) = plan.compound.clone() {
+            return Answer::of_compound(plan, compound, budget);
+        }
         let mut answer = Answer {
             budget,
             query: None,
@@ -102,6 +125,7 @@ impl Answer {
             explanation: None,
             own: OwnWrites::default(),
             footprint: None,
+            steps: None,
             plan,
         };
         answer.query = answer.ask();
@@ -110,19 +134,27 @@ impl Answer {
 
     /// For EXPLAIN: asks the same queries, but its rows say how each table was proven, and what that cost.
     pub fn explaining(plan: Plan, budget: AnswerBudget, catalogue: &Catalogue) -> Answer {
-        let explanation = Some(Explanation::new(&plan, catalogue));
-        Answer { explanation, ..Answer::new(plan, budget) }
+        let answer = Answer::new(plan, budget);
+        Answer { explanation: Some(Explanation::new(&answer.plan, catalogue)), ..answer }
     }
 
     /// Shows the rows as the transaction's `writes` so far would leave them, and keeps [`Self::reads`].
     /// A query that names a moment is about the past, which no write changes, so it stays as it is.
     pub fn in_transaction(mut self, writes: &[Statement], catalogue: &Catalogue) -> Result<Answer, AnswerError> {
         if self.plan.as_of == Moment::Now {
-            self.own = OwnWrites::new(&self.plan, writes, catalogue)?;
-            self.footprint = Some(ReadSetBuilder::new(&self.plan));
-            self.query = self.ask_with_own_writes()?;
+            self.steps.iter_mut().for_each(|steps| steps.writes = Some(writes.into()));
+            if self.steps.as_ref().is_none_or(|steps| steps.reads_a_table()) {
+                self.follow_writes(writes, catalogue)?;
+            }
         }
         Ok(self)
+    }
+
+    fn follow_writes(&mut self, writes: &[Statement], catalogue: &Catalogue) -> Result<(), AnswerError> {
+        self.own = OwnWrites::new(&self.plan, writes, catalogue)?;
+        self.footprint = Some(ReadSetBuilder::new(&self.plan));
+        self.query = self.ask_with_own_writes()?;
+        Ok(())
     }
 
     /// Reads at `height`, as a transaction's reads must, unless the query names a moment itself.
@@ -139,22 +171,36 @@ impl Answer {
         let has_grown = |source: &Source| {
             catalogue.table(source.scan.table).is_some_and(|table| table.columns.len() > source.slots.len())
         };
-        self.plan.sources.iter().any(has_grown)
+        self.whole_plan().sources.iter().any(has_grown)
     }
 
     /// Starts again with `plan`, which the same SQL gives by a newer `catalogue`. No reply may have been accepted yet.
     pub fn replanned(&self, plan: Plan, catalogue: &Catalogue) -> Result<Answer, AnswerError> {
-        let mut answer = Answer {
-            explanation: self.explanation.as_ref().map(|_| Explanation::new(&plan, catalogue)),
-            own: self.own.clone(),
-            footprint: self.footprint.as_ref().map(|_| ReadSetBuilder::new(&plan)),
-            ..Answer::new(plan, self.budget)
-        };
-        answer.query = answer.ask_with_own_writes()?;
+        let mut answer = Answer::new(plan, self.budget);
+        answer.explanation = self.explanation.as_ref().map(|_| Explanation::new(&answer.plan, catalogue));
+        match &self.steps {
+            None if answer.steps.is_some() => return Err(AnswerError::SchemaChanged),
+            None => {
+                answer.own = self.own.clone();
+                answer.footprint = self.footprint.as_ref().map(|_| ReadSetBuilder::new(&answer.plan));
+                answer.query = answer.ask_with_own_writes()?;
+            }
+            Some(steps) if let Some(writes) = &steps.writes => answer = answer.in_transaction(writes, catalogue)?,
+            Some(_) => {}
+        }
         Ok(match self.query {
             Some(Query { as_of: Moment::Height(height), .. }) => answer.pinned_at(height),
             _ => answer,
         })
+    }
+
+    fn whole_plan(&self) -> &Plan {
+        self.steps.as_ref().map_or(&self.plan, |steps| &steps.query)
+    }
+
+    /// The budget of the plan that is being read.
+    fn own_budget(&self) -> AnswerBudget {
+        if self.plan.headings.is_empty() { self.budget.for_compound() } else { self.budget }
     }
 
     pub fn budget(&self) -> AnswerBudget {
@@ -167,16 +213,20 @@ impl Answer {
     }
 
     pub fn columns(&self) -> &[Heading] {
-        self.explanation.as_ref().map_or(&self.plan.headings, |explanation| &explanation.headings)
+        self.explanation.as_ref().map_or(&self.whole_plan().headings, |explanation| &explanation.headings)
     }
 
     /// The height whose state the rows show. It is known once a reply has been accepted.
     pub fn as_of(&self) -> Option<Height> {
-        self.as_of
+        self.steps.as_ref().map_or(self.as_of, |steps| steps.as_of)
     }
 
     /// What the complete answer depended on, if it is a transaction's and not about the past.
     pub fn reads(&self) -> Option<Reads> {
+        if let Some(steps) = &self.steps {
+            let is_known = steps.writes.is_some() && self.query.is_none();
+            return Some(Reads { height: steps.as_of.filter(|_| is_known)?, ranges: steps.ranges.clone() });
+        }
         let footprint = self.footprint.as_ref().filter(|_| self.query.is_none())?;
         let is_full = self.output.lacking(&self.plan) == Some(0);
         let (last, last_keys) =
@@ -187,7 +237,7 @@ impl Answer {
 
     /// Whether its rows may differ from the committed ones, because of its transaction's writes.
     pub fn shows_own_writes(&self) -> bool {
-        !self.own.is_empty()
+        !self.own.is_empty() || self.steps.as_ref().is_some_and(|steps| steps.shows_own_writes)
     }
 
     /// `None` if and only if the answer is complete.
@@ -199,6 +249,11 @@ impl Answer {
     pub fn take_rows(&mut self) -> Vec<Vec<Datum>> {
         let rows = self.output.take();
         match &mut self.explanation {
+            _ if let Some(steps) =
+                self.steps.as_mut().filter(|steps| self.query.is_none() && !steps.rows.is_empty()) =>
+            {
+                std::mem::take(&mut steps.rows)
+            }
             Some(explanation) if self.query.is_none() => explanation.take(&self.plan),
             Some(_) => Vec::new(),
             None => rows,
@@ -212,21 +267,27 @@ impl Answer {
 
     /// Roughly the memory of the rows that [`Self::take_rows`] would return.
     pub fn final_bytes(&self) -> usize {
-        self.output.ready_bytes()
+        self.output.ready_bytes() + self.steps.as_ref().map_or(0, |steps| steps.final_bytes())
     }
 
     /// Roughly the memory of all the rows and groups that it holds, final or not.
     pub fn held_bytes(&self) -> usize {
         let waiting =
             self.waiting.iter().flat_map(Batch::rows).chain(self.reader.rows()).map(Row::bytes).sum::<usize>();
-        waiting + self.own.bytes() + self.groups.bytes() + self.output.bytes() + self.final_bytes()
+        waiting
+            + self.steps.as_ref().map_or(0, |steps| steps.bytes())
+            + self.own.bytes()
+            + self.groups.bytes()
+            + self.output.bytes()
+            + self.final_bytes()
     }
 
     /// Whether it has failed for groups or rows that it would have to hold at once wherever its pieces were cut.
     pub fn is_too_large_however_cut(&self) -> bool {
         let keeps_every_row = self.plan.sources.len() == 1 && self.plan.limit.is_none();
         let bytes = self.groups.bytes() + if keeps_every_row { self.output.bytes() } else { 0 };
-        self.failure.is_some() && self.failure == self.budget.allow_memory(bytes).err()
+        let bytes = bytes + self.steps.as_ref().map_or(0, |steps| steps.bytes());
+        self.failure.is_some() && self.failure == self.own_budget().allow_memory(bytes).err()
     }
 
     /// Whether it has failed for the rows of one reply, so that smaller pages might have fitted.
@@ -235,6 +296,7 @@ impl Answer {
     }
 
     pub fn accept(&mut self, findings: Verified<ScanResults>) -> Result<(), AnswerError> {
+        let header = (findings.header().header().height, findings.header().header().time);
         let ScanResults { asked, as_of, pieces } = findings.into_inner();
         // A late reply to an earlier page is genuine too, and would count its rows twice.
         if self.query.as_ref() != Some(&asked) {
@@ -243,6 +305,13 @@ impl Answer {
         if self.failure.is_none() {
             self.as_of = Some(as_of);
             self.failure = self.advance(&asked, pieces).err();
+            if self.failure.is_none() && self.steps.is_some() {
+                self.failure = self.step(header).err();
+            }
+            // An answer that has failed must not look complete.
+            if self.failure.is_some() {
+                self.query = Some(asked);
+            }
         }
         self.failure.clone().map_or(Ok(()), Err)
     }
@@ -264,7 +333,7 @@ impl Answer {
         let rows = self.join(pieces)?;
         let shown_before = self.output.shown();
         self.conclude(rows)?;
-        if self.output.shown() > shown_before {
+        if self.output.shown() > shown_before && !self.plan.headings.is_empty() {
             self.fruitless_bytes = 0;
         }
 
@@ -274,7 +343,7 @@ impl Answer {
         }
         if query.is_some() {
             self.budget.allow_proof(self.fruitless_bytes)?;
-            self.budget.allow_memory(self.groups.bytes() + self.output.bytes())?;
+            self.own_budget().allow_memory(self.groups.bytes() + self.output.bytes())?;
         }
         self.query = query;
         Ok(())
@@ -282,10 +351,11 @@ impl Answer {
 
     /// Takes rows through as many tables as the reply has pieces for, and returns those that came through all.
     fn join(&mut self, pieces: Vec<Piece>) -> Result<Vec<Row>, AnswerError> {
+        let budget = self.own_budget();
         for piece in pieces {
             let (source, rows) = match self.waiting.pop() {
                 None => (0, self.reader.read(piece, &self.plan, self.budget)),
-                Some(batch) => (batch.source, batch.meet(piece, &self.plan, self.budget, &mut self.waiting)?),
+                Some(batch) => (batch.source, batch.meet(piece, &self.plan, budget, &mut self.waiting)?),
             };
             if rows.is_empty() || source + 1 == self.plan.sources.len() {
                 return Ok(rows);
@@ -319,7 +389,11 @@ impl Answer {
 
         let all_read = self.reader.is_done() && self.waiting.is_empty();
         if let Some(aggregation) = plan.aggregation.as_ref().filter(|_| all_read) {
-            let mut room = budget::GROUP_ROWS_BYTES_MAX;
+            let mut room = budget::GROUP_ROWS_BYTES_MAX.max(if plan.headings.is_empty() {
+                self.own_budget().memory_bytes
+            } else {
+                0
+            });
             for group in std::mem::take(&mut self.groups).finish(aggregation) {
                 let group = group?;
                 if aggregation.having.holds(&group)? {

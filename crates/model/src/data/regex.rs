@@ -2,6 +2,8 @@
 //!
 //! What is taken, and what it matches, is part of the rules. So nothing here may depend on a version of Unicode.
 
+pub use regex_lite::Regex;
+
 /// Matching takes at most about this many steps for each byte of the text.
 pub const SIZE_MAX: usize = 1000;
 const PATTERN_BYTES_MAX: usize = 1000;
@@ -19,11 +21,16 @@ pub fn size(pattern: &str) -> Option<usize> {
 /// Whether `text` has a match anywhere. `None` for a pattern that has no [`size`].
 #[inline(never)]
 pub fn matches(pattern: &str, ignores_case: bool, text: &str) -> Option<bool> {
+    Some(compile(pattern, ignores_case)?.is_match(text))
+}
+
+/// `None` for a pattern that has no [`size`]. Its groups capture nothing.
+pub fn compile(pattern: &str, ignores_case: bool) -> Option<Regex> {
     size(pattern)?;
     let mut builder = regex_lite::RegexBuilder::new(&without_captures(pattern));
     // Troth's own limits decide, or a CHECK whose pattern the library refused would count as unknown, and so be met.
     builder.nest_limit(u32::MAX).size_limit(usize::MAX);
-    Some(builder.dot_matches_new_line(true).case_insensitive(ignores_case).build().ok()?.is_match(text))
+    builder.dot_matches_new_line(true).case_insensitive(ignores_case).build().ok()
 }
 
 /// The library clears room for every capture in every state, which would make the cost quadratic in the pattern's size.

@@ -1,14 +1,15 @@
 //! The binary format, to and from text.
 
 use super::{
-    BOOL, BYTEA, DATE, FLOAT4, FLOAT8, INT2, INT4, INT8, NUMERIC, OID, Oid, Row, TIMESTAMP, TIMESTAMPTZ, UNKNOWN, UUID,
-    array, find, item_of_vector,
+    BOOL, BYTEA, DATE, FLOAT4, FLOAT8, INT2, INT4, INT8, INTERVAL, NUMERIC, OID, Oid, Row, TIMESTAMP, TIMESTAMPTZ,
+    UNKNOWN, UUID, array, find, item_of_vector,
 };
 use bytes::Buf;
 use troth_model::{
     Uuid,
     time::{self, MICROS, POSTGRES_EPOCH as EPOCH},
 };
+use troth_sql::Interval;
 
 const NEGATIVE: u16 = 0x4000;
 /// Far more than 128 bits can hold, in digits of base 10,000.
@@ -28,6 +29,10 @@ pub fn write(oid: Oid, text: &str) -> Option<Vec<u8>> {
         DATE => (((time::parse(text)? - EPOCH).div_euclid(86_400)) as i32).to_be_bytes().into(),
         TIMESTAMP | TIMESTAMPTZ => (time::micros(time::parse_exact(text)?)? - EPOCH * MICROS).to_be_bytes().into(),
         UUID => Uuid::parse(text)?.0.into(),
+        INTERVAL => {
+            let Interval { months, days, micros } = Interval::parse(text)?;
+            [&micros.to_be_bytes()[..], &days.to_be_bytes(), &months.to_be_bytes()].concat()
+        }
         NUMERIC => write_numeric(text)?,
         _ if let Some(element) = array::element(oid) => match text.strip_prefix("[0:") {
             Some(rest) => write_array(element, array::read(rest.split_once("]=")?.1)?, 0)?,
@@ -54,6 +59,10 @@ pub fn read(oid: Oid, bytes: &[u8]) -> Option<String> {
         DATE => read_time(i64::from(i32::from_be_bytes(bytes.try_into().ok()?)).checked_mul(86_400 * MICROS)?)?,
         TIMESTAMP | TIMESTAMPTZ => read_time(i64::from_be_bytes(bytes.try_into().ok()?))?,
         UUID => Uuid(bytes.try_into().ok()?).to_string(),
+        INTERVAL => {
+            let mut rest = Some(bytes).filter(|bytes| bytes.len() == 16)?;
+            Interval { micros: rest.get_i64(), days: rest.get_i32(), months: rest.get_i32() }.to_string()
+        }
         NUMERIC => read_numeric(bytes)?,
         _ if let Some(element) = array::element(oid) => read_array(element, bytes)?,
         _ if oid == UNKNOWN || find(oid).is_some() => String::from_utf8(bytes.into()).ok()?,

@@ -1,11 +1,11 @@
 //! The types of `+ - * / %`. A type decides whether division drops the remainder, and where a result overflows.
 
-use troth_model::{Operator, time};
+use troth_model::{Datum, Operator, time};
 
 use super::Binder;
 use super::value::{Typed, mismatch};
 use crate::error::{Checked, ErrorKind, Span};
-use crate::syntax::Expr;
+use crate::syntax::{Expr, Form};
 use crate::{Formula, Kind, Operand};
 
 impl Binder<'_> {
@@ -15,24 +15,85 @@ impl Binder<'_> {
         if kind.is_number() { Ok((formula, kind)) } else { Err(mismatch(expr.span, &kind, &Kind::INTEGER)) }
     }
 
+    #[inline(never)]
     pub(super) fn signed(&mut self, sign: Operator, number: &Expr, span: Span) -> Checked<Typed> {
-        let (number, kind) = self.number(number)?;
+        let (number, kind) = match self.typed(number)? {
+            typed @ (_, Kind::Float) if sign == Operator::Add => return Ok(typed),
+            typed @ (_, Kind::Float | Kind::Interval) if sign == Operator::Subtract => {
+                return self.builtin("-", vec![typed], span);
+            }
+            (_, kind) if !kind.is_number() => return Err(mismatch(number.span, &kind, &Kind::INTEGER)),
+            typed => typed,
+        };
         combined(sign, (integer(0), kind.clone()), (number, kind), span)
     }
 
-    pub(super) fn arithmetic(&mut self, operator: Operator, [left, right]: &[Expr; 2], span: Span) -> Checked<Typed> {
+    #[inline(never)]
+    pub(super) fn arithmetic(&mut self, operator: Operator, left: &Expr, right: &Expr, span: Span) -> Checked<Typed> {
         let is_swapped = !self.has_own_type(left);
         let (first, second) = if is_swapped { (right, left) } else { (left, right) };
         let first = self.typed(first)?;
-        let adds_seconds = operator == Operator::Add && first.1.is_time() && first.1 != Kind::Date;
-        let hint = if adds_seconds { &Kind::INTEGER } else { &first.1 };
-        if is_swapped {
-            combined(operator, self.deferred(second, hint)?, first, span)
+        let hint = match (operator, &first.1) {
+            (Operator::Multiply | Operator::Divide, Kind::Interval) => &Kind::Float,
+            (Operator::Add, Kind::Of(kind)) if kind.is_time() && self.spells_integer(second) => &Kind::INTEGER,
+            (Operator::Add, Kind::Of(kind)) if kind.is_time() => &Kind::Interval,
+            (_, kind) => kind,
+        };
+        let (left, right) = if is_swapped {
+            (self.deferred(second, hint)?, first)
         } else {
             let second = self.value(second, hint)?;
-            combined(operator, first, second, span)
+            (first, second)
+        };
+        let is_clients = |kind: &Kind| matches!(kind, Kind::Float | Kind::Interval);
+        let is_between_times = left.1.is_time() && right.1.is_time() && left.1.with(&right.1) != Some(Kind::Date);
+        if is_clients(&left.1) || is_clients(&right.1) || (operator == Operator::Subtract && is_between_times) {
+            return self.on_client(operator, left, right, span);
+        }
+        combined(operator, left, right, span)
+    }
+
+    /// Whether it is quoted text that a time could move by, as seconds.
+    fn spells_integer(&self, expr: &Expr) -> bool {
+        match &expr.form {
+            Form::Text(text) => Kind::INTEGER.read(text).is_some(),
+            Form::Parameter(number) if let Some(Datum::Text(text)) = self.parameters.get(number.wrapping_sub(1)) => {
+                Kind::INTEGER.read(text).is_some()
+            }
+            _ => !self.is_untyped_parameter(expr),
         }
     }
+
+    /// Arithmetic with intervals or floating-point numbers.
+    fn on_client(&mut self, operator: Operator, left: Typed, right: Typed, span: Span) -> Checked<Typed> {
+        use Operator::*;
+        let (name, is_swapped) = match operator {
+            Add => ("+", right.1.is_time()),
+            Subtract => ("-", false),
+            Multiply => ("*", right.1 == Kind::Interval),
+            Divide => ("/", false),
+            Remainder => ("%", false),
+        };
+        let undefined = not_defined(&left.1, &right.1, span);
+        let (left, right) = if is_swapped { (right, left) } else { (left, right) };
+        let moves_time = left.1.is_time() && self.knows_time;
+        let call = self.builtin(name, vec![left, right], span);
+        let (formula, kind) =
+            call.map_err(|mistake| if mistake.kind() == ErrorKind::UnknownFunction { undefined } else { mistake })?;
+        // Servers have no intervals, but one without months is a number of seconds.
+        if let ([time, Formula::Constant(Operand::Interval(by))], true) = (formula.parts(), moves_time)
+            && let (0, Ok(micros)) = (by.months, by.length().try_into())
+        {
+            let seconds = Formula::Constant(time::from_micros(micros).into());
+            return Ok((Formula::Arithmetic(operator, [time.clone(), seconds].into()), kind));
+        }
+        Ok((formula, kind))
+    }
+}
+
+fn not_defined(left: &Kind, right: &Kind, span: Span) -> crate::error::Mistake {
+    let mend = "use two numbers, or move a time by an interval, as in at + n * INTERVAL '1 day'";
+    span.mistake(format!("this arithmetic is not defined for {left} and {right}"), mend).of(ErrorKind::UnknownOperator)
 }
 
 fn combined(operator: Operator, (left, left_kind): Typed, (right, right_kind): Typed, span: Span) -> Checked<Typed> {
@@ -54,21 +115,11 @@ fn combined(operator: Operator, (left, left_kind): Typed, (right, right_kind): T
         (Subtract, _) if left_kind == Kind::Date && right_kind == Kind::Date => {
             (of(Divide, of(Subtract, left, right), integer(time::DAY)), Kind::INTEGER_32)
         }
-        // An extension: there is no INTERVAL, so a time moves by a number of seconds.
+        // An extension: a time moves by a number of seconds.
         (Add | Subtract, _) if left_kind.is_time() && left_kind != Kind::Date && right_kind.is_integer() => {
             (of(operator, left, right), left_kind)
         }
-        (Subtract, _) if left_kind.is_time() && right_kind.is_time() => {
-            let problem = "two times differ by an INTERVAL, which Troth does not have";
-            return Err(span
-                .mistake(problem, "count the days between them: a::date - b::date")
-                .of(ErrorKind::Unsupported));
-        }
-        _ => {
-            let problem = format!("this arithmetic is not defined for {left_kind} and {right_kind}");
-            let mend = "use two numbers, or move a date by an INTEGER of days, as in at::date + n::int";
-            return Err(span.mistake(problem, mend).of(ErrorKind::UnknownOperator));
-        }
+        _ => return Err(not_defined(&left_kind, &right_kind, span)),
     })
 }
 

@@ -1,14 +1,15 @@
 //! `value::type`. A cast that PostgreSQL has and Troth lacks is refused.
 
-use troth_model::{Operator, Period, Type, time};
+use troth_model::{Comparison, Operator, Period, Type, time};
 
 use super::arithmetic::{integer, within};
 use super::literal::quoted;
-use super::value::{Typed, is_unix_time};
+use super::value::{Typed, folded, is_unix_time};
 use super::{Binder, chars};
-use crate::error::{Checked, ErrorKind};
+use crate::callee::Callee;
+use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Expr, TypeName};
-use crate::{Formula, Kind, Operand, schema};
+use crate::{Builtin, Formula, Kind, Operand, schema};
 
 const PRECISION_MAX: u32 = Type::PRECISION_MAX as u32;
 
@@ -25,17 +26,28 @@ impl Binder<'_> {
             (null @ Formula::Constant(Operand::Null), kind) if kind.is_text() => (null, target.clone()),
             typed => typed,
         };
-        self.check_conversion(&typed, &target, value.span)?;
+        self.converted(typed, target, &to.modifiers, value.span)
+    }
+
+    /// `modifiers` are the numbers in brackets after the type's name.
+    pub(super) fn converted(&self, mut typed: Typed, target: Kind, modifiers: &[u32], span: Span) -> Checked<Typed> {
+        self.check_conversion(&typed, &target, span)?;
+        if typed.1 != target
+            && typed.1.with(&target).is_none_or(|common| common == Kind::Float)
+            && !is_unix_time(&typed, &target)
+        {
+            typed = self.reformed(typed, &target, span)?;
+        }
         let common = typed.1.with(&target).or_else(|| is_unix_time(&typed, &target).then_some(Kind::TIME));
         if let (Kind::Of(Type::Char { length }), Some(_)) = (&target, &common) {
-            return Ok((chars::cast(typed, *length, value.span)?, target));
+            return Ok((chars::cast(typed, *length, span)?, target));
         }
         let (formula, kind) = typed;
         let Some(common) = common else {
             let problem = format!("this is of type {kind}, which Troth cannot cast to {target}");
-            return Err(value.span.mistake(problem, "select it as it is, or use CASE").of(ErrorKind::Unsupported));
+            return Err(span.mistake(problem, "select it as it is, or use CASE").of(ErrorKind::Unsupported));
         };
-        Ok(match (&target, &to.modifiers[..]) {
+        Ok(match (&target, modifiers) {
             (Kind::Numeric, []) if kind != Kind::Numeric => (formula, Kind::WholeNumeric),
             (Kind::Numeric, [precision, scale @ ..]) => {
                 let most = 10i128.pow(*precision) - 1;
@@ -58,11 +70,47 @@ impl Binder<'_> {
         })
     }
 
-    /// A slot after the tables' own holds an aggregate, which may be any time. So may any slot of a view's groups.
+    /// Casts between types whose values are held differently. What is left to do is a cast within one family of types.
+    #[inline(never)]
+    fn reformed(&self, (formula, kind): Typed, target: &Kind, span: Span) -> Checked<Typed> {
+        let text = |text: &str| Formula::Constant(text.into());
+        let (formula, reached) = match (&kind, target) {
+            (&Kind::BOOLEAN, &Kind::INTEGER_32) => (Callee::OnClient.of(vec![formula]), target),
+            (&Kind::INTEGER_32, &Kind::BOOLEAN) => {
+                (Formula::Compare(Comparison::NotEqual, [formula, integer(0)].into()), target)
+            }
+            (&Kind::BOOLEAN, _) if target.is_text() || target.is_char() => {
+                let printed = self.printed((formula, kind), span)?;
+                let replace = Builtin::all_named("replace", 3).next().expect("it is built in");
+                let spelt =
+                    |printed, (letter, word)| Callee::Builtin(replace).of(vec![printed, text(letter), text(word)]);
+                ([("t", "true"), ("f", "false")].into_iter().fold(printed, spelt), &Kind::TEXT)
+            }
+            _ if target.is_text() || target.is_char() => (self.printed((formula, kind), span)?, &Kind::TEXT),
+            _ if kind.is_text() => {
+                self.refuse_outside_utc(*target == Kind::TIME, span)?;
+                (Callee::Cast(Kind::TEXT, target.clone()).of(vec![formula]), target)
+            }
+            (Kind::Float, _) if target.is_number() => {
+                (Callee::Cast(kind, target.clone()).of(vec![formula]), &Kind::Numeric)
+            }
+            (_, Kind::Float) if kind.is_number() => (widened((formula, kind), target), target),
+            _ => return Ok((formula, kind)),
+        };
+        Ok((folded(formula, span)?, reached.clone()))
+    }
+
+    /// A value as the text that PostgreSQL prints for it.
+    pub(super) fn printed(&self, (formula, kind): Typed, span: Span) -> Checked<Formula> {
+        self.refuse_outside_utc(kind == Kind::TIME, span)?;
+        Ok(if kind.is_text() { formula } else { Callee::Cast(kind, Kind::TEXT).of(vec![formula]) })
+    }
+
+    /// A slot after the tables' own holds an aggregate, which may be any time. So may a subquery's column.
     fn may_have_fraction(&self, time: &Formula) -> bool {
         match time {
-            Formula::Scaled(..) | Formula::Constant(Operand::Decimal(_)) => true,
-            Formula::Slot(slot) => *slot >= self.width() || self.view.is_some(),
+            Formula::Call(..) | Formula::Scaled(..) | Formula::Constant(Operand::Decimal(_)) => true,
+            Formula::Slot(slot) => *slot >= self.width() || self.nesting.is_some(),
             _ => time.parts().iter().any(|part| self.may_have_fraction(part)),
         }
     }
@@ -74,6 +122,8 @@ impl Binder<'_> {
         let known = tables.flat_map(|table| &table.columns).map(|column| &column.kind);
         let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == to.name.text);
         Ok(match (to.name.text.as_str(), &to.modifiers[..]) {
+            ("interval", []) if to.is_bare => Kind::Interval,
+            ("float8" | "float", []) if to.is_bare => Kind::Float,
             ("date", []) if to.is_bare => Kind::Date,
             ("numeric" | "decimal", [] | [1..=PRECISION_MAX] | [1..=PRECISION_MAX, 0..=PRECISION_MAX])
                 if to.is_bare =>
@@ -86,4 +136,19 @@ impl Binder<'_> {
             _ => Kind::of(&schema::built_in_type(to)?),
         })
     }
+}
+
+/// Converts a value to a type that covers its own. Only floating-point numbers are held differently for that.
+#[inline(never)]
+pub fn widened((formula, kind): Typed, wider: &Kind) -> Formula {
+    match formula {
+        _ if *wider != Kind::Float || kind == Kind::Float => formula,
+        Formula::Constant(number) => Formula::Constant(number.float().map_or(Operand::Null, Operand::Float)),
+        _ => Callee::Cast(Kind::Numeric, Kind::Float).of(vec![formula]),
+    }
+}
+
+#[inline(never)]
+pub fn all_floats(values: Vec<Typed>) -> Vec<Typed> {
+    values.into_iter().map(|typed| (widened(typed, &Kind::Float), Kind::Float)).collect()
 }

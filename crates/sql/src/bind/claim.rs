@@ -12,6 +12,7 @@ use super::group::place_of;
 use super::value::Typed;
 use super::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
+use crate::formula::opposite;
 use crate::pushdown::{Lowering, aligned, for_servers};
 use crate::syntax::{Expr, Item, Select};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
@@ -108,24 +109,38 @@ impl<'a> Binder<'a> {
         'a: 's,
     {
         let Some(Subqueries { catalogue, .. }) = self.subqueries else {
-            let mend = "use a join, or two statements";
-            return Err(select
-                .span
-                .mistake("there are no subqueries, except directly in ASSERT", mend)
-                .of(ErrorKind::Unsupported));
+            let mend = "ask it in a query first, and give its result as a parameter";
+            return Err(select.span.mistake("a subquery cannot be used here", mend).of(ErrorKind::Unsupported));
         };
-        let Select { distinct, from, joins, filter, group_by, having, order_by, limit, offset, .. } = select;
-        let is_plain = joins.is_empty() && group_by.is_empty() && order_by.is_empty() && from.time.is_none();
-        if !is_plain || *distinct || having.is_some() || limit.is_some() || offset.is_some() {
+        let Select {
+            with,
+            distinct,
+            distinct_on,
+            items: _,
+            from,
+            joins,
+            filter,
+            group_by,
+            having,
+            windows,
+            order_by,
+            limit,
+            offset,
+            span: _,
+        } = select;
+        let lists = [with.len(), distinct_on.len(), joins.len(), group_by.len(), windows.len(), order_by.len()];
+        let is_plain = lists == [0; 6] && !distinct && having.is_none() && limit.is_none() && offset.is_none();
+        let from = from.as_ref().filter(|from| is_plain && from.time.is_none());
+        let Some((from, name)) = from.and_then(|from| Some((from, from.table()?))) else {
             let problem = "servers check a guard on one table at a time, as it stands at the commit";
             return Err(select
                 .span
                 .mistake(problem, "write only SELECT value FROM table WHERE condition")
                 .of(ErrorKind::Unsupported));
-        }
-        let (id, table) = find_table(catalogue.tables(), &from.table)?;
+        };
+        let (id, table) = find_table(catalogue.tables(), name)?;
         let mut inner = Binder { depth: self.depth, work: self.work, ..self.blank() };
-        inner.see(&from.alias.as_ref().unwrap_or(&from.table).text, table);
+        inner.see(&from.alias.as_ref().unwrap_or(name).text, table);
         let condition = inner.filter(filter.as_ref())?;
         Ok((inner, (id, table), condition))
     }
@@ -171,7 +186,7 @@ fn figure(Aggregate { function, argument, distinct, filter, .. }: &Aggregate, ta
         (Function::Sum, _) => Some(Measure::Sum(table.column(argument)?)),
         (Function::Min, _) => Some(Measure::Min(table.column(argument)?)),
         (Function::Max, _) => Some(Measure::Max(table.column(argument)?)),
-        (Function::Mean, _) => return None,
+        (Function::Mean | Function::Sorted(_), _) => return None,
     };
     Some(Figure { condition: table.condition(filter)?, measure })
 }
@@ -233,17 +248,6 @@ fn comparisons(formula: Formula, truth: bool) -> Vec<(Comparison, [Formula; 2])>
             vec![(if truth { comparison } else { opposite(comparison) }, aligned(*sides).0)]
         }
         (other, _) => vec![(Comparison::Equal, [other, Formula::Constant(Some(truth).into())])],
-    }
-}
-
-fn opposite(comparison: Comparison) -> Comparison {
-    match comparison {
-        Comparison::Less => Comparison::GreaterOrEqual,
-        Comparison::LessOrEqual => Comparison::Greater,
-        Comparison::Equal => Comparison::NotEqual,
-        Comparison::NotEqual => Comparison::Equal,
-        Comparison::GreaterOrEqual => Comparison::Less,
-        Comparison::Greater => Comparison::LessOrEqual,
     }
 }
 

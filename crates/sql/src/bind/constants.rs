@@ -2,7 +2,7 @@
 
 use troth_model::{Catalogue, Datum};
 
-use super::{Binder, heading, parameter};
+use super::{Binder, parameter};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Expr, Item};
 use crate::{Formula, Heading, Kind, SqlError, Zone, grammar};
@@ -80,7 +80,7 @@ impl Binder<'_> {
             let datum = kind.show_checked(constant).map_err(|undefined| {
                 value.span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
             })?;
-            let name = alias.as_ref().map_or_else(|| heading::of(value, &kind), |alias| &alias.text).to_owned();
+            let name = alias.as_ref().map_or_else(|| self.heading(value, &kind), |alias| &alias.text).to_owned();
             Ok((Heading { name, kind }, datum))
         };
         items.iter().map(column).collect()

@@ -1,4 +1,5 @@
 //! `now()`, `current_date` and `gen_random_uuid()`. Validators work them out as they execute a write.
+//! In a query, the time is the date of the block whose state it reads.
 
 use troth_model::{Column, ColumnId, Period, Type, Value};
 
@@ -13,7 +14,7 @@ use crate::{Formula, Kind};
 const NOW: [&str; 3] = ["now", "current_timestamp", "transaction_timestamp"];
 
 pub fn is_generated(function: &str) -> bool {
-    NOW.contains(&function) || ["current_date", "gen_random_uuid"].contains(&function)
+    NOW.contains(&function) || ["current_date", "localtimestamp", "gen_random_uuid"].contains(&function)
 }
 
 impl Binder<'_> {
@@ -23,14 +24,21 @@ impl Binder<'_> {
     }
 
     /// A call of a function that [`is_generated`], anywhere but as a whole value of an INSERT or a DEFAULT.
-    pub(super) fn generated(&self, function: &str, span: Span) -> Checked<Typed> {
-        self.require_generated_values(span)?;
-        let (now, kind) = column_value(ColumnId::NOW.index(), &Type::NOW);
+    pub(super) fn generated(&mut self, function: &str, span: Span) -> Checked<Typed> {
+        let (mut now, kind) = column_value(ColumnId::NOW.index(), &Type::NOW);
+        match &mut self.nesting {
+            Some(nesting) => now = nesting.now(),
+            None => self.require_generated_values(span)?,
+        }
+        let knows_time = self.knows_time || self.nesting.is_some();
         match function {
-            "current_date" if self.knows_time => {
+            "localtimestamp" if knows_time => {
+                self.refuse_outside_utc(true, span).map(|()| (now, Kind::Of(Type::TimeWithoutZone)))
+            }
+            "current_date" if knows_time => {
                 self.refuse_outside_utc(true, span).map(|()| (Formula::StartOf(Period::Day, now.into()), Kind::Date))
             }
-            _ if self.knows_time && NOW.contains(&function) => Ok((now, kind)),
+            _ if knows_time && NOW.contains(&function) => Ok((now, kind)),
             _ => {
                 let problem =
                     format!("there is no function `{function}` here, because validators work it out as they write");
@@ -42,16 +50,12 @@ impl Binder<'_> {
 
     /// What to insert for `expr`, if it is just what validators generate for such a `column`.
     pub(super) fn placeholder(&self, expr: &Expr, column: &Column) -> Checked<Option<Value>> {
-        let Form::Call(Call { function, arguments: Some(arguments), distinct: false, filter: None, over_all: false }) =
-            &expr.form
-        else {
-            return Ok(None);
-        };
+        let Form::Call(call @ Call { function, .. }) = &expr.form else { return Ok(None) };
         let is_meant = match (function.text.as_str(), &column.kind) {
             ("gen_random_uuid", Type::Uuid) | ("current_date", Type::Date) => true,
             (function, kind) => NOW.contains(&function) && kind.is_time(),
         };
-        if !is_meant || !arguments.is_empty() {
+        if !is_meant || !matches!(call.plain_arguments(), Some([])) {
             return Ok(None);
         }
         self.require_generated_values(expr.span).map(|()| Some(Value::PLACEHOLDER))

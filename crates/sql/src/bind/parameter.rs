@@ -16,6 +16,7 @@ use crate::{Command, Kind};
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
 /// The types that are known so far.
+#[derive(Clone)]
 pub struct Unbound(RefCell<Vec<Option<Kind>>>);
 
 /// Returns what `bind` makes of a statement whose parameters have no values, and the parameters' types.
@@ -30,6 +31,11 @@ pub fn describe<T>(declared: &[Option<Kind>], bind: impl FnOnce(&Unbound) -> Che
 }
 
 impl Unbound {
+    /// Forgets what an attempt that was given up has found.
+    pub fn reset_to(&self, earlier: &Unbound) {
+        self.0.swap(&earlier.0);
+    }
+
     pub fn known(&self, number: usize) -> Option<Kind> {
         self.0.borrow().get(number.wrapping_sub(1))?.clone()
     }
@@ -68,6 +74,9 @@ impl Binder<'_> {
         match settled {
             // An extension: drivers are told that labels are text, so text must pass for a label.
             Some(kind) if kind.is_text() && matches!(hint, Kind::Of(Type::Enum { .. })) => literal(datum, hint, span),
+            Some(Kind::Float) => {
+                Ok((super::cast::widened(literal(datum, &Kind::Float, span)?, &Kind::Float), Kind::Float))
+            }
             Some(kind) if kind.is_char() => literal(datum, &kind, span),
             Some(kind) => Ok((literal(datum, &kind, span)?.0, kind)),
             None => literal(datum, hint, span),

@@ -1,97 +1,68 @@
 //! A SELECT as a plan that is right but plain: every scan takes its whole table. `pushdown` then makes it cheap.
 
-use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Value, Versions, wire};
+use troth_model::{Catalogue, ColumnId, Height, Moment, Value, Versions};
 
 use super::value::column_value;
-use super::{Binder, find_stored_table, heading};
+use super::{Binder, find_stored_table};
 use crate::error::{Checked, ErrorKind, Span};
-use crate::syntax::{self, Expr, Form, Item, Select, SystemTime};
+use crate::syntax::{self, Expr, Form, Item, JoinKind, On, Order, Select, SystemTime};
 use crate::{Aggregation, Formula, Heading, Join, Kind, Operand, Plan, SortKey, Source, Window, pushdown};
-
-/// One scan of a query is kept for finding the height of a time.
-const TABLES_MAX: usize = Query::SCANS_MAX - 1;
 
 /// For the select list, GROUP BY and ORDER BY. PostgreSQL's limit is about the same.
 const LIST_MAX: usize = 1600;
 
-/// Half of what a server takes, which leaves room for cursors and the keys of joins.
-const SCAN_SIZE_MAX: usize = Scan::SIZE_MAX / 2;
-const SCANS_BYTES_MAX: usize = troth_model::Request::BYTES_MAX / 2;
-
 impl<'a> Binder<'a> {
-    pub(super) fn select(mut self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
-        if let Some(view) = catalogue.annotations().view(&select.from.table.text) {
-            return self.select_from_view(select, view, catalogue);
+    pub(super) fn select(self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
+        // What only a compound query can have is refused anywhere else with one of these.
+        let may_be_compound = |kind| matches!(kind, ErrorKind::Unsupported | ErrorKind::UnknownFunction);
+        let declared = self.unbound.cloned();
+        match self.blank().plain(select, catalogue) {
+            Ok(Some(plan)) => Ok(plan),
+            Err(mistake) if !may_be_compound(mistake.kind()) => Err(mistake),
+            _ => {
+                self.unbound.into_iter().zip(declared).for_each(|(unbound, declared)| unbound.reset_to(&declared));
+                self.compound(select, catalogue)
+            }
         }
-        let plan = self.unpushed(select, catalogue)?;
-        self.finish(select, select, plan, catalogue)
     }
 
-    /// All but OFFSET and LIMIT.
-    pub(super) fn unpushed(&mut self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
-        let mut plan = Plan {
-            as_of: Moment::Now,
-            sources: Vec::new(),
-            filter: Formula::TRUE,
-            aggregation: None,
-            windows: Vec::new(),
-            outputs: Vec::new(),
-            headings: Vec::new(),
-            distinct: select.distinct,
-            order: Vec::new(),
-            read_in_order: false,
-            offset: 0,
-            limit: None,
+    /// `None` if it takes more than one plan. This is all that a donor's query runs, and it decides the scans of saved answers.
+    fn plain(mut self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Option<Plan>> {
+        let is_plain = |join: &syntax::Join| {
+            !matches!(join.kind, JoinKind::Right | JoinKind::Full) && matches!(join.on, On::Always | On::Condition(_))
         };
-        self.source(&select.from, catalogue, &mut plan)?;
+        let is_small =
+            select.with.is_empty() && select.distinct_on.is_empty() && select.joins.len() < pushdown::TABLES_MAX;
+        let Some(from) = select.from.as_ref().filter(|_| is_small && select.joins.iter().all(is_plain)) else {
+            return Ok(None);
+        };
+        let mut plan = Plan::EMPTY;
+        self.source(from, catalogue, &mut plan)?;
         let mut before_comma = 0;
         for join in &select.joins {
-            if join.on.is_none() {
+            if join.kind == JoinKind::Comma {
                 before_comma = self.tables.len();
             }
             self.source(&join.source, catalogue, &mut plan)?;
             self.hidden_tables = before_comma;
-            let on = self.on_rows(join.on.as_ref())?;
+            let on = self.on_rows(if let On::Condition(on) = &join.on { Some(on) } else { None })?;
             self.hidden_tables = 0;
-            plan.sources[self.tables.len() - 1].join = Join { keys: Vec::new(), on, left: join.left };
+            plan.sources[self.tables.len() - 1].join = Join { keys: Vec::new(), on, left: join.kind == JoinKind::Left };
         }
-        self.results(select, &mut plan).map(|()| plan)
-    }
-
-    /// `joined` is the query that names the tables: `select` itself, or that of its view.
-    pub(super) fn finish(
-        mut self,
-        select: &Select,
-        joined: &Select,
-        mut plan: Plan,
-        catalogue: &Catalogue,
-    ) -> Checked<Plan> {
-        plan.offset = self.count(select.offset.as_ref())?.unwrap_or(0);
-        plan.limit = self.count(select.limit.as_ref())?;
+        self.results(select, &mut plan)?;
 
         for (source, named) in plan.sources.iter_mut().zip(&self.tables) {
-            source.reads_versions = named.is_dated || source.scan.versions == Versions::All;
+            source.reads_versions = named.is_dated || named.shows_all_versions;
         }
-        let tables: Vec<_> = self.tables.iter().map(|named| named.table).collect();
-        pushdown::push(&mut plan, tables, catalogue.rules()).map_err(|pushdown::NoKey(source)| {
-            let join = &joined.joins[source - 1];
-            let span = join.on.as_ref().map_or(join.source.table.span, |on| on.span);
-            span.mistake("this table is not joined to an earlier one on equal columns", "write JOIN b ON b.x = a.y")
-                .of(ErrorKind::Unsupported)
-        })?;
-        let scans = plan.sources.iter().map(|source| &source.scan);
-        if scans.clone().any(|scan| scan.size() > SCAN_SIZE_MAX)
-            || scans.map(|scan| wire::encode(scan).len()).sum::<usize>() > SCANS_BYTES_MAX
+        if pushdown::push(&mut plan, self.tables.iter().map(|named| named.table).collect(), catalogue.rules()).is_err()
         {
-            return Err(select
-                .span
-                .mistake(
-                    "the conditions are too long to send",
-                    "use IN for a list of values, or ask in several queries",
-                )
-                .of(ErrorKind::TooComplex));
+            return Ok(None);
         }
-        Ok(plan)
+        if !pushdown::fits_in_request(&plan) {
+            let mend = "use IN for a list of values, or ask in several queries";
+            return Err(select.span.mistake("the conditions are too long to send", mend).of(ErrorKind::TooComplex));
+        }
+        Ok(Some(plan))
     }
 
     pub(super) fn optional(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
@@ -99,7 +70,7 @@ impl<'a> Binder<'a> {
     }
 
     /// WHERE or ON.
-    fn on_rows(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
+    pub(super) fn on_rows(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
         let aggregates = self.aggregates.take();
         let mut formula = self.optional(condition)?;
         self.aggregates = aggregates;
@@ -120,53 +91,48 @@ impl<'a> Binder<'a> {
     }
 
     fn source(&mut self, written: &'a syntax::Source, catalogue: &'a Catalogue, plan: &mut Plan) -> Checked<()> {
-        let (id, table) = find_stored_table(catalogue, &written.table)?;
-        let name = written.alias.as_ref().unwrap_or(&written.table);
-        if self.tables_called(Some(name)).is_ok() {
-            return Err(name
-                .span
-                .mistake(format!("two tables are called `{}`", name.text), "give one an alias with AS")
-                .of(ErrorKind::DuplicateAlias));
+        let own_name = written.table().ok_or_else(|| written.span.unsupported("this is not a table", "name one"))?;
+        let (id, table) = find_stored_table(catalogue, own_name)?;
+        let name = written.alias.as_ref().unwrap_or(own_name);
+        if self.tables.iter().any(|named| named.name == name.text) {
+            return Err(duplicate_alias(name));
         }
-        if plan.sources.len() == TABLES_MAX {
-            return Err(name
-                .span
-                .mistake(format!("a query reads at most {TABLES_MAX} tables"), "join fewer")
-                .of(ErrorKind::TooComplex));
-        }
-        let mut scan = Scan::new(id, Condition::TRUE);
-        if let Some(SystemTime::All) = written.time {
-            scan.versions = Versions::All;
-        }
-        self.as_of(written.time.as_ref(), plan)?;
-        let slots = self.see(&name.text, table);
-        self.tables[plan.sources.len()].is_aliased = written.alias.is_some();
-        let join = Join { keys: Vec::new(), on: Formula::TRUE, left: false };
-        plan.sources.push(Source {
-            name: table.name.clone(),
-            scan,
-            left_to_phone: Vec::new(),
-            slots,
-            join,
-            reads_versions: false,
-        });
-        Ok(())
+        let source = plan.sources.push_mut(Source::new(id, table, self.see(&name.text, table).start));
+        self.choose_versions(written, source);
+        self.as_of(written.time.as_ref(), &mut plan.as_of)
     }
 
-    pub(super) fn as_of(&mut self, time: Option<&SystemTime>, plan: &mut Plan) -> Checked<()> {
+    /// `source` is the table that was last made visible.
+    pub(super) fn choose_versions(&mut self, written: &syntax::Source, source: &mut Source) {
+        let named = self.tables.last_mut().expect("it has been made visible");
+        named.is_aliased = written.alias.is_some();
+        if let Some(SystemTime::All) = written.time {
+            (source.scan.versions, named.shows_all_versions) = (Versions::All, true);
+        }
+    }
+
+    pub(super) fn as_of(&mut self, time: Option<&SystemTime>, as_of: &mut Moment) -> Checked<()> {
         match time {
             None | Some(SystemTime::All) => Ok(()),
             Some(SystemTime::AsOfHeight(height)) => {
                 let moment = self.count(Some(height))?.map(|height| Moment::Height(Height(height)));
-                self.set_moment(plan, moment, height.span)
+                self.set_moment(as_of, moment, height.span)
             }
-            Some(SystemTime::AsOfTime(time)) => self.set_moment(plan, self.moment(time)?.map(Moment::Time), time.span),
+            Some(SystemTime::AsOfTime(time)) => self.set_moment(as_of, self.moment(time)?.map(Moment::Time), time.span),
         }
     }
 
     /// The select list, WHERE, HAVING, ORDER BY and GROUP BY. That is PostgreSQL's order, which decides the type of a
-    /// parameter that is used twice.
-    pub(super) fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<()> {
+    /// parameter that is used twice. Returns how many of the sort keys DISTINCT ON names.
+    pub(super) fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<usize> {
+        plan.distinct = select.distinct;
+        let distinct_on = self.unpaged(select, plan)?;
+        plan.offset = self.count(select.offset.as_ref())?.unwrap_or(0);
+        plan.limit = self.count(select.limit.as_ref())?;
+        Ok(distinct_on)
+    }
+
+    fn unpaged(&mut self, select: &Select, plan: &mut Plan) -> Checked<usize> {
         self.aggregates = Some(Vec::new());
         let mut spans = Vec::new();
         let mut untyped = Vec::new();
@@ -201,9 +167,9 @@ impl<'a> Binder<'a> {
                     .mistake("DISTINCT rows have no such value to sort by", "select it too")
                     .of(ErrorKind::InvalidColumnReference));
             }
-            let nulls_first = order.nulls_first.unwrap_or(order.descending);
-            plan.order.push(SortKey { by, descending: order.descending, nulls_first });
+            plan.order.push(sort_key(by, order));
         }
+        let distinct_on = if select.distinct_on.is_empty() { 0 } else { self.distinct_on(&select.distinct_on, plan)? };
         untyped.into_iter().try_for_each(|parameter| self.deferred(parameter, &Kind::TEXT).map(drop))?;
         let aggregates = self.aggregates.take().unwrap_or_default();
         if aggregates.is_empty() && select.group_by.is_empty() && select.having.is_none() {
@@ -216,7 +182,7 @@ impl<'a> Binder<'a> {
                 let problem = "DISTINCT with OVER () cannot show numbers whose decimal places vary";
                 return Err(select.span.mistake(problem, "round them, or use GROUP BY").of(ErrorKind::Unsupported));
             }
-            return Ok(());
+            return Ok(distinct_on);
         }
 
         let keys = select.group_by.iter().map(|key| self.group_key(key, plan)).collect::<Checked<_>>()?;
@@ -224,25 +190,24 @@ impl<'a> Binder<'a> {
         let windows = plan.windows.iter_mut().flat_map(|Window { output, aggregate }| {
             [&mut aggregate.argument, &mut aggregate.filter].map(|formula| (formula, spans[*output]))
         });
-        let order = plan.order.iter_mut().zip(&select.order_by).map(|(key, order)| (&mut key.by, order.by.span));
+        let order = plan
+            .order
+            .iter_mut()
+            .enumerate()
+            .map(|(n, key)| (&mut key.by, select.order_by.get(n).map_or(select.span, |order| order.by.span)));
         let formulas = plan.outputs.iter_mut().zip(spans.iter().copied()).chain(windows).chain(order);
         for (formula, span) in formulas.chain(select.having.as_ref().map(|written| (&mut having, written.span))) {
-            self.regroup(formula, span, &mut groups, &plan.sources)?;
+            self.regroup(formula, span, &mut groups)?;
         }
         plan.aggregation = Some(Aggregation { having, ..groups });
-        Ok(())
+        Ok(distinct_on)
     }
 
     fn item(&mut self, item: &Item, plan: &mut Plan) -> Checked<Span> {
         let (value, alias) = match item {
             Item::Value { value, alias } => (value, alias),
-            Item::Star { table, span } if let Some(view) = &self.view => {
-                view.check_qualifier(table.as_ref())?;
-                for (heading, formula) in view.columns.clone() {
-                    plan.outputs.push(self.copy(&formula, *span)?);
-                    plan.headings.push(heading);
-                }
-                return Ok(*span);
+            Item::Star { table, span } if self.nesting.is_some() => {
+                return self.all_columns(table.as_ref(), *span, plan);
             }
             Item::Star { table, span } => {
                 for named in self.tables_called(table.as_ref())? {
@@ -256,7 +221,7 @@ impl<'a> Binder<'a> {
             }
         };
         let (formula, kind) = match &value.form {
-            Form::Call(call) if call.over_all => {
+            Form::Call(call) if self.nesting.is_none() && call.over.as_ref().is_some_and(|over| over.is_empty()) => {
                 let (aggregate, kind) = self.aggregate(call, value.span)?;
                 plan.windows.push(Window { output: plan.outputs.len(), aggregate });
                 (Formula::Constant(Operand::Null), kind)
@@ -264,7 +229,7 @@ impl<'a> Binder<'a> {
             _ if self.is_untyped_parameter(value) => (Formula::Constant(Operand::Null), Kind::TEXT),
             _ => self.value(value, &Kind::TEXT)?,
         };
-        let name = alias.as_ref().map_or_else(|| heading::of(value, &kind), |alias| &alias.text);
+        let name = alias.as_ref().map_or_else(|| self.heading(value, &kind), |alias| &alias.text);
         plan.outputs.push(formula);
         plan.headings.push(Heading { name: name.to_owned(), kind });
         Ok(value.span)
@@ -272,8 +237,8 @@ impl<'a> Binder<'a> {
 
     /// Unlike in ORDER BY, a table's column goes before an alias of the same name.
     fn group_key(&mut self, key: &Expr, plan: &Plan) -> Checked<Formula> {
-        let has_column = |name: &str| match &self.view {
-            Some(view) => view.find(name).is_some(),
+        let has_column = |name: &str| match &self.nesting {
+            Some(nesting) => nesting.has_column(name),
             None => self.tables.iter().any(|named| named.table.column(name).is_some()),
         };
         let is_column = matches!(&key.form, Form::Column { name, .. } if has_column(&name.text));
@@ -290,23 +255,33 @@ impl<'a> Binder<'a> {
     }
 
     /// A query shows one height, so an AS OF on any table is the whole query's.
-    fn set_moment(&self, plan: &mut Plan, moment: Option<Moment>, span: Span) -> Checked<()> {
-        let moment = moment.or(self.unbound.and(Some(plan.as_of))).ok_or_else(|| {
+    fn set_moment(&self, as_of: &mut Moment, moment: Option<Moment>, span: Span) -> Checked<()> {
+        let moment = moment.or(self.unbound.and(Some(*as_of))).ok_or_else(|| {
             span.mistake("the network has no such moment", "write a height, or a time since it began")
                 .of(ErrorKind::InvalidArgument)
         })?;
-        if ![Moment::Now, moment].contains(&plan.as_of) {
+        if ![Moment::Now, moment].contains(as_of) {
             return Err(span
                 .mistake("all the tables of a query are read at one height", "give AS OF once")
                 .of(ErrorKind::Unsupported));
         }
-        plan.as_of = moment;
+        *as_of = moment;
         Ok(())
     }
 }
 
+pub fn duplicate_alias(name: &syntax::Name) -> crate::error::Mistake {
+    name.span
+        .mistake(format!("two tables are called `{}`", name.text), "give one an alias with AS")
+        .of(ErrorKind::DuplicateAlias)
+}
+
+pub fn sort_key(by: Formula, order: &Order) -> SortKey {
+    SortKey { by, descending: order.descending, nulls_first: order.nulls_first.unwrap_or(order.descending) }
+}
+
 /// The place of the output that `expr` means, if it is a number or a bare name from the select list.
-fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<usize>> {
+pub fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<usize>> {
     match &expr.form {
         Form::Integer(number) => {
             let output = usize::try_from(*number).ok().and_then(|number| number.checked_sub(1));

@@ -1,11 +1,11 @@
-//! Text functions and regular expressions.
+//! Text functions, LIKE and regular expressions.
 
-use troth_model::{Derived, RuleKind, TextFunction, Type, regex};
+use troth_model::{Datum, Derived, RuleKind, TextFunction, Type, like, regex};
 
-use super::Binder;
 use super::group::place_of;
 use super::value::{Typed, mismatch};
 use super::write::beyond_servers;
+use super::{Binder, chars};
 use crate::error::{Checked, ErrorKind};
 use crate::pushdown::{Lowering, for_servers};
 use crate::syntax::Expr;
@@ -48,6 +48,64 @@ impl Binder<'_> {
     }
 
     #[inline(never)]
+    pub(super) fn like(
+        &mut self,
+        value: &Expr,
+        pattern: &Expr,
+        escape: Option<&Expr>,
+        ignores_case: bool,
+    ) -> Checked<Formula> {
+        let (text, kind) = self.value(value, &Kind::TEXT)?;
+        if !matches!(kind, Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. })) {
+            return Err(mismatch(value.span, &kind, &Kind::TEXT));
+        }
+        let lowered = |text: Formula| if ignores_case { Formula::Text(TextFunction::Lower, text.into()) } else { text };
+        if let (varying, Kind::Of(Type::Text { .. })) = self.value(pattern, &Kind::TEXT)?
+            && kind.is_text()
+            && !varying.is_constant()
+            && escape.is_none()
+        {
+            return Ok(self
+                .builtin("#like", vec![(lowered(text), kind), (lowered(varying), Kind::TEXT)], value.span)?
+                .0);
+        }
+        let mut text_of =
+            |expr| Ok(Some(Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?)).filter(|text| *text != Datum::Null));
+        let (written, escape) = (text_of(pattern)?, escape.map_or(Ok(Some(Datum::Text("\\".into()))), text_of)?);
+        let Some((written, escape)) = written.zip(escape) else {
+            return Ok(Formula::In(Box::new(text), vec![Operand::Null]));
+        };
+        let pattern = with_backslashes(&written.to_string(), &escape.to_string()).ok_or_else(|| {
+            pattern
+                .span
+                .mistake("this pattern's escape is wrong", "an escape is one character, and another must follow it")
+                .of(ErrorKind::InvalidEscape)
+        })?;
+        let fold = |text: &str| if ignores_case { text.to_ascii_lowercase() } else { text.to_owned() };
+        let pattern = fold(&pattern);
+        if kind.is_char() {
+            chars::check_pattern(&pattern, value.span)?;
+        }
+        // A constant is matched here and now, and at worst the whole pattern is tried at each of its bytes.
+        if let Formula::Constant(Operand::Bytes(bytes)) = &text {
+            self.charge(bytes.len().saturating_mul(pattern.len()) / 1024, value.span)?;
+        }
+        match kind {
+            Kind::Of(Type::Enum { labels, .. }) => {
+                self.charge(labels.len(), value.span)?;
+                let matching =
+                    (0..).zip(labels.iter()).filter(|(_, label)| like::matches(&pattern, fold(label).as_bytes()));
+                // No label is numbered -1: it only keeps the list from being empty.
+                Ok(Formula::In(
+                    Box::new(text),
+                    [-1].into_iter().chain(matching.map(|(n, _)| n)).map(Operand::Int).collect(),
+                ))
+            }
+            _ => Ok(Formula::Like(Box::new(lowered(text)), pattern)),
+        }
+    }
+
+    #[inline(never)]
     pub(super) fn matches(&mut self, [text, written]: &[Expr; 2], ignores_case: bool) -> Checked<Formula> {
         let Operand::Bytes(pattern) = self.constant(written, &Kind::TEXT)? else {
             return Ok(Formula::In(self.text_function(TextFunction::Lower, text)?.0.into(), vec![Operand::Null]));
@@ -63,6 +121,21 @@ impl Binder<'_> {
         self.charge(size, written.span)?;
         Ok(self.text_function(TextFunction::Matches { pattern, ignores_case }, text)?.0)
     }
+}
+
+/// Scans know only one escape character.
+fn with_backslashes(written: &str, escape: &str) -> Option<String> {
+    let mut escapes = escape.chars();
+    let (escape, None) = (escapes.next(), escapes.next()) else { return None };
+    let (mut pattern, mut letters) = (String::new(), written.chars());
+    while let Some(letter) = letters.next() {
+        match letter {
+            _ if Some(letter) == escape => pattern.extend(['\\', letters.next()?]),
+            '\\' => pattern.push_str("\\\\"),
+            _ => pattern.push(letter),
+        }
+    }
+    Some(pattern)
 }
 
 /// Replaces each text function of a column by the column that is derived from it.

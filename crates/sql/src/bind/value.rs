@@ -1,6 +1,6 @@
 //! The types of expressions, by PostgreSQL's rules.
 
-use troth_model::{Comparison, Datum, Type, like, sorting};
+use troth_model::{Comparison, Datum, Type, sorting};
 
 use super::literal::{literal, quoted};
 use super::{Binder, chars};
@@ -27,7 +27,9 @@ impl Binder<'_> {
     pub(super) fn convertible(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Typed> {
         let typed = self.value(expr, wanted)?;
         self.check_conversion(&typed, wanted, expr.span)?;
-        if typed.1.with(wanted).is_some() || is_unix_time(&typed, wanted) {
+        if (typed.1.with(wanted).is_some() && (typed.1 == Kind::Float) == (*wanted == Kind::Float))
+            || is_unix_time(&typed, wanted)
+        {
             Ok(typed)
         } else {
             Err(mismatch(expr.span, &typed.1, wanted))
@@ -71,17 +73,18 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        let formula = folded(formula, expr.span)?;
         // A text is copied each time that it is bound, and wasm traps once it is out of addresses.
         if let Formula::Constant(Operand::Bytes(bytes)) = &formula {
             self.work += bytes.len() / 16;
         }
         self.depth -= 1;
-        Ok((folded(formula, expr.span)?, kind))
+        Ok((formula, kind))
     }
 
     /// One more use of a formula that is bound already.
     pub(super) fn copy(&mut self, formula: &Formula, span: Span) -> Checked<Formula> {
-        self.charge(work_to_copy(formula), span)?;
+        self.charge(formula.size(), span)?;
         Ok(formula.clone())
     }
 
@@ -112,8 +115,8 @@ impl Binder<'_> {
             }
             Form::Text(text) => return quoted(text, hint, *span),
             Form::Parameter(number) => return self.parameter(*number, hint, *span),
-            Form::Column { table, name, .. } if self.view.is_some() => {
-                return self.column_of_view(table.as_ref(), name);
+            Form::Column { table, name, in_schema } if self.nesting.is_some() => {
+                return self.column_in_scope(table.as_ref(), name, *in_schema);
             }
             Form::Column { table, name, in_schema } => {
                 if let Some(alias) = table.as_ref().filter(|_| *in_schema)
@@ -125,10 +128,21 @@ impl Binder<'_> {
                 self.tables.iter_mut().for_each(|named| named.is_dated |= named.slots.start == slot);
                 return Ok(column_value(slot, &column.kind));
             }
-            Form::Arithmetic(operator, sides) => return self.arithmetic(*operator, sides, *span),
+            Form::Arithmetic(operator, sides) => return self.arithmetic(*operator, &sides[0], &sides[1], *span),
             Form::Signed(sign, number) => return self.signed(*sign, number, *span),
-            Form::Case { branches, otherwise } => return self.case(branches, otherwise.as_deref()),
+            Form::Case { subject, branches, otherwise } => {
+                return self.case(subject.as_deref(), branches, otherwise.as_deref());
+            }
             Form::Call(call) => return self.call(call, *span),
+            Form::Subquery(select) if self.nesting.is_some() => return self.scalar_subquery(select),
+            Form::Exists(select) if self.nesting.is_some() => self.has_rows(select)?,
+            Form::Any(tested, comparison, select) => self.any(tested, *comparison, select)?,
+            Form::Row(_) => {
+                return Err(span.unsupported("a row can only be compared with another", "list its values one by one"));
+            }
+            Form::IsDistinct(sides) => self.is_distinct(&sides[0], &sides[1])?,
+            Form::Is(tested, truth) => self.has_truth(tested, *truth)?,
+            Form::In(value, list) if let Form::Row(_) = value.form => self.row_among(value, list)?,
             Form::Subquery(select) => return self.subquery(select, hint),
             Form::Exists(select) => self.exists(select)?,
             Form::Cast(value, to) => return self.cast(value, to, hint),
@@ -138,7 +152,9 @@ impl Binder<'_> {
                 self.compare(&parts[0], Comparison::LessOrEqual, &parts[2])?,
             ]),
             Form::In(value, list) => self.among(value, list)?,
-            Form::Like { value, pattern, escape } => self.like(value, pattern, escape.as_deref())?,
+            Form::Like { value, pattern, escape, ignores_case } => {
+                self.like(value, pattern, escape.as_deref(), *ignores_case)?
+            }
             Form::Matches(sides, ignores_case) => self.matches(sides, *ignores_case)?,
             Form::IsNull(value) => Formula::IsNull(Box::new(self.of_any_kind(value)?)),
             Form::Not(inner) => Formula::Not(Box::new(self.condition(inner)?)),
@@ -180,6 +196,7 @@ impl Binder<'_> {
         let is_odd = |typed: &Typed| typed.1.with(&shared).is_none() && !is_unix_time(typed, &shared);
         match all.iter().position(is_odd) {
             Some(n) => Err(mismatch(exprs[n].span, &all[n].1, &shared)),
+            None if shared == Kind::Float => Ok((super::cast::all_floats(all), shared)),
             None => Ok((all, shared)),
         }
     }
@@ -190,8 +207,14 @@ impl Binder<'_> {
         chars::kind_of_choice(&values, shared, exprs[0].span).map(|kind| (values, kind))
     }
 
-    fn case(&mut self, branches: &[(Expr, Expr)], otherwise: Option<&Expr>) -> Checked<Typed> {
-        let conditions = branches.iter().map(|(when, _)| self.condition(when)).collect::<Checked<Vec<_>>>()?;
+    fn case(&mut self, subject: Option<&Expr>, branches: &[(Expr, Expr)], otherwise: Option<&Expr>) -> Checked<Typed> {
+        let conditions = branches
+            .iter()
+            .map(|(when, _)| match subject {
+                Some(subject) => self.typed(subject).and_then(|_| self.compare(subject, Comparison::Equal, when)),
+                None => self.condition(when),
+            })
+            .collect::<Checked<Vec<_>>>()?;
         let values: Vec<&Expr> = branches.iter().map(|(_, value)| value).chain(otherwise).collect();
         let (values, kind) = self.choices(&values)?;
         let mut conditions = conditions.into_iter();
@@ -203,10 +226,18 @@ impl Binder<'_> {
         Ok((Formula::Case(parts), kind))
     }
 
-    fn compare(&mut self, left: &Expr, comparison: Comparison, right: &Expr) -> Checked<Formula> {
+    pub(super) fn compare(&mut self, left: &Expr, comparison: Comparison, right: &Expr) -> Checked<Formula> {
+        if let Form::Row(values) = &left.form {
+            return self.compare_rows(values, comparison, right);
+        }
         let (sides, kind) = self.alike(&[left, right])?;
         let sides = Vec::from_iter(sides.into_iter().map(|(side, _)| side));
         let sides: Box<[Formula; 2]> = sides.try_into().expect("one formula for each expression");
+        if let (Formula::Call(..), Formula::Constant(number)) = (&sides[0], &sides[1])
+            && let Some(bound) = super::function::as_bound_on_time(&sides[0], comparison, number)
+        {
+            return Ok(bound);
+        }
         refuse_period_number(&sides[0], &sides[1], right.span)?;
         refuse_period_number(&sides[1], &sides[0], left.span)?;
         let bounds = match comparison {
@@ -255,44 +286,6 @@ impl Binder<'_> {
         sorting::sort(&mut constants);
         Ok(Formula::In(Box::new(tested), constants))
     }
-
-    fn like(&mut self, value: &Expr, pattern: &Expr, escape: Option<&Expr>) -> Checked<Formula> {
-        let (text, kind) = self.value(value, &Kind::TEXT)?;
-        if !matches!(kind, Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. })) {
-            return Err(mismatch(value.span, &kind, &Kind::TEXT));
-        }
-        let mut text_of =
-            |expr| Ok(Some(Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?)).filter(|text| *text != Datum::Null));
-        let (written, escape) = (text_of(pattern)?, escape.map_or(Ok(Some(Datum::Text("\\".into()))), text_of)?);
-        let Some((written, escape)) = written.zip(escape) else {
-            return Ok(Formula::In(Box::new(text), vec![Operand::Null]));
-        };
-        let pattern = with_backslashes(&written.to_string(), &escape.to_string()).ok_or_else(|| {
-            pattern
-                .span
-                .mistake("this pattern's escape is wrong", "an escape is one character, and another must follow it")
-                .of(ErrorKind::InvalidEscape)
-        })?;
-        if kind.is_char() {
-            chars::check_pattern(&pattern, value.span)?;
-        }
-        // A constant is matched here and now, and at worst the whole pattern is tried at each of its bytes.
-        if let Formula::Constant(Operand::Bytes(bytes)) = &text {
-            self.charge(bytes.len().saturating_mul(pattern.len()) / 1024, value.span)?;
-        }
-        match kind {
-            Kind::Of(Type::Enum { labels, .. }) => {
-                self.charge(labels.len(), value.span)?;
-                let matching = (0..).zip(labels.iter()).filter(|(_, label)| like::matches(&pattern, label.as_bytes()));
-                // No label is numbered -1: it only keeps the list from being empty.
-                Ok(Formula::In(
-                    Box::new(text),
-                    [-1].into_iter().chain(matching.map(|(n, _)| n)).map(Operand::Int).collect(),
-                ))
-            }
-            _ => Ok(Formula::Like(Box::new(text), pattern)),
-        }
-    }
 }
 
 /// The value of a column that lies at `slot`.
@@ -307,31 +300,18 @@ fn is_finer_than_column(sides: &[Formula; 2], kind: &Kind) -> bool {
     (kind.is_time() || scale > 0) && constant.decimal().is_some_and(|number| number.trimmed().scale > scale)
 }
 
-fn work_to_copy(formula: &Formula) -> usize {
-    let of_constant = |constant: &Operand| if let Operand::Bytes(bytes) = constant { 1 + bytes.len() / 16 } else { 1 };
-    let own = match formula {
-        Formula::Constant(constant) => of_constant(constant),
-        Formula::In(_, constants) => constants.iter().map(of_constant).sum(),
-        Formula::Like(_, pattern) => 1 + pattern.len() / 16,
-        _ => 1,
-    };
-    own + formula.parts().iter().map(work_to_copy).sum::<usize>()
-}
-
 /// An extension: where a time is wanted, a constant number is unix seconds.
 pub fn is_unix_time((formula, kind): &Typed, wanted: &Kind) -> bool {
     wanted.is_time() && kind.is_number() && matches!(formula, Formula::Constant(_))
 }
 
 /// Works out at once whatever reads no column, so that `amount > 10 * 100` prunes as well as `amount > 1000`.
-fn folded(formula: Formula, span: Span) -> Checked<Formula> {
-    if formula.parts().is_empty() || !formula.reads_only(&|_| false) {
+pub fn folded(formula: Formula, span: Span) -> Checked<Formula> {
+    if formula.parts().is_empty() || !formula.is_constant() {
         return Ok(formula);
     }
     let value = formula.evaluate(&[] as &[Operand]);
-    value.map(Formula::Constant).map_err(|undefined| {
-        span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
-    })
+    value.map(Formula::Constant).map_err(|error| error.at(span))
 }
 
 /// `year(at) = 2026` is well typed, since 2026 is a unix time, but its empty answer would mislead.
@@ -343,21 +323,6 @@ fn refuse_period_number(time: &Formula, number: &Formula, span: Span) -> Checked
         }
         _ => Ok(()),
     }
-}
-
-/// Scans know only one escape character.
-fn with_backslashes(written: &str, escape: &str) -> Option<String> {
-    let mut escapes = escape.chars();
-    let (escape, None) = (escapes.next(), escapes.next()) else { return None };
-    let (mut pattern, mut letters) = (String::new(), written.chars());
-    while let Some(letter) = letters.next() {
-        match letter {
-            _ if Some(letter) == escape => pattern.extend(['\\', letters.next()?]),
-            '\\' => pattern.push_str("\\\\"),
-            _ => pattern.push(letter),
-        }
-    }
-    Some(pattern)
 }
 
 pub fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> Mistake {

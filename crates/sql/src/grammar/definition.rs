@@ -4,7 +4,7 @@ use winnow::Parser;
 use winnow::combinator::{alt, not, opt, preceded, repeat};
 
 use super::expression::{sum, type_name, value};
-use super::statement::{order, select};
+use super::query::{order, query};
 use super::token::Kind;
 use super::{
     Input, Parsed, Stop, bracketed, column_name, column_names, eat, label, list, name, need, next, of_kind, since,
@@ -105,7 +105,7 @@ fn enumeration(input: &mut Input) -> Parsed<Definition> {
 }
 
 fn view(input: &mut Input) -> Parsed<Definition> {
-    let (_, name, (), query) = ("view", table_name, symbol("AS"), need(select, "SELECT")).parse_next(input)?;
+    let (_, name, (), query) = ("view", table_name, symbol("AS"), need(query, "SELECT")).parse_next(input)?;
     Ok(Definition::View { name, query: query.span })
 }
 

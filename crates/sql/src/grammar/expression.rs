@@ -5,11 +5,12 @@ use winnow::Parser;
 use winnow::combinator::{alt, opt, peek, preceded, repeat, terminated};
 use winnow::stream::Stream;
 
-use super::statement::select;
+use super::query::{is_at_subquery, subquery};
 use super::token::Kind;
-use super::{Input, Parsed, Stop, bracketed, eat, label, list, name, need, next, of_kind, since, symbol};
-use crate::error::{ErrorKind, excerpt};
-use crate::syntax::{Call, Expr, Form, Name, TypeName};
+use super::{Input, Parsed, Stop, bracketed, call, eat, is_at, label, list, name, need, next, of_kind, since, symbol};
+use crate::error::excerpt;
+use crate::formula::opposite;
+use crate::syntax::{Expr, Form, Name, TypeName};
 
 /// An expression that must come next.
 pub fn value(input: &mut Input) -> Parsed<Expr> {
@@ -43,7 +44,9 @@ fn negation(input: &mut Input) -> Parsed<Expr> {
     let tested = comparison(input)?;
     let negated = if eat(input, "is") {
         let negated = eat(input, "not");
-        need("null", "NULL or NOT NULL").parse_next(input)?;
+        if !eat(input, "null") {
+            return Ok(negated_if(negated, Expr { form: other_test(input, tested)?, span: since(start, input) }));
+        }
         negated
     } else if eat(input, "notnull") {
         true
@@ -53,6 +56,16 @@ fn negation(input: &mut Input) -> Parsed<Expr> {
         return Ok(tested);
     };
     Ok(negated_if(negated, Expr { form: Form::IsNull(Box::new(tested)), span: since(start, input) }))
+}
+
+/// What follows IS, unless that is NULL.
+#[inline(never)]
+fn other_test(input: &mut Input, tested: Expr) -> Parsed<Form> {
+    if eat(input, "distinct") {
+        return Ok(Form::IsDistinct(Box::new([tested, preceded(symbol("FROM"), comparison).parse_next(input)?])));
+    }
+    let truth = alt(("true".value(Some(true)), "false".value(Some(false)), "unknown".value(None)));
+    Ok(Form::Is(Box::new(tested), need(truth, "NULL, TRUE, FALSE or DISTINCT FROM").parse_next(input)?))
 }
 
 fn comparison(input: &mut Input) -> Parsed<Expr> {
@@ -68,22 +81,38 @@ fn comparison(input: &mut Input) -> Parsed<Expr> {
         _ => return Ok(left),
     };
     input.next_token();
+    if is_at(input, &["any", "some", "all"]) {
+        return quantified(input, left, comparison);
+    }
     let right = membership(input)?;
     Ok(Expr { span: left.span.to(right.span), form: Form::Compare(comparison, Box::new([left, right])) })
 }
 
+/// `a < ALL (...)` is `NOT a >= ANY (...)`.
+#[inline(never)]
+fn quantified(input: &mut Input, left: Expr, comparison: Comparison) -> Parsed<Expr> {
+    let (start, is_all) = (left.span, input.next_token().is_some_and(|word| *word == "all"));
+    let form = Form::Any(Box::new(left), if is_all { opposite(comparison) } else { comparison }, subquery(input)?);
+    Ok(negated_if(is_all, Expr { form, span: since(start, input) }))
+}
+
 fn membership(input: &mut Input) -> Parsed<Expr> {
-    let left = matching(input)?;
+    let left = other_operators(input)?;
     let (start, before) = (left.span, input.checkpoint());
     let negated = eat(input, "not");
     let form = if eat(input, "between") {
-        let (least, (), greatest) = (matching, symbol("AND"), matching).parse_next(input)?;
+        let (least, (), greatest) = (other_operators, symbol("AND"), other_operators).parse_next(input)?;
         Form::Between(Box::new([left, least, greatest]))
     } else if eat(input, "in") {
-        Form::In(Box::new(left), need(bracketed(list(value)), "a list in brackets").parse_next(input)?)
-    } else if eat(input, "like") {
-        let (pattern, escape) = (matching, opt(preceded("escape", matching))).parse_next(input)?;
-        Form::Like { value: Box::new(left), pattern: Box::new(pattern), escape: escape.map(Box::new) }
+        if is_at_subquery(input, 0) {
+            Form::Any(Box::new(left), Comparison::Equal, subquery(input)?)
+        } else {
+            Form::In(Box::new(left), need(bracketed(list(value)), "a list in brackets").parse_next(input)?)
+        }
+    } else if is_at(input, &["like", "ilike"]) {
+        let ignores_case = input.next_token().is_some_and(|word| *word == "ilike");
+        let (pattern, escape) = (other_operators, opt(preceded("escape", other_operators))).parse_next(input)?;
+        Form::Like { value: Box::new(left), pattern: Box::new(pattern), escape: escape.map(Box::new), ignores_case }
     } else {
         input.reset(&before);
         return Ok(left);
@@ -91,22 +120,37 @@ fn membership(input: &mut Input) -> Parsed<Expr> {
     Ok(negated_if(negated, Expr { form, span: since(start, input) }))
 }
 
-fn matching(input: &mut Input) -> Parsed<Expr> {
-    let left = sum(input)?;
-    let Some(sign) = ["~", "~*", "!~", "!~*"].into_iter().find(|sign| eat(input, sign)) else { return Ok(left) };
-    let right = sum(input)?;
-    let span = left.span.to(right.span);
-    Ok(negated_if(
-        sign.starts_with('!'),
-        Expr { form: Form::Matches(Box::new([left, right]), sign.ends_with('*')), span },
-    ))
+/// The operators that PostgreSQL's grammar does not know by name, which all bind equally tightly.
+const OTHER_OPERATORS: [&str; 5] = ["||", "~", "~*", "!~", "!~*"];
+
+pub fn other_operators(input: &mut Input) -> Parsed<Expr> {
+    let first = sum(input)?;
+    if is_at(input, &OTHER_OPERATORS) { other_operations(input, first) } else { Ok(first) }
+}
+
+#[inline(never)]
+fn other_operations(input: &mut Input, mut left: Expr) -> Parsed<Expr> {
+    let depth = input.state.depth;
+    while let Some(sign) = OTHER_OPERATORS.into_iter().find(|sign| eat(input, sign)) {
+        deepen(input)?;
+        let right = sum(input)?;
+        let (span, sides) = (left.span.to(right.span), [left, right]);
+        let form = if sign == "||" {
+            call::named(sign, span, sides.into())
+        } else {
+            Form::Matches(sides.into(), sign.ends_with('*'))
+        };
+        left = negated_if(sign.starts_with('!'), Expr { form, span });
+    }
+    input.state.depth = depth;
+    Ok(left)
 }
 
 /// Arithmetic alone. After DEFAULT it leaves the NOT of NOT NULL untaken.
 pub fn sum(input: &mut Input) -> Parsed<Expr> {
     use Operator::*;
     operations(input, &[("+", Add), ("-", Subtract)], |input| {
-        operations(input, &[("*", Multiply), ("/", Divide), ("%", Remainder)], signed)
+        operations(input, &[("*", Multiply), ("/", Divide), ("%", Remainder)], factor)
     })
 }
 
@@ -121,6 +165,31 @@ fn operations(
         deepen(input)?;
         let right = operand(input)?;
         left = Expr { span: left.span.to(right.span), form: Form::Arithmetic(operator, Box::new([left, right])) };
+    }
+    input.state.depth = depth;
+    Ok(left)
+}
+
+fn factor(input: &mut Input) -> Parsed<Expr> {
+    let first = signed(input)?;
+    if *next(input) == "^" || is_at_zone(input) { zones_and_powers(input, first) } else { Ok(first) }
+}
+
+fn is_at_zone(input: &Input) -> bool {
+    matches!(&input.input[..], [at, time, ..] if *at == "at" && *time == "time")
+}
+
+#[inline(never)]
+fn zones_and_powers(input: &mut Input, mut left: Expr) -> Parsed<Expr> {
+    let (start, depth) = (left.span, input.state.depth);
+    while is_at_zone(input) {
+        deepen(input)?;
+        let zone = preceded(("at", "time", symbol("ZONE")), signed).parse_next(input)?;
+        left = Expr { form: call::named("timezone", zone.span, vec![zone, left]), span: since(start, input) };
+    }
+    while eat(input, "^") {
+        deepen(input)?;
+        left = Expr { form: call::named("^", start, vec![left, signed(input)?]), span: since(start, input) };
     }
     input.state.depth = depth;
     Ok(left)
@@ -155,7 +224,7 @@ fn cast(input: &mut Input) -> Parsed<Expr> {
     Ok(value)
 }
 
-fn atom(input: &mut Input) -> Parsed<Form> {
+pub fn atom(input: &mut Input) -> Parsed<Form> {
     let token = next(input);
     let wrong = |what: &str, mend: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), mend);
     let literal = match token.kind {
@@ -182,15 +251,19 @@ fn atom(input: &mut Input) -> Parsed<Form> {
         Kind::Word if *token == "null" => Form::Null,
         Kind::Word if *token == "true" => Form::Boolean(true),
         Kind::Word if *token == "false" => Form::Boolean(false),
-        Kind::Word if *token == "current_date" || *token == "current_timestamp" => {
-            let function = Name { text: token.text.to_ascii_lowercase(), span: token.span };
-            Form::Call(Call { function, arguments: Some(Vec::new()), distinct: false, filter: None, over_all: false })
+        Kind::Word if is_at(input, &["current_date", "current_timestamp", "localtimestamp"]) => {
+            call::named(&token.text.to_ascii_lowercase(), token.span, Vec::new())
         }
         Kind::Word if *token == "case" => return case(input),
         Kind::Word if *token == "cast" => return need(cast_call, "a value or a column").parse_next(input),
-        _ if is_at_subquery(input) => return subquery(input),
+        Kind::Word if *token == "exists" && is_at_subquery(input, 1) => {
+            input.next_token();
+            return subquery(input).map(Form::Exists);
+        }
+        _ if is_at_subquery(input, 0) => return subquery(input).map(Form::Subquery),
         _ => {
-            let forms = (bracketed(value).map(|inner| inner.form), typed_text, named);
+            let row = |mut parts: Vec<Expr>| if parts.len() == 1 { parts.remove(0).form } else { Form::Row(parts) };
+            let forms = (bracketed(list(value)).map(row), typed_text, named);
             return need(alt(forms), "a value or a column").parse_next(input);
         }
     };
@@ -198,28 +271,16 @@ fn atom(input: &mut Input) -> Parsed<Form> {
     Ok(literal)
 }
 
-fn is_at_subquery(input: &Input) -> bool {
-    let start = usize::from(*next(input) == "exists");
-    matches!(&input.input[start..], [bracket, word, ..] if *bracket == "(" && *word == "select")
-}
-
-#[inline(never)]
-fn subquery(input: &mut Input) -> Parsed<Form> {
-    let form = if eat(input, "exists") { Form::Exists } else { Form::Subquery };
-    // Its LIMIT may be a subquery too, which nothing else would count.
-    let select = |input: &mut Input| if *next(input) == "select" { nested(input, select) } else { Err(Stop::Miss) };
-    bracketed(select).map(Box::new).map(form).parse_next(input)
-}
-
 #[inline(never)]
 fn case(input: &mut Input) -> Parsed<Form> {
     if !eat(input, "case") {
         return Err(Stop::Miss);
     }
+    let subject = if is_at(input, &["when", "else", "end"]) { None } else { Some(Box::new(value(input)?)) };
     let branch = ("when", value, symbol("THEN"), value).map(|(_, when, (), then)| (when, then));
     let branches = need(repeat(1.., branch), "WHEN and a condition").parse_next(input)?;
     let (otherwise, ()) = (opt(preceded("else", value)), symbol("END")).parse_next(input)?;
-    Ok(Form::Case { branches, otherwise: otherwise.map(Box::new) })
+    Ok(Form::Case { subject, branches, otherwise: otherwise.map(Box::new) })
 }
 
 #[inline(never)]
@@ -230,16 +291,29 @@ fn cast_call(input: &mut Input) -> Parsed<Form> {
 
 /// `TIMESTAMPTZ '2026-03-01'`
 fn typed_text(input: &mut Input) -> Parsed<Form> {
-    if !["timestamptz", "timestamp", "date", "interval", "numeric", "uuid"].iter().any(|word| next(input) == word) {
+    let is_call = matches!(&input.input[..], [word, bracket, ..] if *word == "date" && *bracket == "(");
+    if is_call || !is_at(input, &["timestamptz", "timestamp", "date", "interval", "numeric", "uuid"]) {
         return Err(Stop::Miss);
     }
     let (to, text) = (type_name, of_kind(Kind::Text)).parse_next(input)?;
-    Ok(Form::Cast(Box::new(Expr { form: Form::Text(text.unquoted()), span: text.span }), to))
+    let mut written = text.unquoted();
+    // `INTERVAL '3' MONTH`. PostgreSQL also takes other text there, and cuts it off at that field.
+    if to.name.text == "interval"
+        && is_at(input, &["year", "month", "day", "hour", "minute", "second"])
+        && written.parse::<i64>().is_ok()
+    {
+        written = [&*written, " ", input.next_token().map_or("", |unit| unit.text)].concat();
+    }
+    Ok(Form::Cast(Box::new(Expr { form: Form::Text(written), span: text.span }), to))
 }
 
 /// A column or a call.
 fn named(input: &mut Input) -> Parsed<Form> {
     let is_quoted = next(input).kind == Kind::QuotedName;
+    if is_at(input, &["left", "right"]) {
+        let (function, _) = (label, "(").parse_next(input)?;
+        return call::call(input, function, false);
+    }
     let in_schema = preceded(("public", "."), terminated(name, peek("."))).map(|table| (table, true));
     let (first, in_schema) = alt((in_schema, name.map(|first| (first, false)))).parse_next(input)?;
     if eat(input, ".") {
@@ -249,25 +323,7 @@ fn named(input: &mut Input) -> Parsed<Form> {
     if !eat(input, "(") {
         return Ok(Form::Column { table: None, name: first, in_schema });
     }
-    if is_quoted && first.text == "coalesce" {
-        let mistake = first.span.mistake("COALESCE is a keyword, and not a function", "drop the quotes");
-        return Err(mistake.of(ErrorKind::UnknownOperator).into());
-    }
-    // TRIM is a keyword for this function.
-    let first = if !is_quoted && first.text == "trim" { Name { text: "btrim".into(), ..first } } else { first };
-    let distinct = eat(input, "distinct");
-    let arguments = match next(input).text {
-        "*" if !distinct => input.next_token().and(None),
-        ")" => Some(Vec::new()),
-        _ => Some(list(value).parse_next(input)?),
-    };
-    symbol(")").parse_next(input)?;
-    let filter = opt(preceded("filter", bracketed(preceded(symbol("WHERE"), value)))).parse_next(input)?.map(Box::new);
-    let over_all = eat(input, "over");
-    if over_all {
-        need(("(", ")"), "`()`: the only window is all the rows that match").parse_next(input)?;
-    }
-    Ok(Form::Call(Call { function: first, arguments, distinct, filter, over_all }))
+    call::call(input, first, is_quoted)
 }
 
 pub fn type_name(input: &mut Input) -> Parsed<TypeName> {
@@ -276,6 +332,9 @@ pub fn type_name(input: &mut Input) -> Parsed<TypeName> {
     let Name { mut text, span } = need(name, "a type").parse_next(input)?;
     if (text == "character" || text == "char") && eat(input, "varying") {
         text = "varchar".to_owned();
+    }
+    if text == "double" && eat(input, "precision") {
+        text = "float8".to_owned();
     }
     let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
     let modifiers = opt(bracketed(list(need(number, "a length")))).parse_next(input)?.unwrap_or_default();
@@ -290,7 +349,7 @@ fn negated_if(negated: bool, inner: Expr) -> Expr {
     if negated { Expr { span: inner.span, form: Form::Not(Box::new(inner)) } } else { inner }
 }
 
-fn nested<T>(input: &mut Input, rule: fn(&mut Input) -> Parsed<T>) -> Parsed<T> {
+pub fn nested<T>(input: &mut Input, rule: fn(&mut Input) -> Parsed<T>) -> Parsed<T> {
     deepen(input)?;
     let inner = rule(input)?;
     input.state.depth -= 1;

@@ -1,22 +1,16 @@
-//! Queries, writes, and the words that begin and end a transaction.
+//! Writes, and the words that begin and end a transaction.
 
 use winnow::Parser;
-use winnow::combinator::{alt, opt, preceded, repeat, terminated};
+use winnow::combinator::{alt, opt, preceded};
 
-use super::boundary::ends_in_keyword;
 use super::expression::{sum, value};
 use super::governance::governance;
-use super::{
-    Input, Parsed, bracketed, column_name, column_names, eat, keyword, label, list, name, need, next, since, symbol,
-    table_name,
-};
-use crate::Dialect;
-use crate::syntax::{
-    Assigned, Delete, Expr, Form, Insert, Item, Join, Name, Order, Select, Source, Statement, SystemTime, Update,
-};
+use super::query::{filter, query};
+use super::{Input, Parsed, bracketed, column_name, column_names, eat, list, need, next, since, symbol, table_name};
+use crate::syntax::{Assigned, Delete, Insert, Statement, Update};
 
 pub fn statement(input: &mut Input) -> Parsed<Statement> {
-    alt((select.map(Statement::Select), other_than_select)).parse_next(input)
+    alt((query.map(Box::new).map(Statement::Select), other_than_select)).parse_next(input)
 }
 
 /// It stays a function so that crates/wasm/deferred.txt can name it.
@@ -24,7 +18,7 @@ pub fn statement(input: &mut Input) -> Parsed<Statement> {
 fn other_than_select(input: &mut Input) -> Parsed<Statement> {
     let noise = || opt(alt(("transaction", "work")));
     alt((
-        preceded("explain", need(select, "SELECT")).map(Statement::Explain),
+        preceded("explain", need(query, "SELECT")).map(Box::new).map(Statement::Explain),
         insert.map(Statement::Insert),
         update.map(Statement::Update),
         delete.map(Statement::Delete),
@@ -56,106 +50,6 @@ fn transaction_modes(input: &mut Input) -> Parsed<Statement> {
             None => return Ok(Statement::Begin { is_read_only }),
         }
     }
-}
-
-pub fn select(input: &mut Input) -> Parsed<Select> {
-    let start = next(input).span;
-    let distinct = |input: &mut Input| -> Parsed<bool> { Ok(!eat(input, "all") && eat(input, "distinct")) };
-    let distinct = preceded("select", distinct).parse_next(input)?;
-    let items = list(item).parse_next(input)?;
-    let from = preceded(symbol("FROM"), source).parse_next(input)?;
-    let joins = repeat(0.., join).parse_next(input)?;
-    let filter = filter(input)?;
-    let group_by = opt(preceded(("group", symbol("BY")), list(value))).parse_next(input)?.unwrap_or_default();
-    let having = opt(preceded("having", value)).parse_next(input)?;
-    let order_by = opt(preceded(("order", symbol("BY")), list(order))).parse_next(input)?.unwrap_or_default();
-    // LIMIT and OFFSET may come in either order.
-    let mut offset = opt(preceded("offset", sum));
-    let early_offset = offset.parse_next(input)?;
-    let limit = opt(preceded("limit", alt(("all".map(|_| None), sum.map(Some))))).parse_next(input)?.flatten();
-    let offset = if early_offset.is_some() { early_offset } else { offset.parse_next(input)? };
-    Ok(Select {
-        distinct,
-        items,
-        from,
-        joins,
-        filter,
-        group_by,
-        having,
-        order_by,
-        limit,
-        offset,
-        span: since(start, input),
-    })
-}
-
-pub fn item(input: &mut Input) -> Parsed<Item> {
-    let start = next(input).span;
-    if let Some(table) = opt(terminated(opt(terminated(name, ".")), "*")).parse_next(input)? {
-        return Ok(Item::Star { table, span: since(start, input) });
-    }
-    let value = value(input)?;
-    // After an operator, PostgreSQL takes these words for more of the expression, as in AT TIME ZONE.
-    let may_continue = !matches!(value.form, Form::Column { .. } | Form::Call(_) | Form::Cast(..));
-    if keyword::needs_as(next(input))
-        || (may_continue && ["at", "escape", "operator"].iter().any(|word| next(input) == word))
-    {
-        return Err(next(input).span.mistake("this word cannot be an alias by itself", "write AS before it").into());
-    }
-    let alias = opt(alt((preceded("as", need(label, "a name")), name))).parse_next(input)?;
-    Ok(Item::Value { value, alias })
-}
-
-fn alias(input: &mut Input) -> Parsed<Option<Name>> {
-    let alias = opt(alt((preceded("as", need(name, "a name, in double quotes if it is a keyword")), name)))
-        .parse_next(input)?;
-    // A query that is cut off in the middle of a word, as in `FROM t WHEBEGIN;`, would otherwise be valid.
-    if alias.is_some()
-        && input.state.dialect != Dialect::V1
-        && *next(input) == ";"
-        && let Some(word) = input.input.previous_tokens().next().filter(|word| ends_in_keyword(word.text, "BEGIN"))
-    {
-        let hint = "end the statement before BEGIN with `;`, or put the alias in double quotes";
-        return Err(word.span.mistake("this alias looks like a word that has run into a BEGIN", hint).into());
-    }
-    Ok(alias)
-}
-
-fn source(input: &mut Input) -> Parsed<Source> {
-    let (table, time, alias) = (table_name, opt(system_time), alias).parse_next(input)?;
-    // The standard puts the alias last, but many people put it first.
-    let time = if time.is_some() { time } else { opt(system_time).parse_next(input)? };
-    Ok(Source { table, alias, time })
-}
-
-fn system_time(input: &mut Input) -> Parsed<SystemTime> {
-    let as_of = || {
-        let moment = alt((preceded("height", sum).map(SystemTime::AsOfHeight), sum.map(SystemTime::AsOfTime)));
-        preceded(("as", "of"), moment)
-    };
-    let choice = need(alt(("all".map(|_| SystemTime::All), as_of())), "AS OF HEIGHT n, AS OF 'time' or ALL");
-    alt((preceded(("for", symbol("SYSTEM_TIME")), choice), as_of())).parse_next(input)
-}
-
-fn join(input: &mut Input) -> Parsed<Join> {
-    if eat(input, ",") {
-        return Ok(Join { left: false, source: source(input)?, on: None });
-    }
-    let left = ("left", opt("outer"), symbol("JOIN")).value(true);
-    let left = alt((left, ("inner", symbol("JOIN")).value(false), "join".value(false))).parse_next(input)?;
-    let (source, (), on) = (source, symbol("ON"), value).parse_next(input)?;
-    Ok(Join { left, source, on: Some(on) })
-}
-
-fn filter(input: &mut Input) -> Parsed<Option<Expr>> {
-    opt(preceded("where", value)).parse_next(input)
-}
-
-pub fn order(input: &mut Input) -> Parsed<Order> {
-    let by = value(input)?;
-    let descending = !eat(input, "asc") && eat(input, "desc");
-    let place = need(alt(("first".value(true), "last".value(false))), "FIRST or LAST");
-    Ok(Order { by, descending, nulls_first: opt(preceded("nulls", place)).parse_next(input)? })
 }
 
 fn insert(input: &mut Input) -> Parsed<Insert> {

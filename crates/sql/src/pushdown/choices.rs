@@ -93,6 +93,7 @@ fn is_null_by_its_parts(value: &Formula) -> Option<Formula> {
             let open = parts.iter().map(|part| Or(vec![is_null(part), leaves_open(part)]));
             return Some(And(open.chain([Or(cases)]).collect()));
         }
+        Call(..) => return None,
         In(_, list) if list[0].is_null() => return None,
         // A second operation may overflow 128 bits, and in a scan that gives NULL too.
         Arithmetic(_, sides) | Numeric(_, sides) if !sides.iter().all(is_narrow) => return None,

@@ -10,8 +10,8 @@ use crate::{Formula, Operand, Plan, Source};
 /// A condition is spelt out for a scan only while the scan stays this small, so that no query becomes too long to send.
 const SPELT_OUT_SIZE_MAX: usize = 512;
 
-/// The source at this place in the FROM clause is not joined on equal columns.
-pub struct NoKey(pub usize);
+/// Some source is not joined to an earlier one on equal columns.
+pub struct NoKey;
 
 pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(), NoKey> {
     let mut filters = Vec::new();
@@ -22,7 +22,7 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
         mem::replace(&mut source.join.on, Formula::TRUE).split_into(&mut on);
         let in_where = filters.iter().filter(|_| !source.join.left);
         if !on.iter().chain(in_where).any(|part| key(part, source, earlier).is_some()) {
-            return Err(NoKey(n));
+            return Err(NoKey);
         }
         // If WHERE drops every row that found no partner, the join may as well be an inner one.
         let drops_unmatched = |part: &Formula| {

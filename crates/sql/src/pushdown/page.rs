@@ -85,6 +85,11 @@ fn can_fail(formula: &Formula) -> bool {
     use Formula::*;
     matches!(
         formula,
-        Within(..) | InCalendar(_) | Numeric(..) | Rounded(..) | Arithmetic(Operator::Divide | Operator::Remainder, _)
+        Call(..)
+            | Within(..)
+            | InCalendar(_)
+            | Numeric(..)
+            | Rounded(..)
+            | Arithmetic(Operator::Divide | Operator::Remainder, _)
     ) || formula.parts().iter().any(can_fail)
 }

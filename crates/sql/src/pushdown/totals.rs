@@ -143,6 +143,7 @@ fn measure(aggregate: &mut Aggregate, column: Option<ColumnId>, measures: &mut V
         Function::Min => measures.push(Measure::Min(column)),
         Function::Max => measures.push(Measure::Max(column)),
         Function::Mean => measures.extend([Measure::Sum(column), Measure::Count(column)]),
+        Function::Sorted(_) => return false,
     }
     aggregate.measures = first..measures.len();
     true

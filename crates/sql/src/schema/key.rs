@@ -2,10 +2,11 @@
 
 use troth_model::{KeyPart, Table, Term, Type};
 
-use crate::bind::{Binder, period, period_name};
+use crate::bind::Binder;
 use crate::error::Checked;
+use crate::period::{self, period_name};
 use crate::pushdown::Lowering;
-use crate::syntax::{Call, Expr, Form};
+use crate::syntax::{Expr, Form};
 use crate::{Formula, Kind, grammar};
 
 pub const PARTS_MAX: usize = KeyPart::PER_KEY_MAX;
@@ -67,7 +68,7 @@ fn term(written: &Expr, table: &Table) -> Checked<Term> {
         Some(("magnitude", [number])) => {
             of_type(&binder.value(number, &Kind::TEXT)?.0, Type::is_number).map(Term::Magnitude)
         }
-        Some((name, _)) if name != "date_trunc" && period(name).is_none() => None,
+        Some((name, _)) if name != "date_trunc" && period::named(name).is_none() => None,
         _ => match binder.value(written, &Kind::TEXT)?.0 {
             Formula::StartOf(period, time) => of_type(&time, Type::is_time).map(|column| Term::Period(period, column)),
             other => columns.cell(&other).map(Term::Column),
@@ -80,9 +81,7 @@ fn term(written: &Expr, table: &Table) -> Checked<Term> {
 
 fn called(written: &Expr) -> Option<(&str, &[Expr])> {
     match &written.form {
-        Form::Call(Call { function, arguments: Some(arguments), distinct: false, filter: None, over_all: false }) => {
-            Some((&function.text, arguments))
-        }
+        Form::Call(call) => Some((&call.function.text, call.plain_arguments()?)),
         _ => None,
     }
 }

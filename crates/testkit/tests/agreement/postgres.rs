@@ -12,7 +12,7 @@ use troth_sql::{Command, Constants, Heading, Kind, Plan, Schema, SqlError};
 use troth_testkit::TestChain;
 use troth_verify::AnswerBudget;
 
-const STATEMENTS_IN_CI: u64 = 20_000;
+const STATEMENTS_IN_CI: u64 = 30_000;
 const STATEMENTS_IN_A_CASE: u64 = 250;
 const WRITES_PERCENT: usize = 20;
 const CASES_AT_ONCE: usize = 4;
@@ -36,7 +36,7 @@ fn answers_and_errors_agree_with_postgresql() {
     counts.into_inner().unwrap().assert_agreement();
 }
 
-const KINDS: [(u32, Kind); 13] = [
+const KINDS: [(u32, Kind); 15] = [
     (oid::BOOL, Kind::Of(Type::Boolean)),
     (oid::BYTEA, Kind::Of(Type::Bytes)),
     (oid::INT2, Kind::Of(Type::Integer16)),
@@ -44,6 +44,8 @@ const KINDS: [(u32, Kind); 13] = [
     (oid::INT8, Kind::Of(Type::Integer)),
     (oid::NUMERIC, Kind::Numeric),
     (oid::NUMERIC, Kind::WholeNumeric),
+    (oid::FLOAT8, Kind::Float),
+    (oid::INTERVAL, Kind::Interval),
     (oid::TEXT, Kind::TEXT),
     (oid::UUID, Kind::Of(Type::Uuid)),
     (oid::BPCHAR, Kind::Of(Type::Char { length: 1 })),
@@ -122,6 +124,7 @@ fn printed(datum: &Datum, oid: u32) -> Option<String> {
     let text = datum.to_string();
     match datum {
         Datum::Null => None,
+        _ if oid == oid::FLOAT8 => text.parse().ok().map(troth_sql::float_text),
         Datum::Boolean(_) => Some(text[..1].into()),
         Datum::Time(_) | Datum::PreciseTime(_) => {
             Some(text.replace('T', " ").replace('Z', if oid == oid::TIMESTAMP { "" } else { "+00" }))

@@ -4,6 +4,7 @@ mod audits;
 mod audits_at_random;
 mod claims;
 mod closed_books;
+mod compound;
 mod costs;
 mod generated;
 mod history;

@@ -33,21 +33,30 @@ fn a_condition_on_a_view_goes_into_the_scan() {
 }
 
 #[test]
-fn what_cannot_be_merged_with_a_view_is_refused() {
+fn a_view_can_be_any_query_and_stand_anywhere() {
+    let mut test_chain =
+        TestChain::new(&format!("{SCHEMA}; CREATE VIEW largest AS SELECT * FROM large ORDER BY amount DESC LIMIT 1"));
+    commit(&mut test_chain, 0, "INSERT INTO t VALUES (1, 7, 1.5), (2, 7, 2.5), (3, 8, 9)");
+    expect(&mut test_chain, "SELECT count(*) FROM balances", "2");
+    expect(&mut test_chain, "SELECT t.id FROM t JOIN large ON t.id = large.id ORDER BY 1", "2; 3");
+    expect(&mut test_chain, "SELECT id, sum FROM largest JOIN balances USING (fund)", "3 9.00");
+    expect(&mut test_chain, "SELECT id FROM largest WHERE fund = 7", "");
+    expect(&mut test_chain, "WITH t AS (SELECT 1) SELECT id FROM largest", "3");
+}
+
+#[test]
+fn mistakes_with_views_are_refused() {
     let test_chain = ledger();
     for sql in [
         "SELECT id FROM balances",
         "SELECT t.fund FROM balances",
-        "SELECT count(*) FROM balances",
-        "SELECT * FROM large JOIN t ON t.id = large.id",
-        "SELECT * FROM t JOIN large ON t.id = large.id",
+        "SELECT * FROM large FOR SYSTEM_TIME ALL",
         "DELETE FROM large",
     ] {
         assert!(parse(sql, &[], test_chain.catalogue()).is_err(), "{sql}");
     }
     for more in [
-        "CREATE VIEW v AS SELECT * FROM large",
-        "CREATE VIEW v AS SELECT id FROM t LIMIT 1",
+        "CREATE VIEW v AS SELECT * FROM v",
         "CREATE VIEW v AS SELECT id, id FROM t",
         "CREATE VIEW v AS SELECT id FROM t WHERE id = $1",
         "CREATE VIEW t AS SELECT id FROM t",

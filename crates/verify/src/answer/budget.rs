@@ -25,6 +25,12 @@ impl Default for AnswerBudget {
 }
 
 impl AnswerBudget {
+    /// A compound query holds whole tables in memory. It may take as much as suits a device that can take its proofs.
+    pub(super) fn for_compound(self) -> AnswerBudget {
+        let following = usize::try_from(self.proof_bytes.saturating_mul(2)).unwrap_or(usize::MAX);
+        AnswerBudget { memory_bytes: self.memory_bytes.max(following.min(usize::MAX / 4)), ..self }
+    }
+
     pub(super) fn allow_memory(self, bytes: usize) -> Result<(), AnswerError> {
         if bytes > self.memory_bytes { Err(AnswerError::TooLarge(self.memory_bytes)) } else { Ok(()) }
     }

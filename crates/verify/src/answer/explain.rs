@@ -74,6 +74,10 @@ impl Explanation {
         self.cut_short
     }
 
+    pub fn is_cut_short(&self) -> bool {
+        self.cut_short
+    }
+
     /// One row for each table, in the order in which they were read.
     pub fn take(&mut self, plan: &Plan) -> Vec<Vec<Datum>> {
         let rows = mem::take(&mut self.usages).into_iter().zip(&plan.sources).map(|(usage, source)| {

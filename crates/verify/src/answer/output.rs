@@ -1,13 +1,12 @@
 //! The last steps: the select list, totals OVER (), DISTINCT, ORDER BY, OFFSET and LIMIT.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Cursor, Datum, Group, Undefined, sorting};
-use troth_sql::{Operand, Plan, SortKey};
+use troth_model::{Cursor, Datum, Group, sorting};
+use troth_sql::{Operand, Plan, SortKey, Total, ValueError};
 
-use super::groups::{Total, bytes_of, collect_exact};
+use super::groups::collect_exact;
 use super::{AnswerError, budget};
 
 /// A row with more values than this is measured before it is made, since each value can take 64 KiB.
@@ -25,12 +24,15 @@ pub struct Output {
     released: u64,
     shown: u64,
     ready: Vec<Vec<Datum>>,
+    /// Instead of those, if the plan has no headings.
+    operands: Vec<Vec<Operand>>,
     last_place: Option<Cursor>,
     last_keys: Vec<Operand>,
 }
 
 #[derive(Clone, Debug)]
 struct Held {
+    /// If the plan has no headings, the outputs follow these, and `row` is empty.
     sort_keys: Vec<Operand>,
     row: Vec<Datum>,
     /// See [`super::ReadSetBuilder::place`].
@@ -47,6 +49,7 @@ impl Output {
             released: 0,
             shown: 0,
             ready: Vec::new(),
+            operands: Vec::new(),
             last_place: None,
             last_keys: Vec::new(),
         }
@@ -76,7 +79,11 @@ impl Output {
     }
 
     pub fn ready_bytes(&self) -> usize {
-        self.ready.iter().map(|row| mem::size_of_val(row) + row_bytes(row)).sum()
+        bytes_of_rows(&self.ready)
+    }
+
+    pub fn take_operands(&mut self) -> Vec<Vec<Operand>> {
+        mem::take(&mut self.operands)
     }
 
     pub fn take(&mut self) -> Vec<Vec<Datum>> {
@@ -115,40 +122,54 @@ impl Output {
             return Ok(());
         }
         let mut shown = Vec::with_capacity(plan.headings.len());
-        for (value, heading) in values.zip(&plan.headings) {
+        for (heading, value) in plan.headings.iter().zip(values.clone()) {
             shown.push(heading.kind.show_checked(value?)?);
         }
-        let sort_keys = collect_exact(sort_keys)?;
+        let mut sort_keys = collect_exact(sort_keys)?;
+        if plan.headings.is_empty() {
+            sort_keys.reserve_exact(plan.outputs.len());
+            sort_keys.append(&mut collect_exact(values)?);
+        }
         budget::spend(room, copies * self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
     }
 
     /// Sorts the rows held, and forgets those that can no longer come within the limit.
     pub fn trim(&mut self, plan: &Plan) {
-        sorting::sort_by(&mut self.held, |a, b| compare(&plan.order, &a.sort_keys, &b.sort_keys));
+        sorting::sort_by(&mut self.held, |a, b| SortKey::compare(&plan.order, &a.sort_keys, &b.sort_keys));
         self.held.truncate(self.lacking(plan).and_then(|rows| rows.try_into().ok()).unwrap_or(usize::MAX));
     }
 
     /// Makes the trimmed rows final. The caller knows that the totals are whole, and that no later row sorts earlier.
-    pub fn release(&mut self, plan: &Plan) -> Result<(), Undefined> {
-        let totals = plan.windows.iter().zip(&self.totals).map(|(window, total)| {
-            Ok((window.output, plan.headings[window.output].kind.show_checked(total.result(&window.aggregate)?)?))
-        });
-        let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
-        for Held { mut row, place, sort_keys } in self.held.drain(..) {
+    pub fn release(&mut self, plan: &Plan) -> Result<(), ValueError> {
+        let totals = plan.windows.iter().zip(&self.totals).map(|(window, total)| total.result(&window.aggregate));
+        let totals = collect_exact(totals)?;
+        for Held { mut row, place, mut sort_keys } in self.held.drain(..) {
             (self.released, self.last_place) = (self.released + 1, place);
+            let mut operands = sort_keys.split_off(plan.order.len());
             self.last_keys = sort_keys;
-            if self.released > plan.offset {
-                totals.iter().for_each(|(output, total)| row[*output] = total.clone());
-                self.ready.push(row);
-                self.shown += 1;
+            if self.released <= plan.offset {
+                continue;
             }
+            for (window, total) in plan.windows.iter().zip(totals.iter().cloned()) {
+                match plan.headings.get(window.output) {
+                    Some(heading) => row[window.output] = heading.kind.show_checked(total)?,
+                    None => operands[window.output] = total,
+                }
+            }
+            if plan.headings.is_empty() {
+                self.operands.push(operands);
+            } else {
+                self.ready.push(row);
+            }
+            self.shown += 1;
         }
         Ok(())
     }
 
     /// Roughly the memory taken by all that is not yet final.
     pub fn bytes(&self) -> usize {
-        let (seen, totals) = (self.seen.iter().map(|row| 64 + bytes_of(row)), self.totals.iter().map(Total::bytes));
+        let (seen, totals) =
+            (self.seen.iter().map(|row| 64 + Operand::bytes_of(row)), self.totals.iter().map(Total::bytes));
         self.held.iter().map(Held::bytes).chain(seen).chain(totals).sum()
     }
 
@@ -162,15 +183,19 @@ impl Output {
         self.totals
             .iter_mut()
             .zip(&plan.windows)
-            .try_for_each(|(total, window)| total.add(&window.aggregate, row, group, room))
+            .try_for_each(|(total, window)| budget::spend(room, total.add(&window.aggregate, row, group)?))
     }
 }
 
 impl Held {
     fn bytes(&self) -> usize {
         // The vector that holds them may be half empty.
-        2 * mem::size_of::<Held>() + bytes_of(&self.sort_keys) + row_bytes(&self.row)
+        2 * mem::size_of::<Held>() + Operand::bytes_of(&self.sort_keys) + row_bytes(&self.row)
     }
+}
+
+pub fn bytes_of_rows(rows: &[Vec<Datum>]) -> usize {
+    rows.iter().map(|row| mem::size_of_val(row) + row_bytes(row)).sum()
 }
 
 fn row_bytes(row: &[Datum]) -> usize {
@@ -180,13 +205,4 @@ fn row_bytes(row: &[Datum]) -> usize {
         _ => 0,
     };
     mem::size_of_val(row) + row.iter().map(text).sum::<usize>()
-}
-
-fn compare(order: &[SortKey], a: &[Operand], b: &[Operand]) -> Ordering {
-    let mut orderings = order.iter().zip(a.iter().zip(b)).map(|(key, (a, b))| {
-        // An operand's own order puts NULL first.
-        let reversed = if a.is_null() || b.is_null() { !key.nulls_first } else { key.descending };
-        if reversed { b.cmp(a) } else { a.cmp(b) }
-    });
-    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
 }

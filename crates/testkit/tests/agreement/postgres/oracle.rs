@@ -162,6 +162,11 @@ fn compare(mut ours: Answer, mut theirs: Answer, shape: &Shape) -> Verdict {
     {
         *kind = oid::TEXT;
     }
+    // Troth shows a floating-point number as a decimal, and those have only one zero.
+    let values = theirs.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&theirs.columns));
+    for (zero, _) in values.filter(|(value, (_, kind))| *kind == oid::FLOAT8 && value.as_deref() == Some("-0")) {
+        *zero = Some("0".into());
+    }
     let is_same = |ours: &mut Answer, theirs: &mut Answer| {
         if !matches!(shape, Shape::Query { is_ordered: true, .. }) {
             ours.rows.sort();

@@ -12,7 +12,7 @@ pub fn find(
     troth: &mut dyn Engine,
     postgres: &mut Connection,
 ) -> Option<&'static str> {
-    if !is_arithmetic(failure) {
+    if !is_of_a_value(failure) {
         return match (&*failure.code, shape) {
             ("23505", Shape::Write { filter: Some(_) }) => Some("keys are checked after the statement"),
             ("42803", Shape::Query { groups, .. }) if is_about_a_key(failure, groups) => Some("equivalent group keys"),
@@ -30,7 +30,7 @@ pub fn find(
             .map(|(kind, value)| (if *kind >= oid::FIRST_USER { oid::TEXT } else { *kind }, value.clone())),
     );
     let mut fails = |text: String| {
-        postgres.run(&Statement { text, parameters: parameters.clone() }).is_err_and(|failure| is_arithmetic(&failure))
+        postgres.run(&Statement { text, parameters: parameters.clone() }).is_err_and(|other| is_of_a_value(&other))
     };
     // An error in constants comes before any row is read, so Troth must raise it too. Only PostgreSQL, though, finds
     // that a CASE or a COALESCE is constant when it has columns in it.
@@ -44,7 +44,11 @@ pub fn find(
         Shape::Query { rows, wider, .. } => {
             let raises = |text: &String| {
                 let outcome = troth.run(&Statement { text: text.clone(), parameters: for_troth.clone() });
-                outcome.is_err_and(|failure| failure.message.contains("arithmetic"))
+                outcome.is_err_and(|failure| {
+                    ["arithmetic", "does not spell", "not defined for this number"]
+                        .iter()
+                        .any(|words| failure.message.contains(words))
+                })
             };
             fails(format!("SELECT count(*) {rows}")) || wider.iter().any(raises)
         }
@@ -58,7 +62,7 @@ pub fn find(
 }
 
 pub fn may_be_in_schema(failure: &Failure) -> bool {
-    of_types(failure).is_some()
+    of_types(failure).is_some() || failure.message == "syntax error at or near \"AT\""
 }
 
 /// Whether the column that PostgreSQL finds ungrouped, or the primary key, is inside a key with a cast or with logic.
@@ -71,8 +75,11 @@ fn is_about_a_key(failure: &Failure, groups: &str) -> bool {
     has(&[&column, "id"]) && (keys.contains(['+', ':']) || has(&["cast", "and", "or"]))
 }
 
-fn is_arithmetic(failure: &Failure) -> bool {
-    (["22003", "22012"].contains(&&*failure.code) && !failure.message.starts_with("value "))
+/// Whether arithmetic, a cast or a function can fail like this on one row and not on another.
+fn is_of_a_value(failure: &Failure) -> bool {
+    let of_functions = ["22P02", "22007", "22008", "22011", "2201E", "2201F", "2201G", "22023", "22025"];
+    (of_functions.contains(&&*failure.code) && of_types(failure).is_none())
+        || (["22003", "22012"].contains(&&*failure.code) && !failure.message.starts_with("value "))
         || failure.message == "date out of range"
 }
 
@@ -88,7 +95,7 @@ fn of_types(Failure { code, message }: &Failure) -> Option<&'static str> {
         _ if !["42883", "42804", "42846"].contains(&&**code) => None,
         _ if is_unix_time => Some("integers as seconds"),
         _ if says(&["mood"]) && says(&["~~", "text"]) => Some("labels as text"),
-        _ if says(&["bytea"]) && says(&["bit"]) => Some("x'..' as bytes"),
+        _ if says(&["bytea", "encode("]) && says(&["bit"]) => Some("x'..' as bytes"),
         _ if says(&["min(", "max("]) && says(&["(boolean)", "(bytea)", "(uuid)"]) => Some("min and max of any type"),
         _ => None,
     }

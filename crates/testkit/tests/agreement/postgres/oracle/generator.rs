@@ -1,7 +1,11 @@
 //! Random schemas and statements, written to find differences: many are at a limit, ill typed or badly spelt.
 
+#[path = "generator/compound.rs"]
+mod compound;
 #[path = "generator/expression.rs"]
 mod expression;
+#[path = "generator/function.rs"]
+mod function;
 #[path = "generator/literal.rs"]
 mod literal;
 #[path = "generator/spelling.rs"]
@@ -118,7 +122,13 @@ impl Generator {
 
     pub fn statement(&self, writes_percent: usize) -> (Statement, Shape) {
         self.parameters.replace(self.dice.maybe(30, Vec::new));
-        let (text, shape) = if self.dice.percent(writes_percent) { self.write() } else { self.select() };
+        let (text, shape) = if self.dice.percent(writes_percent) {
+            self.write()
+        } else if self.dice.percent(20) {
+            self.compound()
+        } else {
+            self.select()
+        };
         (Statement { text, parameters: self.parameters.take().unwrap_or_default() }, shape)
     }
 
@@ -177,9 +187,10 @@ impl Generator {
         let page = (is_ordered && dice.percent(40)).then(|| self.page());
         let chooses_among_equals =
             keys.is_some() || is_ordered || distinct == "DISTINCT " || text.to_uppercase().contains("OVER");
-        // PostgreSQL may test a part of HAVING on rows before WHERE has ruled them out.
-        let unfiltered =
-            groups.contains("HAVING").then(|| format!("{list} FROM {} {groups}", spelling::plainly(&from)));
+        // PostgreSQL may test a part of HAVING on rows before WHERE or a join has ruled them out.
+        let unjoined = Some("t CROSS JOIN u").filter(|_| from.contains("JOIN"));
+        let unfiltered = [&*from].into_iter().chain(unjoined).filter(|_| groups.contains("HAVING"));
+        let unfiltered = unfiltered.map(|from| format!("{list} FROM {} {groups}", spelling::plainly(from)));
         let wider = page.is_some().then(|| text.clone()).into_iter().chain(unfiltered).collect();
         (text + &page.unwrap_or_default(), Shape::Query { rows, groups, wider, is_ordered, chooses_among_equals })
     }

@@ -17,6 +17,8 @@ pub mod oid {
     pub const INT2: u32 = 21;
     pub const INT4: u32 = 23;
     pub const TEXT: u32 = 25;
+    pub const FLOAT8: u32 = 701;
+    pub const INTERVAL: u32 = 1186;
     pub const UUID: u32 = 2950;
     pub const BPCHAR: u32 = 1042;
     pub const VARCHAR: u32 = 1043;

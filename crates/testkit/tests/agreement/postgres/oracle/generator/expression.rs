@@ -46,6 +46,7 @@ impl Generator {
         let other = |class| if dice.percent(55) { self.literal(class, false) } else { part(class) };
         let is_rich = !scope.is_for_servers || dice.percent(5);
         match (class, dice.below(100)) {
+            _ if is_rich && let Some(call) = self.call(class, &part, &other) => call,
             (_, 0..7) if is_rich => {
                 let otherwise = dice.maybe(70, || format!(" ELSE {}", other(class))).unwrap_or_default();
                 format!("CASE WHEN {} THEN {}{otherwise} END", self.value(Boolean, scope, 1), other(class))
@@ -53,6 +54,9 @@ impl Generator {
             (_, 7..13) if is_rich => format!("coalesce ( {} , {} )", part(class), other(class)),
             (_, 13..25) => {
                 let from = match class {
+                    _ if is_rich && dice.percent(25) => {
+                        dice.pick(&[self.class(), if class == Text { self.class() } else { Float }])
+                    }
                     Integer if is_rich => Number,
                     Time | Date => dice.pick(&[Time, Date]),
                     Text | Char => dice.pick(&[class, class, Text, Char]),
@@ -180,8 +184,11 @@ impl Generator {
                 ("avg", Integer),
                 ("avg", Number),
                 ("max", Number),
+                (dice.pick(&["stddev", "stddev_pop", "variance", "var_pop"]), Number),
             ]),
             Integer => dice.pick(&[("count", self.class()), ("count", Integer), ("sum", Integer), ("min", Integer)]),
+            Boolean if dice.percent(30) => (dice.pick(&["bool_and", "bool_or", "every"]), Boolean),
+            Interval => (dice.pick(&["sum", "avg", "max"]), Interval),
             Boolean if dice.percent(90) => return format!("( {} > 1 )", self.aggregate(Number, scope)),
             _ => (dice.pick(&["min", "max"]), class),
         };

@@ -17,6 +17,8 @@ pub enum Class {
     Label,
     Uuid,
     Char,
+    Interval,
+    Float,
 }
 
 const LETTERS: [&str; 14] = ["a", "a", "b", "B", "%", "_", "\\", "'", " ", "é", "中", "--", "\"", "!"];
@@ -28,7 +30,7 @@ impl Generator {
     pub fn class(&self) -> Class {
         self.dice.pick(&[
             Integer, Integer, Number, Number, Number, Number, Text, Text, Boolean, Boolean, Time, Time, Date, Date,
-            Bytes, Label, Uuid, Char, Char,
+            Bytes, Label, Uuid, Char, Char, Interval, Float,
         ])
     }
 
@@ -84,7 +86,7 @@ impl Generator {
             Text if dice.percent(3) => dice.pick(&["$$a$$", "'a'\n'b'", "U&'a'", "N'a'", "B'1'"]).into(),
             Text => quoted(&text),
             _ if is_untyped => quoted(&text),
-            Time | Date if dice.percent(50) => format!("{name} {}", quoted(&text)),
+            Time | Date | Interval if dice.percent(50) => format!("{name} {}", quoted(&text)),
             _ => format!("{}::{name}", quoted(&text)),
         }
     }
@@ -106,6 +108,8 @@ impl Generator {
                 ("timestamptz(2)", TIMESTAMPTZ),
                 ("timestamp(0) without time zone", TIMESTAMP),
             ],
+            Interval => &[("interval", INTERVAL)],
+            Float => &[("float8", FLOAT8), ("double precision", FLOAT8)],
             Uuid => &[("uuid", UUID)],
             Char => &[("char(3)", BPCHAR), ("character(2)", BPCHAR), ("char", BPCHAR)],
             Date => &[("date", DATE)],
@@ -159,6 +163,12 @@ fn plain_text(dice: &Dice, class: Class) -> String {
         Bytes => format!("\\x{}", dice.several(0..=2, || dice.pick(&["00", "61", "fF"])).concat()),
         Uuid => format!("{}-0000-4000-8000-00000000000{}", dice.pick(&["00000000", "a0Ee00ff"]), dice.within(0..=3)),
         Char => dice.several(0..=3, || dice.pick(&CHAR_LETTERS)).concat(),
+        Float => plain_text(dice, Number),
+        Interval => {
+            let units = dice.some_of(1..=2, ["year", "months", "weeks", "day", "hours", "min", "seconds"]);
+            let count = || dice.pick(&["1", "1", "2", "3", "24", "30", "-1", "-13", "1.5", "0.33"]);
+            Vec::from_iter(units.iter().map(|unit| format!("{} {unit}", count()))).join(" ")
+        }
         Label => dice.pick(&["sad", "ok", "Glad"]).into(),
     }
 }
@@ -186,6 +196,11 @@ fn odd_text(dice: &Dice, class: Class) -> String {
         .concat(),
         Bytes => among("61|ab||\\x6|\\x 61| \\x61|\\X61|\\141|\\xzz|\\x61 "),
         Uuid => among("{00000000000040008000000000000001}|0000-0000-0000-4000-8000-0000-0000-0002|0000000000004000800000000000001|{00000000000040008000000000000001| 00000000000040008000000000000001|00-000000000040008000000000000001|00000000000040008000000000000001-|"),
+        Float => among("1e15|1e-5|0.0001|123456789012345678|.1|1e|NaN|inf| 2.5 "),
+        Interval => among(
+            "5|1 day 5|5 1 day|1 5|1 day 1 day|1d 2h|1d2h|1 day ago|ago|1 day 02:03|-1 day +02:03:04.5|-00:30|1 hour 02:00|25:00|1:60|1:2.5|\
+             P1Y2M3DT4H5M6S|PT90M|P1.5W|P|p1d|1-2|1 2:03|@ 1 day|1 mon -1 day|2 DECADES|0.0000005 s|1.5 us|1 ms 1.5 s|3000000000 days||1 ago",
+        ),
         Label => among("glad| ok||OK"),
     }
 }

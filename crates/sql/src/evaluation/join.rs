@@ -1,0 +1,105 @@
+//! Joins two tables in memory. The right one is sorted by the values that must be equal, and each left row is looked up in it.
+
+use troth_model::{Comparison, sorting};
+
+use super::Run;
+use super::table::{Table, evaluate_all, localised};
+use crate::relation::Input;
+use crate::{ErrorKind, Formula, Operand, ValueError};
+
+/// Pairs that fail the condition take no memory, so their number has a limit of its own. It takes some seconds to reach.
+const PAIRS_MAX: u64 = 200_000_000;
+
+pub struct Join {
+    pub keys: Keys,
+    /// The rest of the condition.
+    pub others: Vec<Formula>,
+    pub unmatched: Unmatched,
+}
+
+/// Values of the two sides that must be equal, pair by pair.
+#[derive(Default)]
+pub struct Keys {
+    pub left: Vec<Formula>,
+    pub right: Vec<Formula>,
+}
+
+/// Whose rows go on, with NULLs, if they find no partner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unmatched {
+    Neither,
+    Left,
+    Both,
+}
+
+impl Keys {
+    /// Also returns the `conditions` that are no keys.
+    pub fn of(conditions: &[Formula], right: &Input) -> (Keys, Vec<Formula>) {
+        let (mut keys, mut others) = (Keys::default(), Vec::new());
+        let is_left = |side: &Formula| side.reads_only(&|slot| !right.has_slot(slot));
+        let is_right = |side: &Formula| side.reads_only(&|slot| right.has_slot(slot)) && !is_left(side);
+        for condition in conditions {
+            let (left, right) = match (condition, condition.parts()) {
+                (Formula::Compare(Comparison::Equal, _), [a, b] | [b, a]) if is_left(a) && is_right(b) => (a, b),
+                _ => {
+                    others.push(condition.clone());
+                    continue;
+                }
+            };
+            keys.left.push(left.clone());
+            keys.right.push(right.clone());
+        }
+        (keys, others)
+    }
+}
+
+impl Join {
+    /// The `n`th left row meets only right rows of the context `contexts[n]`. The right rows' columns stand for `slots`.
+    pub fn run(&self, left: &Table, contexts: &[usize], right: &Table, slots: &[usize], room: usize) -> Run {
+        let right_keys = Vec::from_iter(self.keys.right.iter().map(|key| localised(key, slots)));
+        let mut sorted = Vec::new();
+        for (n, row) in right.rows.iter().enumerate() {
+            let key = evaluate_all(&right_keys, &row.values)?;
+            sorted.extend((!key.iter().any(Operand::is_null)).then_some(((row.context, key), n)));
+        }
+        sorting::sort(&mut sorted);
+
+        let (left_keys, mut partners) = (left.all_localised(&self.keys.left), Vec::new());
+        for (row, &context) in left.rows.iter().zip(contexts) {
+            let key = (context, evaluate_all(&left_keys, &row.values)?);
+            let rest = &sorted[sorted.partition_point(|(other, _)| *other < key)..];
+            partners.push(&rest[..rest.partition_point(|(other, _)| *other == key)]);
+        }
+        if partners.iter().map(|found| found.len() as u64).sum::<u64>() > PAIRS_MAX {
+            let problem = "a join or a subquery would compare over 200 million pairs of rows; narrow it, or match on equal values";
+            return Err(ValueError::Invalid(ErrorKind::TooComplex, problem).into());
+        }
+
+        let mut joined = Table::new([&left.slots, slots].concat());
+        let (condition, width) = (joined.localised(&Formula::And(self.others.clone())), joined.slots.len());
+        let mut is_matched = vec![false; right.rows.len()];
+        for (row, partners) in left.rows.iter().zip(partners) {
+            let (mut pair, count) = (row.values.clone(), joined.rows.len());
+            for &(_, n) in partners {
+                pair.extend_from_slice(&right.rows[n].values);
+                if condition.holds(&pair)? {
+                    is_matched[n] = true;
+                    joined.add(row.context, pair.clone(), room)?;
+                }
+                pair.truncate(left.slots.len());
+            }
+            if joined.rows.len() == count && self.unmatched != Unmatched::Neither {
+                pair.resize(width, Operand::Null);
+                joined.add(row.context, pair, room)?;
+            }
+        }
+        if self.unmatched == Unmatched::Both {
+            // Both sides hold the arguments of their context.
+            let padded = Vec::from_iter(joined.slots.iter().map(|&slot| localised(&Formula::Slot(slot), slots)));
+            for (row, _) in right.rows.iter().zip(is_matched).filter(|(_, is_matched)| !is_matched) {
+                joined.add(row.context, evaluate_all(&padded, &row.values)?, room)?;
+            }
+        }
+        Ok(joined.into())
+    }
+}

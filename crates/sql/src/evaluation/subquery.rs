@@ -1,0 +1,70 @@
+//! Replaces what is pending in a formula by values: `now()`, arguments and subqueries.
+
+use std::sync::Arc;
+
+use super::table::{FIRST_ARGUMENT, Table};
+use super::{Demand, Evaluation, Outcome, Run};
+use crate::callee::Callee;
+use crate::lookup::Lookup;
+use crate::relation::Test;
+use crate::{Formula, Operand};
+
+impl Evaluation {
+    /// Works out all in `formula` that is the same for every row. Scans can then take those values as constants.
+    pub(super) fn settle(&mut self, formula: &mut Formula, contexts: &Table) -> Run<()> {
+        formula.parts_mut().iter_mut().try_for_each(|part| self.settle(part, contexts))?;
+        let are_constants = |parts: &[Formula]| parts.iter().all(|part| matches!(part, Formula::Constant(_)));
+        match (formula.callee(), &contexts.rows[..]) {
+            (Some(Callee::Now), _) => *formula = Formula::Constant(self.now.clone()),
+            (Some(Callee::Argument(n)), [only]) => *formula = Formula::Constant(only.values[*n].clone()),
+            (Some(Callee::Argument(n)), _) => *formula = Formula::Slot(FIRST_ARGUMENT + n),
+            (Some(Callee::Subquery(subquery)), _) if are_constants(&formula.parts()[subquery.test.width()..]) => {
+                self.look_up(formula, &Table::unit())?;
+            }
+            _ => {}
+        }
+        // An error is left for the rows that come to it, since a CASE may guard it.
+        if are_constants(formula.parts())
+            && !matches!(formula, Formula::Slot(_) | Formula::And(_))
+            && !formula.is_pending()
+            && let Ok(value) = formula.evaluate(&[] as &[Operand])
+        {
+            *formula = Formula::Constant(value);
+        }
+        Ok(())
+    }
+
+    /// Answers the subqueries of `formula` for all the rows of `table`.
+    pub(super) fn resolve(&mut self, formula: &mut Formula, table: &Table) -> Run<()> {
+        formula.parts_mut().iter_mut().try_for_each(|part| self.resolve(part, table))?;
+        self.look_up(formula, table)
+    }
+
+    fn look_up(&mut self, formula: &mut Formula, table: &Table) -> Run<()> {
+        let Formula::Call(callee, parts) = formula else { return Ok(()) };
+        let Callee::Subquery(subquery) = &**callee else { return Ok(()) };
+        let demand = match subquery.test {
+            Test::Value => Demand { rows: Some(2), ..Demand::default() },
+            Test::Exists => {
+                Demand { columns: Some(Vec::new()), ignores_copies: true, rows: Some(1), ..Demand::default() }
+            }
+            Test::Any(..) => Demand { ignores_copies: true, ..Demand::default() },
+        };
+        let found = self.once(&mut |this| {
+            let contexts = table.contexts(&parts[subquery.test.width()..], this.room())?;
+            let found = this.relation(&subquery.relation, &contexts.table, &demand)?;
+            let lookup = Lookup::new(
+                subquery.test,
+                contexts.places,
+                found.rows.iter().map(|row| (row.context, row.values.clone())),
+            );
+            Ok(Outcome::Lookup(Arc::new(Callee::Lookup(lookup)), contexts.table.bytes + found.bytes))
+        })?;
+        let Outcome::Lookup(found, _) = found else { unreachable!("every run meets the stages in the same order") };
+        match &*found {
+            Callee::Lookup(lookup) if let Some(plain) = lookup.spelt_out(parts) => *formula = plain,
+            _ => *callee = found,
+        }
+        Ok(())
+    }
+}

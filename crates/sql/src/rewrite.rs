@@ -1,0 +1,6 @@
+//! Rewrites the blocks of a compound query, so that as much as possible is left to plain plans. No rewrite changes the answer.
+
+mod conditions;
+mod flatten;
+mod merge;
+mod partial;
