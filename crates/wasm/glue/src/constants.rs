@@ -27,20 +27,20 @@ pub struct Constants {
     /// The addresses of each symbol. A function's are empty.
     symbols: Vec<Range<usize>>,
     read_only: Range<usize>,
-    /// What an `i32.const` of each value may point to.
-    in_code: BTreeMap<i32, BTreeSet<Target>>,
+    /// The pointers in the code, by their places in the file.
+    in_code: BTreeMap<usize, Target>,
+    /// The same, by the names of their functions.
+    in_functions: BTreeMap<String, Vec<Target>>,
     /// The pointers in the data, by their own addresses.
     in_data: BTreeMap<usize, Target>,
-    /// What code reaches by other means than an `i32.const`.
-    pub roots: Vec<Target>,
 }
 
 /// A data segment's place in the file, and its address.
 type Segment = (Range<usize>, usize);
 
 impl Constants {
-    /// `linked` must have been linked with `--emit-relocs`.
-    pub fn read(linked: &[u8]) -> Result<Self, Box<dyn Error>> {
+    /// `linked` must have been linked with `--emit-relocs`, and `parsed` must have been read from it.
+    pub fn read(linked: &[u8], parsed: &walrus::Module) -> Result<Self, Box<dyn Error>> {
         let (mut constants, mut segments) = (Self::default(), Vec::<Segment>::new());
         let (mut code_start, mut data_start) = (0, 0);
         for payload in Parser::new(0).parse_all(linked) {
@@ -62,7 +62,7 @@ impl Constants {
                         linking.into_iter().try_for_each(|part| constants.read_linking(part?, &segments))?;
                     }
                     ("reloc.CODE", KnownCustom::Reloc(all)) => {
-                        all.entries().into_iter().try_for_each(|one| constants.in_code(one?, &linked[code_start..]))?;
+                        all.entries().into_iter().try_for_each(|one| constants.in_code(one?, code_start, linked))?;
                     }
                     ("reloc.DATA", KnownCustom::Reloc(all)) => {
                         for relocation in all.entries() {
@@ -74,7 +74,14 @@ impl Constants {
                 _ => {}
             }
         }
-        if constants.in_code.is_empty() || constants.in_data.is_empty() {
+        for (id, function) in parsed.funcs.iter_local() {
+            let Some((name, bytes)) = parsed.funcs.get(id).name.clone().zip(function.original_range.clone()) else {
+                continue;
+            };
+            let pointers = constants.in_code.range(code_start + bytes.start..code_start + bytes.end);
+            constants.in_functions.entry(name).or_default().extend(pointers.map(|(_, target)| *target));
+        }
+        if constants.in_functions.values().all(Vec::is_empty) || constants.in_data.is_empty() {
             return Err("the module has no relocations; link it with --emit-relocs".into());
         }
         Ok(constants)
@@ -106,17 +113,14 @@ impl Constants {
         Ok(())
     }
 
-    fn in_code(&mut self, relocation: RelocationEntry, code: &[u8]) -> Result<(), Box<dyn Error>> {
-        let value = || BinaryReader::new(&code[relocation.offset as usize..], 0).read_var_i32();
-        let symbol = Target::Symbol(relocation.index as usize);
-        match relocation.ty {
-            RelocationType::MemoryAddrSleb => _ = self.in_code.entry(value()?).or_default().insert(symbol),
-            RelocationType::TableIndexSleb => {
-                self.in_code.entry(value()?).or_default().insert(Target::Slot(value()? as u32));
-            }
-            _ if self.symbols[relocation.index as usize].is_empty() => {}
-            _ => self.roots.push(symbol),
-        }
+    fn in_code(&mut self, relocation: RelocationEntry, code_start: usize, linked: &[u8]) -> Result<(), Box<dyn Error>> {
+        let at = code_start + relocation.offset as usize;
+        let target = match relocation.ty {
+            RelocationType::TableIndexSleb => Target::Slot(BinaryReader::new(&linked[at..], 0).read_var_u32()?),
+            RelocationType::TypeIndexLeb => return Ok(()),
+            _ => Target::Symbol(relocation.index as usize),
+        };
+        self.in_code.insert(at, target);
         Ok(())
     }
 
@@ -137,9 +141,8 @@ impl Constants {
         Ok(())
     }
 
-    /// A number that merely equals an address counts as a pointer too, which can only keep more in the first part.
-    pub fn pointed_to_by(&self, value: i32) -> impl Iterator<Item = Target> {
-        self.in_code.get(&value).into_iter().flatten().copied()
+    pub fn pointers_of(&self, function: &str) -> impl Iterator<Item = Target> {
+        self.in_functions.get(function).into_iter().flatten().copied()
     }
 
     pub fn pointers_in(&self, symbol: usize) -> impl Iterator<Item = Target> {

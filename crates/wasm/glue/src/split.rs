@@ -68,7 +68,7 @@ fn walk_to_deferred(
 
     let table = in_tables(module);
     let (mut kept, mut entries) = (Functions::new(), Functions::from_iter(table.values().map(FunctionId::index)));
-    let (mut pointers, mut reached) = (constants.roots.clone(), BTreeSet::new());
+    let (mut pointers, mut reached) = (Vec::new(), BTreeSet::new());
     loop {
         while let Some(target) = pointers.pop() {
             match target {
@@ -83,9 +83,8 @@ fn walk_to_deferred(
         if is_deferred && !is_import(module, id) {
             entries.insert(id.index());
         } else if kept.insert(id.index()) {
-            let Uses { callees, numbers } = uses(module, id);
-            pending.extend(callees.into_iter().map(|id| (id, deferred.names(name(id)))));
-            pointers.extend(numbers.into_iter().flat_map(|number| constants.pointed_to_by(number)));
+            pending.extend(callees(module, id).into_iter().map(|id| (id, deferred.names(name(id)))));
+            pointers.extend(constants.pointers_of(name(id)));
         }
     }
     let entries = &entries - &kept;
@@ -100,7 +99,7 @@ fn callees_among(module: &Module, entries: &Functions, kept: &Functions) -> Func
     let (mut pending, mut seen) = (ids(module, entries), Functions::new());
     while let Some(id) = pending.pop() {
         if seen.insert(id.index()) && !kept.contains(&id.index()) {
-            pending.extend(uses(module, id).callees);
+            pending.extend(callees(module, id));
         }
     }
     &seen & kept
@@ -229,29 +228,16 @@ fn in_tables(module: &Module) -> BTreeMap<u32, FunctionId> {
     found
 }
 
-/// What a function's instructions name.
-#[derive(Default)]
-struct Uses {
-    callees: Vec<FunctionId>,
-    numbers: Vec<i32>,
-}
-
-impl Visitor<'_> for Uses {
-    fn visit_function_id(&mut self, id: &FunctionId) {
-        self.callees.push(*id);
-    }
-
-    fn visit_const(&mut self, constant: &walrus::ir::Const) {
-        if let Value::I32(number) = constant.value {
-            self.numbers.push(number);
+fn callees(module: &Module, id: FunctionId) -> Vec<FunctionId> {
+    struct Callees(Vec<FunctionId>);
+    impl Visitor<'_> for Callees {
+        fn visit_function_id(&mut self, id: &FunctionId) {
+            self.0.push(*id);
         }
     }
-}
-
-fn uses(module: &Module, id: FunctionId) -> Uses {
-    let mut uses = Uses::default();
+    let mut callees = Callees(Vec::new());
     if let FunctionKind::Local(function) = &module.funcs.get(id).kind {
-        dfs_in_order(&mut uses, function, function.entry_block());
+        dfs_in_order(&mut callees, function, function.entry_block());
     }
-    uses
+    callees.0
 }
