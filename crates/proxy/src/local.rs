@@ -1,16 +1,21 @@
 //! Queries that need no server: those on PostgreSQL's own catalogues, and those on no table, such as `SELECT 1`.
 //!
-//! Tools ask for the list of tables in SQL far richer than any that can be proven. So this is a small, slow interpreter
-//! of it, over tables made from the proven catalogue. It is never given a phone, and knows no table of the ledger's by
-//! name, so nothing that it says can pass for a ledger's row.
+//! Tools ask for the list of tables in SQL with types that the ledger lacks, such as arrays and `regclass`. So this is a front
+//! end for that SQL, over tables made from the proven catalogue. It is never given a client, and knows no table of the
+//! ledger's by name, so nothing that it says can pass for a ledger's row.
 //!
-//! A query is first *sketched*, which finds its columns and has `check` type every expression. Then it is run.
+//! A query is first *sketched*, which finds its columns and has `check` type every expression. A second pass *lowers* it to a
+//! relation of [`troth_sql::host`], whose evaluator joins, groups and sorts it. That calls back into the `runtime` for those types.
 
 mod check;
+mod encoding;
 mod expression;
 mod functions;
 mod join;
+mod lowering;
 mod objects;
+mod operators;
+mod runtime;
 mod select;
 mod signatures;
 mod tables;
@@ -23,6 +28,7 @@ use super::{
     spool::Rows,
     types::{self, Field, Oid},
 };
+use runtime::Runtime;
 use sqlparser::{
     ast,
     dialect::PostgreSqlDialect,
@@ -31,12 +37,16 @@ use sqlparser::{
     tokenizer::{Token, TokenWithSpan},
 };
 use std::{
-    cell::{Cell, OnceCell, RefCell},
+    cell::{Cell, RefCell},
     collections::HashMap,
     rc::Rc,
+    sync::Arc,
 };
 use troth_model::{Catalogue, Datum, Type};
-use troth_sql::Zone;
+use troth_sql::{
+    Zone,
+    host::{self, CommonTable},
+};
 use value::{Table, Value};
 
 /// They bound the depth of a query, and its time and memory.
@@ -44,6 +54,8 @@ const TOKENS_MAX: usize = 8192;
 const STEPS_MAX: usize = 10_000_000;
 /// Only one query at a time goes beyond this.
 const SHORT_STEPS: usize = 50_000;
+/// The memory that the evaluator may take for each step that is allowed.
+const STEP_BYTES: usize = 24;
 /// For one value, which is 2 MiB of text. To cut a text into parts takes many times its memory before any is counted.
 const VALUE_STEPS_MAX: usize = 1 << 16;
 /// PostgreSQL would cut a longer name short.
@@ -59,13 +71,13 @@ pub struct Sight<'a> {
 struct Local<'a> {
     catalogue: &'a Catalogue,
     settings: &'a Settings,
-    objects: objects::Objects<'a>,
+    runtime: Arc<Runtime>,
+    common: RefCell<Vec<CommonTable>>,
+    /// The first slot that no column has yet.
+    next_slot: Cell<usize>,
     tables: RefCell<HashMap<String, Rc<Table>>>,
-    steps: Cell<usize>,
     notes: check::Notes,
     shapes: select::Shapes,
-    /// It is last, so that it is given up after the memory.
-    turn: OnceCell<Option<Turn>>,
 }
 
 pub struct Query {
@@ -81,33 +93,34 @@ pub struct Query {
 struct Scope<'a> {
     local: &'a Local<'a>,
     parameters: &'a [(Oid, Value)],
-    /// Whether only names and types are wanted, and no rows.
+    /// Whether only names and types are wanted, and no relations.
     is_sketch: bool,
     /// What WITH has named.
     named: &'a [(String, Rc<Table>)],
     sources: &'a [join::Source<'a>],
     uses: &'a check::Uses<'a>,
-    row: &'a join::Joined,
-    group: Option<&'a [Vec<Option<usize>>]>,
-    /// Present in a select list: which item of a function such as `unnest` is wanted, and the most that any has.
-    expansion: Option<(usize, &'a Cell<Option<usize>>)>,
+    /// Present while a select list is lowered.
+    calls: Option<&'a lowering::Calls>,
     outer: Option<&'a Scope<'a>>,
 }
 
 impl<'a> Local<'a> {
-    fn new(&Sight { catalogue, settings }: &Sight<'a>) -> Self {
-        let (tables, steps, notes, shapes, turn) = Default::default();
-        Self { catalogue, settings, objects: objects::Objects::new(catalogue), tables, steps, notes, shapes, turn }
+    /// Most queries are short. One that is not is started again once it has the turn.
+    fn with<T>(sight: &Sight<'a>, work: impl Fn(&Self) -> Checked<T>) -> Checked<T> {
+        let &Sight { catalogue, settings } = sight;
+        let within = |steps| {
+            let (tables, common, notes, shapes) = Default::default();
+            let (runtime, next_slot) = (Runtime::new(catalogue, settings, steps).into(), host::SLOTS.start.into());
+            work(&Self { catalogue, settings, runtime, common, next_slot, tables, notes, shapes })
+        };
+        within(SHORT_STEPS).or_else(|problem| {
+            let _turn = (problem.code == runtime::too_much_work().code).then(Turn::take).ok_or(problem)?;
+            within(STEPS_MAX)
+        })
     }
 
     fn charge(&self, steps: usize) -> Checked<()> {
-        self.steps.set(self.steps.get().saturating_add(steps));
-        if self.steps.get() > STEPS_MAX {
-            return Err(Problem::new("54000", "this query is too much work for the proxy"));
-        } else if self.steps.get() > SHORT_STEPS {
-            self.turn.get_or_init(Turn::take);
-        }
-        Ok(())
+        self.runtime.charge(steps)
     }
 
     /// PostgreSQL converts to and from a TIMESTAMPTZ in the session's time zone.
@@ -134,7 +147,7 @@ impl Query {
         let are_typed = parameters.iter().map(Option::is_some).collect();
         let parameters = parameters.iter().map(|oid| oid.unwrap_or(types::TEXT)).collect();
         let query = Self { parameters, fields: Vec::new(), are_typed, tree };
-        match query.table(None, &Local::new(sight)) {
+        match Local::with(sight, |local| query.table(None, local)) {
             Err(problem) if problem.code == tables::NOT_OURS => None,
             _ if is_misread => None,
             sketch => Some(sketch.map(|Table { mut fields, .. }| {
@@ -152,9 +165,13 @@ impl Query {
     }
 
     pub fn run(&self, values: &[Datum], sight: &Sight) -> Checked<Rows> {
-        let local = Local::new(sight);
-        let table = self.table(Some(values), &local)?;
-        Ok(Rows::of(table.rows.iter().map(|row| row.iter().map(Value::text).collect()))?)
+        Local::with(sight, |local| {
+            let Table { fields, relation, .. } = self.table(Some(values), local)?;
+            let memory_bytes = STEP_BYTES * local.runtime.steps_max;
+            let rows = host::evaluate(relation, fields.len(), local.common.take(), local.catalogue, memory_bytes);
+            let rows = rows.map_err(|error| local.runtime.problem(error))?;
+            Ok(Rows::of(rows.iter().map(|row| row.iter().map(|datum| Value::of_datum(datum).text()).collect()))?)
+        })
     }
 
     /// Without `values`, it is only sketched.
@@ -170,8 +187,8 @@ impl Query {
         });
         let parameters = &parameters.collect::<Checked<Vec<_>>>()?;
         let uses = &check::Uses::default();
-        let (named, sources, row, group, expansion, outer) = Default::default();
-        let scope = Scope { local, parameters, is_sketch: true, named, sources, uses, row, group, expansion, outer };
+        let (named, sources, calls, outer) = Default::default();
+        let scope = Scope { local, parameters, is_sketch: true, named, sources, uses, calls, outer };
         let sketch = scope.query(&self.tree)?;
         match local.notes.put_off.take().filter(|_| local.tables.borrow().is_empty()) {
             Some(problem) => Err(problem),

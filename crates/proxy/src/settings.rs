@@ -73,7 +73,7 @@ type Values = BTreeMap<String, String>;
 
 /// Names are in lower case.
 #[derive(Default)]
-pub struct Settings {
+pub struct Settings<C = Changes> {
     pub user: String,
     pub database: String,
     /// What the client connected with, to which RESET goes back.
@@ -81,11 +81,32 @@ pub struct Settings {
     session: Values,
     /// They end with the transaction.
     local: Values,
-    /// Each setting that the transaction has set, with the values that it had in `session` and in `local`.
-    changes: Vec<(String, [Option<String>; 2], Kept)>,
+    changes: C,
+}
+
+/// Each setting that the transaction has set, with the values that it had in `session` and in `local`.
+type Changes = Vec<(String, [Option<String>; 2], Kept)>;
+
+impl<C> Settings<C> {
+    pub fn get(&self, name: &str) -> Checked<&str> {
+        let usual = || USUAL.iter().find(|(known, _)| *known == name).map(|(_, value)| *value);
+        match self.local.get(name).or(self.session.get(name)) {
+            _ if let Some((value, _)) = fixed(name) => Ok(value),
+            Some(value) => Ok(value),
+            None if name == "session_authorization" => Ok(&self.user),
+            None if MODES.contains(&name) => self.get(&format!("default_{name}")),
+            None => usual().ok_or_else(|| Problem::new("42704", format!("there is no setting `{name}`"))),
+        }
+    }
 }
 
 impl Settings {
+    /// A copy that can only be read.
+    pub fn snapshot(&self) -> Settings<()> {
+        let [first, session, local] = [&self.first, &self.session, &self.local].map(Clone::clone);
+        Settings { user: self.user.clone(), database: self.database.clone(), first, session, local, changes: () }
+    }
+
     /// JDBC asks for the JVM's time zone unbidden, so a client may connect with any. See [`Self::zone`].
     pub fn new(parameters: &Values) -> Checked<Self> {
         let given = |name| parameters.get(name).map(String::as_str);
@@ -114,17 +135,6 @@ impl Settings {
     pub fn all(&self) -> impl Iterator<Item = (&str, String)> {
         let names = FIXED.iter().map(|(name, ..)| *name).chain(USUAL.map(|(name, _)| name));
         names.filter_map(|name| Some((name, self.get(&name.to_lowercase()).ok()?.into())))
-    }
-
-    pub fn get(&self, name: &str) -> Checked<&str> {
-        let usual = || USUAL.iter().find(|(known, _)| *known == name).map(|(_, value)| *value);
-        match self.local.get(name).or(self.session.get(name)) {
-            _ if let Some((value, _)) = fixed(name) => Ok(value),
-            Some(value) => Ok(value),
-            None if name == "session_authorization" => Ok(&self.user),
-            None if MODES.contains(&name) => self.get(&format!("default_{name}")),
-            None => usual().ok_or_else(|| Problem::new("42704", format!("there is no setting `{name}`"))),
-        }
     }
 
     /// Once it `is_too_late`, the transaction keeps its isolation level, and READ ONLY cannot be lifted.

@@ -32,6 +32,8 @@ use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
+pub use group::place_of;
+pub use text::with_backslashes;
 pub use view::{columns_of_view, no_column_of_view};
 
 pub fn command(

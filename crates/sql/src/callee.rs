@@ -23,6 +23,7 @@ pub enum Callee {
     Mean,
     /// Its one part, which thereby stays out of scans.
     OnClient,
+    Host(crate::host::HostFunction),
     /// What a subquery has given.
     Lookup(Lookup),
     /// The date of the block whose state is read.
@@ -60,6 +61,7 @@ impl Callee {
                 Ok(values.into_iter().filter(|value| !value.is_null()).reduce(better).unwrap_or(Operand::Null))
             }
             Callee::Mean => crate::total::apply(&values[0], Operator::Divide, &values[1]),
+            Callee::Host(function) => Ok((function.body)(&values)?.pop().unwrap_or(Operand::Null)),
             Callee::OnClient => Ok(values.remove(0)),
             Callee::Lookup(lookup) => lookup.evaluate(values),
             Callee::Now | Callee::Argument(_) | Callee::Subquery(_) | Callee::Window(_) => {
@@ -70,7 +72,7 @@ impl Callee {
 }
 
 impl Formula {
-    pub(crate) const NULL: Formula = Formula::Constant(Operand::Null);
+    pub const NULL: Formula = Formula::Constant(Operand::Null);
 
     pub(crate) fn has_window(&self) -> bool {
         self.has(&|part| matches!(part.callee(), Some(Callee::Window(_))))
@@ -80,18 +82,24 @@ impl Formula {
         self.has(&|part| matches!(part.callee(), Some(Callee::Subquery(_))))
     }
 
+    /// Whether, as a condition, it should see only the rows that meet all others.
+    pub(crate) fn is_late(&self) -> bool {
+        self.has_subquery()
+            || self.has(&|part| matches!(part.callee(), Some(Callee::Host(function)) if function.is_late))
+    }
+
     pub(crate) fn is_pending(&self) -> bool {
         self.has(&|part| part.callee().is_some_and(Callee::is_pending))
     }
 
-    pub(crate) fn conjuncts(self) -> Vec<Formula> {
+    pub fn conjuncts(self) -> Vec<Formula> {
         let mut conjuncts = Vec::new();
         self.split_into(&mut conjuncts);
         conjuncts
     }
 
     /// Leaves TRUE in its place.
-    pub(crate) fn take(&mut self) -> Formula {
+    pub fn take(&mut self) -> Formula {
         std::mem::replace(self, Formula::TRUE)
     }
 

@@ -201,6 +201,7 @@ impl Evaluation {
             Relation::Select(block) => this.block(block, contexts, demand),
             Relation::Values(rows) => this.values(rows, contexts),
             Relation::Series(bounds) => this.series(bounds, contexts),
+            Relation::Generated { function, arguments, width } => this.generated(function, arguments, *width, contexts),
             Relation::Set(first, others) => this.set_operations(first, others, contexts, demand),
             Relation::Common(number) => this.common(*number, demand)?.for_each(contexts, this.room()),
             Relation::Recursive { first, step, keeps_copies } => this.recursive(first, step, *keeps_copies),

@@ -159,7 +159,7 @@ impl Formula {
     }
 
     /// Whether `test` passes for every slot that the formula reads.
-    pub(crate) fn reads_only(&self, test: &impl Fn(usize) -> bool) -> bool {
+    pub fn reads_only(&self, test: &impl Fn(usize) -> bool) -> bool {
         match self {
             Formula::Slot(slot) => test(*slot),
             _ => self.parts().iter().all(|part| part.reads_only(test)),
@@ -177,7 +177,7 @@ impl Formula {
     }
 
     /// Roughly the work to copy it.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         let of_constant =
             |constant: &Operand| if let Operand::Bytes(bytes) = constant { 1 + bytes.len() / 16 } else { 1 };
         let own = match self {
@@ -215,7 +215,7 @@ impl Formula {
         }
     }
 
-    pub(crate) fn parts_mut(&mut self) -> &mut [Formula] {
+    pub fn parts_mut(&mut self) -> &mut [Formula] {
         use Formula::*;
         match self {
             Slot(_) | Constant(_) => &mut [],

@@ -18,6 +18,7 @@ mod error;
 mod evaluation;
 mod formula;
 mod grammar;
+pub mod host;
 mod interval;
 mod kind;
 mod lookup;
@@ -37,6 +38,7 @@ use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
 pub use changes::{ChangePlan, Unwatchable};
+pub use bind::with_backslashes;
 pub use builtin::convert::{float_text, postgres_text};
 pub use builtin::{Builtin, Class};
 pub use error::{ErrorKind, SqlError, ValueError};

@@ -129,7 +129,7 @@ pub struct SortKey {
 
 impl Plan {
     /// One that reads nothing and shows nothing.
-    pub(crate) const EMPTY: Plan = Plan {
+    pub const EMPTY: Plan = Plan {
         as_of: Moment::Now,
         sources: Vec::new(),
         filter: Formula::TRUE,
@@ -188,7 +188,7 @@ impl Aggregate {
             .chain(self.order.iter_mut().map(|key| &mut key.by))
     }
 
-    pub(crate) fn new(function: Function, argument: Formula, filter: Formula) -> Aggregate {
+    pub fn new(function: Function, argument: Formula, filter: Formula) -> Aggregate {
         Aggregate {
             function,
             argument,

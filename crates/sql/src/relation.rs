@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use troth_model::{Catalogue, Comparison};
 
+use crate::host::HostFunction;
 use crate::{Aggregate, Formula, Function, Operand, Plan, SortKey, Source};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -30,6 +31,12 @@ pub enum Relation {
     Values(Vec<Vec<Formula>>),
     /// The first value, the last and the step.
     Series(Vec<Formula>),
+    /// The rows of `width` values that a host's function makes.
+    Generated {
+        function: Arc<HostFunction>,
+        arguments: Vec<Formula>,
+        width: usize,
+    },
     Set(Box<Relation>, Vec<(SetOperator, Relation)>),
     /// The common table with this number.
     Common(usize),
@@ -170,6 +177,10 @@ pub enum Bound<T> {
     Current,
     Following(T),
     Last,
+}
+
+impl<T> Frame<T> {
+    pub const DEFAULT: Self = Frame { unit: FrameUnit::Range, start: Bound::First, end: Bound::Current };
 }
 
 impl From<Origin> for Input {

@@ -51,7 +51,7 @@ pub const NAME: Oid = 19;
 const INTEGERS: [Oid; 3] = [INT2, INT4, INT8];
 const TIMES: [Oid; 3] = [DATE, TIMESTAMP, TIMESTAMPTZ];
 
-/// What the check of a query leaves for its run. Each expression is known by its address.
+/// What the check of a query leaves for its lowering. Each expression is known by its address.
 #[derive(Default)]
 pub struct Notes {
     /// The types to convert it to, in turn, or why it cannot be worked out.
@@ -135,7 +135,9 @@ impl Scope<'_> {
                 oid => Ok(oid),
             },
             Expr::TypedString(typed) => self
-                .cast(self.literal(&typed.value.value)?.1, &typed.data_type)
+                .local
+                .runtime
+                .cast(self.literal(&typed.value.value)?.1, &typed.data_type.to_string())
                 .and_then(|_| self.check_cast(UNKNOWN, &typed.data_type)),
             Expr::Nested(inner) => self.check(inner),
             Expr::Collate { expr, collation }
@@ -474,7 +476,7 @@ impl Scope<'_> {
         conversions.extend((conversions.last() != Some(&to)).then_some(to));
         self.local.notes.note(expr, Ok(conversions));
         // Text that is not of its type is an error even if there are no rows.
-        if matches!(expr, Expr::Value(_)) { self.value(expr).map(drop) } else { Ok(()) }
+        if matches!(expr, Expr::Value(_)) { self.constant(expr).map(drop) } else { Ok(()) }
     }
 }
 

@@ -1,183 +1,241 @@
-//! The value of an expression that has been checked.
+//! Lowers an expression that has been checked to a formula.
 
-use super::{Scope, VALUE_STEPS_MAX, functions, name, value::Value};
+use super::{Scope, check, functions, name, value::Value};
 use crate::{
     problem::{Checked, Problem},
-    types::{self, BOOL, INT4, INT8, NUMERIC, Oid, UNKNOWN},
+    types::{self, BOOL, INT2, INT4, INT8, NUMERIC, OID, Oid, UNKNOWN},
 };
-use regex::{Regex, RegexBuilder};
-use sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, DataType, Expr, Ident, InTarget, Query, Subscript, UnaryOperator,
+use sqlparser::ast::{self, AccessExpr, BinaryOperator, DataType, Expr, Ident, InTarget, Subscript, UnaryOperator};
+use std::slice;
+use troth_model::Comparison;
+use troth_sql::{
+    Formula,
+    host::{self, Test},
 };
-use std::{slice, sync::LazyLock};
-use troth_model::like;
-
-/// What it costs to compile one.
-const REGEX_STEPS: usize = 100;
-const REGEX_BYTES_MAX: usize = 128 << 10;
-
-/// The regular expressions that mean the same to the `regex` crate as to PostgreSQL. Their `\b`, `\d` and `(?` differ.
-static PLAIN_REGEX: LazyLock<Regex> = LazyLock::new(|| {
-    let letter = r"[^\\\[\]{}()|^$*+?]|\\[\\\[\]{}()|^$*+?.]";
-    let class = r"\[\^?(?:[^\\\[\]^&~-](?:-[^\\\[\]^&~-])?)+\]";
-    let repeat = r"[*+?]|\{[0-9]{1,2}(?:,[0-9]{0,2})?\}";
-    Regex::new(&format!(r"^(?:[(|^$]|(?:{letter}|{class}|\))(?:{repeat})?)*$")).expect("it is valid")
-});
 
 impl Scope<'_> {
-    pub fn holds(&self, condition: &Expr) -> Checked<bool> {
-        Ok(self.value(condition)?.truth()? == Some(true))
+    /// A formula that the evaluator can test, whereas [`Self::formula`] gives a boolean as a [`Value`].
+    pub fn condition(&self, expr: &Expr) -> Checked<Formula> {
+        self.logic(expr)?.map_or_else(|| self.formula(expr).map(is_true), Ok)
     }
 
-    pub fn values<'q>(&self, exprs: impl IntoIterator<Item = &'q Expr>) -> Checked<Vec<Value>> {
-        exprs.into_iter().map(|expr| self.value(expr)).collect()
+    pub fn formulas<'q>(&self, exprs: impl IntoIterator<Item = &'q Expr>) -> Checked<Vec<Formula>> {
+        exprs.into_iter().map(|expr| self.formula(expr)).collect()
     }
 
-    pub fn value(&self, expr: &Expr) -> Checked<Value> {
-        let conversions = self.local.notes.fate(expr)?;
-        let truth = |expr| self.value(expr)?.truth();
-        let unless = |negated: &bool, truth: Option<bool>| Value::from(truth.map(|truth| truth != *negated));
-        let value = match expr {
-            Expr::Identifier(ident) => self.named_value(slice::from_ref(ident))?,
-            Expr::CompoundIdentifier(parts) => self.named_value(parts)?,
-            Expr::CompoundFieldAccess { root, access_chain } => self.part(root, access_chain)?,
-            Expr::Value(literal) => self.literal(&literal.value)?.1,
-            Expr::TypedString(typed) => self.cast(self.literal(&typed.value.value)?.1, &typed.data_type)?,
-            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => self.value(inner)?,
-            // It is about to be compared as text, for which PostgreSQL drops the padding.
-            Expr::Cast { expr, data_type: DataType::Char(None), .. } => {
-                let first = |text: String| String::from_iter(text.chars().next().filter(|&letter| letter != ' '));
-                self.value(expr)?.text().map(first).into()
+    pub fn formula(&self, expr: &Expr) -> Checked<Formula> {
+        self.local.charge(1)?;
+        let conversions = match self.local.notes.fate(expr) {
+            Ok(conversions) => conversions,
+            Err(problem) => return Ok(self.local.runtime.refusal(problem)),
+        };
+        let formula = match self.logic(expr)? {
+            Some(condition) => self.converted(condition, BOOL),
+            None => self.unconverted(expr)?,
+        };
+        Ok(conversions.into_iter().fold(formula, |formula, oid| self.converted(formula, oid)))
+    }
+
+    pub fn converted(&self, formula: Formula, oid: Oid) -> Formula {
+        self.local.runtime.call(format!("to {oid}"), vec![formula], move |_, values| values[0].clone().cast(oid))
+    }
+
+    /// The value of an expression that reads no row.
+    pub fn constant(&self, expr: &Expr) -> Checked<Value> {
+        let value = self.formula(expr)?.evaluate(&[] as &[troth_sql::Operand]);
+        value
+            .map(|value| Value::of_operand(&value))
+            .map_err(|error| self.local.runtime.problem(troth_sql::EvaluationError::Value(error)))
+    }
+
+    /// The forms that the evaluator has conditions for. It can join by those, and apply their parts early.
+    fn logic(&self, expr: &Expr) -> Checked<Option<Formula>> {
+        let unless =
+            |negated: &bool, condition: Formula| if *negated { Formula::Not(condition.into()) } else { condition };
+        let is = |inner: &Expr, truth: bool| {
+            Checked::Ok(Formula::Coalesce(vec![unless(&!truth, self.condition(inner)?), Formula::Or(Vec::new())]))
+        };
+        let holds =
+            |left: &Expr, sign: &str, right: &Expr| self.operation(sign, self.formulas([left, right])?).map(is_true);
+        Ok(Some(match expr {
+            _ if self.local.notes.fate(expr).is_err() => return Ok(None),
+            Expr::Nested(inner) if self.local.notes.fate(inner).is_ok_and(|conversions| conversions.is_empty()) => {
+                return self.logic(inner);
             }
-            Expr::Cast { expr, data_type, .. } => self.cast(self.value(expr)?, data_type)?,
-            Expr::Array(array) => self.values(&array.elem)?.into(),
-            Expr::Function(call) => self.call(call)?,
-            Expr::IsNull(inner) => (self.value(inner)? == Value::Null).into(),
-            Expr::IsNotNull(inner) => (self.value(inner)? != Value::Null).into(),
-            Expr::IsTrue(inner) => (truth(inner)? == Some(true)).into(),
-            Expr::IsNotTrue(inner) => (truth(inner)? != Some(true)).into(),
-            Expr::IsFalse(inner) => (truth(inner)? == Some(false)).into(),
-            Expr::UnaryOp { op: UnaryOperator::Not, expr } => unless(&true, truth(expr)?),
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.apply(&Value::Int(0), "-", &self.value(expr)?)?,
-            Expr::BinaryOp { left, op: op @ (BinaryOperator::And | BinaryOperator::Or), right } => {
-                decided_by(*op == BinaryOperator::Or, [left, right].into_iter().map(|side| self.value(side)))?.into()
+            Expr::IsNull(inner) => Formula::IsNull(self.formula(inner)?.into()),
+            Expr::IsNotNull(inner) => unless(&true, Formula::IsNull(self.formula(inner)?.into())),
+            Expr::IsTrue(inner) => is(inner, true)?,
+            Expr::IsNotTrue(inner) => unless(&true, is(inner, true)?),
+            Expr::IsFalse(inner) => is(inner, false)?,
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => unless(&true, self.condition(expr)?),
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                Formula::And(vec![self.condition(left)?, self.condition(right)?])
             }
-            Expr::BinaryOp { left, op, right } => self.apply(&self.value(left)?, &sign(op), &self.value(right)?)?,
+            Expr::BinaryOp { left, op: BinaryOperator::Or, right } => {
+                Formula::Or(vec![self.condition(left)?, self.condition(right)?])
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } if self.are_held_alike(left, right) => {
+                Formula::Compare(Comparison::Equal, [self.formula(left)?, self.formula(right)?].into())
+            }
             Expr::Between { expr, negated, low, high } => {
-                let bounds = [(">=", low), ("<=", high)].into_iter();
-                unless(
-                    negated,
-                    decided_by(
-                        false,
-                        bounds.map(|(sign, bound)| self.apply(&self.value(expr)?, sign, &self.value(bound)?)),
-                    )?,
-                )
+                unless(negated, Formula::And(vec![holds(expr, ">=", low)?, holds(expr, "<=", high)?]))
             }
             Expr::In { expr, target: InTarget::List(list), negated, .. } => {
-                unless(negated, self.against(expr, "=", self.values(list)?, true)?)
+                unless(negated, self.against(expr, "=", self.array(list)?, true)?)
             }
             Expr::In { expr, target: InTarget::Subquery(query), negated, .. } => {
-                unless(negated, self.against(expr, "=", self.first_column(query)?, true)?)
+                unless(negated, self.against(expr, "=", self.array_of_rows(query)?, true)?)
             }
             Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
-                let items = if let Expr::Subquery(query) = &**right {
-                    Some(self.first_column(query)?)
-                } else {
-                    self.value(right)?.items()?
-                };
-                let is_any = matches!(expr, Expr::AnyOp { .. });
-                items.map(|items| self.against(left, &sign(compare_op), items, is_any)).transpose()?.flatten().into()
+                let array =
+                    if let Expr::Subquery(query) = &**right { self.array_of_rows(query) } else { self.formula(right) };
+                self.against(left, &sign(compare_op), array?, matches!(expr, Expr::AnyOp { .. }))?
             }
             Expr::Like { negated, expr: text, pattern, escape_char, .. }
             | Expr::ILike { negated, expr: text, pattern, escape_char, .. } => {
-                let fold =
-                    |text: String| if matches!(expr, Expr::ILike { .. }) { text.to_ascii_lowercase() } else { text };
-                let escape = escape_char.as_ref().map_or(Ok("\\".into()), |escape| self.value(escape))?.text();
-                let pattern = self.value(pattern)?.text().zip(escape);
-                let pattern =
-                    pattern.map(|(pattern, escape)| with_backslashes(&pattern, &escape).map(fold)).transpose()?;
-                let both = pattern.zip(self.value(text)?.text());
-                both.iter().try_for_each(|(pattern, text)| self.charge_search(pattern, text))?;
-                unless(negated, both.map(|(pattern, text)| like::matches(&pattern, fold(text).as_bytes())))
+                let (mut parts, ignores_case) =
+                    (self.formulas([&**text, pattern])?, matches!(expr, Expr::ILike { .. }));
+                parts.push(
+                    escape_char.as_ref().map_or(Ok(Value::from("\\").constant()), |escape| self.formula(escape))?,
+                );
+                let like = self.local.runtime.call(format!("like {ignores_case}"), parts, move |runtime, values| {
+                    runtime.like(values, ignores_case)
+                });
+                unless(negated, is_true(like))
             }
+            Expr::Exists { subquery, negated } => {
+                unless(negated, host::subquery(self.query(subquery)?.relation, Test::Exists))
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn unconverted(&self, expr: &Expr) -> Checked<Formula> {
+        let runtime = &self.local.runtime;
+        Ok(match expr {
+            Expr::Identifier(ident) => self.named(slice::from_ref(ident))?,
+            Expr::CompoundIdentifier(parts) => self.named(parts)?,
+            Expr::CompoundFieldAccess { root, access_chain } => self.part(root, access_chain)?,
+            Expr::Value(literal) => self.charged(&self.literal(&literal.value)?.1)?,
+            Expr::TypedString(typed) => {
+                self.charged(&runtime.cast(self.literal(&typed.value.value)?.1, &typed.data_type.to_string())?)?
+            }
+            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => self.formula(inner)?,
+            // It is about to be compared as text, for which PostgreSQL drops the padding.
+            Expr::Cast { expr, data_type: DataType::Char(None), .. } => {
+                runtime.call("first letter", vec![self.formula(expr)?], |_, values| {
+                    let first = |text: String| String::from_iter(text.chars().next().filter(|&letter| letter != ' '));
+                    Ok(values[0].text().map(first).into())
+                })
+            }
+            Expr::Cast { expr, data_type, .. } => {
+                let to = data_type.to_string();
+                runtime.call(format!("as {}", to.to_lowercase()), vec![self.formula(expr)?], move |runtime, values| {
+                    runtime.cast(values[0].clone(), &to)
+                })
+            }
+            Expr::Array(array) => self.array(&array.elem)?,
+            Expr::Function(call) => self.call(call)?,
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+                self.operation("-", vec![Value::Int(0).constant(), self.formula(expr)?])?
+            }
+            Expr::BinaryOp { left, op, right } => self.operation(&sign(op), self.formulas([&**left, right])?)?,
             Expr::Case { operand, conditions, else_result, .. } => {
-                let mut chosen = else_result.as_deref();
-                for branch in conditions {
-                    let when = self.value(&branch.condition)?;
-                    let when =
-                        if let Some(operand) = operand { self.apply(&self.value(operand)?, "=", &when)? } else { when };
-                    if when.truth()? == Some(true) {
-                        chosen = Some(&branch.result);
-                        break;
-                    }
+                let mut parts = Vec::new();
+                for ast::CaseWhen { condition, result } in conditions {
+                    parts.push(match operand {
+                        Some(operand) => is_true(self.operation("=", self.formulas([&**operand, condition])?)?),
+                        None => self.condition(condition)?,
+                    });
+                    parts.push(self.formula(result)?);
                 }
-                chosen.map(|result| self.value(result)).transpose()?.into()
+                parts.extend(self.formulas(else_result.as_deref())?);
+                Formula::Case(parts)
             }
-            Expr::Exists { subquery, negated } => (self.query(subquery)?.rows.is_empty() == *negated).into(),
-            Expr::Subquery(query) => match self.first_column(query)? {
-                values if values.len() > 1 => return Err(Problem::new("21000", "a subquery gave more than one row")),
-                mut values => values.pop().into(),
-            },
+            Expr::Subquery(query) => host::subquery(self.query(query)?.relation, Test::Value),
             Expr::Trim {
                 trim_where: None | Some(ast::TrimWhereField::Both),
                 trim_what,
                 expr,
                 trim_characters: None,
             } => {
-                let letters = trim_what.as_ref().map_or(Ok(" ".into()), |what| self.value(what))?.text();
-                let both = letters.zip(self.value(expr)?.text());
-                both.iter().try_for_each(|(letters, text)| self.charge_search(letters, text))?;
-                both.as_ref().map(|(letters, text)| text.trim_matches(|letter| letters.contains(letter))).into()
+                let letters = trim_what.as_ref().map_or(Ok(Value::from(" ").constant()), |what| self.formula(what))?;
+                self.scalar("btrim", vec![self.formula(expr)?, letters])
             }
-            _ => return Err(Problem::unsupported(expr)),
-        };
-        let value = conversions.into_iter().try_fold(value, Value::cast)?;
-        let size = value.size();
-        self.local.charge(if size > VALUE_STEPS_MAX { usize::MAX } else { size }).and(Ok(value))
+            _ => runtime.refusal(Problem::unsupported(expr)),
+        })
     }
 
-    /// At worst, all of the pattern is tried at each place in the text.
-    fn charge_search(&self, pattern: &str, text: &str) -> Checked<()> {
-        self.local.charge(pattern.len().saturating_mul(text.len()) / 64)
+    /// A parameter is copied for each use.
+    fn charged(&self, value: &Value) -> Checked<Formula> {
+        if matches!(value, Value::Text(text) if text.contains('\0')) {
+            return Err(Problem::new("22021", "text cannot hold a zero byte"));
+        }
+        self.local.charge(value.size()).map(|()| value.constant())
     }
 
-    pub fn first_column(&self, query: &Query) -> Checked<Vec<Value>> {
-        Ok(self.query(query)?.rows.into_iter().filter_map(|row| row.into_iter().next()).collect())
+    fn operation(&self, sign: &str, sides: Vec<Formula>) -> Checked<Formula> {
+        let own = sign.to_owned();
+        self.local.charge(1)?;
+        Ok(self.local.runtime.call(sign, sides, move |runtime, values| runtime.apply(&values[0], &own, &values[1])))
+    }
+
+    fn array(&self, items: &[Expr]) -> Checked<Formula> {
+        Ok(self.local.runtime.call("array", self.formulas(items)?, |_, values| Ok(values.to_vec().into())))
+    }
+
+    fn against(&self, left: &Expr, sign: &str, array: Formula, is_any: bool) -> Checked<Formula> {
+        let (name, sign) = (format!("{sign} any {is_any}"), sign.to_owned());
+        let parts = vec![self.formula(left)?, array];
+        Ok(is_true(
+            self.local
+                .runtime
+                .call(name, parts, move |runtime, values| runtime.against(&values[0], &sign, &values[1], is_any)),
+        ))
+    }
+
+    /// Whether they are columns whose values are equal just if their operands are.
+    fn are_held_alike(&self, left: &Expr, right: &Expr) -> bool {
+        let oids = [left, right].map(|side| match side {
+            Expr::Identifier(ident) => self.column(slice::from_ref(ident)).map_or(UNKNOWN, |column| column.oid),
+            Expr::CompoundIdentifier(parts) => self.column(parts).map_or(UNKNOWN, |column| column.oid),
+            _ => UNKNOWN,
+        });
+        oids.iter().all(|oid| [INT2, INT4, INT8, OID].contains(oid)) || oids.into_iter().all(check::is_text)
     }
 
     /// A column, or a function that needs no brackets.
-    fn named_value(&self, written: &[Ident]) -> Checked<Value> {
-        match self.column(written) {
-            Ok(column) if column.is_lacking => {
-                Err(Problem::unsupported(format!("the column `{}`", written.last().map(name).unwrap_or_default())))
-            }
-            Ok(column) => {
-                column.value.cloned().ok_or_else(|| Problem::new("42P10", "a table is used before it is joined"))
-            }
-            Err(problem) => self.scalar(&functions::without_brackets(written).ok_or(problem)?, &[]),
-        }
+    fn named(&self, written: &[Ident]) -> Checked<Formula> {
+        let lacking = || Problem::unsupported(format!("the column `{}`", written.last().map(name).unwrap_or_default()));
+        Ok(match self.column(written) {
+            Ok(column) => column.slot.map_or_else(|| self.local.runtime.refusal(lacking()), Formula::Slot),
+            Err(problem) => self.scalar(&functions::without_brackets(written).ok_or(problem)?, Vec::new()),
+        })
     }
 
     /// `t.array[n]`, or a field of what `_pg_expandarray` gives.
-    fn part(&self, root: &Expr, mut chain: &[AccessExpr]) -> Checked<Value> {
-        let mut value = match (root, chain) {
+    fn part(&self, root: &Expr, mut chain: &[AccessExpr]) -> Checked<Formula> {
+        let mut whole = match (root, chain) {
             (Expr::Identifier(table), [AccessExpr::Dot(Expr::Identifier(column)), rest @ ..]) => {
                 chain = rest;
-                self.named_value(&[table.clone(), column.clone()])?
+                self.named(&[table.clone(), column.clone()])?
             }
-            _ => self.value(root)?,
+            _ => self.formula(root)?,
         };
         for access in chain {
-            let n = match access {
-                AccessExpr::Subscript(Subscript::Index { index }) => self.value(index)?.int()?,
-                AccessExpr::Dot(Expr::Identifier(field)) if name(field) == "x" => Some(1),
-                AccessExpr::Dot(Expr::Identifier(field)) if name(field) == "n" => Some(2),
+            let subscript = match access {
+                AccessExpr::Subscript(Subscript::Index { index }) => self.formula(index)?,
+                AccessExpr::Dot(Expr::Identifier(field)) if name(field) == "x" => Value::Int(1).constant(),
+                AccessExpr::Dot(Expr::Identifier(field)) if name(field) == "n" => Value::Int(2).constant(),
                 _ => return Err(Problem::unsupported(access)),
             };
-            let place = n.and_then(|n| usize::try_from(n.checked_sub(value.first_subscript())?).ok());
-            value = value.items()?.and_then(|items| items.into_iter().nth(place?)).into();
+            whole = self.local.runtime.call("item", vec![whole, subscript], |_, values| {
+                let place =
+                    values[1].int()?.and_then(|n| usize::try_from(n.checked_sub(values[0].first_subscript())?).ok());
+                Ok(values[0].clone().items()?.and_then(|items| items.into_iter().nth(place?)).into())
+            });
         }
-        Ok(value)
+        Ok(whole)
     }
 
     pub fn literal(&self, literal: &ast::Value) -> Checked<(Oid, Value)> {
@@ -202,72 +260,10 @@ impl Scope<'_> {
             other => return Err(Problem::unsupported(other)),
         })
     }
+}
 
-    pub fn cast(&self, value: Value, to: &DataType) -> Checked<Value> {
-        let to = to.to_string().to_lowercase();
-        match (to.trim_start_matches("pg_catalog."), cast_type(&to)) {
-            _ if value == Value::Null => Ok(value),
-            (_, Ok(oid)) => value.cast(oid),
-            ("regproc", _) if let Value::Text(name) = &value => Ok(name.trim_start_matches("pg_catalog.").into()),
-            (class @ ("regclass" | "regtype" | "regnamespace"), _) => {
-                let missing =
-                    || Problem::new("42P01", format!("there is no {class} `{:.63}`", value.text().unwrap_or_default()));
-                self.local.objects.find(class, &value).ok_or_else(missing)
-            }
-            (_, Err(problem)) => Err(problem),
-        }
-    }
-
-    fn against(&self, left: &Expr, sign: &str, items: Vec<Value>, is_any: bool) -> Checked<Option<bool>> {
-        let left = self.value(left)?;
-        decided_by(is_any, items.iter().map(|item| self.apply(&left, sign, item)))
-    }
-
-    pub fn apply(&self, left: &Value, sign: &str, right: &Value) -> Checked<Value> {
-        let order = || left.compare(right);
-        let arithmetic = |operate: fn(i64, i64) -> Option<i64>| {
-            let result = left.int()?.zip(right.int()?).and_then(|(left, right)| operate(left, right));
-            result.map(Value::Int).ok_or_else(|| Problem::new("22012", "division by zero, or a number out of range"))
-        };
-        Ok(match (sign, left, right) {
-            ("||", Value::Array(left, _), Value::Array(..)) if left.is_empty() => right.clone(),
-            ("||", Value::Array(left, first), Value::Array(right, _)) => {
-                Value::Array([&left[..], right].concat(), *first)
-            }
-            ("||", array @ Value::Array(..), Value::Null) | ("||", Value::Null, array @ Value::Array(..)) => {
-                array.clone()
-            }
-            (_, Value::Null, _) | (_, _, Value::Null) => Value::Null,
-            ("=", ..) => order()?.map(|order| order.is_eq()).into(),
-            ("<>" | "!=", ..) => order()?.map(|order| order.is_ne()).into(),
-            ("<", ..) => order()?.map(|order| order.is_lt()).into(),
-            ("<=", ..) => order()?.map(|order| order.is_le()).into(),
-            (">", ..) => order()?.map(|order| order.is_gt()).into(),
-            (">=", ..) => order()?.map(|order| order.is_ge()).into(),
-            ("+", ..) => arithmetic(i64::checked_add)?,
-            ("-", ..) => arithmetic(i64::checked_sub)?,
-            ("*", ..) => arithmetic(i64::checked_mul)?,
-            ("/", ..) => arithmetic(i64::checked_div)?,
-            ("%", ..) => arithmetic(i64::checked_rem)?,
-            ("&", ..) => arithmetic(|left, right| Some(left & right))?,
-            ("||", ..) => [left, right].into_iter().filter_map(Value::text).collect::<String>().into(),
-            ("~" | "!~" | "~*" | "!~*", Value::Text(text), Value::Text(pattern)) => {
-                self.local.charge(REGEX_STEPS)?;
-                self.charge_search(pattern, text)?;
-                // Under the C collation, only ASCII letters have cases.
-                let ignores_case = sign.ends_with('*');
-                let is_plain =
-                    PLAIN_REGEX.is_match(pattern) && (!ignores_case || (pattern.is_ascii() && text.is_ascii()));
-                let mut builder = RegexBuilder::new(pattern);
-                builder.case_insensitive(ignores_case).dot_matches_new_line(true).size_limit(REGEX_BYTES_MAX);
-                let pattern = is_plain.then(|| builder.build().ok()).flatten();
-                let pattern =
-                    pattern.ok_or_else(|| Problem::new("2201B", "this regular expression is not understood"))?;
-                (pattern.is_match(text) != sign.starts_with('!')).into()
-            }
-            _ => return Err(Problem::unsupported(format!("the operator {sign}"))),
-        })
-    }
+fn is_true(value: Formula) -> Formula {
+    Formula::Compare(Comparison::Equal, [value, Value::Bool(true).constant()].into())
 }
 
 /// The type with this name, unless a cast to it would cut, pad or round a value.
@@ -291,27 +287,4 @@ pub fn sign(operator: &BinaryOperator) -> String {
         BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
         other => other.to_string(),
     }
-}
-
-/// One false part decides an AND, and one true part an OR.
-fn decided_by(decisive: bool, parts: impl Iterator<Item = Checked<Value>>) -> Checked<Option<bool>> {
-    let mut truth = Some(!decisive);
-    for part in parts {
-        match part?.truth()? {
-            Some(found) if found == decisive => return Ok(Some(found)),
-            Some(_) => {}
-            None => truth = None,
-        }
-    }
-    Ok(truth)
-}
-
-fn with_backslashes(pattern: &str, escape: &str) -> Checked<String> {
-    let mut letters = pattern.chars();
-    let parts = std::iter::from_fn(|| match letters.next()? {
-        letter if escape.starts_with(letter) => Some(letters.next().map(|escaped| format!("\\{escaped}"))),
-        letter => Some(Some(letter.to_string().replace('\\', r"\\"))),
-    });
-    let pattern = parts.collect::<Option<_>>().filter(|_| escape.chars().count() <= 1);
-    pattern.ok_or_else(|| Problem::new("22025", "an escape is one character, and cannot end a pattern"))
 }

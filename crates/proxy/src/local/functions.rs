@@ -6,7 +6,7 @@ use super::{
     name,
     objects::quoted,
     qualified,
-    select::sorted,
+    runtime::{Runtime, problem_of},
     signatures,
     value::Value,
 };
@@ -19,10 +19,11 @@ use sqlparser::ast::{
     self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     Ident,
 };
-use std::{collections::BTreeSet, time::SystemTime};
+use std::time::SystemTime;
 use troth_model::Datum;
+use troth_sql::{Builtin, Class, Operand};
 
-const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_or", "array_agg", "string_agg"];
+pub const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_or", "array_agg", "string_agg"];
 
 /// The rest of PostgreSQL's, by how their names begin. They are refused even if there are no rows.
 const OTHER_AGGREGATES: &str = "avg bit_and bit_or bit_xor corr covar_ every json_agg json_object_agg jsonb_agg \
@@ -55,26 +56,7 @@ const UNKNOWN: [&str; 10] = [
     "pg_advisory_unlock_all",
 ];
 
-impl Scope<'_> {
-    pub fn call(&self, call: &Function) -> Checked<Value> {
-        let name = qualified(&call.name).1;
-        match &call.args {
-            _ if call.over.is_some() => return Err(Problem::unsupported(call)),
-            FunctionArguments::Subquery(query) if name == "array" => return Ok(self.first_column(query)?.into()),
-            _ if AGGREGATES.contains(&&*name) => return self.aggregate(&name, call),
-            _ => {}
-        }
-        let values = self.values(arguments(call))?;
-        match (self.set(&name, &values)?, self.expansion) {
-            (None, _) => self.scalar(&name, &values),
-            (Some(items), Some((wanted, most))) => {
-                most.set(most.get().max(Some(items.len())));
-                Ok(items.into_iter().nth(wanted).into())
-            }
-            (Some(_), None) => Err(Problem::unsupported(format!("{name} here"))),
-        }
-    }
-
+impl Runtime {
     /// `None` unless the function gives rows.
     pub fn set(&self, name: &str, values: &[Value]) -> Checked<Option<Vec<Value>>> {
         let items = |array: &Value| array.clone().items().map(|items| items.into_iter().flatten());
@@ -89,7 +71,7 @@ impl Scope<'_> {
             }
             ("generate_series", [first, last]) => {
                 let series = first.int()?.zip(last.int()?).into_iter().flat_map(|(first, last)| first..=last);
-                series.map(|n| self.local.charge(4).and(Ok(n.into()))).collect::<Checked<_>>()?
+                series.map(|n| self.charge(4).and(Ok(n.into()))).collect::<Checked<_>>()?
             }
             ("pg_partition_ancestors", _) => Vec::new(),
             _ => return Ok(None),
@@ -97,7 +79,7 @@ impl Scope<'_> {
     }
 
     pub fn scalar(&self, name: &str, values: &[Value]) -> Checked<Value> {
-        let (settings, objects) = (self.local.settings, &self.local.objects);
+        let (settings, objects) = (&self.settings, self.objects());
         let texts = |array: &Value| {
             array.clone().items().map(|items| items.into_iter().flatten().filter_map(|item| item.text()))
         };
@@ -128,7 +110,6 @@ impl Scope<'_> {
             ("pg_backend_pid", []) => i64::from(std::process::id()).into(),
             ("pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable", _) => false.into(),
             ("pg_my_temp_schema", []) => 0i64.into(),
-            ("coalesce", _) => values.iter().find(|value| **value != Value::Null).cloned().into(),
             ("nullif", [value, other]) => {
                 value.compare(other)?.is_none_or(|order| order.is_ne()).then(|| value.clone()).into()
             }
@@ -163,59 +144,33 @@ impl Scope<'_> {
                 array.clone().items()?.filter(|items| !items.is_empty()).map(|items| before + items.len() as i64).into()
             }
             ("quote_ident", [Value::Text(name)]) => quoted(name).into(),
-            ("lower", [Value::Text(text)]) => text.to_ascii_lowercase().into(),
-            ("upper", [Value::Text(text)]) => text.to_ascii_uppercase().into(),
-            ("length", [Value::Text(text)]) => text.chars().count().into(),
-            ("replace", [Value::Text(text), Value::Text(from), Value::Text(to)]) if !from.is_empty() => {
-                self.joined(text.split(from).map(String::from).collect(), to)?
-            }
-            _ => return Err(no_function(name)),
+            _ => self.builtin(name, values)?,
+        })
+    }
+
+    /// One of the ledger's own functions of text and integers.
+    pub fn builtin(&self, name: &str, values: &[Value]) -> Checked<Value> {
+        let builtin = shared_builtin(name, values.len()).ok_or_else(|| no_function(name))?;
+        let operand = |(value, class): (&Value, &Class)| {
+            Ok(if *class == Class::Text { value.text().map(Operand::from) } else { value.int()?.map(Operand::from) }
+                .unwrap_or(Operand::Null))
+        };
+        let operands = values.iter().zip(builtin.parameters).map(operand).collect::<Checked<Vec<_>>>()?;
+        // At worst, each character of one text is sought in another.
+        self.charge(values.iter().map(Value::size).fold(1, usize::saturating_mul))?;
+        Ok(match builtin.result.kind().show(builtin.apply(&operands).map_err(problem_of)?) {
+            Datum::Boolean(truth) => truth.into(),
+            Datum::Text(text) => text.into(),
+            other => Value::of_datum(&other),
         })
     }
 
     fn joined(&self, parts: Vec<String>, between: &str) -> Checked<Value> {
-        self.local.charge(parts.len() * Value::from(between).size()).map(|()| parts.join(between).into())
+        self.charge(parts.len() * Value::from(between).size()).map(|()| parts.join(between).into())
     }
+}
 
-    fn aggregate(&self, name: &str, call: &Function) -> Checked<Value> {
-        let (Some(group), FunctionArguments::List(list)) = (self.group, &call.args) else {
-            return Err(Problem::new("42803", "an aggregate cannot be used here"));
-        };
-        let order = list.clauses.iter().find_map(|clause| {
-            if let FunctionArgumentClause::OrderBy(order) = clause { Some(&order[..]) } else { None }
-        });
-        let (order, mut keyed, mut seen) = (order.unwrap_or_default(), Vec::new(), BTreeSet::new());
-        for row in group {
-            self.local.charge(1)?;
-            let scope = Scope { row, group: None, ..*self };
-            let values = scope.values(arguments(call))?;
-            let is_wanted = call.filter.as_ref().map_or(Ok(true), |filter| scope.holds(filter))?
-                && (name == "array_agg" || values.first() != Some(&Value::Null));
-            if is_wanted
-                && (list.duplicate_treatment != Some(DuplicateTreatment::Distinct) || seen.insert(values.clone()))
-            {
-                keyed.push((scope.values(order.iter().map(|key| &key.expr))?, values));
-            }
-        }
-        if list.duplicate_treatment == Some(DuplicateTreatment::Distinct) {
-            keyed.sort_by(|(_, a), (_, b)| a.cmp(b));
-        }
-        let rows = sorted(keyed, order);
-        let values = rows.iter().filter_map(|values| values.first().cloned());
-        Ok(match name {
-            "count" => rows.len().into(),
-            _ if rows.is_empty() => Value::Null,
-            "min" | "bool_and" => values.min().into(),
-            "max" | "bool_or" => values.max().into(),
-            "array_agg" => Value::Array(values.collect(), 1),
-            // Each value but the first comes after the delimiter of its own row.
-            "string_agg" => {
-                rows.iter().flat_map(|row| row.iter().rev()).skip(1).filter_map(Value::text).collect::<String>().into()
-            }
-            _ => values.into_iter().try_fold(Value::Int(0), |sum, value| self.apply(&sum, "+", &value))?,
-        })
-    }
-
+impl Scope<'_> {
     pub fn check_call(&self, call: &Function) -> Checked<Oid> {
         let (name, arguments) = (qualified(&call.name).1, arguments(call));
         let list = match &call.args {
@@ -343,7 +298,12 @@ impl Scope<'_> {
                 check::element(array).and_then(|_| expect_from(1, INT4))?;
             }
             ("array_to_string", &[array, _]) => check::element(array).and_then(|_| expect_from(1, TEXT))?,
-            ("lower" | "upper" | "length" | "quote_ident", [_]) | ("replace", [_, _, _]) => expect_from(0, TEXT)?,
+            ("quote_ident", [_]) => expect_from(0, TEXT)?,
+            _ if let Some(builtin) = shared_builtin(name, oids.len()).filter(|builtin| takes(builtin, &oids)) => {
+                let mut wanted = builtin.parameters.iter().map(|class| types::of_kind(&class.kind())).enumerate();
+                wanted.try_for_each(|(n, wanted)| self.expect(arguments[n], oids[n], wanted))?;
+                return Ok(types::of_kind(&builtin.result.kind()));
+            }
             ("current_schemas", [_]) => expect_from(0, BOOL)?,
             ("concat", [_, ..]) => {}
             ("pg_size_pretty", [oid]) if ![INT8, NUMERIC].contains(oid) => return Err(no_function(name)),
@@ -369,6 +329,20 @@ impl Scope<'_> {
             _ => Ok(()),
         })
     }
+}
+
+fn shared_builtin(name: &str, count: usize) -> Option<&'static Builtin> {
+    let is_plain = |class: &Class| matches!(class, Class::Text | Class::Integer | Class::Boolean);
+    let mut all =
+        Builtin::all_named(name, count).filter(|one| one.parameters.iter().chain([&one.result]).all(is_plain));
+    all.next().filter(|_| all.next().is_none())
+}
+
+fn takes(builtin: &Builtin, oids: &[Oid]) -> bool {
+    let fits = |(class, &oid): (&Class, &Oid)| {
+        if *class == Class::Text { check::is_text(oid) } else { oid == INT2 || oid == INT4 }
+    };
+    builtin.parameters.iter().zip(oids).filter(|(_, oid)| **oid != types::UNKNOWN).all(fits)
 }
 
 /// The functions whose arguments are checked. Those of the others only name things in the catalogues.

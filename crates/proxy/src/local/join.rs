@@ -1,10 +1,10 @@
-//! FROM and WHERE, by nested loops.
+//! FROM, and what the names of columns mean.
 
 use super::{
     Scope,
     check::{self, Uses},
     functions, name, qualified,
-    value::{Table, Value},
+    value::Table,
 };
 use crate::{
     problem::{Checked, Problem},
@@ -13,11 +13,17 @@ use crate::{
 use sqlparser::ast::{
     BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
 };
-use std::{borrow::Cow, rc::Rc};
+use std::{borrow::Cow, ops::Range, rc::Rc};
+use troth_sql::{
+    Formula,
+    host::{Input, Origin, Relation},
+};
 
 pub struct Source<'a> {
     pub name: String,
     pub table: Rc<Table>,
+    input: Input,
+    slots: Range<usize>,
     on: Option<Cow<'a, Expr>>,
     /// The column that USING has merged with one of an earlier source's.
     pub merged: Option<String>,
@@ -29,18 +35,13 @@ pub struct Source<'a> {
 /// What a name in an expression means.
 pub struct Column<'a> {
     pub oid: Oid,
-    /// `None` if its table has not been joined yet.
-    pub value: Option<&'a Value>,
-    /// Whether only PostgreSQL's catalogue has it. It is refused if a row reaches it.
-    pub is_lacking: bool,
+    /// `None` if only PostgreSQL's catalogue has it. It is then refused if a row reaches it.
+    pub slot: Option<usize>,
     /// Those of the SELECT that it belongs to.
     pub uses: &'a Uses<'a>,
     /// Its source, and its place in that.
     pub place: (usize, usize),
 }
-
-/// A row of each source that has been joined so far, or `None` where a left join found none.
-pub type Joined = [Option<usize>];
 
 impl<'a> Scope<'a> {
     pub fn sources_of<'q>(&self, from: &'q [TableWithJoins]) -> Checked<Vec<Source<'q>>> {
@@ -77,7 +78,7 @@ impl<'a> Scope<'a> {
     /// Checks the condition that joins the last of `sources`.
     fn check_on(&self, sources: &[Source]) -> Checked<()> {
         let uses = &Uses::default();
-        let scope = Scope { sources, uses, row: &[], outer: Some(self), ..*self };
+        let scope = Scope { sources, uses, outer: Some(self), ..*self };
         match sources.last().and_then(|last| Some((last.on.as_deref()?, &last.merged))) {
             Some((Expr::BinaryOp { left, right, .. }, Some(column))) => {
                 let oid = |side: &Expr| match side {
@@ -128,17 +129,15 @@ impl<'a> Scope<'a> {
             return Err(Problem::new("42712", format!("two tables are called `{name}`")));
         }
         let table = alias.iter().try_fold(table, |table, alias| self.renamed(table, alias))?;
-        Ok(Source { name, table, on: None, merged: None, first: 0, is_left: false })
+        let (input, slots) = self.local.input(&table)?;
+        Ok(Source { name, table, input, slots, on: None, merged: None, first: 0, is_left: false })
     }
 
     pub fn renamed(&self, mut table: Rc<Table>, alias: &TableAlias) -> Checked<Rc<Table>> {
         if alias.columns.len() > table.fields.len() {
             return Err(Problem::new("42P10", "this alias names more columns than its table has"));
         } else if !alias.columns.is_empty() {
-            // This copies the table.
-            self.local.charge(
-                4 * table.fields.len() + table.rows.len() + table.rows.iter().flatten().map(Value::size).sum::<usize>(),
-            )?;
+            self.local.charge(4 * table.fields.len())?;
             let fields = Rc::make_mut(&mut table).fields.iter_mut();
             fields.zip(&alias.columns).for_each(|(field, column)| field.name = name(&column.name));
         }
@@ -155,16 +154,20 @@ impl<'a> Scope<'a> {
         earlier: &[Source],
     ) -> Checked<Rc<Table>> {
         let function = &qualified(written).1;
-        let (mut oid, mut items) = (check::FOREIGN, Vec::new());
-        if self.is_sketch {
+        let (mut oid, mut relation) = (check::FOREIGN, Relation::Values(Vec::new()));
+        if self.is_sketch || function == "pg_options_to_table" {
             let uses = &Uses::default();
-            let scope = Scope { sources: earlier, uses, row: &[], outer: Some(self), ..*self };
+            let scope = Scope { sources: earlier, uses, outer: Some(self), ..*self };
             // psql calls it on the options of foreign tables, of which there are none.
             if let ("pg_options_to_table", [options], false) = (&**function, arguments, is_numbered) {
                 scope.expect(options, scope.check_plain(options)?, types::array::of(types::TEXT))?;
                 self.local.notes.put_off(Problem::unsupported(function));
                 let fields = ["option_name", "option_value"].map(|name| Field { name: name.into(), oid: types::TEXT });
-                return Ok(Rc::new(Table { fields: fields.into(), ..Table::default() }));
+                let refusal = self.local.runtime.refusal(Problem::unsupported(function));
+                return Ok(Rc::new(Table::new(
+                    fields.into(),
+                    Relation::Values(vec![vec![refusal, self.formula(options)?]]),
+                )));
             }
             oid = scope.check_function(written, arguments)?;
             // The function gives one column, which an unknown one may not. It is called once, and not for each row of the
@@ -178,69 +181,27 @@ impl<'a> Scope<'a> {
                 return Err(Problem::unsupported(format!("this call of {function} in FROM")));
             }
         } else {
-            let values = self.values(arguments.iter().copied())?;
-            items =
-                self.set(function, &values)?.map_or_else(|| self.scalar(function, &values).map(|one| vec![one]), Ok)?;
-            self.local.charge(items.iter().map(Value::size).sum())?;
+            relation = self.local.rows_of(vec![(function.clone(), self.formulas(arguments.iter().copied())?)]);
         }
         let mut fields = vec![Field { name: alias.as_ref().map_or(function.into(), |alias| name(&alias.name)), oid }];
         fields.extend(is_numbered.then(|| Field { name: "ordinality".into(), oid: types::INT8 }));
-        let rows = items.into_iter().zip(1i64..).map(|(item, n)| [item, n.into()][..fields.len()].to_vec()).collect();
-        Ok(Rc::new(Table { fields, rows, lacking: Vec::new() }))
+        Ok(Rc::new(Table::new(fields, relation)))
     }
 
-    /// The joined rows that meet `filter`.
-    pub fn join(&self, filter: Option<&Expr>) -> Checked<Vec<Vec<Option<usize>>>> {
-        let (mut conditions, mut parts) = (Vec::new(), Vec::from_iter(filter));
-        while let Some(part) = parts.pop() {
-            match part {
-                Expr::BinaryOp { left, op: BinaryOperator::And, right } => parts.extend([&**right, &**left]),
-                Expr::Nested(inner) => parts.push(inner),
-                _ => conditions.push(part),
-            }
-        }
-        let mut found = Vec::new();
-        self.extend(&mut Vec::new(), &conditions, &mut found)?;
-        Ok(found)
-    }
-
-    /// A condition is tried as soon as it can be, and until it can be it is passed on.
-    fn extend(
-        &self,
-        row: &mut Vec<Option<usize>>,
-        conditions: &[&Expr],
-        found: &mut Vec<Vec<Option<usize>>>,
-    ) -> Checked<()> {
-        self.local.charge(1 + row.len() / 2 + conditions.len() / 8)?;
-        let (next, mut undecided) = (self.sources.get(row.len()), Vec::new());
-        for &condition in conditions {
-            match (Scope { row, ..*self }).holds(condition) {
-                Ok(true) => {}
-                Ok(false) => return Ok(()),
-                Err(_) if next.is_some() => undecided.push(condition),
-                Err(problem) => return Err(problem),
-            }
-        }
-        let Some(Source { table, on, first, is_left, .. }) = next else {
-            found.push(row.clone());
-            return Ok(());
-        };
-        let mut has_met = false;
-        for candidate in (0..table.rows.len()).map(Some).chain(is_left.then_some(None)) {
-            row.push(candidate);
-            let meets = if candidate.is_none() {
-                !has_met
+    /// The sources, joined.
+    pub fn joined(&self) -> Checked<Input> {
+        let mut joined = Input::product([], Vec::new());
+        for (n, Source { input, on, first, is_left, .. }) in self.sources.iter().enumerate() {
+            let scope = Scope { sources: &self.sources[*first..=n], ..*self };
+            let on = on.as_ref().map_or(Ok(Formula::TRUE), |on| scope.condition(on))?.conjuncts();
+            let sides = [joined, input.clone()];
+            joined = if *is_left {
+                Origin::Outer { sides: sides.into(), on, is_full: false }.into()
             } else {
-                let scope = Scope { sources: &self.sources[*first..row.len()], row: &row[*first..], ..*self };
-                on.as_ref().map_or(Ok(true), |on| scope.holds(on))?
+                Input::product(sides, on)
             };
-            if meets {
-                has_met = true;
-                self.extend(row, &undecided, found)?;
-            }
-            row.pop();
         }
-        Ok(())
+        Ok(joined)
     }
 
     pub fn column(&self, written: &[Ident]) -> Checked<Column<'a>> {
@@ -268,10 +229,8 @@ impl<'a> Scope<'a> {
             let mut found = sources().flat_map(|(n, Source { table, .. })| {
                 let fields = table.fields.iter().chain(&table.lacking).enumerate();
                 fields.filter(|(_, field)| is(column, &field.name)).map(move |(place, field)| {
-                    let is_lacking = place >= table.fields.len();
-                    let row = scope.row.get(n).filter(|_| !is_lacking);
-                    let value = row.map(|row| row.map_or(&Value::Null, |row| &table.rows[row][place]));
-                    Column { oid: field.oid, value, is_lacking, uses: scope.uses, place: (n, place) }
+                    let slot = scope.sources[n].slots.clone().nth(place);
+                    Column { oid: field.oid, slot, uses: scope.uses, place: (n, place) }
                 })
             });
             match (found.next(), found.next()) {

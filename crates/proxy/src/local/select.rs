@@ -3,8 +3,10 @@
 use super::{
     Scope,
     check::{self, Uses},
-    functions, name, qualified,
-    value::{Table, Value},
+    functions,
+    lowering::{self, Calls},
+    name, qualified,
+    value::Table,
 };
 use crate::{
     problem::{Checked, Problem},
@@ -15,18 +17,13 @@ use sqlparser::ast::{
     OrderBySort, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier,
     TableFactor, TypedString, Values, WildcardAdditionalOptions, WindowSpec, WindowType,
 };
-use std::{
-    borrow::Cow,
-    cell::{Cell, RefCell},
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet, HashMap},
-    ptr,
-    rc::Rc,
+use std::{borrow::Cow, cell::RefCell, collections::HashMap, ptr, rc::Rc};
+use troth_sql::{
+    Formula, Plan,
+    host::{self, Relation},
 };
 
 const UNNAMED: &str = "?column?";
-
-type Rows = Vec<Vec<Option<usize>>>;
 
 /// What the sketch found of each SELECT and VALUES, by its address: its columns, and whether it has an aggregate.
 pub type Shapes = RefCell<HashMap<*const SetExpr, (Vec<Field>, bool)>>;
@@ -45,10 +42,11 @@ impl Scope<'_> {
                 return Err(Problem::new("42712", "WITH gives one name to two queries"));
             }
             let scope = Scope { named: &named, ..*self };
-            let table = Rc::new(match &query.with {
+            let Table { fields, relation, .. } = match &query.with {
                 Some(with) if with.recursive => scope.recursive(each, with.cte_tables.len() == 1)?,
                 _ => scope.query(&each.query)?,
-            });
+            };
+            let table = Rc::new(Table::new(fields, self.local.shared(relation)?));
             named.push((name(&each.alias.name), self.renamed(table, &each.alias)?));
         }
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
@@ -70,7 +68,7 @@ impl Scope<'_> {
             }
             _ => return Err(Problem::unsupported("FETCH FIRST").hint("use LIMIT")),
         };
-        let count = |expr: Option<&Expr>| -> Checked<Option<usize>> {
+        let count = |expr: Option<&Expr>| -> Checked<Option<u64>> {
             let Some(expr) = expr else { return Ok(None) };
             if self.is_sketch {
                 let columns = self.local.notes.columns.get();
@@ -79,15 +77,13 @@ impl Scope<'_> {
                 let is_constant = self.local.notes.columns.get() == columns;
                 return if is_constant { Ok(None) } else { Err(Problem::unsupported("columns in LIMIT or OFFSET")) };
             }
-            let count = scope.value(expr)?.int()?.map(usize::try_from).transpose();
+            let count = scope.constant(expr)?.int()?.map(u64::try_from).transpose();
             count.map_err(|_| Problem::new("2201W", "LIMIT and OFFSET cannot be negative"))
         };
-        table.rows = table
-            .rows
-            .into_iter()
-            .skip(count(offset)?.unwrap_or(0))
-            .take(count(limit)?.unwrap_or(usize::MAX))
-            .collect();
+        if let (offset @ Some(_), limit) | (offset, limit @ Some(_)) = (count(offset)?, count(limit)?) {
+            table.relation =
+                self.local.over(&table, |plan| (plan.offset, plan.limit) = (offset.unwrap_or(0), limit))?;
+        }
         Ok(table)
     }
 
@@ -109,22 +105,17 @@ impl Scope<'_> {
         }
         // Tools need it only for the catalogues.
         self.local.notes.put_off(refusal());
-        let mut last = self.body(left, &[])?;
-        let mut all = Table { fields: last.fields.clone(), ..Table::default() };
-        loop {
-            self.local.charge(1 + self.named.len() + last.rows.iter().flatten().map(Value::size).sum::<usize>())?;
-            all.rows.extend_from_slice(&last.rows);
-            let named = [self.named, &[(name(&alias.name), self.renamed(Rc::new(last), alias)?)]].concat();
-            last = Scope { named: &named, ..*self }.body(right, &[])?;
-            if !last.fields.iter().map(|field| field.oid).eq(all.fields.iter().map(|field| field.oid))
-                || self.shape(right)?.1
-            {
-                return Err(refusal());
-            } else if self.is_sketch || last.rows.is_empty() {
-                return Ok(all);
-            }
-            last.fields.clone_from(&all.fields);
+        let Table { fields, relation: first, .. } = self.body(left, &[])?;
+        let newest = self.renamed(Rc::new(Table::new(fields.clone(), Relation::Newest)), alias)?;
+        let named = [self.named, &[(name(&alias.name), newest)]].concat();
+        let step = Scope { named: &named, ..*self }.body(right, &[])?;
+        if !step.fields.iter().map(|field| field.oid).eq(fields.iter().map(|field| field.oid)) || self.shape(right)?.1 {
+            return Err(refusal());
         }
+        Ok(Table::new(
+            fields,
+            Relation::Recursive { first: first.into(), step: step.relation.into(), keeps_copies: true },
+        ))
     }
 
     fn body(&self, body: &SetExpr, order: &[OrderByExpr]) -> Checked<Table> {
@@ -147,11 +138,17 @@ impl Scope<'_> {
         for key in order {
             let n = place(&key.expr, &table.fields)?.ok_or_else(|| Problem::unsupported(format!("ORDER BY {key}")))?;
             check::check_ordered(table.fields[n].oid)?;
-            self.local.charge(table.rows.iter().map(|row| row[n].size()).sum())?;
             places.push(n);
         }
-        let keyed = table.rows.into_iter().map(|row| (places.iter().map(|&n| row[n].clone()).collect(), row));
-        table.rows = sorted(keyed.collect(), order);
+        if !order.is_empty() {
+            table.relation = self.local.over(&table, |plan| {
+                plan.order = places
+                    .iter()
+                    .zip(order)
+                    .map(|(&n, key)| lowering::sort_key(plan.outputs[n].clone(), key))
+                    .collect();
+            })?;
+        }
         Ok(table)
     }
 
@@ -159,43 +156,45 @@ impl Scope<'_> {
         if sides[0].fields.len() != sides[1].fields.len() {
             return Err(uneven());
         }
-        let mut table = Table { fields: sides[0].fields.clone(), ..Table::default() };
-        for (field, other) in table.fields.iter_mut().zip(&sides[1].fields) {
+        let mut fields = sides[0].fields.clone();
+        for (field, other) in fields.iter_mut().zip(&sides[1].fields) {
             field.oid = check::shared(&[field.oid, other.oid])?;
             if is_distinct || check::is_foreign(field.oid) {
                 check::check_ordered(field.oid)?;
             }
         }
-        for Table { fields, rows, .. } in sides {
-            self.local.charge(fields.len() * (1 + rows.len()))?;
-            fields.iter().zip(&table.fields).try_for_each(|(from, to)| self.local.check_zone(from.oid, to.oid))?;
-            for row in rows {
-                let values = row
-                    .into_iter()
-                    .zip(&fields)
-                    .zip(&table.fields)
-                    .map(|((value, from), to)| if from.oid == to.oid { Ok(value) } else { value.cast(to.oid) });
-                table.rows.push(values.collect::<Checked<_>>()?);
+        let [first, second] = sides.map(|side| {
+            self.local.charge(fields.len())?;
+            let oids = Vec::from_iter(side.fields.iter().zip(&fields).map(|(from, to)| (from.oid, to.oid)));
+            oids.iter().try_for_each(|&(from, to)| self.local.check_zone(from, to))?;
+            if oids.iter().all(|(from, to)| from == to) {
+                return Ok(side.relation);
             }
-        }
-        if is_distinct {
-            table.rows = BTreeSet::from_iter(table.rows).into_iter().collect();
-        }
-        Ok(table)
+            self.local.over(&side, |plan| {
+                let changed = plan.outputs.iter_mut().zip(oids).filter(|(_, (from, to))| from != to);
+                changed.for_each(|(output, (_, to))| *output = self.converted(output.take(), to));
+            })
+        });
+        let (first, mut others) = match first? {
+            Relation::Set(first, others) => (first, others),
+            first => (first.into(), Vec::new()),
+        };
+        others.push((host::SetOperator { kind: host::SetKind::Union, keeps_copies: !is_distinct }, second?));
+        Ok(Table::new(fields, Relation::Set(first, others)))
     }
 
     /// VALUES.
     fn listed(&self, body: &SetExpr, values: &Values) -> Checked<Table> {
         if !self.is_sketch {
-            let rows = values.rows.iter().map(|row| self.values(&row.content)).collect::<Checked<_>>()?;
-            return Ok(Table { fields: self.shape(body)?.0, rows, lacking: Vec::new() });
+            let rows = values.rows.iter().map(|row| self.formulas(&row.content)).collect::<Checked<_>>()?;
+            return Ok(Table::new(self.shape(body)?.0, Relation::Values(rows)));
         }
         let width = values.rows.first().map_or(0, |row| row.content.len());
         if width == 0 || values.rows.iter().any(|row| row.content.len() != width) {
             return Err(uneven());
         }
         let uses = &Uses::default();
-        let scope = Scope { sources: &[], uses, row: &[], outer: Some(self), ..*self };
+        let scope = Scope { sources: &[], uses, outer: Some(self), ..*self };
         let fields = (0..width).map(|n| {
             let oid = scope.check_alike(values.rows.iter().map(|row| &row.content[n]))?;
             Ok(Field { name: format!("column{}", n + 1), oid })
@@ -209,7 +208,7 @@ impl Scope<'_> {
 
     fn sketched(&self, body: &SetExpr, fields: Vec<Field>, is_totalled: bool) -> Table {
         self.local.shapes.borrow_mut().insert(body, (fields.clone(), is_totalled));
-        Table { fields, ..Table::default() }
+        Table::empty(fields)
     }
 
     fn shape(&self, body: &SetExpr) -> Checked<(Vec<Field>, bool)> {
@@ -305,7 +304,7 @@ impl Scope<'_> {
 
     fn select(&self, body: &SetExpr, select: &Select, order: &[OrderByExpr]) -> Checked<Table> {
         let sources = self.sources_of(&select.from)?;
-        let scope = Scope { sources: &sources, row: &[], group: None, expansion: None, outer: Some(self), ..*self };
+        let scope = Scope { sources: &sources, calls: None, outer: Some(self), ..*self };
         let (mut fields, outputs) = scope.outputs(&select.projection)?;
         let keys = match &select.group_by {
             GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() && is_plain(select) => keys,
@@ -322,44 +321,31 @@ impl Scope<'_> {
             return Ok(self.sketched(body, fields, is_totalled));
         }
         let (fields, is_totalled) = self.shape(body)?;
-        let places = order.iter().map(|key| place(&key.expr, &fields)).collect::<Checked<Vec<_>>>()?;
-        let groups = scope.groups(scope.join(select.selection.as_ref())?, &keys, is_totalled)?;
-        let numbers = outputs.iter().map(|output| scope.row_numbers(output, &groups)).collect::<Checked<Vec<_>>>()?;
-
-        let (mut rows, mut seen, blank) = (Vec::new(), BTreeSet::new(), vec![None; sources.len()]);
-        for (n, group) in groups.iter().enumerate() {
-            let scope = Scope {
-                row: group.first().unwrap_or(&blank),
-                group: Some(&group[..]).filter(|_| is_totalled || !keys.is_empty()),
-                ..scope
-            };
-            if !select.having.as_ref().map_or(Ok(true), |having| scope.holds(having))? {
-                continue;
-            }
-            let items = Cell::new(None);
-            for item in 0.. {
-                let scope = Scope { expansion: Some((item, &items)), ..scope };
-                let row = outputs.iter().zip(&numbers).map(|(output, numbers)| match numbers {
-                    Some(numbers) => Ok(numbers[n].into()),
-                    None => scope.value(output),
-                });
-                let row: Vec<Value> = row.collect::<Checked<_>>()?;
-                if item >= items.get().unwrap_or(1) {
-                    break;
+        let condition = |scope: &Scope, written: &Option<Expr>| {
+            written.as_ref().map_or(Ok(Formula::TRUE), |expr| scope.condition(expr))
+        };
+        let (from, keys, calls) = (scope.joined()?, scope.formulas(keys)?, Calls::default());
+        let distinct = select.distinct == Some(Distinct::Distinct);
+        let mut plan = Plan { filter: condition(&scope, &select.selection)?, distinct, ..Plan::EMPTY };
+        let scope = Scope { calls: Some(&calls), ..scope };
+        for output in &outputs {
+            plan.outputs.push(match numbering(output) {
+                Some(window) => {
+                    host::row_number(scope.formulas(&window.partition_by)?, scope.sort_keys(&window.order_by)?)
                 }
-                if select.distinct != Some(Distinct::Distinct) || seen.insert(row.clone()) {
-                    let keys = order.iter().zip(&places).map(|(key, place)| match *place {
-                        Some(n) => self.local.charge(row[n].size()).map(|()| row[n].clone()),
-                        None => scope.value(&key.expr),
-                    });
-                    rows.push((keys.collect::<Checked<_>>()?, row));
-                }
-                if item + 1 == items.get().unwrap_or(1) {
-                    break;
-                }
-            }
+                None => scope.formula(output)?,
+            });
         }
-        Ok(Table { rows: sorted(rows, order), fields, lacking: Vec::new() })
+        for key in order {
+            let by = match place(&key.expr, &fields)? {
+                Some(n) => self.local.charge(plan.outputs[n].size()).map(|()| plan.outputs[n].clone()),
+                None => scope.formula(&key.expr),
+            };
+            plan.order.push(lowering::sort_key(by?, key));
+        }
+        let having = condition(&scope, &select.having)?;
+        let groups = (is_totalled || !keys.is_empty()).then_some((keys, having));
+        Ok(Table::new(fields, self.local.select(from, plan, groups, calls)?))
     }
 
     /// The fields have no types yet.
@@ -404,36 +390,6 @@ impl Scope<'_> {
         self.local.charge(4 * outputs.len())?;
         Ok(outputs.into_iter().map(|(name, expr)| (Field { name, oid: check::FOREIGN }, expr)).unzip())
     }
-
-    /// Without keys or totals, each row is a group by itself.
-    fn groups(&self, rows: Rows, keys: &[&Expr], is_totalled: bool) -> Checked<Vec<Rows>> {
-        if keys.is_empty() {
-            return Ok(if is_totalled { vec![rows] } else { rows.into_iter().map(|row| vec![row]).collect() });
-        }
-        let mut groups = BTreeMap::<_, Rows>::new();
-        for row in rows {
-            groups.entry(Scope { row: &row, ..*self }.values(keys.iter().copied())?).or_default().push(row);
-        }
-        Ok(groups.into_values().collect())
-    }
-
-    /// One for each group, if the output is `row_number() OVER (...)`.
-    fn row_numbers(&self, output: &Expr, groups: &[Rows]) -> Checked<Option<Vec<usize>>> {
-        let Some(window) = numbering(output) else { return Ok(None) };
-        self.local.charge(groups.len())?;
-        let (mut keyed, mut counts, mut numbers) = (Vec::new(), BTreeMap::new(), vec![1; groups.len()]);
-        for (n, row) in groups.iter().filter_map(|group| group.first()).enumerate() {
-            let scope = Scope { row, ..*self };
-            keyed.push((
-                scope.values(window.order_by.iter().map(|key| &key.expr))?,
-                (n, scope.values(&window.partition_by)?),
-            ));
-        }
-        for (n, partition) in sorted(keyed, &window.order_by) {
-            numbers[n] = *counts.entry(partition).and_modify(|count| *count += 1).or_insert(1);
-        }
-        Ok(Some(numbers))
-    }
 }
 
 /// PostgreSQL lets the recursive part of a query read its table once, but not in a subquery or on the right of a LEFT JOIN.
@@ -451,19 +407,6 @@ fn reads_once(body: &SetExpr, table: &str) -> bool {
     words.filter(|word| *word == table).count() == 1
         && inner
             .any(|factor| matches!(factor, TableFactor::Table { name, .. } if qualified(name) == (None, table.into())))
-}
-
-/// Each comes with the values of its keys.
-pub fn sorted<T>(mut keyed: Vec<(Vec<Value>, T)>, order: &[OrderByExpr]) -> Vec<T> {
-    let compare = |(a, b): (&Value, &Value), key: &OrderByExpr| {
-        let is_descending = key.options.sort == Some(OrderBySort::Desc);
-        let has_null = *a == Value::Null || *b == Value::Null;
-        if key.options.nulls_first.filter(|_| has_null).unwrap_or(is_descending) { b.cmp(a) } else { a.cmp(b) }
-    };
-    keyed.sort_by(|(a, _), (b, _)| {
-        a.iter().zip(b).zip(order).map(|(pair, key)| compare(pair, key)).fold(Ordering::Equal, Ordering::then)
-    });
-    keyed.into_iter().map(|(_, item)| item).collect()
 }
 
 /// The output that `expr` means, if it is a number or a name from the select list.

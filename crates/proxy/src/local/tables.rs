@@ -11,7 +11,7 @@ use crate::{
 };
 use std::{rc::Rc, sync::LazyLock};
 use troth_model::{Column, RuleKind, Type};
-use troth_sql::spell;
+use troth_sql::{host::Relation, spell};
 
 /// The code for a table that is not one of PostgreSQL's own, and so may be the ledger's.
 pub const NOT_OURS: &str = "42P01";
@@ -80,13 +80,15 @@ impl Local<'_> {
             fields.extend(all.clone().filter(|field| !["xmin", "tableoid"].contains(&&*field.name)));
         }
         let lacking = all.filter(|column| fields.iter().all(|field| field.name != column.name));
-        let table = Rc::new(Table { lacking: lacking.collect(), fields, rows });
+        let relation =
+            self.shared(Relation::Values(rows.iter().map(|row| row.iter().map(Value::constant).collect()).collect()))?;
+        let table = Rc::new(Table { lacking: lacking.collect(), fields, relation });
         self.tables.borrow_mut().insert(name.into(), table.clone());
         Ok(table)
     }
 
     fn rows(&self, name: &str) -> Vec<Vec<Value>> {
-        let (objects, database) = (&self.objects, self.settings.database.as_str());
+        let (objects, database) = (self.runtime.objects(), self.settings.database.as_str());
         let (tables, indexes, constraints) =
             (objects.tables.iter(), objects.indexes.iter(), objects.constraints.iter());
         let columns = tables.clone().flat_map(|&(oid, table)| {

@@ -7,7 +7,7 @@ use crate::{
 };
 use std::cmp::Ordering;
 use troth_model::Type;
-use troth_sql::Kind;
+use troth_sql::{Kind, host::Relation};
 
 /// The order of the kinds puts NULL last, as ORDER BY does.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,12 +25,23 @@ pub enum Value {
     Null,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Table {
     pub fields: Vec<Field>,
-    pub rows: Vec<Vec<Value>>,
+    /// It is empty in a sketch.
+    pub relation: Relation,
     /// The columns that this catalogue has in PostgreSQL, and not here.
     pub lacking: Vec<Field>,
+}
+
+impl Table {
+    pub fn new(fields: Vec<Field>, relation: Relation) -> Self {
+        Self { fields, relation, lacking: Vec::new() }
+    }
+
+    pub fn empty(fields: Vec<Field>) -> Self {
+        Self::new(fields, Relation::Values(Vec::new()))
+    }
 }
 
 impl Value {

@@ -123,8 +123,8 @@ impl Binder<'_> {
     }
 }
 
-/// Scans know only one escape character.
-fn with_backslashes(written: &str, escape: &str) -> Option<String> {
+/// A LIKE pattern with the one escape character that matching knows. `None` if `escape` is misused.
+pub fn with_backslashes(written: &str, escape: &str) -> Option<String> {
     let mut escapes = escape.chars();
     let (escape, None) = (escapes.next(), escapes.next()) else { return None };
     let (mut pattern, mut letters) = (String::new(), written.chars());

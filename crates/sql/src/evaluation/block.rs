@@ -71,7 +71,7 @@ impl Evaluation {
 
     /// Keeps the rows that meet all the `conditions`. A subquery is asked only about the rows that are still left.
     pub(super) fn filter(&mut self, mut table: Arc<Table>, conditions: &[Formula]) -> Run {
-        let (dear, plain): (Vec<_>, Vec<_>) = conditions.iter().cloned().partition(Formula::has_subquery);
+        let (dear, plain): (Vec<_>, Vec<_>) = conditions.iter().cloned().partition(Formula::is_late);
         for condition in (!plain.is_empty()).then_some(Formula::And(plain)).into_iter().chain(dear) {
             table = self.stage(&mut |this| {
                 let mut condition = condition.clone();

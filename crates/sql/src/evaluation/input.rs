@@ -25,7 +25,7 @@ impl Evaluation {
         self.stage(&mut |this| match &input.origin {
             Origin::Product(factors) => {
                 let table = this.product(input, factors.len(), contexts, needed)?;
-                let left_over = input.filter.iter().filter(|condition| factors.is_empty() || condition.has_subquery());
+                let left_over = input.filter.iter().filter(|condition| factors.is_empty() || condition.is_late());
                 this.filter(table, &Vec::from_iter(left_over.cloned()))
             }
             Origin::Outer { sides, on, is_full } => {
@@ -50,7 +50,7 @@ impl Evaluation {
                 let is_due = |condition: &&Formula| {
                     condition.reads_only(&|slot| is_in_hand(slot) || factor.has_slot(slot))
                         && (count == 1 || !condition.reads_only(&is_in_hand))
-                        && !condition.has_subquery()
+                        && !condition.is_late()
                 };
                 Vec::from_iter(product.filter.iter().filter(is_due).cloned())
             };

@@ -8,6 +8,7 @@ use troth_model::Operator;
 use super::table::{Row, Table};
 use super::{Demand, Evaluation, Run};
 use crate::builtin::{invalid, time};
+use crate::host::HostFunction;
 use crate::relation::{Relation, SetKind, SetOperator};
 use crate::{Formula, Operand};
 
@@ -82,6 +83,20 @@ impl Evaluation {
         for formulas in rows {
             let room = self.room().saturating_sub(table.bytes);
             contexts.project(&formulas, room)?.rows.into_iter().for_each(|row| table.push(row));
+        }
+        Ok(table.into())
+    }
+
+    pub(super) fn generated(
+        &mut self,
+        function: &HostFunction,
+        arguments: &[Formula],
+        width: usize,
+        contexts: &Table,
+    ) -> Run {
+        let mut table = Table::default();
+        for Row { context, values } in &self.values(&[arguments.into()], contexts)?.rows {
+            (function.body)(values)?.chunks(width).try_for_each(|row| table.add(*context, row.into(), self.room()))?;
         }
         Ok(table.into())
     }

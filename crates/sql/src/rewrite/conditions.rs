@@ -12,7 +12,7 @@ const FACTORED_MAX: usize = 256;
 impl Input {
     /// Applies `condition` as far down as it can go. Returns it if it reads anything else than this input.
     pub fn push(&mut self, condition: Formula) -> Option<Formula> {
-        if !condition.reads_only(&|slot| self.has_slot(slot)) || condition.has_subquery() {
+        if !condition.reads_only(&|slot| self.has_slot(slot)) || condition.is_late() {
             return Some(condition);
         }
         let left_over = match &mut self.origin {

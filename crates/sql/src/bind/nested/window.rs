@@ -125,7 +125,7 @@ impl Binder<'_> {
             kinds.push(kind);
         }
         let frame = match window.frame {
-            None => Frame { unit: FrameUnit::Range, start: Bound::First, end: Bound::Current },
+            None => Frame::DEFAULT,
             Some(Frame { unit, start, end }) => {
                 let is_backwards =
                     rank(start) > rank(end) || matches!(start, Bound::Last) || matches!(end, Bound::First);
