@@ -62,7 +62,11 @@ fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
         read_in_order: _,
         offset,
         limit,
+        compound,
     } = plan;
+    if compound.is_some() {
+        return Err(Unwatchable("has a subquery, a join, a window, a set operation or now()"));
+    }
     let [source] = &sources[..] else { return Err(Unwatchable("has a join")) };
     let reads_until = |formula: &Formula| !formula.reads_only(&|slot| slot != ColumnId::UNTIL.index());
     if aggregation.is_some() || !windows.is_empty() || *distinct {

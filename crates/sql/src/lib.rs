@@ -11,9 +11,9 @@
 //! A [`Schema`] reads schema files into a catalogue, and a [`Splitter`] cuts a stream of text into statements.
 
 mod bind;
-mod changes;
 mod builtin;
 mod callee;
+mod changes;
 mod error;
 mod evaluation;
 mod formula;
@@ -37,10 +37,10 @@ mod total;
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
-pub use changes::{ChangePlan, Unwatchable};
 pub use bind::with_backslashes;
 pub use builtin::convert::{float_text, postgres_text};
 pub use builtin::{Builtin, Class};
+pub use changes::{ChangePlan, Unwatchable};
 pub use error::{ErrorKind, SqlError, ValueError};
 pub use evaluation::{Evaluation, EvaluationError, Step};
 pub use formula::Formula;
