@@ -72,7 +72,7 @@ impl Prepared {
     pub fn of_sql(text: &str, words: Words, declared: &[Oid], sight: &Sight) -> Checked<Self> {
         let on_ledger = match Self::of_ledger(text, &words, declared, sight.catalogue) {
             Ok((prepared, true)) => return Ok(prepared),
-            Err(_) if troth_sql::swallows_boundary(text) => {
+            _ if troth_sql::swallows_boundary(text) => {
                 return Err(Problem::new("42601", "this statement runs into one that begins or ends a transaction")
                     .hint("end it with `;`, or put its last word in double quotes if that is a name"));
             }

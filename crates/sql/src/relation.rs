@@ -24,7 +24,7 @@ pub struct CommonTable {
     pub uses: usize,
 }
 
-/// Its formulas may read *arguments*, which are the values of an outer query: see [`crate::callee::Callee::Argument`].
+/// Its formulas may read *arguments*, which are the values of an outer query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Relation {
     Select(Box<Block>),

@@ -80,7 +80,11 @@ fn join(input: &mut Input) -> Parsed<Join> {
 fn alias(input: &mut Input) -> Parsed<Option<Name>> {
     let alias = opt(alt((preceded("as", need(name, "a name, in double quotes if it is a keyword")), name)))
         .parse_next(input)?;
-    // A query that is cut off in the middle of a word, as in `FROM t WHEBEGIN;`, would otherwise be valid.
+    checked_alias(input, alias)
+}
+
+/// A query that is cut off in the middle of a word, as in `FROM t WHEBEGIN;`, would otherwise be valid.
+pub fn checked_alias(input: &Input, alias: Option<Name>) -> Parsed<Option<Name>> {
     if alias.is_some()
         && input.state.dialect != Dialect::V1
         && *next(input) == ";"

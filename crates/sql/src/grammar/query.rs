@@ -202,7 +202,7 @@ pub fn item(input: &mut Input) -> Parsed<Item> {
         return Err(next(input).span.mistake("this word cannot be an alias by itself", "write AS before it").into());
     }
     let alias = opt(alt((preceded("as", need(label, "a name")), name))).parse_next(input)?;
-    Ok(Item::Value { value, alias })
+    Ok(Item::Value { value, alias: from::checked_alias(input, alias)? })
 }
 
 pub fn filter(input: &mut Input) -> Parsed<Option<Expr>> {

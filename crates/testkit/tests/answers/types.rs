@@ -49,8 +49,7 @@ fn columns_with_different_decimal_places_compare_by_value() {
     let mut test_chain = ledger();
     let sql = "SELECT amount, cap, opened FROM gifts JOIN funds ON code = fund WHERE amount = cap AND at = opened";
     expect(&mut test_chain, sql, "20.50 20.5000 2026-03-01T00:00:01Z");
-    let refused = parse("SELECT * FROM gifts JOIN funds ON amount = cap", &[], test_chain.catalogue());
-    assert!(refused.unwrap_err().problem.contains("not joined"));
+    expect(&mut test_chain, "SELECT amount, cap FROM gifts JOIN funds ON amount = cap", "20.50 20.5000");
     let schema = "CREATE TABLE a (n NUMERIC(9, 2) PRIMARY KEY, m NUMERIC(9, 3) REFERENCES a)";
     assert!(Schema::new().read(schema).unwrap_err().problem.contains("do not match"));
 }

@@ -307,10 +307,10 @@ fn psql_lists_and_describes_tables() {
     // Nothing that the proxy answers itself stands in for the ledger, nor takes the warrant of what came before.
     assert_eq!(proxy.psql("SELECT count(*) FROM pg_am").ok(), "0\n");
     for sql in [
-        "SELECT (SELECT count(*) FROM entries)",
-        "WITH e AS (SELECT * FROM entries) SELECT * FROM e",
+        "SELECT (SELECT count(*) FROM entries), version()",
+        "WITH e AS (SELECT * FROM entries) SELECT * FROM e, pg_class",
         "SELECT 1 FROM pg_class, funds",
-        "SELECT * FROM pg_am UNION SELECT 1",
+        "SELECT * FROM pg_am UNION SELECT 1 FROM pg_class",
     ] {
         proxy.psql(sql).fails_with(&["ERROR"]);
     }

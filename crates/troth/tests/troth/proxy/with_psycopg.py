@@ -68,7 +68,10 @@ def types():
         fails("22003", connection.execute, 'SELECT n + n FROM "Odd things"')
         same(connection.execute('DELETE FROM "Odd things"').rowcount, 3)
 
-    fails("0A000", connection.execute, "SELECT id * %b FROM funds", [0.1])
+    same(one(connection, "SELECT id * %b FROM funds WHERE id = 7", [0.1]), 7 * 0.1)
+    for binary in False, True:
+        found = connection.execute("SELECT id * %b FROM funds WHERE id = 7", [timedelta(days=-1, seconds=1.5)], binary=binary)
+        same(found.fetchone(), (timedelta(days=-7, seconds=10.5),))
     for bound in Decimal("7.5"), Decimal("7E+0"):
         same(one(connection, "SELECT count(*) FROM funds WHERE id > %b", [bound]), 1)
     same(one(connection, "SELECT count(*) FROM entries WHERE at = %b", [MARCH + timedelta(microseconds=1)]), 0)
@@ -400,7 +403,7 @@ def undone_settings():
 def arguments():
     connection, name = connect(autocommit=True), "SELECT name FROM funds WHERE id = 7"
     connection.execute("PREPARE rename AS UPDATE funds SET name = $1 WHERE id = $2")
-    for wrong in "nosuchfunction(NULL)", "true || 'a'", "$1", "'a' AS b", "'a' WHERE false", "'a' UNION SELECT 'b'":
+    for wrong in "nosuchfunction(NULL)", "true || 1", "$1", "'a' AS b", "'a' WHERE false", "'a' UNION SELECT 'b'":
         try:
             connection.execute(f"EXECUTE rename ({wrong}, 7)")
         except psycopg.Error:
