@@ -112,8 +112,9 @@ async fn only_follow(servers: &Servers, subscribers: u32, funds: u32, end: Insta
             sleep(MARGIN * n / subscribers / 2).await;
             let sql = format!("SELECT * FROM entries WHERE fund = {}", n % funds);
             let (mut subscription, mut rows) = (subscriber.watch(&sql, &[], None).await?, 0);
-            while Instant::now() < end {
-                subscriber.poll(&mut subscription).await?;
+            // The benchmark stops its servers soon after the end, so no poll may outlast that.
+            while let Ok(polled) = tokio::time::timeout_at(end, subscriber.poll(&mut subscription)).await {
+                polled?;
                 rows += subscription.take().map_or(0, |change| change.added.len());
             }
             anyhow::Ok(rows)
