@@ -41,6 +41,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     *whole = first;
     output.emit(dir)?;
     rest.emit_wasm_file(dir.join("rest.wasm"))?;
+    for part in ["core_bg.wasm", "rest.wasm"] {
+        wasmparser::validate(&fs::read(dir.join(part))?).map_err(|error| format!("{part} is not valid: {error}"))?;
+    }
     wrap_script(dir, &renamed)
 }
 

@@ -11,8 +11,8 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
 };
 use walrus::{
-    ConstExpr, DataKind, ElementItems, ElementKind, ExportItem, FunctionBuilder, FunctionId, FunctionKind, GlobalKind,
-    ImportKind, ImportedFunction, Module, ModuleConfig, RefType, Result, TableId, ValType,
+    ConstExpr, DataId, DataKind, ElementItems, ElementKind, ExportItem, FunctionBuilder, FunctionId, FunctionKind,
+    GlobalKind, ImportKind, ImportedFunction, Module, ModuleConfig, RefType, Result, TableId, ValType,
     ir::{Value, Visitor, dfs_in_order},
 };
 
@@ -87,10 +87,10 @@ fn walk_to_deferred(
             pointers.extend(constants.pointers_of(name(id)));
         }
     }
-    let entries = &entries - &kept;
     kept.extend(
         module.funcs.iter().map(|function| function.id()).filter(|&id| is_import(module, id)).map(|id| id.index()),
     );
+    let entries = &entries - &kept;
     (kept, entries, reached)
 }
 
@@ -205,6 +205,22 @@ fn move_constants(first: &mut Module, rest: &mut Module, addresses: &BTreeSet<us
             let offset = ConstExpr::Value(Value::I32(run[0] as i32));
             rest.data.add(DataKind::Active { memory, offset }, bytes.to_vec());
             bytes.fill(0);
+        }
+        drop_long_zeros(first, id, start)?;
+    }
+    Ok(())
+}
+
+/// Memory starts as zeros. Short runs of them are left in the segment, since they compress to less than a new one takes.
+fn drop_long_zeros(module: &mut Module, id: DataId, mut start: usize) -> Result<()> {
+    let (memory, bytes) = (module.get_memory_id()?, std::mem::take(&mut module.data.get_mut(id).value));
+    let is_blank = |block: &[u8]| block.iter().all(|&byte| byte == 0);
+    for blocks in Vec::from_iter(bytes.chunks(4096)).chunk_by(|a, b| is_blank(a) == is_blank(b)) {
+        let (part, offset) = (blocks.concat(), ConstExpr::Value(Value::I32(start as i32)));
+        start += part.len();
+        if !is_blank(&part) {
+            let id = module.data.add(DataKind::Active { memory, offset }, part);
+            module.memories.get_mut(memory).data_segments.insert(id);
         }
     }
     Ok(())
