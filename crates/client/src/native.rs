@@ -6,6 +6,7 @@ mod http;
 mod latency_cache;
 mod light_client;
 mod outbox;
+mod resolver;
 mod sending;
 mod servers;
 mod sockets;

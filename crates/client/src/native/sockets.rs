@@ -3,7 +3,10 @@
 //! With the kernel's and the libraries' defaults, half of a short visit's packets carry nothing: acknowledgements that could
 //! have gone with the next data, and farewells. A watcher is told of each socket, so that a benchmark can count them.
 
-use super::servers::{Sighting, Watcher};
+use super::{
+    resolver,
+    servers::{Sighting, Watcher},
+};
 use crate::Call;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hyper::{
@@ -28,7 +31,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    net::{TcpSocket, TcpStream, lookup_host},
+    net::{TcpSocket, TcpStream},
     time::timeout,
 };
 use tower_service::Service;
@@ -104,8 +107,9 @@ impl Service<Uri> for WatchedConnector {
         let connect = async move {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-            let addresses = lookup_host((host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 }))).await?;
-            let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect()));
+            let addresses =
+                resolver::SYSTEM.resolve(host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 })).await?;
+            let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses));
             let tcp = note_if_slow(connecting, &is_slow).await??;
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })
