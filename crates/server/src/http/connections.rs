@@ -168,16 +168,24 @@ impl Connection {
     /// Waits for the connection's first turn, and spends it on the handshake.
     async fn open(&self, stream: &mut Stream) -> io::Result<Option<Arc<EarlyReading>>> {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
-        let turn = unless_hung_up(stream, self.caller.turn_or_refusal()).await?;
-        counted.end_wait(turn.is_ok());
-        if turn.is_err() {
+        let admission =
+            async { self.caller.turn_or_refusal().await.is_ok() && self.thread.table.wait_for_room().await };
+        let is_admitted = unless_hung_up(stream, pin!(admission)).await?;
+        counted.end_wait(is_admitted);
+        if !is_admitted {
             listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         self.slot.note_handshake();
         let ServingThread { acceptor, begin_reading, .. } = &*self.thread;
         let mut early_reading = None;
-        stream.handshake(acceptor, |nonce| early_reading = Some(Arc::new(begin_reading(nonce)))).await?;
+        stream
+            .handshake(
+                acceptor,
+                |nonce| early_reading = Some(Arc::new(begin_reading(nonce))),
+                || self.slot.note_partial_message(),
+            )
+            .await?;
         Ok(early_reading)
     }
 
@@ -254,7 +262,7 @@ impl Connection {
     async fn receive_body(&self, stream: &mut Stream, head: &Head) -> io::Result<Bytes> {
         let has_arrived = matches!(head.framing, Framing::Length(bytes) if bytes <= stream.received().len() as u64);
         if !has_arrived {
-            self.slot.note_receiving_body();
+            self.slot.note_partial_message();
             if head.expects_continue {
                 stream.send(b"HTTP/1.1 100 Continue\r\n\r\n".into()).await?;
             }

@@ -1,8 +1,13 @@
 //! A client's socket with its TLS session, if it has one. It holds no buffer between requests, and makes one system call
 //! to read a usual request and one to send its reply.
 
+use futures::poll;
 use socket2::SockRef;
-use std::io::{self, ErrorKind, Read, Write};
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    pin::pin,
+    task::Poll,
+};
 use tokio::{
     io::{AsyncWriteExt, Interest},
     net::TcpStream,
@@ -55,12 +60,30 @@ impl Stream {
     }
 
     /// Runs the whole TLS handshake, if `acceptor` has one. It calls `on_nonce` as soon as the client has announced one.
-    pub async fn handshake(&mut self, acceptor: &Acceptor, mut on_nonce: impl FnMut(Nonce)) -> io::Result<()> {
+    /// It calls `note_buffer` before it first waits with a part of a message in hand, which a usual handshake never does.
+    pub async fn handshake(
+        &mut self,
+        acceptor: &Acceptor,
+        mut on_nonce: impl FnMut(Nonce),
+        note_buffer: impl FnOnce(),
+    ) -> io::Result<()> {
+        let mut note_buffer = Some(note_buffer);
+        let mut note_buffer = move || note_buffer.take().map_or((), |note| note());
         self.session = acceptor.config().map(Session::new).transpose()?.map(Box::new);
         while self.session.as_ref().is_some_and(|session| session.is_handshaking()) {
+            if self.buffer_bytes() > 0 {
+                note_buffer();
+            }
             self.receive_noting(&mut on_nonce).await?;
-            let outgoing = self.session.as_mut().map(|session| session.take_outgoing());
-            self.socket.write_all(&outgoing.unwrap_or_default()).await?;
+            let outgoing = self.session.as_mut().map(|session| session.take_outgoing()).unwrap_or_default();
+            let mut sending = pin!(self.socket.write_all(&outgoing));
+            match poll!(&mut sending) {
+                Poll::Ready(sent) => sent?,
+                Poll::Pending => {
+                    note_buffer();
+                    sending.await?;
+                }
+            }
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use std::{
 };
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 use utoipa::ToSchema;
 
@@ -22,8 +22,8 @@ use super::{
     address_prefix::AddressPrefix,
     newcomers::{Counted, Newcomers},
     policy::{
-        ACTIVE_BYTES, HANDSHAKE_TIME_MAX, IDLE_BYTES, IDLE_TIME_MAX, NEWCOMERS_PER_THREAD, REQUEST_BYTES,
-        STALL_TIME_MAX,
+        ACTIVE_BYTES, HANDSHAKE_BYTES, HANDSHAKE_TIME_MAX, IDLE_BYTES, IDLE_TIME_MAX, NEWCOMERS_PER_THREAD,
+        REQUEST_BYTES, SHEDDING_INTERVAL, STALL_TIME_MAX, WAIT_MAX,
     },
     pool::{Lease, Pool, WaitingFor},
 };
@@ -54,7 +54,7 @@ pub struct ConnectionCounts {
     pub accepted: u64,
     /// Those that were closed to make room for others. If this grows, the server needs more memory or more open files.
     pub evicted: u64,
-    /// Those that were reset before their handshake, because the processor or the link had no room for them.
+    /// Those that were reset before their handshake, because the processor, the link or the table had no room for them.
     pub refused: u64,
     /// For how long the port has refused all new connections. Those are not counted.
     #[serde(default)]
@@ -65,10 +65,8 @@ pub struct ConnectionCounts {
 }
 
 struct Allocation {
-    /// It counts their memory.
+    /// It limits both their number and their memory.
     connections: Arc<Pool>,
-    /// Where sockets run out before memory does, a connection counts for at least this much, whatever it takes.
-    least_bytes: usize,
     messages: Arc<Pool>,
 }
 
@@ -122,10 +120,22 @@ impl ConnectionTable {
         self.accepted.fetch_add(1, Relaxed);
         let evicted = Arc::new(Notify::new());
         let mut lease = self.strangers.connections.lease(&evicted);
-        lease.renew(self.strangers.least_bytes, WaitingFor::Client);
+        lease.renew(IDLE_BYTES, WaitingFor::Client);
         let deadline = Instant::now() + IDLE_TIME_MAX;
         let state = State { lease, waiting_bytes: 0, reply_lease: None, validator: None, deadline };
         Arc::new(Slot { table: self.clone(), evicted, state: state.into() })
+    }
+
+    /// Waits briefly until a new connection may take a place for good. Returns false if it must be refused.
+    pub async fn wait_for_room(&self) -> bool {
+        let deadline = Instant::now() + WAIT_MAX;
+        while self.strangers.connections.is_churning(Instant::now()) {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            sleep(SHEDDING_INTERVAL).await;
+        }
+        true
     }
 
     pub fn open(&self) -> usize {
@@ -154,9 +164,8 @@ impl ConnectionTable {
 
 impl Allocation {
     fn new(connections: usize, connection_bytes: usize, message_bytes: usize) -> Self {
-        let least_bytes = (connection_bytes / connections.max(1)).clamp(IDLE_BYTES, ACTIVE_BYTES);
-        let capacity = connection_bytes.min(connections * least_bytes);
-        Self { connections: Pool::new(capacity), least_bytes, messages: Pool::new(message_bytes) }
+        let connections = Pool::with_holders_max(connection_bytes, connections.min(connection_bytes / IDLE_BYTES));
+        Self { connections, messages: Pool::new(message_bytes) }
     }
 }
 
@@ -186,7 +195,7 @@ impl Slot {
     }
 
     pub fn note_handshake(&self) {
-        self.wait_for_client(ACTIVE_BYTES, WaitingFor::Client, HANDSHAKE_TIME_MAX);
+        self.wait_for_client(HANDSHAKE_BYTES, WaitingFor::Client, HANDSHAKE_TIME_MAX);
     }
 
     pub fn note_receiving_head(&self) {
@@ -200,7 +209,8 @@ impl Slot {
         state.deadline = Instant::now() + STALL_TIME_MAX;
     }
 
-    pub fn note_receiving_body(&self) {
+    /// Only a part of a body, or of a handshake's message, has arrived or left.
+    pub fn note_partial_message(&self) {
         self.hold(&mut self.state.lock(), ACTIVE_BYTES, WaitingFor::Client);
     }
 
@@ -246,11 +256,11 @@ impl Slot {
     }
 
     fn hold(&self, state: &mut State, bytes: usize, waiting_for: WaitingFor) {
-        let Allocation { connections, least_bytes, .. } = self.table.allocation(state.validator);
+        let connections = &self.table.allocation(state.validator).connections;
         if !state.lease.is_from(connections) {
             state.lease = connections.lease(&self.evicted);
         }
-        state.lease.renew(bytes.max(*least_bytes), waiting_for);
+        state.lease.renew(bytes, waiting_for);
     }
 }
 

@@ -95,8 +95,22 @@ pub const IDLE_BYTES: usize = 9_600;
 /// What the state of a waiting request takes, apart from its own bytes and those of its reply.
 pub const REQUEST_BYTES: usize = 8 << 10;
 
-/// What a connection can take during a handshake, or while a message is on its way, apart from a large message itself.
+/// What a connection takes while it waits for the next message of a handshake.
+pub const HANDSHAKE_BYTES: usize = 16 << 10;
+
+/// What a connection can take while a message is on its way, apart from a large message itself.
 pub const ACTIVE_BYTES: usize = 64 << 10;
+
+/// A connection that has been idle for longer is the first to be evicted.
+pub const THINK_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// A full table evicts the other idle connections only so quickly that replacing them all would take this long, which is
+/// about two visits. Further newcomers are refused, since each evicted visitor comes back and evicts another.
+pub const TURNOVER_TIME: Duration = Duration::from_secs(20);
+
+/// Even a small table may evict one of those this often. Any table may run ahead of its pace by the burst.
+pub const EVICTION_INTERVAL_MAX: Duration = Duration::from_millis(20);
+pub const EVICTION_BURST: Duration = Duration::from_secs(1);
 
 /// A client that starts a handshake and never finishes it holds its connection no longer than this.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);

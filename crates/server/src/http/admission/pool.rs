@@ -4,11 +4,14 @@
 //! whose lease was renewed longest ago. To hold the pool, an attacker must therefore be quicker than its victims.
 //!
 //! Idle connections are the exception. Visitors think for similar times, so the longest idle is the one about to ask again,
-//! and evicting it would make every query need a handshake. One of a random age is evicted instead.
+//! and evicting it would make every query need a handshake. One of a random age is evicted instead, unless one has been idle
+//! for so long that its visitor has probably left. The pool says when it [evicts visitors too quickly](Pool::is_churning).
 
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::Notify;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{sync::Notify, time::Instant};
+
+use super::policy::{EVICTION_BURST, EVICTION_INTERVAL_MAX, THINK_TIME_MAX, TURNOVER_TIME};
 
 /// What a holder is waiting for. Idle connections are evicted first, unless another kind holds half of the pool. So a
 /// flood of silent connections does not cut off a write that waits for its receipt, a flood of long polls does not cut off
@@ -22,6 +25,9 @@ pub enum WaitingFor {
 
 pub struct Pool {
     capacity: usize,
+    holders_max: usize,
+    /// How often a visitor may be evicted, in the long run.
+    eviction_interval: Duration,
     ledger: Mutex<Ledger>,
 }
 
@@ -30,6 +36,8 @@ struct Ledger {
     /// One for each kind of [`WaitingFor`].
     kinds: [Holders; 3],
     renewals: u64,
+    /// When the visitors that were evicted will have been made up for, at one in each interval.
+    rested_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -40,6 +48,7 @@ struct Holders {
 
 struct Holder {
     amount: usize,
+    renewed_at: Instant,
     evicted: Arc<Notify>,
 }
 
@@ -52,7 +61,17 @@ pub struct Lease {
 
 impl Pool {
     pub fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity, ledger: Mutex::default() })
+        Self::with_holders_max(capacity, usize::MAX)
+    }
+
+    pub fn with_holders_max(capacity: usize, holders_max: usize) -> Arc<Self> {
+        let eviction_interval = TURNOVER_TIME.div_f64(holders_max.max(1) as f64).min(EVICTION_INTERVAL_MAX);
+        Arc::new(Self { capacity, holders_max, eviction_interval, ledger: Mutex::default() })
+    }
+
+    /// Whether it has lately evicted too many idle connections that were likely to be used again.
+    pub fn is_churning(&self, now: Instant) -> bool {
+        self.ledger.lock().rested_at.is_some_and(|at| at > now + EVICTION_BURST)
     }
 
     /// It holds nothing until it is renewed. `evicted` is notified if its connection must close.
@@ -64,18 +83,20 @@ impl Pool {
 impl Lease {
     /// Holds `amount` from now on, and evicts others to make room for it. One that is alone may exceed the capacity.
     pub fn renew(&mut self, amount: usize, waiting_for: WaitingFor) {
+        self.renew_at(Instant::now(), amount, waiting_for);
+    }
+
+    fn renew_at(&mut self, now: Instant, amount: usize, waiting_for: WaitingFor) {
         let mut ledger = self.pool.ledger.lock();
         // An evicted holder is about to close, so it must not evict another in turn.
         if self.entry.is_some_and(|entry| !ledger.holds(entry)) {
             return;
         }
         self.entry.inspect(|&entry| ledger.remove(entry));
-        while ledger.total() + amount > self.pool.capacity
-            && let Some(victim) = ledger.take_victim()
-        {
+        while let Some(victim) = ledger.take_victim(&self.pool, amount, now) {
             victim.evicted.notify_one();
         }
-        self.entry = Some(ledger.add(waiting_for, Holder { amount, evicted: self.evicted.clone() }));
+        self.entry = Some(ledger.add(waiting_for, Holder { amount, renewed_at: now, evicted: self.evicted.clone() }));
     }
 
     pub fn is_from(&self, pool: &Arc<Pool>) -> bool {
@@ -112,16 +133,34 @@ impl Ledger {
         holders.total -= holders.by_renewal.remove(&renewal).map_or(0, |holder| holder.amount);
     }
 
-    fn take_victim(&mut self) -> Option<Holder> {
-        let half = self.total().div_ceil(2);
-        let [for_client, for_server, idle] = &mut self.kinds;
-        let active = if for_client.total >= for_server.total { for_client } else { for_server };
-        if active.total >= half {
-            return active.take_from(0);
+    /// Returns `None` once `pool` has room for one more holder of `amount`.
+    fn take_victim(&mut self, pool: &Pool, amount: usize, now: Instant) -> Option<Holder> {
+        let counts = self.kinds.each_ref().map(|holders| holders.by_renewal.len());
+        let [for_client, for_server, idle] = if counts.iter().sum::<usize>() >= pool.holders_max {
+            counts
+        } else if self.total() + amount > pool.capacity {
+            self.kinds.each_ref().map(|holders| holders.total)
+        } else {
+            return None;
+        };
+        if for_client >= for_server + idle {
+            self.kinds[WaitingFor::Client as usize].take_from(0)
+        } else if for_server >= for_client + idle {
+            self.kinds[WaitingFor::Server as usize].take_from(0)
+        } else {
+            self.take_idle(pool, now)
         }
-        // Few connections stay idle for long, so this also falls most often on those whose visitors have left.
-        let renewals = *idle.by_renewal.first_key_value()?.0..=*idle.by_renewal.last_key_value()?.0;
-        idle.take_from(rand::random_range(renewals))
+    }
+
+    fn take_idle(&mut self, pool: &Pool, now: Instant) -> Option<Holder> {
+        let idle = &mut self.kinds[WaitingFor::NextRequest as usize];
+        let ((&first, oldest), (&last, _)) = idle.by_renewal.first_key_value().zip(idle.by_renewal.last_key_value())?;
+        if now > oldest.renewed_at + THINK_TIME_MAX {
+            return idle.take_from(first);
+        }
+        let debt = self.rested_at.map_or(Duration::ZERO, |at| at - now) + pool.eviction_interval;
+        self.rested_at = Some(now + debt.min(2 * EVICTION_BURST));
+        idle.take_from(rand::random_range(first..=last))
     }
 }
 
@@ -187,6 +226,33 @@ mod tests {
             assert!(!is_evicted(&victim));
             assert_eq!(flood.iter().filter(|lease| !is_evicted(lease)).count(), 9);
         }
+    }
+
+    #[test]
+    fn a_large_holder_takes_only_one_of_the_places() {
+        let pool = Pool::with_holders_max(100, 10);
+        let idle = [1; 9].map(|amount| holding(&pool, amount, NextRequest));
+        let large = [40; 2].map(|amount| holding(&pool, amount, Client));
+        assert_eq!(idle.iter().filter(|lease| is_evicted(lease)).count(), 1);
+        assert!(!large.iter().any(is_evicted));
+    }
+
+    #[test]
+    fn abandoned_connections_go_first_and_only_the_others_count_as_churn() {
+        let pool = Pool::with_holders_max(usize::MAX, 1000);
+        let arrive = |count, now| {
+            let mut leases = Vec::from_iter((0..count).map(|_| pool.lease(&Arc::default())));
+            leases.iter_mut().for_each(|lease| lease.renew_at(now, 1, NextRequest));
+            leases
+        };
+        let abandoned = arrive(500, Instant::now());
+        let later = Instant::now() + 2 * THINK_TIME_MAX;
+        let visitors = arrive(1000, later);
+        assert!(abandoned.iter().all(is_evicted) && !visitors.iter().any(is_evicted));
+        let _few = arrive(10, later);
+        assert!(!pool.is_churning(later));
+        let _many = arrive(5000, later);
+        assert!(pool.is_churning(later) && !pool.is_churning(later + EVICTION_BURST));
     }
 
     #[test]

@@ -194,7 +194,8 @@ fn a_connection_that_has_used_much_in_an_overload_waits_behind_a_new_one_from_it
 
 #[test]
 fn idle_connections_take_little_room_and_their_evictions_are_counted() {
-    let server = Server::start(Limits { connection_bytes: 40 * IDLE_BYTES + ACTIVE_BYTES, ..Limits::default() });
+    let server =
+        Server::start(Limits { connection_bytes: 41 * IDLE_BYTES + REQUEST_BYTES + 1000, ..Limits::default() });
     let clients = [1; 50].map(|address| server.open_from(address));
     let is_open = |client: &TcpStream| {
         send(client, "/");
@@ -204,6 +205,23 @@ fn idle_connections_take_little_room_and_their_evictions_are_counted() {
     assert_eq!((are_open.iter().filter(|&&is_open| is_open).count(), are_open[49]), (41, true));
     let counts = server.table.counts();
     assert_eq!((counts.accepted, counts.evicted, counts.open), (50, 9, 41));
+}
+
+/// Only a machine that stops for seconds could make visitors count as gone, so the crowd just goes on until it is refused.
+#[test]
+fn a_table_that_is_full_of_visitors_refuses_a_crowd_but_locks_nobody_out() {
+    let server = Server::start(Limits { connections: 50, ..Limits::default() });
+    let mut clients = Vec::new();
+    let mut all_are_served = |count| {
+        let crowd = Vec::from_iter((0..count).map(|_| server.connect_from(1)).inspect(|client| send(client, "/")));
+        let are_served = crowd.iter().all(gets_reply);
+        clients.splice(..0, crowd);
+        clients.truncate(400);
+        are_served
+    };
+    assert!((0..1000).any(|_| !all_are_served(20)));
+    assert!(server.table.counts().refused > 0);
+    assert!((0..1000).any(|_| all_are_served(1)));
 }
 
 #[test]

@@ -41,14 +41,14 @@ async fn an_oversized_client_hello_is_refused_before_it_is_whole() {
     for fragment in start_of_a_64_kib_hello.chunks(16_000) {
         client.write_all(&[&[22, 3, 1][..], &16_000_u16.to_be_bytes(), fragment].concat()).await.unwrap();
     }
-    assert_eq!(stream.handshake(&acceptor, drop).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(stream.handshake(&acceptor, drop, || ()).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 }
 
 #[tokio::test]
 async fn a_client_whose_hello_is_malformed_gets_an_alert() {
     let ((mut client, _), (mut stream, acceptor)) = connection(None).await;
     client.write_all(&[22, 3, 1, 0, 5, 1, 0, 0, 1, 0]).await.unwrap();
-    assert_eq!(stream.handshake(&acceptor, drop).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(stream.handshake(&acceptor, drop, || ()).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
     assert_eq!(client.read_u8().await.unwrap(), 21);
 }
 
@@ -56,7 +56,7 @@ async fn a_client_whose_hello_is_malformed_gets_an_alert() {
 async fn a_client_that_offers_only_another_protocol_is_told_so() {
     let ((client, connector), (mut stream, acceptor)) = connection(None).await;
     let connect = connector.with_alpn(vec![b"h2".into()]).connect("localhost".try_into().unwrap(), client);
-    let refuse = async move { stream.handshake(&acceptor, drop).await.unwrap_err() };
+    let refuse = async move { stream.handshake(&acceptor, drop, || ()).await.unwrap_err() };
     let error = tokio::join!(connect, refuse).0.unwrap_err().downcast::<rustls::Error>().unwrap();
     assert_eq!(error, rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol));
 }
@@ -78,7 +78,7 @@ async fn a_large_message_passes_both_ways_whatever_its_records_and_however_it_is
             echo
         };
         let echo = async {
-            stream.handshake(&acceptor, drop).await.unwrap();
+            stream.handshake(&acceptor, drop, || ()).await.unwrap();
             let mut received = Vec::new();
             while received.len() < message.len() {
                 match stream.received().len().min(read_bytes) {
@@ -104,7 +104,7 @@ async fn a_nonce_is_reported_only_from_the_hello_that_announces_it() {
         let ((client, connector), (mut stream, acceptor)) = connection(Some(50)).await;
         let connect = connector.with_alpn(protocols).connect("localhost".try_into().unwrap(), client);
         let mut nonces = Vec::new();
-        tokio::try_join!(connect, stream.handshake(&acceptor, |nonce| nonces.push(nonce.0))).unwrap();
+        tokio::try_join!(connect, stream.handshake(&acceptor, |nonce| nonces.push(nonce.0), || ())).unwrap();
         assert_eq!(nonces, expected);
     }
 }
