@@ -23,8 +23,12 @@ mod watch;
 
 pub use interrupt::Interrupt;
 
-use clap::Parser;
-use std::{io, process::ExitCode};
+use clap::{CommandFactory, Parser};
+use clap_complete::Shell;
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 /// What a shell reports for a process that SIGPIPE ended.
 const BROKEN_PIPE: u8 = 141;
@@ -63,6 +67,8 @@ enum Command {
     Disk(disk::Args),
     /// Run a mirror: a server without a vote, which needs nobody's permission
     Mirror(mirror::Args),
+    /// Print the script by which a shell completes these commands
+    Completions { shell: Shell },
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
     Bench,
     /// Make one server seem slow or lying, by a proxy in front of it
@@ -97,7 +103,15 @@ pub fn main() -> ExitCode {
         Command::Serve(args) => serve::run(args),
         Command::Disk(args) => disk::run(args),
         Command::Mirror(args) => mirror::run(args),
+        Command::Completions { shell } => print_completions(shell),
     })
+}
+
+fn print_completions(shell: Shell) -> anyhow::Result<ExitCode> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "troth", &mut script);
+    io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Reports an error on stderr, unless it is only that the reader of stdout has gone.

@@ -1,5 +1,8 @@
 //! A validator's settings, key and network, as its folder holds them.
 
+#[cfg(test)]
+mod reference;
+
 use serde::{Deserialize, Serialize};
 use std::{fs, net::SocketAddr, path::Path};
 use troth_model::{Announcement, Catalogue, Network, SecretKey};
@@ -15,7 +18,9 @@ use crate::{
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
+    /// Where clients and mirrors connect, and where other validators fetch a state.
     pub http_listen: SocketAddr,
+    /// Where the other validators connect.
     pub peer_listen: SocketAddr,
     /// Where `/metrics`, `/livez` and `/readyz` are served, without TLS or a password.
     pub metrics_listen: Option<SocketAddr>,
@@ -37,8 +42,10 @@ pub struct Settings {
     pub tls: Option<tls::Files>,
     /// A server that has joined or moved announces these addresses on the chain.
     pub advertise: Option<Advertise>,
+    /// Intervals and timeouts.
     #[serde(default)]
     pub timing: Timing,
+    /// Limits on memory and on work.
     #[serde(default)]
     pub limits: Limits,
 }

@@ -24,8 +24,9 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Files {
-    /// The server's own certificate, followed by any intermediate ones.
+    /// The server's own certificate in PEM, followed by any intermediate ones. A relative path starts at the server's folder.
     pub certificate: PathBuf,
+    /// That certificate's private key in PEM.
     pub key: PathBuf,
 }
 

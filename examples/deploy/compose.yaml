@@ -1,0 +1,21 @@
+# Runs the validator whose folder is $TROTH_SERVER, which user 1000 must own. See docs/deploying.md.
+
+services:
+  validator:
+    build:
+      context: ../..
+      dockerfile: examples/deploy/Dockerfile
+    # The server then sees its clients' own addresses, by which it shares its time, and its metrics stay on loopback.
+    network_mode: host
+    volumes:
+      - ${TROTH_SERVER:?give the path of the validator's folder}:/server
+      # The validator's note of its last start is kept here. See docs/restoring.md.
+      - home:/home/troth
+    restart: unless-stopped
+    stop_grace_period: 90s
+    ulimits:
+      nofile: 70000
+    cap_drop: [ALL]
+
+volumes:
+  home:
