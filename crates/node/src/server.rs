@@ -56,23 +56,24 @@ const ANCHOR_DEPTH_MAX: usize = 256;
 
 pub struct Server {
     epoch: EpochRun,
+    saved: State,
     inbox: Inbox,
 }
 
-/// All that the parts of one epoch start from.
+/// All that the parts of one epoch start from, except the saved state. This lives as long as the epoch does, and a state
+/// that is held keeps the memory and the disk of all that later blocks replace.
 struct EpochRun {
     seat: ConsensusContext,
     key: SecretKey,
     advertised: Advertised,
     rules: &'static Rules,
-    /// The header of `saved`.
+    /// The header of the saved state.
     header: Header,
-    /// What `saved` was saved with.
+    /// What that state was saved with.
     certificate: Vec<u8>,
     timing: Timing,
     limits: Limits,
     database: Database,
-    saved: State,
     mempool: Mempool,
     service: Service,
 }
@@ -127,21 +128,9 @@ impl Server {
             service.states.publish_to_validators(header.clone(), &proof.certificate, saved.clone());
         }
         let (key, advertised) = (key.clone(), Advertised::default());
-        let epoch = EpochRun {
-            seat,
-            key,
-            advertised,
-            rules,
-            header,
-            certificate,
-            timing,
-            limits,
-            database,
-            saved,
-            mempool,
-            service,
-        };
-        Ok(Self { epoch, inbox })
+        let epoch =
+            EpochRun { seat, key, advertised, rules, header, certificate, timing, limits, database, mempool, service };
+        Ok(Self { epoch, saved, inbox })
     }
 
     /// Has it announce these addresses, if the network knows it by others.
@@ -156,7 +145,7 @@ impl Server {
 
     /// The state that it starts from.
     pub fn saved(&self) -> (&Database, &State) {
-        (&self.epoch.database, &self.epoch.saved)
+        (&self.epoch.database, &self.saved)
     }
 
     /// It refuses everything until the server is running and has caught up.
@@ -175,7 +164,7 @@ impl Server {
             impl Blocker<PublicKey = PeerKey>,
         >,
     ) -> Result<Infallible, Error> {
-        let Self { mut epoch, inbox: Inbox { news, wishes, mut failures } } = self;
+        let Self { mut epoch, mut saved, inbox: Inbox { news, wishes, mut failures } } = self;
         let (news, wishes) = (Arc::new(Mutex::new(news)), Arc::new(Mutex::new(wishes)));
         let (connections, started) = (p2p::Connections::new(links.channels), runtime.current());
         epoch.seat.is_vouched_for = runtime.take_vouching();
@@ -186,7 +175,7 @@ impl Server {
             let queues = Queues { news: news.clone(), wishes: wishes.clone() };
             // All the epoch's parts descend from this task, and end with it.
             let parts = context.spawn(async move |runtime| {
-                let last = epoch.run_parts(runtime, started, links, queues).await?;
+                let last = epoch.run_parts(saved, runtime, started, links, queues).await?;
                 Ok::<_, Error>((epoch, last))
             });
             let (ended, last) = tokio::select! {
@@ -196,14 +185,14 @@ impl Server {
                 ended = parts => ended.map_err(|cause| Error::Failed(format!("the epoch's task ended: {cause}")))??,
             };
             tasks.ended().await;
-            epoch = ended.next(last)?;
+            (epoch, saved) = (ended.next()?, last);
         }
     }
 }
 
 impl EpochRun {
-    /// `last` is the last state of this epoch, which has been saved.
-    fn next(self, last: State) -> Result<Self, Error> {
+    /// Call it once the last state of this epoch has been saved.
+    fn next(self) -> Result<Self, Error> {
         let Self { seat: old, service, mempool, timing, limits, .. } = &self;
         let epoch = service.states.epochs.newest(old.epoch.founding());
         let EpochProof { header, certificate, next } = epoch.proof().expect("an epoch has ended").clone();
@@ -218,12 +207,13 @@ impl EpochRun {
         let mut seat = ConsensusContext::new(&epoch, &self.key, *timing, *limits)?;
         seat.clock_check = old.clock_check.clone();
         seat.handover = Handover { has_crossed: true, has_voted: service.status.has_voted(), ..old.handover.clone() };
-        Ok(Self { seat, rules, header, certificate, saved: last, ..self })
+        Ok(Self { seat, rules, header, certificate, ..self })
     }
 
     /// Returns the epoch's last state.
     async fn run_parts(
         &mut self,
+        saved: State,
         runtime: Context<impl Engine, impl Machine>,
         started: SystemTime,
         links: Links<
@@ -233,13 +223,13 @@ impl EpochRun {
         >,
         Queues { news, wishes }: Queues,
     ) -> Result<State, Error> {
-        let (own, base) = (self.saved.server(&self.key.public())?, self.seat.epoch.base());
+        let (own, base) = (saved.server(&self.key.public())?, self.seat.epoch.base());
         self.seat.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
         self.seat.committed_takeover = own.and_then(|own| own.announcement.takeover);
         let Self { seat, key, timing, limits, .. } = &*self;
         let (timing, limits, epoch) = (*timing, *limits, &seat.epoch);
-        let (header, saved, database) = (self.header.clone(), self.saved.clone(), self.database.clone());
+        let (header, database) = (self.header.clone(), self.database.clone());
         let (mempool, service) = (self.mempool.clone(), self.service.clone());
         let identity = p2p::Identity::new(epoch, seat.number, key)?;
         let timekeeper = Timekeeper::new(epoch, seat.number, key, seat.clock_check.clone(), service.status.clone())?;
@@ -261,7 +251,7 @@ impl EpochRun {
 
         let back_pressure = BackPressure::new(seat.number, seat.chain.servers.len(), limits.work_per_s);
         let (orderer, final_blocks) = Orderer::new(
-            self.terms(),
+            self.terms(&saved),
             seat.number,
             &limits,
             mempool.clone(),
@@ -410,10 +400,10 @@ impl EpochRun {
         }
     }
 
-    fn terms(&self) -> Terms {
+    fn terms(&self, saved: &State) -> Terms {
         let epoch = &self.seat.epoch;
         let is_upgradable =
-            || epoch.committee().0.len() <= EpochConfig::SERVERS_MAX && self.saved.catalogue().upgraded().is_some();
+            || epoch.committee().0.len() <= EpochConfig::SERVERS_MAX && saved.catalogue().upgraded().is_some();
         let can_close = !self.rules.has_governance && is_upgradable();
         if !self.rules.has_governance && !can_close {
             tracing::warn!(
