@@ -1,6 +1,6 @@
 //! What the core counts and times for the operator, summed over the process. Nothing reads it but `/metrics`.
 
-use prometheus_client::metrics::{counter::Counter, histogram::Histogram};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
 use std::{sync::LazyLock, time::Instant};
 
 /// The upper bounds of the buckets of every histogram of time. They include the targets for queries and writes.
@@ -8,6 +8,9 @@ const BUCKETS_S: [f64; 14] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15
 
 pub static LOG_SYNC_SECONDS: LazyLock<Histogram> = LazyLock::new(time_histogram);
 pub static SAVE_SECONDS: LazyLock<Histogram> = LazyLock::new(time_histogram);
+pub static EXECUTION_SECONDS: LazyLock<Histogram> = LazyLock::new(time_histogram);
+pub static CROWN_BYTES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
+pub static TAIL_BYTES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
 pub static LOST_ROUNDS: LazyLock<Counter> = LazyLock::new(Counter::default);
 
 pub fn time_histogram() -> Histogram {

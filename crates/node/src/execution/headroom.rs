@@ -17,6 +17,8 @@ pub fn make_headroom(database: &Database, limits: &Limits) {
         give_back_at_once();
     }
     let (usage, least_bytes) = (database.usage(), limits.memory_bytes / PARKED_PARTS);
+    crate::metrics::CROWN_BYTES.set(usage.fixed_bytes as i64);
+    crate::metrics::TAIL_BYTES.set(usage.resident_bytes as i64);
     let limit = |bytes: u64, shrinks| if shrinks { (bytes - bytes / PARKED_PARTS).max(least_bytes) } else { u64::MAX };
     database.limit_resident_bytes(limit(usage.resident_bytes, is_short));
     database.limit_crown_bytes(limit(usage.fixed_bytes, is_short && usage.resident_bytes <= least_bytes));

@@ -1,11 +1,13 @@
 //! From a final block to a state and its header. Validators and mirrors share this, so they cannot disagree.
 
+use std::time::Instant;
 use troth_database::{Database, Executed, State, Transition};
 use troth_model::{Committee, EpochConfig, Founding, Header, Height, Rules, TransactionId};
 
 use crate::{
     Error,
     block::{Block, Boundary, Head},
+    metrics::EXECUTION_SECONDS,
 };
 
 /// The state after the last block that was executed.
@@ -49,8 +51,10 @@ impl Replica {
         let parent = &self.header;
         let transition = self.transition_to(head)?;
         let (time, transactions) = (head.time, block.transactions());
+        let began = Instant::now();
         let executed =
             self.database.execute_with(transition, &self.state, parent, time, transactions, &head.allowance)?;
+        EXECUTION_SECONDS.observe(began.elapsed().as_secs_f64());
         self.header = Header {
             network: parent.network,
             epoch: head.epoch,

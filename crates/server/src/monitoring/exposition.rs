@@ -90,6 +90,9 @@ impl Exposition {
         self.add("troth_lost_rounds", "Rounds of consensus that gave no block", node::LOST_ROUNDS.clone());
         self.add("troth_log_sync_seconds", "Syncs of the log of blocks and votes", node::LOG_SYNC_SECONDS.clone());
         self.add("troth_save_seconds", "Saves of the state", node::SAVE_SECONDS.clone());
+        self.add("troth_execution_seconds", "Executions of a block", node::EXECUTION_SECONDS.clone());
+        self.add("troth_crown_bytes", "The memory that crowns and filters take", node::CROWN_BYTES.clone());
+        self.add("troth_tail_bytes", "The memory that tails and patches take", node::TAIL_BYTES.clone());
     }
 
     fn chain(&mut self, status: &Status, service: &Service) {
