@@ -32,6 +32,8 @@ pub const RESERVED_BLOCKS: u32 = 2;
 /// Dropping an index can discard a hundred thousand lists at once. Each list is written early, so this keeps up with them.
 const LISTS_FREED_PER_EARLY_WRITE: usize = 2;
 const LISTS_FREED_PER_SAVE: usize = 1024;
+/// A longer write would be little cheaper for each of its blocks.
+const RUN_BLOCKS_MAX: u32 = 32;
 
 pub struct File {
     pub store: Arc<dyn Store>,
@@ -71,6 +73,31 @@ impl File {
         let location = Location { first_block, length, checksum };
         self.store.write(location.offset(), &bytes).map_err(StoreError::of_write)?;
         Ok(self.adopt(location))
+    }
+
+    /// Writes many small extents side by side, so that the disk gets a few long writes. Each is still freed by itself.
+    pub fn write_together(&self, parts: Vec<Vec<u8>>) -> Result<Vec<Extent>, StoreError> {
+        let blocks_of = |part: &Vec<u8>| part.len().div_ceil(BLOCK_BYTES) as u32;
+        let mut blocks_left: u32 = parts.iter().map(blocks_of).sum();
+        let mut extents = Vec::with_capacity(parts.len());
+        let mut parts = parts.iter().peekable();
+        let mut bytes = Vec::new();
+        while let Some(&first) = parts.peek() {
+            let mut run = lock(&self.free).take_run(blocks_of(first), blocks_left.min(RUN_BLOCKS_MAX))?;
+            let offset = u64::from(run.start) * BLOCK_BYTES as u64;
+            bytes.clear();
+            while let Some(part) = parts.next_if(|part| blocks_of(part) <= run.end - run.start) {
+                let location = Location { first_block: run.start, length: part.len() as u32, checksum: xxh3_64(part) };
+                extents.push(self.adopt(location));
+                bytes.extend_from_slice(part);
+                bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+                run.start += blocks_of(part);
+                blocks_left -= blocks_of(part);
+            }
+            lock(&self.free).give_back(run);
+            self.store.write(offset, &bytes).map_err(StoreError::of_write)?;
+        }
+        Ok(extents)
     }
 
     /// Writes an extent that no save may point to until it is [kept](Self::keep). A block can replace one image thousands

@@ -13,7 +13,7 @@ use crate::{
     file::{Extent, File, Location, Pointer},
     journal::Recovered,
     lock, read_budget,
-    segment::{Image, ImageBytes, Loaded, Segment, Tail},
+    segment::{Contents, Image, ImageBytes, Loaded, Segment, Tail},
     unsaved::Unsaved,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
@@ -193,7 +193,8 @@ impl Access<'_> {
     }
 
     pub fn open_base(self, segment: &Segment, base_seal: &[u8]) -> Result<Arc<Expanded>, StoreError> {
-        self.cached(Part::Base, segment, base_seal, || self.expand_base(&segment.contents().load(self)?))
+        self.cached(Part::Base, segment, base_seal, || {
+self.expand_base(&Contents { tail: Tail::Empty, ..segment.contents() }.load(self)?)})
     }
 
     pub fn open_page(self, base: &Expanded, page: NodeRef) -> Result<Nodes, StoreError> {

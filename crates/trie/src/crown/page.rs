@@ -157,7 +157,7 @@ impl CrownPage {
             }
             spill.try_add(shape, segment)?;
         }
-        spill.finish(|bytes| storage.write_early(bytes))?;
+        spill.finish_early(storage)?;
 
         let mut owned = Vec::new();
         let mut entries = Vec::new();

@@ -6,6 +6,9 @@ use std::{
     ops::Range,
 };
 
+/// One part in so many of the file may be left in gaps that are too short for a run.
+const GAPS_SHARE: u32 = 16;
+
 /// Maximal gaps between extents. The last gap reaches the greatest block number, so the file grows only when no other fits.
 #[derive(Default)]
 pub struct FreeSpace {
@@ -13,6 +16,7 @@ pub struct FreeSpace {
     ends: BTreeMap<u32, u32>,
     /// The length and the start of each gap.
     by_length: BTreeSet<(u32, u32)>,
+    free_blocks: u32,
 }
 
 impl FreeSpace {
@@ -46,6 +50,19 @@ impl FreeSpace {
         Ok(start)
     }
 
+    /// Takes at least `least` blocks in a row, and up to `wanted`. The file grows for the sake of a longer run only while
+    /// its gaps are a small part of it.
+    pub fn take_run(&mut self, least: u32, wanted: u32) -> Result<Range<u32>, StoreError> {
+        let file_blocks = self.ends.last_key_value().map_or(u32::MAX, |(&start, _)| start);
+        let gaps_blocks = self.free_blocks.saturating_sub(u32::MAX - file_blocks);
+        let longest_gap = self.by_length.iter().rfind(|&&(_, start)| start != file_blocks);
+        let count = match longest_gap {
+            Some(&(length, _)) if gaps_blocks > file_blocks / GAPS_SHARE => wanted.min(length).max(least),
+            _ => wanted.max(least),
+        };
+        self.take(count).map(|first| first..first + count)
+    }
+
     pub fn give_back(&mut self, mut blocks: Range<u32>) {
         if let Some((&start, &end)) = self.ends.range(..blocks.start).next_back()
             && end == blocks.start
@@ -62,12 +79,14 @@ impl FreeSpace {
 
     fn insert(&mut self, gap: Range<u32>) {
         if !gap.is_empty() {
+            self.free_blocks += gap.end - gap.start;
             self.ends.insert(gap.start, gap.end);
             self.by_length.insert((gap.end - gap.start, gap.start));
         }
     }
 
     fn remove(&mut self, gap: Range<u32>) {
+        self.free_blocks -= gap.end - gap.start;
         self.ends.remove(&gap.start);
         self.by_length.remove(&(gap.end - gap.start, gap.start));
     }
@@ -82,4 +101,14 @@ fn neighbouring_gaps_join_and_the_smallest_that_fits_is_taken() {
     free.give_back(10..11);
     assert_eq!(free.take(10), Ok(10));
     assert!(FreeSpace::around(2, [2..10, 9..12]).is_err());
+}
+
+#[test]
+fn a_run_grows_the_file_only_while_its_gaps_are_few() {
+    let mut free = FreeSpace::around(2, [2..10, 13..100]).unwrap();
+    assert_eq!(free.take_run(1, 8), Ok(100..108));
+    free.give_back(20..25);
+    assert_eq!(free.take_run(6, 8), Ok(108..114));
+    assert_eq!(free.take_run(1, 8), Ok(20..25));
+    assert_eq!(free.take_run(1, 2), Ok(10..12));
 }

@@ -1,21 +1,24 @@
 //! Moving what is cold out of memory, at each save.
 //!
-//! When memory is short, tails and pages of the crown leave in one order: whatever has gone unchanged for longest goes
-//! first. A page changes whenever one of its segments does, so the tails of a busy trie leave long before its pages.
+//! When memory is short, tails, patches and pages of the crown leave in the order of their [`waste`]: the
+//! memory that each has held unchanged, for how long, against the cost of moving it. A tail is by far the cheapest to move.
 //! The pages of an archive leave as soon as they are no longer written, so that memory does not grow with time.
 
 use super::Journal;
 use crate::{
-    Root, Shape, StoreError,
+    Root, Shape, StoreError, Usage,
     crown::{CrownPage, NodeId, Pins, Tree},
-    segment::{Contents, Segment, Spill},
+    segment::{Contents, Segment, Spill, Tail},
     storage::Access,
 };
 use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed};
 
-/// Finding the coldest takes a pass over the crowns, so this share of the candidates is queued at once, or this many.
-const QUEUED_SHARE: usize = 8;
-const QUEUED_MIN: usize = 64;
+/// Ranking takes a pass over the crowns, so candidates that hold this share of the memory are queued at once.
+const QUEUED_SHARE: u64 = 8;
+/// Parking a patch reads and writes a whole image, which costs as much as spilling so many tails.
+const PATCH_COST: u64 = 16;
+/// A page counts as a tail of this size. It frees far more, but every query and write below it must then wait to read it.
+const PAGE_AS_TAIL_BYTES: u64 = 128;
 /// Enough tails to fill blocks well.
 const SPILLED_TOGETHER_MAX: usize = 256;
 /// A few minutes. A history is written all over, and each of its pages comes back from the disk at most this often.
@@ -27,8 +30,9 @@ const ARCHIVE_PAGES_PER_SWEEP_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Eviction {
-    /// The coldest is last. Some may have changed since they were queued.
+    /// The most wasteful is last. Some may have changed since they were queued.
     queue: Vec<Candidate>,
+    saves_since_start: u32,
     resident_bytes_max: Option<u64>,
     crown_bytes_max: Option<u64>,
 }
@@ -58,12 +62,13 @@ impl Journal {
     }
 
     pub(super) fn evict(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
+        self.eviction.saves_since_start = self.eviction.saves_since_start.saturating_add(1);
         if self.sequence.is_multiple_of(ARCHIVE_SWEEP_SAVES) {
             self.sweep_archives(shapes)?;
         }
         while let Some(excess) = self.excess() {
             if self.eviction.queue.is_empty() {
-                self.eviction.queue = coldest(&self.saved, excess);
+                self.eviction.queue = self.most_wasteful(excess);
             }
             if self.eviction.queue.is_empty() {
                 break;
@@ -92,12 +97,42 @@ impl Journal {
         Ok(())
     }
 
+    /// Among equals, the lower pages come first.
+    fn most_wasteful(&self, excess: Excess) -> Vec<Candidate> {
+        let pins = Pins::default();
+        let mut all = Vec::new();
+        for (trie, root) in self.saved.iter().enumerate() {
+            for tree in root.nodes_where(&pins, |_| true).filter(|tree| excess.applies_to(tree)) {
+                // A start does not know how long each node had been idle.
+                let idle_saves = (self.sequence as u32).wrapping_sub(tree.label().saved_in());
+                let waste = waste(tree, idle_saves.min(self.eviction.saves_since_start));
+                all.push((Reverse((waste, all.len())), trie, tree));
+            }
+        }
+        all.sort_unstable_by_key(|&(rank, ..)| rank);
+
+        let mut queue = Vec::new();
+        let mut queued_bytes = 0;
+        for (_, trie, tree) in all {
+            queue.push(Candidate { trie, prefix: tree.label().prefix.into(), id: tree.id() });
+            queued_bytes += match tree {
+                Tree::Segment(segment) => Usage::of(segment).resident_bytes,
+                _ => Root(Some(tree.clone())).segments(&pins).map(|segment| Usage::of(segment).memory_bytes()).sum(),
+            };
+            if queued_bytes > self.usage.memory_bytes() / QUEUED_SHARE {
+                break;
+            }
+        }
+        queue.reverse();
+        queue
+    }
+
     /// Evicts the next segments of the queue together, and then the page that follows them, if one does.
     ///
     /// A patch is small, and parking it rewrites the base. So it outlasts its tail, until the segment's turn comes again.
     fn evict_some(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
         let mut spill = Spill::default();
-        let mut evicted = Vec::new();
+        let (mut evicted, mut parked) = (Vec::new(), Vec::new());
         let mut page = None;
         while page.is_none()
             && evicted.len() < SPILLED_TOGETHER_MAX
@@ -111,7 +146,8 @@ impl Journal {
                 Some(Tree::Segment(segment)) => {
                     self.usage.subtract(segment);
                     if !spill.try_add(&shapes[trie], segment)? {
-                        segment.park(Access { shape: &shapes[trie], storage: &self.storage })?;
+                        segment.prefetch_to_park(&self.storage.file);
+                        parked.push((trie, segment.clone()));
                     }
                     evicted.push((trie, segment.clone()));
                 }
@@ -120,7 +156,10 @@ impl Journal {
         }
 
         let file = &self.storage.file;
-        spill.finish(|bytes| file.write(bytes))?;
+        spill.finish(|groups| file.write_together(groups))?;
+        for (trie, segment) in parked {
+            segment.park(Access { shape: &shapes[trie], storage: &self.storage })?;
+        }
         for (trie, segment) in evicted {
             segment.label().set_saved_in(self.sequence as u32);
             self.usage.add(&segment);
@@ -161,19 +200,14 @@ impl Excess {
     }
 }
 
-/// Among equally old candidates, as after a start, tails come first, and then the lower pages.
-fn coldest(roots: &[Root], excess: Excess) -> Vec<Candidate> {
-    let pins = Pins::default();
-    let mut all = Vec::new();
-    for (trie, root) in roots.iter().enumerate() {
-        for (position, tree) in root.nodes_where(&pins, |_| true).filter(|tree| excess.applies_to(tree)).enumerate() {
-            let record = tree.stored().map_or(u64::MAX, |segment| segment.record.load(Relaxed));
-            all.push(((tree.label().saved_in(), record, Reverse(position)), trie, tree));
-        }
-    }
-    all.sort_unstable_by_key(|&(coldness, ..)| coldness);
-    all.truncate((all.len() / QUEUED_SHARE).max(QUEUED_MIN));
-    let candidate =
-        |(_, trie, tree): (_, _, &Tree)| Candidate { trie, prefix: tree.label().prefix.into(), id: tree.id() };
-    all.into_iter().rev().map(candidate).collect()
+/// The bytes that evicting the node would free, times the saves for which they have been idle, over the cost in spills.
+///
+/// Tails that are written at random are equally likely to be needed next. Spilling the long ones then saves the most reads.
+fn waste(tree: &Tree, idle_saves: u32) -> u64 {
+    let of_segment = |contents: &Contents| match (&contents.tail, &contents.patch) {
+        (Tail::Dirty(tail), _) | (Tail::Clean(tail), None) => tail.0.len() as u64,
+        _ => (contents.resident_bytes() as u64).div_ceil(PATCH_COST),
+    };
+    let bytes = tree.stored().map_or(PAGE_AS_TAIL_BYTES, |segment| segment.with_contents(of_segment));
+    bytes * (u64::from(idle_saves) + 1)
 }

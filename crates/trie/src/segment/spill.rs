@@ -4,7 +4,7 @@
 
 use super::{Contents, Segment, Tail, TailBytes, filter::Filter};
 use crate::{
-    Shape, StoreError,
+    Shape, Storage, StoreError,
     file::{BLOCK_BYTES, Extent, File, Location},
     lock,
     storage::Access,
@@ -62,9 +62,13 @@ impl Spill {
     }
 
     /// Hands the tails to `write` in groups that fill whole blocks as well as they can, and frees their memory.
-    pub fn finish(mut self, mut write: impl FnMut(Vec<u8>) -> Result<Extent, StoreError>) -> Result<(), StoreError> {
+    pub fn finish(
+        mut self,
+        write: impl FnOnce(Vec<Vec<u8>>) -> Result<Vec<Extent>, StoreError>,
+    ) -> Result<(), StoreError> {
         self.0.sort_by_key(|(_, tail, _)| tail.0.len());
         let mut waiting = VecDeque::from(self.0);
+        let (mut groups, mut bytes) = (Vec::new(), Vec::new());
         while let Some(longest) = waiting.pop_back() {
             let mut room = longest.1.0.len().next_multiple_of(BLOCK_BYTES) - longest.1.0.len();
             let mut group = vec![longest];
@@ -72,10 +76,11 @@ impl Spill {
                 room -= waiting[fits].1.0.len();
                 group.extend(waiting.remove(fits));
             }
+            bytes.push(Vec::from_iter(group.iter().map(|(_, tail, _)| &*tail.0)).concat());
+            groups.push(group);
+        }
 
-            let mut bytes = Vec::with_capacity(BLOCK_BYTES);
-            group.iter().for_each(|(_, tail, _)| bytes.extend_from_slice(&tail.0));
-            let extent = write(bytes)?;
+        for (group, extent) in groups.into_iter().zip(write(bytes)?) {
             let mut start = 0;
             for (segment, tail, filter) in group {
                 let place = SpillPlace { location: extent.location, start, end: start + tail.0.len() as u32 };
@@ -86,6 +91,11 @@ impl Spill {
         }
         Ok(())
     }
+
+    /// The same outside a save.
+    pub fn finish_early(self, storage: &Storage) -> Result<(), StoreError> {
+        self.finish(|groups| groups.into_iter().map(|bytes| storage.write_early(bytes)).collect())
+    }
 }
 
 impl Segment {
@@ -93,7 +103,7 @@ impl Segment {
     pub fn evict_early(&self, access: Access) -> Result<(), StoreError> {
         let mut spill = Spill::default();
         if self.with_contents(|contents| contents.patch.is_none()) && spill.try_add(access.shape, self)? {
-            return spill.finish(|bytes| access.storage.write_early(bytes));
+            return spill.finish_early(access.storage);
         }
         self.parked_contents(access).map(|contents| self.relocate(contents))
     }
