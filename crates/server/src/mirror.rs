@@ -220,7 +220,8 @@ impl Following<'_> {
         let Self { dir, roster, limits, .. } = *self;
         let (trust, epochs) = (roster.trust(), &service.states.epochs);
         phones.block_on(state_sync::wait_until_released(&dir.join(STATE)));
-        let (database, saved) = Database::open(Arc::new(DiskStore::open(&dir.join(STATE))?), limits.memory_budget())?;
+        let store = DiskStore::open(&dir.join(STATE))?.cached_within(limits.memory_bytes);
+        let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
         check_network(trust.founding(), &database, &saved)?;
         ownership::label(dir, trust.founding(), &[DATA])?;
         super::capacity::warn(dir, &database, &saved, &limits)?;

@@ -1,5 +1,8 @@
 //! The store as a real file.
 
+#[cfg(target_os = "linux")]
+mod admission;
+
 use crate::{Store, StoreError};
 #[cfg(target_os = "linux")]
 use rustix::{
@@ -18,6 +21,8 @@ pub struct DiskStore {
     file: File,
     /// The folder, which holds the lock.
     folder: File,
+    #[cfg(target_os = "linux")]
+    admission: admission::Admission,
 }
 
 impl DiskStore {
@@ -26,6 +31,22 @@ impl DiskStore {
     /// Creates the folder and the file if they are missing.
     pub fn open(folder: &Path) -> Result<Self, StoreError> {
         Self::try_open(folder).map_err(StoreError::of_write)
+    }
+
+    /// Keeps what is seldom read out of the operating system's cache, which has to share `memory_bytes` with the server.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_mut, unused_variables))]
+    pub fn cached_within(mut self, memory_bytes: u64) -> Self {
+        #[cfg(target_os = "linux")]
+        self.admission.limit_to(memory_bytes);
+        self
+    }
+
+    /// Fills `buffer` in one call, and says whether it did. The caller's next read will meet any real error again.
+    #[cfg(target_os = "linux")]
+    fn try_read(&self, offset: u64, buffer: &mut [u8], flags: ReadWriteFlags) -> Result<bool, Errno> {
+        let length = buffer.len();
+        let read = |more| preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, flags | more);
+        self.admission.read(offset, length, read)
     }
 
     fn try_open(folder_path: &Path) -> io::Result<Self> {
@@ -43,7 +64,7 @@ impl DiskStore {
         // Neighbouring segments are unrelated, so the system's read-ahead would only push out what is useful.
         #[cfg(target_os = "linux")]
         let _ = fadvise(&file, 0, None, Advice::Random);
-        Ok(Self { file, folder })
+        Ok(Self { file, folder, #[cfg(target_os = "linux")] admission: Default::default() })
     }
 }
 
@@ -68,16 +89,20 @@ impl Drop for DiskStore {
 
 impl Store for DiskStore {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if self.try_read(offset, buffer, ReadWriteFlags::empty()) == Ok(true) {
+            return Ok(());
+        }
         self.file.read_exact_at(buffer, offset)
     }
 
     #[cfg(target_os = "linux")]
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        match preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        match self.try_read(offset, buffer, ReadWriteFlags::NOWAIT) {
             // Some file systems cannot tell, such as those that are kept in memory.
             Err(Errno::OPNOTSUPP) => self.read(offset, buffer).map(|()| true),
             // The read that waits will meet any real error again, and report it.
-            read => Ok(read == Ok(buffer.len())),
+            read => Ok(read == Ok(true)),
         }
     }
 
