@@ -104,7 +104,7 @@ pub fn block(
     // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
     let likely = (0..decoded.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));
     let likely = ahead::affordable(parent, likely);
-    let cache_rows = || likely.par_iter().with_min_len(16).try_for_each(|one| parent.cache_replaced_rows(one));
+    let cache_rows = || parent.cache_replaced_rows(&likely);
     let (cached, balances) = rayon::join(cache_rows, || Balances::foresee(parent, &likely));
     cached?;
 

@@ -4,6 +4,7 @@
 
 use super::{tables::pinned_primary_key, work};
 use crate::State;
+use rayon::prelude::*;
 use troth_model::{
     Cell, SignedTransaction, Statement, TableId, Transaction,
     row::{self, Cells},
@@ -18,10 +19,12 @@ const ROWS_MAX: usize = 64;
 const UNPAID_ROWS_MAX: usize = 4;
 
 impl State {
-    /// Caches the rows that a transaction's first updates and deletes name. Statements run one at a time, but this can be done
-    /// for a whole block in parallel.
-    pub(super) fn cache_replaced_rows(&self, transaction: &Transaction) -> Result<(), StoreError> {
-        replaced(self, transaction).take(UNPAID_ROWS_MAX).try_for_each(|(table, like)| self.read_ahead(table, &like))
+    /// Caches the rows that each transaction's first updates and deletes name. Statements run one at a time, but here the
+    /// disk is asked for all of them at once.
+    pub(super) fn cache_replaced_rows(&self, transactions: &[&Transaction]) -> Result<(), StoreError> {
+        let rows = || transactions.par_iter().with_min_len(16).flat_map_iter(|one| replaced(self, one).take(UNPAID_ROWS_MAX));
+        rows().try_for_each(|(table, like)| self.start_reading(table, &like))?;
+        rows().try_for_each(|(table, like)| self.read_ahead(table, &like))
     }
 }
 
