@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "The table of connections of {{ $labels.instance }} is full. Give it more memory or open files."
 
+      - alert: TrothShortOfMemory
+        expr: troth_memory_excess_bytes > 80e6
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} may be killed for lack of memory. Raise its limit; see docs/storage.md."
+
       - alert: TrothClockWrong
         expr: troth_clock_error_seconds != 0
         for: 1m

@@ -194,7 +194,8 @@ impl Access<'_> {
 
     pub fn open_base(self, segment: &Segment, base_seal: &[u8]) -> Result<Arc<Expanded>, StoreError> {
         self.cached(Part::Base, segment, base_seal, || {
-self.expand_base(&Contents { tail: Tail::Empty, ..segment.contents() }.load(self)?)})
+            self.expand_base(&Contents { tail: Tail::Empty, ..segment.contents() }.load(self)?)
+        })
     }
 
     pub fn open_page(self, base: &Expanded, page: NodeRef) -> Result<Nodes, StoreError> {

@@ -22,7 +22,8 @@ impl State {
     /// Caches the rows that each transaction's first updates and deletes name. Statements run one at a time, but here the
     /// disk is asked for all of them at once.
     pub(super) fn cache_replaced_rows(&self, transactions: &[&Transaction]) -> Result<(), StoreError> {
-        let rows = || transactions.par_iter().with_min_len(16).flat_map_iter(|one| replaced(self, one).take(UNPAID_ROWS_MAX));
+        let rows =
+            || transactions.par_iter().with_min_len(16).flat_map_iter(|one| replaced(self, one).take(UNPAID_ROWS_MAX));
         rows().try_for_each(|(table, like)| self.start_reading(table, &like))?;
         rows().try_for_each(|(table, like)| self.read_ahead(table, &like))
     }

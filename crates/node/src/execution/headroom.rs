@@ -1,32 +1,89 @@
-//! Moves tails, and then pages of the crowns, from memory to disk when the process is short of memory.
+//! Holds the memory that the process really uses to its limit, and says so when it cannot.
 
-use std::fs;
+use mimalloc::sys::mi_option_purge_delay;
+use parking_lot::Mutex;
+use std::{
+    ffi::c_long,
+    fs,
+    time::{Duration, Instant},
+};
 use troth_database::Database;
+use troth_trie::Usage;
 
-use crate::Limits;
+use crate::{
+    Limits,
+    metrics::{CROWN_BYTES, EXCESS_MEMORY_BYTES, TAIL_BYTES},
+};
 
-/// While memory is short, each save moves one part in so many, since each tail takes a read and a write. That share of the memory stays for
-/// the busiest tails.
-const PARKED_PARTS: u64 = 64;
+/// While memory is short, each save evicts one part in so many. That share of the memory stays for the busiest tails.
+const EVICTED_PARTS: u64 = 64;
+/// What an eviction frees is scattered, and little of it goes back to the system. Waiting for that would evict every tail.
+const EVICTED_BYTES_PER_EXCESS_BYTE: u64 = 2;
+/// Half of the least room between [`Limits::process_bytes`] and the reserve.
+const TOLERATED_EXCESS_BYTES: u64 = 80_000_000;
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const MB: u64 = 1_000_000;
 
-/// Call it before each save. Tails grow through every size, so the allocator wastes more on them than any share expects.
-/// They are also the cheapest part to give up, so the crowns follow only when few tails are left.
+/// The allocator's own delay, while a shortage overrides it.
+static USUAL_PURGE_DELAY: Mutex<Option<c_long>> = Mutex::new(None);
+static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Call it before each save. Tails are the cheapest part to give up, so the crowns follow only when few tails are left.
 pub fn make_headroom(database: &Database, limits: &Limits) {
-    let is_short = limits.process_bytes.is_some_and(|most| anonymous_bytes().is_some_and(|bytes| bytes > most));
-    if is_short {
-        give_back_at_once();
+    let usage = database.usage();
+    let excess_bytes = limits.process_bytes.and_then(|most| anonymous_bytes()?.checked_sub(most)).unwrap_or(0);
+    if limits.process_bytes.is_some() {
+        hurry_allocator(excess_bytes);
+        report(usage, excess_bytes, limits);
     }
-    let (usage, least_bytes) = (database.usage(), limits.memory_bytes / PARKED_PARTS);
-    crate::metrics::CROWN_BYTES.set(usage.fixed_bytes as i64);
-    crate::metrics::TAIL_BYTES.set(usage.resident_bytes as i64);
-    let limit = |bytes: u64, shrinks| if shrinks { (bytes - bytes / PARKED_PARTS).max(least_bytes) } else { u64::MAX };
+
+    let wanted_bytes = usage.memory_bytes() + EVICTED_BYTES_PER_EXCESS_BYTE * excess_bytes;
+    let is_short = excess_bytes > 0 && wanted_bytes > limits.memory_budget().index_bytes();
+    let least_bytes = limits.memory_bytes / EVICTED_PARTS;
+    let limit = |bytes: u64, shrinks| if shrinks { (bytes - bytes / EVICTED_PARTS).max(least_bytes) } else { u64::MAX };
     database.limit_resident_bytes(limit(usage.resident_bytes, is_short));
     database.limit_crown_bytes(limit(usage.fixed_bytes, is_short && usage.resident_bytes <= least_bytes));
 }
 
 /// The allocator of the `troth` binary otherwise keeps freed memory for a while, which under load came to about 200 MB.
 pub fn give_back_at_once() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    mimalloc::option_set(mi_option_purge_delay, 0);
+}
+
+/// Giving memory back at once takes a busy server a tenth more CPU, so it lasts only as long as the excess does.
+fn hurry_allocator(excess_bytes: u64) {
+    let mut usual = USUAL_PURGE_DELAY.lock();
+    if excess_bytes > TOLERATED_EXCESS_BYTES {
+        usual.get_or_insert_with(|| mimalloc::option_get(mi_option_purge_delay));
+        give_back_at_once();
+    } else if let Some(delay) = usual.take_if(|_| excess_bytes == 0) {
+        mimalloc::option_set(mi_option_purge_delay, delay);
+    }
+}
+
+fn report(usage: Usage, excess_bytes: u64, limits: &Limits) {
+    CROWN_BYTES.set(usage.fixed_bytes as i64);
+    TAIL_BYTES.set(usage.resident_bytes as i64);
+    EXCESS_MEMORY_BYTES.set(excess_bytes as i64);
+    let mut warned_at = WARNED_AT.lock();
+    if let Some(shortage) = shortage(usage, excess_bytes, limits)
+        && warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
+    {
+        *warned_at = Some(Instant::now());
+        tracing::warn!(
+            "this server may be killed for lack of memory: {shortage}; raise its limit, and see docs/storage.md"
+        );
+    }
+}
+
+/// A save evicts all that it can, so whatever is still over the share cannot go to the disk.
+fn shortage(usage: Usage, excess_bytes: u64, limits: &Limits) -> Option<String> {
+    let budget = limits.memory_budget();
+    if usage.is_far_over(budget) {
+        let [held, share] = [usage.memory_bytes(), budget.index_bytes()].map(|bytes| bytes / MB);
+        return Some(format!("{held} MB of its indexes cannot go to the disk, and their share is {share} MB"));
+    }
+    (excess_bytes > TOLERATED_EXCESS_BYTES).then(|| format!("it holds {} MB more than it should", excess_bytes / MB))
 }
 
 /// The memory of this process that the system cannot take back. Only Linux tells.
@@ -34,4 +91,13 @@ fn anonymous_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
     kibibytes.trim().parse::<u64>().ok().map(|kibibytes| kibibytes << 10)
+}
+
+#[test]
+fn a_shortage_names_the_indexes_if_they_are_its_cause() {
+    let limits = Limits { memory_bytes: 600 * MB, ..Limits::default() };
+    let of = |crowns, excess| shortage(Usage { fixed_bytes: crowns * MB, ..Usage::default() }, excess * MB, &limits);
+    assert_eq!(of(200, 50), None);
+    assert_eq!(of(200, 90).unwrap(), "it holds 90 MB more than it should");
+    assert_eq!(of(250, 0).unwrap(), "250 MB of its indexes cannot go to the disk, and their share is 200 MB");
 }

@@ -64,7 +64,12 @@ impl DiskStore {
         // Neighbouring segments are unrelated, so the system's read-ahead would only push out what is useful.
         #[cfg(target_os = "linux")]
         let _ = fadvise(&file, 0, None, Advice::Random);
-        Ok(Self { file, folder, #[cfg(target_os = "linux")] admission: Default::default() })
+        Ok(Self {
+            file,
+            folder,
+            #[cfg(target_os = "linux")]
+            admission: Default::default(),
+        })
     }
 }
 
