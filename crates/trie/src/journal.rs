@@ -23,7 +23,12 @@ pub use recovery::Recovery;
 pub(crate) use superblock::Recovered;
 pub use usage::Usage;
 
-use crate::{Root, Shape, Storage, StoreError, crown::Pins, file::Extent, segment::Segment};
+use crate::{
+    Root, Shape, Storage, StoreError,
+    crown::Pins,
+    file::Extent,
+    segment::{Segment, Spill},
+};
 use cleaner::Cleaner;
 use eviction::Eviction;
 use foldhash::HashMap;
@@ -99,10 +104,11 @@ impl Journal {
         self.sequence += 1;
 
         let written_before = self.log.written_bytes();
+        let is_full = self.is_memory_full();
         let mut old_roots = std::mem::replace(&mut self.saved, roots.to_vec());
         old_roots.resize(roots.len(), Root::default());
         for (trie, (old, new)) in (0..).zip(old_roots.iter().zip(roots)) {
-            self.log_difference(trie, old, new)?;
+            self.log_difference(trie, &shapes[trie as usize], old, new, is_full)?;
         }
         drop(old_roots);
         self.evict(shapes)?;
@@ -130,7 +136,14 @@ impl Journal {
     }
 
     /// Visits only the paths that changed, since a node that was saved before is shared by both versions.
-    fn log_difference(&mut self, trie: u32, old: &Root, new: &Root) -> Result<(), StoreError> {
+    fn log_difference(
+        &mut self,
+        trie: u32,
+        shape: &Shape,
+        old: &Root,
+        new: &Root,
+        is_full: bool,
+    ) -> Result<(), StoreError> {
         let shared = SAVED + 1 + (self.sequence % u64::from(u32::MAX - SAVED)) as u32;
         let pins = Pins::default();
         let added = Vec::from_iter(new.segments_where(&pins, |label| {
@@ -152,6 +165,7 @@ impl Journal {
         }
 
         let file = &self.storage.file;
+        let (mut spill, mut spilled) = (Spill::default(), Vec::new());
         let mut next_removed = 0;
         for (position, &segment) in added.iter().enumerate() {
             // Both lists are in key order, so the next segment most likely replaces the next of the old ones.
@@ -160,6 +174,12 @@ impl Journal {
             let replaced = image_of(segment).and_then(|image| by_image.remove(&image));
             next_removed = replaced.unwrap_or(next_removed) + 1;
 
+            // Such a tail would be written whole to the log, and would then only push out another like it.
+            let was_cold = || replaced.and_then(|n| removed[n]).is_some_and(|before| self.has_cold_tail(before));
+            if is_full && was_cold() && spill.try_add(shape, segment)? {
+                spilled.push(segment);
+                continue;
+            }
             self.usage.add(segment);
             segment.set_charge(None);
             if let Some(n) = replaced
@@ -170,6 +190,11 @@ impl Journal {
             } else {
                 self.log.put(file, trie, segment)?;
             }
+        }
+        spill.finish(|groups| file.write_together(groups))?;
+        for segment in spilled {
+            self.usage.add(segment);
+            self.log.put(file, trie, segment)?;
         }
         removed.into_iter().flatten().try_for_each(|segment| self.log.remove(file, segment.record.load(Relaxed)))
     }

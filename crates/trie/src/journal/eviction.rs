@@ -19,6 +19,8 @@ const QUEUED_SHARE: u64 = 8;
 const PATCH_COST: u64 = 16;
 /// A page counts as a tail of this size. It frees far more, but every query and write below it must then wait to read it.
 const PAGE_AS_TAIL_BYTES: u64 = 128;
+/// A spilled tail that is written again within so many saves comes back into memory, even if that is full.
+const BUSY_TAIL_SAVES: u32 = 4;
 /// Enough tails to fill blocks well.
 const SPILLED_TOGETHER_MAX: usize = 256;
 /// A few minutes. A history is written all over, and each of its pages comes back from the disk at most this often.
@@ -76,6 +78,16 @@ impl Journal {
             self.evict_some(shapes)?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_memory_full(&self) -> bool {
+        self.usage.memory_bytes() > self.storage.budget.index_bytes() / 64 * 63
+    }
+
+    /// Whether the segment's tail is on the disk, and has been for a while.
+    pub(super) fn has_cold_tail(&self, segment: &Segment) -> bool {
+        (self.sequence as u32).wrapping_sub(segment.label().saved_in()) > BUSY_TAIL_SAVES
+            && segment.with_contents(|contents| contents.tail.is_on_disk())
     }
 
     fn excess(&self) -> Option<Excess> {
