@@ -249,3 +249,20 @@ fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
         });
     }
 }
+
+/// A state that is held keeps the memory and the disk of all that later blocks replace.
+#[test]
+fn a_server_lets_go_of_the_state_that_it_started_from() {
+    Simulation::run_unstarted(66, 4, async |simulation| {
+        simulation.start(0).await;
+        simulation.wait(SECOND).await;
+        let first = simulation.service(0).states.executed().unwrap().1.clone();
+        assert!(first.height() == Height(0) && first.is_shared());
+        for server in 1..4 {
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.wait(10 * SECOND).await;
+        assert!(!first.is_shared());
+    });
+}
