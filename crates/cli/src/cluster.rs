@@ -170,7 +170,7 @@ fn up(
     let binary = if start_liars.is_some() { lab::troth_binary()? } else { std::env::current_exe()? };
     let mut cluster = Cluster::start(&binary, dir)?;
     let (listed, voters) = (cluster.network().servers.len(), cluster.network().founding.committee.0.len());
-    let mut servers = show::count(voters as u64, "server");
+    let mut servers = show::count((voters + cluster.newcomer_count()) as u64, "server");
     if listed > voters {
         servers += &format!(" and {}", show::count((listed - voters) as u64, "mirror"));
     }
@@ -241,7 +241,7 @@ impl Contents {
         warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
         if !warnings.is_empty() {
             show::note(
-                "examples/openhand/safeguards.sql shows these cures. No constraint or index can be added to a table later.",
+                "examples/openhand/safeguards.sql shows these cures. Adding one later takes a proposal, and a column's type cannot change.",
             );
         }
         let catalogue = catalogue.with_quotas_and_governance();

@@ -38,6 +38,7 @@ pub use memory::fit_to_memory;
 pub use mirror::Mirror;
 pub use roster::{network_of_newest_committee, updated_network};
 pub use run::run;
+pub use settings::advertised_url;
 pub use sockets::make_room_for_sockets;
 pub use state_sync::{PeerSelector, Rebuilt, Turn, rebuild_from_backup};
 pub use usage::{Usage, cpu_time, disk_bytes};

@@ -66,6 +66,12 @@ pub struct Folder {
     pub network: Network,
 }
 
+/// Where clients reach the validator in `dir`, if it has joined or moved since the founding.
+pub fn advertised_url(dir: &Path) -> Result<Option<String>, Error> {
+    let settings: Settings = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
+    Ok(settings.advertise.map(|advertise| advertise.url))
+}
+
 impl Folder {
     pub fn read(dir: &Path) -> Result<Self, Error> {
         let (settings, network) = Self::read_without_key(dir)?;

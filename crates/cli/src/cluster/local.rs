@@ -9,6 +9,7 @@ pub use ports::{PEER_PORT_OFFSET, Ports, loopback, loopback_with_mirrors};
 
 use crate::Interrupt;
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
     fs::{self, File},
     io,
@@ -18,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::{Servers, SetupError};
-use troth_model::Network;
+use troth_model::{Network, ServerAddress};
 
 const POLL: Duration = Duration::from_millis(50);
 /// A restored server whose peers are sound is ready sooner than this.
@@ -32,6 +33,10 @@ pub struct Cluster {
     binary: PathBuf,
     dir: PathBuf,
     network: Network,
+    /// The folders of the validators that have joined. They are numbered after those that the network lists.
+    newcomers: Vec<PathBuf>,
+    /// Where each process is reached today.
+    addresses: Vec<ServerAddress>,
     processes: Vec<Option<Child>>,
 }
 
@@ -62,18 +67,30 @@ pub struct Stopped {
 }
 
 impl Cluster {
-    /// Runs `binary serve` or `binary mirror` on each [`folder`] in `dir`. Each logs to the file `log` there.
+    /// Runs `binary serve` or `binary mirror` on each [`folder`] in `dir`, and on each `server-N` there that has joined
+    /// since. Each logs to the file `log` there.
     pub fn start(binary: &Path, dir: &Path) -> Result<Self, ClusterError> {
         let path = dir.join("network.json");
         let read = || Ok(serde_json::from_slice(&fs::read(&path)?)?);
         let network: Network = read().map_err(unusable(&path))?;
+        // A server reports its own unreadable settings.
+        let advertised = |folder: &Path| Some(ServerAddress { url: troth_server::advertised_url(folder).ok()?? });
+        let listed = network.servers.iter().enumerate();
+        let mut addresses =
+            Vec::from_iter(listed.map(|(n, first)| advertised(&folder(dir, &network, n)).unwrap_or(first.clone())));
+        let mut newcomers = Vec::new();
+        for folder in later_folders(dir, &network).map_err(unusable(dir))? {
+            let Some(address) = advertised(&folder) else { continue };
+            addresses.push(address);
+            newcomers.push(folder);
+        }
         // Otherwise whatever holds a port might be taken for a server that is ready.
-        for server in &network.servers {
+        for server in &addresses {
             ports::check_free(server.host_and_port())?;
         }
 
-        let processes = network.servers.iter().map(|_| None).collect();
-        let mut cluster = Self { binary: binary.into(), dir: dir.into(), network, processes };
+        let processes = addresses.iter().map(|_| None).collect();
+        let mut cluster = Self { binary: binary.into(), dir: dir.into(), network, newcomers, addresses, processes };
         for server in 0..cluster.processes.len() {
             cluster.restart(server)?;
         }
@@ -84,7 +101,7 @@ impl Cluster {
     pub fn wait_until_ready(&mut self, interrupt: &Interrupt) -> Result<(), ClusterError> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable(&self.dir))?;
-        let servers = Servers::new(&self.network)?;
+        let servers = Servers::new(&Network { servers: self.addresses.clone(), ..self.network.clone() })?;
         for server in 0..self.processes.len() {
             let mut unadvised_since = Some(Instant::now());
             while self.pid(server).is_some() {
@@ -155,7 +172,7 @@ impl Cluster {
     /// What `troth` is told, to run this server or mirror.
     pub fn arguments(&self, server: usize) -> Vec<OsString> {
         let folder = self.folder(server).into();
-        if server < self.network.founding.committee.0.len() {
+        if !(self.network.founding.committee.0.len()..self.network.servers.len()).contains(&server) {
             return vec!["serve".into(), folder];
         }
         let (network, listen) =
@@ -164,8 +181,26 @@ impl Cluster {
     }
 
     pub fn folder(&self, server: usize) -> PathBuf {
-        folder(&self.dir, &self.network, server)
+        match server.checked_sub(self.network.servers.len()) {
+            Some(newcomer) => self.newcomers[newcomer].clone(),
+            None => folder(&self.dir, &self.network, server),
+        }
     }
+
+    pub fn newcomer_count(&self) -> usize {
+        self.newcomers.len()
+    }
+}
+
+/// The folders `server-N` in `dir` that are no founder's, in order.
+fn later_folders(dir: &Path, network: &Network) -> io::Result<Vec<PathBuf>> {
+    let mut folders = BTreeMap::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let number = entry.file_name().to_str().and_then(|name| name.strip_prefix("server-")?.parse::<usize>().ok());
+        folders.extend(number.map(|number| (number, entry.path())));
+    }
+    Ok(folders.split_off(&network.founding.committee.0.len()).into_values().collect())
 }
 
 /// The folder of the server at this place in the list of a network that was founded in `dir`. Mirrors come last.

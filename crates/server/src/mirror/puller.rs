@@ -112,7 +112,8 @@ impl Puller {
                 Ok(None) => tokio::time::sleep(PAUSE).await,
                 Err(_) => {}
             }
-            if self.overdue.iter().flatten().any(|(_, since)| since.elapsed() > self.stuck_max) {
+            let is_stuck = self.overdue.iter().flatten().any(|(_, since)| since.elapsed() > self.stuck_max);
+            if is_stuck || !is_arriving && self.is_next_block_deleted() {
                 return Err(Error::Node(NodeError::FarBehind(self.height)));
             }
             late_at = Instant::now() + PATIENCE;
@@ -124,6 +125,18 @@ impl Puller {
             rival_at = Instant::now() + RIVAL_EVERY;
         }
         Ok(())
+    }
+
+    /// Validators keep the logs of only their last two epochs, so waiting for an older block is in vain once most upstreams
+    /// have lacked it for as long as it takes to ask them all. Liars are too few to bring that about.
+    fn is_next_block_deleted(&self) -> bool {
+        let trust = self.upstreams.servers.certifier().trust();
+        let last_deleted = trust.epoch().checked_sub(2).and_then(|epoch| trust.proof(epoch));
+        let round = PATIENCE * self.overdue.len() as u32;
+        let lacking = self.overdue.iter().flatten();
+        last_deleted.is_some_and(|proof| self.height < proof.header.height)
+            && 2 * lacking.clone().count() > self.overdue.len()
+            && lacking.clone().any(|(_, since)| since.elapsed() > round)
     }
 
     fn forgive(&mut self, time: Duration) {

@@ -3,7 +3,7 @@
 use crate::{
     golden,
     governance::{pass, propose, relay, rows_from},
-    harness::{Site, payment, signal, until},
+    harness::{Site, is_running, payment, signal, until},
     mirrors::{said, url},
     restores::until_ready,
 };
@@ -239,4 +239,34 @@ fn a_validator_moves_without_a_vote_and_a_used_key_cannot_join() {
     let options =
         ["--running", "--network", "net/network.json", "--key", "net/server-1/key", "--address", "127.0.0.1:9"];
     site.run(&[&["cluster", "join", "again"], &options[..]].concat()).expect_complaint(&["needs a new key"]);
+}
+
+#[test]
+fn a_validator_whose_blocks_are_deleted_fetches_a_state_without_waiting_for_them() {
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    for id in 1..=3 {
+        pass(&site, "SET RULES 2");
+        pay(&site, id);
+    }
+    site.set(3, "catch_up_timeout_ms", 600_000);
+    site.serve_aloud(3);
+    assert_eq!(rows_from(&site, 3, COUNT), json!([[3]]));
+}
+
+#[test]
+fn a_local_cluster_resumes_with_the_servers_that_have_joined() {
+    let mut site = Site::new();
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    let up = site.up(&["--servers", "4", "--mirrors", "1", "--load", "funds=funds.csv"]);
+    replace(&mut site, 0, 10);
+    site.kill([10]);
+    signal(up, Signal::TERM);
+    until("the cluster has stopped", || !is_running(up));
+
+    site.up(&[]);
+    // The newcomer is now needed for a quorum.
+    site.kill([1]);
+    pay(&site, 1);
+    assert_eq!(rows_from(&site, 10, COUNT), json!([[1]]));
 }
