@@ -7,6 +7,7 @@ pub mod files;
 mod header;
 mod import;
 mod interrupt;
+mod job;
 mod key;
 pub mod lab;
 mod mirror;
@@ -51,6 +52,8 @@ enum Command {
     Key(key::Args),
     /// List, read or sign proposals to change the network
     Proposal(proposal::Args),
+    /// Build the indexes and check the constraints that proposals have added
+    Job(job::Args),
     /// Send a CSV file or a workbook to a running network. It can be interrupted, and run again
     Import(import::Args),
     /// Fetch and check the header of any block
@@ -95,6 +98,7 @@ pub fn main() -> ExitCode {
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),
         Command::Proposal(args) => proposal::run(args),
+        Command::Job(args) => job::run(args),
         Command::Header(args) => header::run(args),
         Command::Import(args) => import::run(args),
         Command::Verify(args) => verify::run(args),

@@ -8,6 +8,7 @@ mod intake;
 mod sizes;
 mod sorter;
 mod spill;
+mod unfinished;
 
 use crate::{
     Quota, State,
@@ -189,10 +190,12 @@ impl StateBuilder {
 
     fn build(self) -> Result<(State, Vec<Sample>), StateBuilderError> {
         let Self { store, schema, sizes, intake, height, report, .. } = self;
+        let scratch = intake.scratch.clone();
         let Runs { by_trie, samples, entries } = intake.finish(&sizes)?;
         let storage = Storage::new(store, sizes.budget);
         let build = Build { storage: &storage, sizes, entries, report: &report, progress: Default::default() };
         let roots = build.all(&schema.shapes, by_trie)?;
-        Ok((State::new(height, schema, storage, roots, 0), samples))
+        let state = State::new(height, schema, storage.clone(), roots, 0);
+        Ok((unfinished::with_unfinished_index(state, &build, &scratch)?, samples))
     }
 }

@@ -112,7 +112,13 @@ impl Price {
     }
 
     pub fn of_index_conditions(table: &Table) -> Self {
-        table.ready_indexes().filter_map(|(_, index)| index.condition.as_ref()).map(Self::of).sum()
+        table
+            .indexes
+            .iter()
+            .filter(|index| !index.is_dropped())
+            .filter_map(|index| index.condition.as_ref())
+            .map(Self::of)
+            .sum()
     }
 
     /// The units for finding out whether a condition of this price implies conditions of the price `conclusions`. Each

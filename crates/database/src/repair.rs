@@ -3,7 +3,7 @@
 //! A damaged segment's seal is still known. Its summary bounds the lost rows, so an ordinary query can fetch them, and its
 //! hash tells whether they are the right ones.
 
-use crate::{State, saved};
+use crate::{State, job::PartialBuild, saved};
 use std::sync::Arc;
 use troth_model::{
     Cell, ColumnId, Comparison, Condition, Era, Header, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions,
@@ -17,6 +17,7 @@ pub struct Repair {
     state: State,
     header: Option<Header>,
     certificate: Vec<u8>,
+    build: Option<PartialBuild>,
 }
 
 /// One segment that cannot be read.
@@ -32,7 +33,9 @@ impl Repair {
     /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
         let saved::Saved { writer, state, header, certificate } = saved::open(store, budget)?;
-        Ok(Self { writer, state, header, certificate })
+        // If the job's own row is damaged, so that this fails, only damage to its index cannot be repaired.
+        let build = state.partial_build().ok().flatten();
+        Ok(Self { writer, state, header, certificate, build })
     }
 
     pub fn height(&self) -> Height {
@@ -68,7 +71,8 @@ impl Repair {
         let shape = &self.state.0.schema.shapes[damage.trie_number];
         let until = row::cell(row, ColumnId::UNTIL).int().filter(|&until| until <= Version::end_of(self.height()).0);
         let era = if until.is_some() { Era::History } else { Era::Live };
-        era == shape.id.era && shape.index().holds(row) && damage.segment.holds(&shape.key.of(row, era))
+        let is_built = shape.index().is_ready() || self.build.as_ref().is_some_and(|build| build.covers(shape, row));
+        era == shape.id.era && is_built && shape.index().holds(row) && damage.segment.holds(&shape.key.of(row, era))
     }
 
     /// Builds the segment again from its encoded `rows`. It returns false unless they are exactly the lost ones.

@@ -3,12 +3,14 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, RuleKind, Table, TableId, TrieId,
-    system::{approvals, epochs, members, proposals, quotas, servers},
+    system::{approvals, epochs, jobs, members, proposals, quotas, servers},
 };
 use troth_trie::{Shape, StoreError};
 
 pub struct Schema {
     pub catalogue: Catalogue,
+    /// The tables as writes are held to them: each unchecked rule that has the index it needs follows the other rules.
+    pub enforced: Vec<Table>,
     /// Indexed by trie number. The tries of indexes that are not ready are here too.
     pub shapes: Vec<Shape>,
     /// For each index of each table, the number of its live trie. The catalogue would go through all indexes to find it.
@@ -19,6 +21,8 @@ pub struct Schema {
     pub governance: Option<GovernanceTables>,
     /// `None` under rules 1.
     pub epochs: Option<EpochTables>,
+    /// `None` under rules 1.
+    pub jobs: Option<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,7 +63,19 @@ impl Schema {
         let quotas = catalogue.find(quotas::NAME).map(|(id, _)| id);
         let governance = GovernanceTables::of(&catalogue).filter(|_| quotas.is_some());
         let epochs = EpochTables::of(&catalogue);
-        Ok(Self { constraints: constraints_of(&catalogue), quotas, governance, epochs, shapes, live_tries, catalogue })
+        let jobs = governance_table(&catalogue, jobs::NAME);
+        let enforced = Vec::from_iter(catalogue.tables().iter().map(as_enforced));
+        Ok(Self {
+            constraints: constraints_of(&enforced),
+            enforced,
+            jobs,
+            quotas,
+            governance,
+            epochs,
+            shapes,
+            live_tries,
+            catalogue,
+        })
     }
 
     /// The table must exist.
@@ -77,7 +93,7 @@ impl Schema {
         self.trie_number(table, 0, Era::Live)
     }
 
-    /// The trie numbers of the table's ready indexes, the primary first. Only these are searched and written.
+    /// The trie numbers of the table's ready indexes, the primary first. Only these are searched.
     pub fn ready_tries(&self, table: TableId, era: Era) -> impl Iterator<Item = usize> {
         let indexes = self.catalogue.table(table).into_iter().flat_map(Table::ready_indexes);
         indexes.map(move |(index, _)| self.trie_number(table, index, era))
@@ -106,14 +122,19 @@ impl GovernanceTables {
     }
 }
 
-fn constraints_of(catalogue: &Catalogue) -> Vec<Constraints> {
+fn as_enforced(table: &Table) -> Table {
+    let binding = table.unchecked_rules.iter().filter(|rule| table.can_enforce(&rule.kind));
+    Table { rules: table.rules.iter().chain(binding).cloned().collect(), unchecked_rules: Vec::new(), ..table.clone() }
+}
+
+fn constraints_of(tables: &[Table]) -> Vec<Constraints> {
     let own = |table| Constraints {
         price: Price::of_rules(table),
         of_index_conditions: Price::of_index_conditions(table),
         referrers: Vec::new(),
     };
-    let mut all = Vec::from_iter(catalogue.tables().iter().map(own));
-    for (child, table) in (0..).map(TableId).zip(catalogue.tables()) {
+    let mut all = Vec::from_iter(tables.iter().map(own));
+    for (child, table) in (0..).map(TableId).zip(tables) {
         for (number, rule) in table.rules.iter().enumerate() {
             if let RuleKind::References { parent, .. } = rule.kind
                 && let Some(parent) = all.get_mut(usize::from(parent.0))

@@ -65,7 +65,8 @@ pub use rules::{Rules, UnknownRules};
 pub use schema::{
     annotations::{Annotations, Comment, View},
     catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
-    change::{SchemaChange, SchemaEdit},
+    change::{SchemaChange, SchemaEdit, keyless_reference},
+    job::{Job, JobKind, JobStatus},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
     paging::PAGE_ENDS_BYTES_MAX,
     system,

@@ -42,6 +42,8 @@ pub struct Rules {
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
     pub block_work_max: u64,
+    /// A step of a job ends once it has done this much work, and checking one row may take as much again.
+    pub job_step_work: u64,
     /// What every transaction pays for its signature and its receipt.
     pub work_per_transaction: u64,
     /// A transaction also pays one unit for this many of its bytes.
@@ -78,6 +80,7 @@ impl Rules {
         has_revoked_writes: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
+        job_step_work: 0,
         work_per_transaction: 64,
         transaction_bytes_per_work: 4,
         work_per_change_min: 16,
@@ -101,6 +104,7 @@ impl Rules {
         has_annotations: true,
         has_text_rules: true,
         has_revoked_writes: true,
+        job_step_work: 250_000,
         ..*Self::V1
     };
 

@@ -6,6 +6,7 @@ pub mod change;
 mod declarable;
 pub mod enforceable;
 mod generated;
+pub mod job;
 pub mod key;
 pub mod paging;
 pub mod system;

@@ -320,7 +320,7 @@ impl<'a> Session<'a> {
             Some(Statement::Revoke { .. }) => "REVOKE",
             Some(Statement::Replace { .. }) => "REPLACE",
             Some(Statement::Govern(Governance::Propose { .. })) => "PROPOSE",
-            Some(Statement::Govern(Governance::Announce { .. })) => "ANNOUNCE",
+            Some(Statement::Govern(Governance::Announce { .. } | Governance::AdvanceJob)) => "ANNOUNCE",
             Some(Statement::Govern(Governance::Approve { .. })) => "APPROVE",
             Some(Statement::Govern(Governance::Enact { .. })) => "ENACT",
             Some(Statement::Guard(_)) | None => "ASSERT",

@@ -174,7 +174,10 @@ impl Schema {
         span: Span,
     ) -> Checked<String> {
         if table.indexes.len() == Catalogue::INDEXES_MAX {
-            return Err(span.mistake(format!("a table has at most {} indexes", Catalogue::INDEXES_MAX), "drop one"));
+            return Err(span.mistake(
+                format!("a table has at most {} indexes", Catalogue::INDEXES_MAX),
+                "declare fewer; dropped ones count too",
+            ));
         }
         if parts.len() > key::PARTS_MAX {
             return Err(
@@ -182,7 +185,7 @@ impl Schema {
             );
         }
         let mut columns: Vec<_> = parts.iter().flat_map(|part| part.terms()).map(Term::column).collect();
-        let is_taken = |name: &str| self.has_index(name) || table.indexes.iter().any(|index| index.name == name);
+        let is_taken = |name: &str| self.has_index(name) || table.indexes.iter().any(|index| is_named(index, name));
         let name = match name {
             Some(name) if is_taken(&name.text) => return Err(taken("index", name)),
             Some(name) => name.text.clone(),
@@ -197,8 +200,13 @@ impl Schema {
     }
 
     fn has_index(&self, name: &str) -> bool {
-        self.tables.iter().flat_map(|table| &table.indexes).any(|index| index.name == name)
+        self.tables.iter().flat_map(|table| &table.indexes).any(|index| is_named(index, name))
     }
+}
+
+/// A dropped index has given up its name.
+fn is_named(index: &Index, name: &str) -> bool {
+    index.name == name && !index.is_dropped()
 }
 
 /// As PostgreSQL would name it: `entries_fund_idx`, then `entries_fund_idx1`.

@@ -44,6 +44,16 @@ pub struct SchemaStatements {
     pub definitions: Vec<Definition>,
     pub added_columns: Vec<AddColumn>,
     pub dropped_indexes: Vec<DropIndex>,
+    pub dropped_constraints: Vec<DropConstraint>,
+    /// The table and the column of each `SET NOT NULL`.
+    pub required_columns: Vec<(Name, Name)>,
+}
+
+#[derive(Debug)]
+pub struct DropConstraint {
+    pub table: Name,
+    pub name: Name,
+    pub if_exists: bool,
 }
 
 #[derive(Debug)]

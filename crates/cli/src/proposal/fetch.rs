@@ -116,7 +116,7 @@ impl Reader {
             let status = match *enacted_at {
                 Datum::Time(at) => Status::Enacted { at },
                 _ if self.now >= proposal.expires_at => Status::Expired,
-                _ if base.is_some_and(|base| base != self.catalogue.hash()) => Status::Outdated,
+                _ if base.is_some_and(|base| base != self.catalogue.schema_hash()) => Status::Outdated,
                 _ if is_of_earlier_epoch && proposal.changes.iter().any(|change| change.epoch().is_some()) => {
                     Status::Outdated
                 }

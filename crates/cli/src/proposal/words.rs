@@ -6,8 +6,8 @@ use crate::{
     sql::describe,
 };
 use troth_model::{
-    Catalogue, Change, Column, ColumnId, EpochChange, Era, Hash, Proposal, Quota, RuleKind, SchemaChange, SchemaEdit,
-    Table, TableId, Type, time,
+    Catalogue, Change, Column, ColumnId, EpochChange, Era, Hash, Index, Proposal, Quota, RuleKind, SchemaChange,
+    SchemaEdit, Table, TableId, Type, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -62,7 +62,7 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
         match edit {
             SchemaEdit::CreateTable { id, table } => drop(tables.splice(usize::from(id.0).., [table.clone()])),
             SchemaEdit::AddColumn { table, column } => tables[usize::from(table.0)].columns.push(column.clone()),
-            SchemaEdit::DropIndex { .. } => {}
+            _ => {}
         }
     }
     let table = |id: &TableId| &tables[usize::from(id.0)];
@@ -78,11 +78,31 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
         SchemaEdit::DropIndex { table: id, index } => {
             let index = &table(id).indexes[usize::from(*index)];
             vec![format!(
-                "Drop the index {} on {} ({}) for good. Queries that use it may become far slower, or fail.",
+                "Drop the index {} on {} ({}). Queries that use it may become far slower, or fail.",
                 quoted_name(&index.name),
                 quoted_name(&table(id).name),
                 describe::key(table(id), index)
             )]
+        }
+        SchemaEdit::CreateIndex { table: id, index } => vec![format!(
+            "Build the index {} on {} {}. Every server stores its rows once more, and later writes use more of their quota.",
+            quoted_name(&index.name),
+            quoted_name(&table(id).name),
+            index_definition(table(id), index)
+        )],
+        SchemaEdit::AddRule { table: id, rule } => vec![format!(
+            "Add to {} the constraint {}: {}.{}",
+            quoted_name(&table(id).name),
+            quoted_name(&rule.name),
+            describe::rule(rule, table(id), &tables),
+            if rule.kind.limits_only_writers() { "" } else { " It is removed again if an existing row breaks it." }
+        )],
+        SchemaEdit::DropRules { table: id, name } => {
+            let rules = table(id).all_rules().filter(|rule| rule.name == *name);
+            let dropped = format!("Drop the constraint {} of {}.", quoted_name(name), quoted_name(&table(id).name));
+            let lifted = |rule| format!("Writes are no longer held to {}", describe::rule(rule, table(id), &tables));
+            let is_current = change.base == catalogue.schema_hash();
+            [dropped].into_iter().chain(rules.filter(|_| is_current).map(lifted)).collect()
         }
     };
     change.edits.iter().map(|edit| Vec::from_iter(lines(edit).iter().map(|line| inert(line))).join("\n")).collect()
@@ -92,12 +112,8 @@ fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
     let mut lines = vec![format!("Create the table {}.", quoted_name(&table.name))];
     lines.extend(table.declared().iter().map(|one| format!("Column {}", column(one))));
     for (place, index) in table.ready_indexes() {
-        let summarised =
-            index.layout(Era::Live).slots.iter().map(|slot| slot.column).filter(|&id| id != ColumnId::SINCE);
-        let summarised = spell::names(table, &Vec::from_iter(summarised));
         let kind = if place == 0 { "Primary key".into() } else { format!("Index {}", quoted_name(&index.name)) };
-        let (key, condition) = (describe::key(table, index), describe::condition(table, index));
-        lines.push(format!("{kind} ({key}){condition}, which summarises {summarised}"));
+        lines.push(format!("{kind} {}", index_definition(table, index)));
     }
     for rule in &table.rules {
         lines.push(format!("Constraint {}: {}", quoted_name(&rule.name), describe::rule(rule, table, tables)));
@@ -106,6 +122,12 @@ fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
         lines.push("Any member can change or delete any of its rows.".into());
     }
     lines
+}
+
+fn index_definition(table: &Table, index: &Index) -> String {
+    let summarised = index.layout(Era::Live).slots.iter().map(|slot| slot.column).filter(|&id| id != ColumnId::SINCE);
+    let summarised = spell::names(table, &Vec::from_iter(summarised));
+    format!("({}){}, which summarises {summarised}", describe::key(table, index), describe::condition(table, index))
 }
 
 fn column(column @ Column { name, kind, nullable, .. }: &Column) -> String {

@@ -51,6 +51,11 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
             .map(|(_, index)| format!("{} ({}){}", index.name, key(table, index), condition(table, index))),
     )?;
     list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))?;
+    let building = table.indexes.iter().filter(|index| !index.is_ready() && !index.is_dropped());
+    let building = building.map(|index| format!("{} ({}){}", index.name, key(table, index), condition(table, index)));
+    let unchecked =
+        table.unchecked_rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables())));
+    list("Waiting for `troth job run`", building.chain(unchecked))?;
     comments(catalogue, &table.name)
 }
 

@@ -90,7 +90,7 @@ type GroupName = (TableId, usize, Vec<Value>);
 impl Balances {
     /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
     pub fn foresee(parent: &State, candidates: &[&Transaction]) -> Self {
-        let (tables, mut touched) = (parent.catalogue().tables(), BTreeSet::new());
+        let (tables, mut touched) = (&parent.0.schema.enforced, BTreeSet::new());
         let skips_harmless = parent.rules().skips_harmless_sums;
         for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
             let needs_check = |(_, Balance { figures, claim, .. }): &(_, &Balance)| {
@@ -126,6 +126,21 @@ impl Balances {
         }
     }
 
+    /// Checks the group of `row` under the table's rule `number`, if that is over sums. The transaction has changed no group.
+    pub fn check_group(
+        &mut self,
+        parent: &State,
+        work: &mut Work,
+        id: TableId,
+        number: usize,
+        row: &[Cell],
+    ) -> Result<(), Failure> {
+        let groups = groups_of(id, &parent.0.schema.enforced[usize::from(id.0)], row);
+        let own = groups.filter(|((_, rule, _), _)| *rule == number);
+        self.changes.extend(own.map(|(name, balance)| (name, Figures::none(balance.figures.len()))));
+        self.settle(parent, work)
+    }
+
     pub fn forget_changes(&mut self) {
         self.changes.clear();
     }
@@ -134,10 +149,12 @@ impl Balances {
     pub fn settle(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
         let mut changed = std::mem::take(&mut self.changes);
         for (name @ (id, number, group), figures) in &mut changed {
-            let table = &parent.catalogue().tables()[usize::from(id.0)];
+            let table = &parent.0.schema.enforced[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };
-            let is_skipped = self.skips_harmless && is_harmless(&balance.claim, &figures.values);
+            // A group may be in breach of a rule that its job has yet to check.
+            let is_checked = *number < parent.catalogue().tables()[usize::from(id.0)].rules.len();
+            let is_skipped = self.skips_harmless && is_checked && is_harmless(&balance.claim, &figures.values);
             let earlier = match self.committed.entry(name.clone()) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(place) => {
@@ -192,7 +209,7 @@ fn groups_of<'t>(id: TableId, table: &'t Table, row: &[Cell]) -> impl Iterator<I
 }
 
 fn figures_before(parent: &State, (id, number, group): &GroupName, work: &mut Work) -> Result<Vec<i128>, Failure> {
-    let rule = &parent.catalogue().tables()[usize::from(id.0)].rules[*number];
+    let rule = &parent.0.schema.enforced[usize::from(id.0)].rules[*number];
     let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances have groups") };
     balance.figures.iter().map(|figure| add_up(parent, *id, &balance.group_by, group, figure, work)).collect()
 }

@@ -3,7 +3,7 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, epochs, keys, members, servers, tables::Tables};
+use super::{Failure, Signer, epochs, jobs, keys, members, servers, tables::Tables};
 use crate::{price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
@@ -50,6 +50,7 @@ pub fn run(
             approve(tables, ids?, *proposal, transaction.signer(), relayed).map(|()| None)
         }
         Governance::Enact { proposal } => enact(tables, ids?, *proposal).map(|()| None),
+        Governance::AdvanceJob => jobs::advance(tables).map(|()| None),
     }
 }
 
@@ -147,6 +148,9 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     // The limits on keys and on changes bound the work.
     tables.work.lift_limit();
     proposal.changes.iter().try_for_each(|change| members::apply(tables, ids, id, change))?;
+    if let Some((change, after)) = proposal.changes.iter().find_map(Change::schema).zip(catalogue.as_ref()) {
+        jobs::follow(tables, change, after)?;
+    }
     tables.remove(ids.proposals, &bytes)?;
     row[ColumnId::SINCE.index()] = Cell::Int(tables.version().0);
     row[proposals::ENACTED_AT.index()] = Cell::Int(tables.seconds());
@@ -165,10 +169,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
 /// `None` if `changes` leave the schema as it is.
 fn catalogue_after(tables: &mut Tables, changes: &[Change]) -> Result<Option<Catalogue>, Failure> {
     let Some(change) = changes.iter().find_map(Change::schema) else { return Ok(None) };
-    if tables.next_catalogue.is_some() {
-        return Err(Failure::Rejected(Reason::SchemaHasChanged));
-    }
-    let catalogue = &tables.schema().catalogue;
+    let catalogue = tables.next_catalogue.as_ref().unwrap_or(&tables.schema().catalogue);
     let work = catalogue.bytes().len() / CATALOGUE_BYTES_PER_WORK + WORK_PER_EDIT_BYTE * encoded_length(change);
     tables.work.charge(work as u64)?;
     change.apply(catalogue).map(Some).map_err(Failure::Rejected)

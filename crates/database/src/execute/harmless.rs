@@ -1,7 +1,8 @@
 //! Changes that cannot break a rule over sums, as a donation cannot make a fund insolvent.
 //!
-//! Every group that has a row keeps its rule: the genesis and each transaction are checked, and no rule can be added to a
-//! table that exists. So if the rule also holds of a group without rows, it holds of every group before any change.
+//! Every group that has a row keeps its rule: the genesis and each transaction are checked, and a rule that is added later comes
+//! here only once its job has checked every group. So if the rule also holds of a group without rows,
+//! it holds of every group before any change.
 
 use std::cmp::Ordering;
 use troth_model::{Claim, Comparison, Expression, Operator, Value};

@@ -46,18 +46,18 @@ pub fn is_sound(table: &Table, row: &[Cell], now: Option<Timestamp>) -> Result<(
             return Err(misfit(table, ColumnId(id), cell));
         }
     }
-    for rule in &table.rules {
-        let constraint = || Constraint::new(table, &rule.name);
-        let key = || Columns::new(table, &table.primary_key, row);
-        match is_met_by(&rule.kind, row, now) {
-            Ok(true) => {}
-            Ok(false) => return Err(Reason::CheckViolation { rule: constraint(), key: key() }),
-            Err(why) => {
-                return Err(Reason::UndefinedConstraint { rule: constraint(), key: key(), is_group: false, why });
-            }
-        }
+    table.rules.iter().try_for_each(|rule| meets(table, rule, row, now))
+}
+
+/// The same for one of the table's rules.
+pub fn meets(table: &Table, rule: &Rule, row: &[Cell], now: Option<Timestamp>) -> Result<(), Reason> {
+    let constraint = || Constraint::new(table, &rule.name);
+    let key = || Columns::new(table, &table.primary_key, row);
+    match is_met_by(&rule.kind, row, now) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(Reason::CheckViolation { rule: constraint(), key: key() }),
+        Err(why) => Err(Reason::UndefinedConstraint { rule: constraint(), key: key(), is_group: false, why }),
     }
-    Ok(())
 }
 
 fn is_met_by(rule: &RuleKind, row: &[Cell], now: Option<Timestamp>) -> Result<bool, Undefined> {

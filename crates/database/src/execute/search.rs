@@ -6,9 +6,13 @@ use crate::{
     choose::{self, Sought, Step},
     price::Price,
 };
-use std::sync::Arc;
+use std::{
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    sync::Arc,
+};
 use troth_model::{
-    Cell, Condition, Era, Figure, Group, Height, Match, Range, Summary, TableId, Tally, Totals, Value, Version,
+    Cell, ColumnId, Condition, Era, Figure, Group, Height, Malformed, Match, Range, Summary, TableId, Tally, Totals,
+    Value, Version,
     row::{self, Cells},
     wire::Reader,
 };
@@ -73,6 +77,46 @@ impl Search<'_> {
             })
         })?;
         Ok(found)
+    }
+
+    /// The next rows of a primary index whose keys are above `after`, in order, until they take `bytes`.
+    ///
+    /// A scan does not meet rows in the order of their keys, since a segment's newest rows are in its tail.
+    pub fn rows_after(self, after: &[u8], bytes: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
+        let shape = self.walk.shape();
+        let (mut found, mut found_bytes) = (BinaryHeap::<(Vec<u8>, Arc<[u8]>)>::new(), 0);
+        // Summaries keep primary keys whole, so the columns' bounds make close bounds on a subtree's keys.
+        let bound = |summary: &Summary, is_upper: bool| {
+            let mut corner = Cells::from_elem(Cell::Null, shape.key.width());
+            for column in shape.key.columns().chain([ColumnId::SINCE]) {
+                let bounds = summary.bounds(column).ok_or(Malformed("summary"))?;
+                corner[column.index()] = if is_upper { bounds.greatest } else { bounds.least };
+            }
+            Ok::<_, Malformed>(shape.key.of(&corner, shape.id.era))
+        };
+        self.visit(|met| {
+            let last = found.peek().filter(|_| found_bytes >= bytes).map(|(key, _)| key);
+            let is_before_last = |key: &Vec<u8>| last.is_none_or(|last| key < last);
+            match met {
+                Met::Subtree(summary) => {
+                    if *bound(summary, true)? > *after && (last.is_none() || is_before_last(&bound(summary, false)?)) {
+                        return Ok(Next::Open);
+                    }
+                }
+                Met::Row(row, cells) => {
+                    let key = shape.key.of(cells, shape.id.era);
+                    if *key > *after && is_before_last(&key) {
+                        found.push((key, row.into()));
+                        found_bytes += row.len();
+                    }
+                    while let Some(spare) = found.peek_mut().filter(|last| found_bytes - last.1.len() >= bytes) {
+                        found_bytes -= PeekMut::pop(spare).1.len();
+                    }
+                }
+            }
+            Ok(Next::Pass)
+        })?;
+        Ok(found.into_sorted_vec().into_iter().map(|(_, row)| row).collect())
     }
 
     /// How many rows pass `test`, up to `most`. Only the subtrees that `may_hold` one are opened.

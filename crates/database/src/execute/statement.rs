@@ -36,6 +36,8 @@ fn reason_to_stand_alone(statement: &Statement) -> Option<Reason> {
         Statement::Replace { .. } => Some(Reason::ReplacementNotAlone),
         // A receipt names one proposal. And a member that enacts its own removal must not go on to grant itself a key.
         Statement::Govern(Governance::Propose { .. } | Governance::Enact { .. }) => Some(Reason::ProposalNotAlone),
+        // A step cannot be undone.
+        Statement::Govern(Governance::AdvanceJob) => Some(Reason::ProposalNotAlone),
         _ => None,
     }
 }

@@ -16,7 +16,7 @@ const TRIES_AT_ONCE: usize = 12;
 pub struct Build<'a> {
     pub storage: &'a Storage,
     pub sizes: Sizes,
-    /// How many rows all the tries will hold.
+    /// How many rows the tries of the ready indexes will hold.
     pub entries: u64,
     pub report: &'a (dyn Fn(u64, u64) + Send + Sync),
     pub progress: Mutex<Progress>,
@@ -45,7 +45,7 @@ impl Build<'_> {
         Ok(roots)
     }
 
-    fn one(&self, shape: &Shape, mut spill: Spill) -> Result<Root, StateBuilderError> {
+    pub fn one(&self, shape: &Shape, mut spill: Spill) -> Result<Root, StateBuilderError> {
         let mut merge = Merge::new(shape, spill.take_runs())?;
         let chunks = iter::from_fn(move || {
             Some(merge.next_chunk(self.sizes.chunk_bytes)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))
@@ -83,7 +83,7 @@ impl Build<'_> {
         let mut progress = self.progress.lock().expect("no holder panics");
         progress.entries += entries;
         progress.memory_bytes = progress.memory_bytes + bulk.usage().memory_bytes() - before.memory_bytes();
-        (self.report)(progress.entries, self.entries);
+        (self.report)(progress.entries.min(self.entries), self.entries);
         progress.unsynced_bytes += self.sizes.chunk_bytes;
         if progress.unsynced_bytes >= self.sizes.unsynced_bytes {
             progress.unsynced_bytes = 0;

@@ -17,11 +17,11 @@ use std::{
 use troth_model::{Era, TableId};
 
 /// What sorting takes for each row, apart from the row itself.
-const SORTING_BYTES_PER_ROW: usize = 128;
+pub const SORTING_BYTES_PER_ROW: usize = 128;
 
 pub struct Intake {
     schema: Arc<Schema>,
-    scratch: PathBuf,
+    pub scratch: PathBuf,
     batch: Batch,
     /// The thread that has the runs, if they are not in `runs`.
     spilling: Option<JoinHandle<Result<Runs, StateBuilderError>>>,

@@ -203,6 +203,11 @@ impl Catalogue {
         self.hash
     }
 
+    /// The hash that it would have with other `tables`, which have the same indexes.
+    pub(super) fn hash_with(&self, tables: &[Table]) -> Hash {
+        digest(Domain::Catalogue, &encode(self.rules, tables, &self.creation_order, &self.annotations))
+    }
+
     pub fn tables(&self) -> &[Table] {
         &self.tables
     }

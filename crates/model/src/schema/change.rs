@@ -1,10 +1,14 @@
 //! The changes to a running network's schema that a proposal can make.
 //!
-//! None of them touches a stored row, so each takes effect at once however large its table is. A state sync applies the
-//! enacted changes again to find the catalogue of a past height, so what [`SchemaChange::apply`] does is part of the rules.
+//! None of them touches a stored row. A new index or constraint of an existing table is left unfinished, for a [`crate::Job`].
+//! A state sync applies the enacted changes again to find the catalogue of a past height, so what [`SchemaChange::apply`] does
+//! is part of the rules.
 
-use super::declarable::{is_declarable, is_declarable_column};
-use crate::{Catalogue, Column, Hash, IndexState, Reason, RuleKind, Table, TableId, Type, Value, reason::Name, system};
+use super::declarable::{can_gain_index, can_gain_rule, is_declarable, is_declarable_column};
+use crate::{
+    Catalogue, Column, Hash, Index, IndexState, Reason, Rule, RuleKind, Table, TableId, Type, Value, reason::Name,
+    system,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +17,7 @@ use std::{
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SchemaChange {
-    /// The hash of the catalogue that the edits were written for. They apply to no other.
+    /// The [`Catalogue::schema_hash`] that the edits were written for. They apply to no other.
     pub base: Hash,
     pub edits: Vec<SchemaEdit>,
 }
@@ -35,6 +39,21 @@ pub enum SchemaEdit {
         table: TableId,
         index: u8,
     },
+    /// For a table that existed before the proposal.
+    CreateIndex {
+        table: TableId,
+        #[borsh(serialize_with = "write_index", deserialize_with = "read_index")]
+        index: Index,
+    },
+    /// For a table that existed before the proposal. One constraint may be several rules of the same name.
+    AddRule {
+        table: TableId,
+        rule: Rule,
+    },
+    DropRules {
+        table: TableId,
+        name: String,
+    },
 }
 
 /// A table is encoded without the conditions of its indexes, so those follow it.
@@ -51,13 +70,24 @@ fn read_table(reader: &mut impl io::Read) -> io::Result<Table> {
     Ok(table)
 }
 
+fn write_index(index: &Index, writer: &mut impl io::Write) -> io::Result<()> {
+    (index, &index.condition).serialize(writer)
+}
+
+fn read_index(reader: &mut impl io::Read) -> io::Result<Index> {
+    let mut index = Index::deserialize_reader(reader)?;
+    index.condition = BorshDeserialize::deserialize_reader(reader)?;
+    Ok(index)
+}
+
 impl SchemaChange {
     /// The catalogue after the change. Nothing about the change is taken on trust, since its proposer may have made it by hand.
     pub fn apply(&self, catalogue: &Catalogue) -> Result<Catalogue, Reason> {
-        if self.base != catalogue.hash() {
+        if self.base != catalogue.schema_hash() {
             return Err(Reason::SchemaHasChanged);
         }
         let mut tables = catalogue.tables().to_vec();
+        let mut added_rules = BTreeSet::new();
         for (number, edit) in (1..).zip(&self.edits) {
             let invalid = || Reason::InvalidSchemaEdit { number };
             match edit {
@@ -70,15 +100,44 @@ impl SchemaChange {
                     table.ok_or_else(invalid)?.add_column(column.clone());
                 }
                 SchemaEdit::DropIndex { table, index } => {
-                    let has_index = |old: &Table| old.ready_indexes().any(|(place, _)| place == *index);
+                    let has_index =
+                        |old: &Table| old.indexes.get(usize::from(*index)).is_some_and(|index| !index.is_dropped());
                     catalogue.table(*table).filter(|old| has_index(old)).ok_or_else(invalid)?;
                     drop_index(declared(&mut tables, *table).ok_or_else(invalid)?, usize::from(*index))?;
                 }
+                SchemaEdit::CreateIndex { table, index } => {
+                    catalogue.table(*table).ok_or_else(invalid)?;
+                    let table = declared(&mut tables, *table).filter(|table| can_gain_index(table, index));
+                    let mut index = index.clone();
+                    index.state = IndexState::Building;
+                    table.ok_or_else(invalid)?.indexes.push(index);
+                }
+                SchemaEdit::AddRule { table: id, rule } => {
+                    catalogue.table(*id).ok_or_else(invalid)?;
+                    let table = declared(&mut tables, *id).ok_or_else(invalid)?;
+                    if added_rules.insert((*id, &rule.name)) && table.all_rules().any(|old| old.name == rule.name) {
+                        return Err(Reason::NameTaken { name: Name::new(&rule.name) });
+                    }
+                    let rules =
+                        if rule.kind.limits_only_writers() { &mut table.rules } else { &mut table.unchecked_rules };
+                    rules.push(rule.clone());
+                }
+                SchemaEdit::DropRules { table: id, name } => {
+                    let has_rule = |old: &&Table| old.all_rules().any(|rule| rule.name == *name);
+                    catalogue.table(*id).filter(has_rule).filter(|_| added_rules.is_empty()).ok_or_else(invalid)?;
+                    declared(&mut tables, *id).ok_or_else(invalid)?.drop_rules(name);
+                }
             }
         }
-        // New tables may refer to each other, so they are checked once all are there.
+        // Tables may refer to each other, so they are checked once all are there.
         for (number, edit) in (1..).zip(&self.edits) {
-            if matches!(edit, SchemaEdit::CreateTable { table, .. } if !is_declarable(table, &tables)) {
+            let is_sound = match edit {
+                SchemaEdit::CreateTable { table, .. } => is_declarable(table, &tables),
+                SchemaEdit::AddRule { table, rule } => can_gain_rule(&tables[usize::from(table.0)], rule, &tables),
+                SchemaEdit::DropRules { table, .. } => keyless_reference(&tables, *table).is_none(),
+                _ => true,
+            };
+            if !is_sound {
                 return Err(Reason::InvalidSchemaEdit { number });
             }
         }
@@ -94,13 +153,34 @@ impl SchemaChange {
 }
 
 impl Catalogue {
-    /// The catalogue that this one has become by the `enacted` changes, which may be given in any order.
-    pub fn after(mut self, enacted: &[SchemaChange]) -> Result<Self, Reason> {
-        while let Some(next) = enacted.iter().find(|change| change.base == self.hash()) {
-            self = next.apply(&self)?;
+    /// The hash that the catalogue will have if all its jobs succeed. So a job that ends well outdates no proposal.
+    pub fn schema_hash(&self) -> Hash {
+        let mut tables = self.tables().to_vec();
+        for table in &mut tables {
+            table.rules.append(&mut table.unchecked_rules);
+            table
+                .indexes
+                .iter_mut()
+                .filter(|index| !index.is_dropped())
+                .for_each(|index| index.state = IndexState::Ready);
         }
-        Ok(self)
+        self.hash_with(&tables)
     }
+}
+
+impl Table {
+    pub fn drop_rules(&mut self, name: &str) {
+        self.rules.retain(|rule| rule.name != name);
+        self.unchecked_rules.retain(|rule| rule.name != name);
+    }
+}
+
+/// A foreign key that refers to columns of the table `id` which are not known to be unique.
+pub fn keyless_reference(tables: &[Table], id: TableId) -> Option<&Rule> {
+    tables.iter().flat_map(Table::all_rules).find(|rule| {
+        matches!(&rule.kind, RuleKind::References { parent, parent_columns, .. }
+            if *parent == id && !tables[usize::from(id.0)].is_unique_by(parent_columns))
+    })
 }
 
 fn declared(tables: &mut [Table], id: TableId) -> Option<&mut Table> {
@@ -115,19 +195,14 @@ fn can_gain(table: &Table, column: &Column) -> bool {
         && table.declared().len() < Table::COLUMNS_MAX
 }
 
-fn drop_index(table: &mut Table, place: usize) -> Result<(), Reason> {
+pub(super) fn drop_index(table: &mut Table, place: usize) -> Result<(), Reason> {
+    let dropped = table.indexes[place].clone();
     table.indexes[place].state = IndexState::Dropped;
-    let dropped = &table.indexes[place];
-    let is_needed = table.rules.iter().any(|rule| {
-        let (leading, summarised) = match &rule.kind {
-            // Whoever drops a unique index expects the constraint to go too, and constraints cannot be dropped.
-            RuleKind::Unique(_) | RuleKind::UniqueIgnoringCase { .. } if rule.name == dropped.name => return true,
-            RuleKind::Unique(columns) | RuleKind::UniqueIgnoringCase { columns, .. } => (columns.clone(), Vec::new()),
-            RuleKind::Balance(balance) => balance.index_columns(table),
-            _ => return false,
-        };
-        dropped.serves(table, &leading, &summarised)
-            && !table.ready_indexes().any(|(_, index)| index.serves(table, &leading, &summarised))
+    let is_needed = table.all_rules().any(|rule| {
+        let Some((leading, summarised)) = rule.kind.index_columns(table) else { return false };
+        // Whoever drops a unique index expects the constraint to go too, so an earlier edit must have dropped that.
+        let is_its_own = rule.name == dropped.name && rule.kind.is_unique();
+        is_its_own || dropped.serves(table, &leading, &summarised) && !table.can_enforce(&rule.kind)
     });
     if place == 0 || is_needed { Err(Reason::IndexNeeded { index: Name::new(&dropped.name) }) } else { Ok(()) }
 }
@@ -136,15 +211,16 @@ fn drop_index(table: &mut Table, place: usize) -> Result<(), Reason> {
 fn check_new_names(old: &[Table], tables: &[Table]) -> Result<(), Reason> {
     let taken = |name| Err(Reason::NameTaken { name: Name::new(name) });
     let mut table_names = BTreeSet::new();
-    let mut index_names = BTreeSet::new();
+    let old_indexes = old.iter().zip(tables).flat_map(|(old, table)| &table.indexes[..old.indexes.len()]);
+    let mut index_names = BTreeSet::from_iter(old_indexes.filter(|index| !index.is_dropped()).map(|index| &index.name));
     let mut enumerations = BTreeMap::new();
     for (n, table) in tables.iter().enumerate() {
         let is_new = n >= old.len();
         if !table_names.insert(&table.name) && is_new {
             return taken(&table.name);
         }
-        for index in &table.indexes {
-            if !index_names.insert(&index.name) && is_new {
+        for index in table.indexes.iter().skip(old.get(n).map_or(0, |old| old.indexes.len())) {
+            if !index_names.insert(&index.name) {
                 return taken(&index.name);
             }
         }

@@ -4,10 +4,13 @@
 //! who approve a new table are not shown those details. So a proposer who made them up could stop every server.
 
 use crate::{
-    Catalogue, Column, ColumnId, Condition, Derived, Era, Expression, Index, KeyPart, Measure, RuleKind, Table, Term,
-    Type, Value, system,
+    Catalogue, Column, ColumnId, Condition, Derived, Era, Expression, Index, KeyPart, Measure, Rule, RuleKind, Table,
+    Term, Type, Value, system,
 };
 use std::collections::BTreeSet;
+
+/// The name of an added index or constraint must fit in its job's row.
+const JOB_NAME_BYTES_MAX: usize = 2048;
 
 /// `tables` are all those of the new catalogue.
 pub fn is_declarable(table: &Table, tables: &[Table]) -> bool {
@@ -22,6 +25,25 @@ pub fn is_declarable(table: &Table, tables: &[Table]) -> bool {
         && table.primary_key_bytes_max() >= size_of::<i64>() * table.primary_key.len()
         && table.rules.len() <= Table::RULES_MAX
         && table.rules.iter().all(|rule| is_text(&rule.name) && is_declarable_rule(&rule.kind, table, tables))
+}
+
+/// Whether `table` may be given `index`, which is ready as it comes from a proposal.
+pub fn can_gain_index(table: &Table, index: &Index) -> bool {
+    let mut bare =
+        Table { columns: table.columns.clone(), primary_key: table.primary_key.clone(), ..Table::new(&table.name) };
+    table.indexes.len() < Catalogue::INDEXES_MAX
+        && index.name.len() <= JOB_NAME_BYTES_MAX
+        && add_rebuilt(&mut bare, index).is_some()
+        && bare.indexes[0] == *index
+}
+
+/// Whether `rule` is one that `table` may have been given. `tables` are all those of the new catalogue.
+pub fn can_gain_rule(table: &Table, rule: &Rule, tables: &[Table]) -> bool {
+    table.all_rules().count() <= Table::RULES_MAX
+        && is_text(&rule.name)
+        && rule.name.len() <= JOB_NAME_BYTES_MAX
+        && rule.kind.is_enforceable(table, |id| tables.get(usize::from(id.0)))
+        && is_declarable_rule(&rule.kind, table, tables)
 }
 
 pub fn is_declarable_column(column: &Column) -> bool {
@@ -40,25 +62,34 @@ pub fn is_declarable_column(column: &Column) -> bool {
 
 /// The table with each index made anew from its name, its key, its condition and the columns that it summarises.
 fn rebuilt(table: &Table) -> Option<Table> {
-    let summarised = |index: &Index| Vec::from_iter(index.layout(Era::Live).slots.iter().map(|slot| slot.column));
     let mut rebuilt = Table { indexes: Vec::new(), ..table.clone() };
-    rebuilt.set_primary_key(&table.primary_key, &summarised(&table.indexes[0]));
-    for index in &table.indexes[1..] {
-        let parts = index.parts(table).filter(|parts| (1..=KeyPart::PER_KEY_MAX).contains(&parts.len()))?;
-        if !is_text(&index.name) || !parts.iter().all(|&part| is_declarable_part(part, table)) {
-            return None;
-        }
-        let in_key = parts.iter().flat_map(|part| part.terms()).map(Term::column);
-        let summarised = Vec::from_iter(in_key.chain(summarised(index)));
-        match &index.condition {
-            None => rebuilt.add_index(&index.name, &parts, &summarised),
-            Some(condition) if Index::may_have(condition) && is_well_typed(condition, &table.columns) => {
-                rebuilt.add_partial_index(&index.name, &parts, &summarised, condition.clone());
-            }
-            Some(_) => return None,
-        }
-    }
+    rebuilt.set_primary_key(&table.primary_key, &summarised_by(&table.indexes[0]));
+    table.indexes[1..].iter().try_for_each(|index| add_rebuilt(&mut rebuilt, index))?;
     Some(rebuilt)
+}
+
+fn add_rebuilt(table: &mut Table, index: &Index) -> Option<()> {
+    let parts = index.parts(table).filter(|parts| (1..=KeyPart::PER_KEY_MAX).contains(&parts.len()))?;
+    let in_key = parts.iter().flat_map(|part| part.terms()).map(Term::column);
+    let summarised = Vec::from_iter(in_key.chain(summarised_by(index)));
+    if !is_text(&index.name)
+        || !parts.iter().all(|&part| is_declarable_part(part, table))
+        || summarised.iter().any(|column| column.index() >= table.columns.len())
+    {
+        return None;
+    }
+    match &index.condition {
+        None => table.add_index(&index.name, &parts, &summarised),
+        Some(condition) if Index::may_have(condition) && is_well_typed(condition, &table.columns) => {
+            table.add_partial_index(&index.name, &parts, &summarised, condition.clone());
+        }
+        Some(_) => return None,
+    }
+    Some(())
+}
+
+fn summarised_by(index: &Index) -> Vec<ColumnId> {
+    index.layout(Era::Live).slots.iter().map(|slot| slot.column).collect()
 }
 
 fn is_declarable_part(part: KeyPart, table: &Table) -> bool {

@@ -54,7 +54,7 @@ impl Table {
                 .columns
                 .iter()
                 .all(|column| column.kind.admits(column.default.cell()) || column.has_generated_default())
-            && self.rules.iter().all(|rule| rule.kind.is_enforceable(self, |id| tables.get(usize::from(id.0))))
+            && self.all_rules().all(|rule| rule.kind.is_enforceable(self, |id| tables.get(usize::from(id.0))))
     }
 
     fn declares(&self, column: ColumnId) -> bool {

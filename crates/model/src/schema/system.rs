@@ -123,11 +123,28 @@ pub mod epochs {
     pub const PROOF: ColumnId = ColumnId(6);
 }
 
-/// The tables of [`members`], [`proposals`], [`approvals`], [`servers`] and [`epochs`].
+/// One row for each index or constraint that a proposal has given to an existing table. See [`crate::Job`].
+pub mod jobs {
+    use crate::ColumnId;
+    pub const NAME: &str = "troth_jobs";
+    pub const NUMBER: ColumnId = ColumnId(2);
+    pub const KIND: ColumnId = ColumnId(3);
+    pub const TABLE_NAME: ColumnId = ColumnId(4);
+    /// The name of the index or the constraint.
+    pub const SUBJECT: ColumnId = ColumnId(5);
+    pub const STATUS: ColumnId = ColumnId(6);
+    pub const ROWS_DONE: ColumnId = ColumnId(7);
+    pub const ROWS_TOTAL: ColumnId = ColumnId(8);
+    /// The whole [`crate::Reason`] of a failure. The column before it has the reason's code.
+    pub const DETAIL: ColumnId = ColumnId(10);
+    pub const CURSOR: ColumnId = ColumnId(11);
+}
+
+/// The tables of [`members`], [`proposals`], [`approvals`], [`servers`], [`epochs`] and [`jobs`].
 ///
 /// Servers find them by their names, so the closing block can append them to any catalogue of rules 1. A server may execute
 /// that block again at any later time, so they must not change once rules 2 are released.
-pub fn governance_tables() -> [Table; 5] {
+pub fn governance_tables() -> [Table; 6] {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);
     let time = |name| Column::required(name, Type::Time);
@@ -185,7 +202,25 @@ pub fn governance_tables() -> [Table; 5] {
     );
     epochs.set_primary_key(&[epochs::NUMBER], &[]);
 
-    [members, proposals, approvals, servers, epochs]
+    let word = |name| Column::required(name, Type::Text { chars_max: None });
+    let mut jobs = table(
+        "jobs",
+        [
+            integer("number"),
+            word("kind"),
+            word("table_name"),
+            word("name"),
+            word("status"),
+            integer("rows_done"),
+            Column::optional("rows_total", Type::Integer),
+            text("reason"),
+            Column::optional("detail", Type::Bytes),
+            bytes("last_key"),
+        ],
+    );
+    jobs.set_primary_key(&[jobs::NUMBER], &[jobs::STATUS]);
+
+    [members, proposals, approvals, servers, epochs, jobs]
 }
 
 pub fn tables() -> Vec<Table> {

@@ -32,6 +32,9 @@ pub struct Table {
     /// The first is in the order of the primary key.
     pub indexes: Vec<Index>,
     pub rules: Vec<Rule>,
+    /// New rules that older rows may still break, so nothing may rely on them. They are encoded in the catalogue's trailer.
+    #[borsh(skip)]
+    pub unchecked_rules: Vec<Rule>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,7 +122,14 @@ impl Table {
     /// A table with only its hidden columns. Add the others, then set the primary key, then add indexes.
     pub fn new(name: &str) -> Self {
         let columns = vec![Column::required("_since", Type::Integer), Column::optional("_until", Type::Integer)];
-        Self { name: name.into(), columns, primary_key: Vec::new(), indexes: Vec::new(), rules: Vec::new() }
+        Self {
+            name: name.into(),
+            columns,
+            primary_key: Vec::new(),
+            indexes: Vec::new(),
+            rules: Vec::new(),
+            unchecked_rules: Vec::new(),
+        }
     }
 
     pub fn add_column(&mut self, column: Column) -> ColumnId {
@@ -213,6 +223,18 @@ impl Table {
         (0..).zip(&self.indexes).filter(|(_, index)| index.is_ready())
     }
 
+    /// Whether `rule` needs no index, or one that it needs is ready.
+    pub fn can_enforce(&self, rule: &RuleKind) -> bool {
+        rule.index_columns(self).is_none_or(|(leading, summarised)| {
+            self.ready_indexes().any(|(_, index)| index.serves(self, &leading, &summarised))
+        })
+    }
+
+    /// The rules, and then those that are still unchecked.
+    pub fn all_rules(&self) -> impl Iterator<Item = &Rule> {
+        self.rules.iter().chain(&self.unchecked_rules)
+    }
+
     /// Whether `columns` include the primary key or all the columns of a UNIQUE.
     pub fn is_unique_by(&self, columns: &[ColumnId]) -> bool {
         let is_covered = |key: &[ColumnId]| key.iter().all(|column| columns.contains(column));
@@ -240,6 +262,26 @@ impl Table {
     /// The columns that `SELECT *` shows and an INSERT fills.
     pub fn declared(&self) -> &[Column] {
         self.columns.get(ColumnId::HIDDEN..).unwrap_or_default()
+    }
+}
+
+impl RuleKind {
+    /// If the rule needs an index, the columns that it must start with and those that it must summarise.
+    pub fn index_columns(&self, table: &Table) -> Option<(Vec<ColumnId>, Vec<ColumnId>)> {
+        match self {
+            Self::Unique(columns) | Self::UniqueIgnoringCase { columns, .. } => Some((columns.clone(), Vec::new())),
+            Self::Balance(balance) => Some(balance.index_columns(table)),
+            _ => None,
+        }
+    }
+
+    pub fn is_unique(&self) -> bool {
+        matches!(self, Self::Unique(_) | Self::UniqueIgnoringCase { .. })
+    }
+
+    /// Whether the rule says only who may write what, so that no stored row can break it.
+    pub fn limits_only_writers(&self) -> bool {
+        matches!(self, Self::System | Self::OwnedBy(_) | Self::NoUpdate | Self::NoDelete)
     }
 }
 
@@ -285,17 +327,22 @@ impl Index {
             && !condition.mentions(ColumnId::UNTIL)
     }
 
-    /// Whether it holds every row, its key starts with the `leading` columns in any order, and its summaries cover the
+    /// Whether it holds every row or is to, its key starts with the `leading` columns in any order, and its summaries cover the
     /// `summarised` ones.
     pub fn serves(&self, table: &Table, leading: &[ColumnId], summarised: &[ColumnId]) -> bool {
         let first = Vec::from_iter(self.key(table).iter().flat_map(Key::parts).take(leading.len()));
         self.condition.is_none()
+            && !self.is_dropped()
             && leading.iter().all(|&column| first.contains(&KeyPart::One(Term::Column(column))))
             && summarised.iter().all(|&column| self.live.slot(column).is_some())
     }
 
     pub fn is_ready(&self) -> bool {
         self.state == IndexState::Ready
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.state == IndexState::Dropped
     }
 
     /// Whether this is the `old` index, in the same state or a later one.

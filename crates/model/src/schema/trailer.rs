@@ -3,7 +3,7 @@
 //! The trailer lists the indexes of all tables in the order in which they were created. Entry n owns tries 2n and 2n + 1.
 //! Entries are only ever appended, and a dropped index keeps its own, so a number never changes and is never reused.
 
-use crate::{Condition, Index, IndexState, Malformed, Table, TableId, wire::Reader};
+use crate::{Condition, Index, IndexState, Malformed, Rule, Table, TableId, wire::Reader};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A table, and a place among its indexes.
@@ -21,12 +21,19 @@ pub struct Entry {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Attribute {
     Condition(Condition),
+    /// Only a primary index has this, on behalf of its table.
+    UncheckedRules(Vec<Rule>),
 }
 
 pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
     let entry = |&(table, index): &IndexId| {
-        let Index { state, condition, .. } = &tables[usize::from(table.0)].indexes[usize::from(index)];
-        Entry { table, index, state: *state, attributes: Vec::from_iter(condition.clone().map(Attribute::Condition)) }
+        let Table { indexes, unchecked_rules, .. } = &tables[usize::from(table.0)];
+        let Index { state, condition, .. } = &indexes[usize::from(index)];
+        let mut attributes = Vec::from_iter(condition.clone().map(Attribute::Condition));
+        if index == 0 && !unchecked_rules.is_empty() {
+            attributes.push(Attribute::UncheckedRules(unchecked_rules.clone()));
+        }
+        Entry { table, index, state: *state, attributes }
     };
     creation_order.iter().map(entry).collect()
 }
@@ -40,16 +47,20 @@ pub fn read(reader: &mut Reader, tables: &mut [Table], creation_order: &mut [Ind
     // Each entry must name the next index of its table. None is then listed twice, and so none is missing.
     let mut next_indexes = vec![0u8; tables.len()];
     for place in creation_order {
-        let entry: Entry = reader.get(UNSOUND.0)?;
+        let mut entry: Entry = reader.get(UNSOUND.0)?;
         let table = tables.get_mut(usize::from(entry.table.0)).ok_or(UNSOUND)?;
         let next = &mut next_indexes[usize::from(entry.table.0)];
-        let condition = match &entry.attributes[..] {
-            [] => None,
-            [Attribute::Condition(condition)] if Index::may_have(condition) => Some(condition.clone()),
+        let condition = match entry.attributes.pop() {
+            None => None,
+            Some(Attribute::Condition(condition)) if Index::may_have(&condition) => Some(condition),
+            Some(Attribute::UncheckedRules(rules)) if entry.index == 0 && !rules.is_empty() => {
+                table.unchecked_rules = rules;
+                None
+            }
             _ => return Err(UNSOUND),
         };
         let primary_lacks_rows = entry.index == 0 && (entry.state != IndexState::Ready || condition.is_some());
-        if entry.index != *next || primary_lacks_rows {
+        if entry.index != *next || primary_lacks_rows || !entry.attributes.is_empty() {
             return Err(UNSOUND);
         }
         let index = table.indexes.get_mut(usize::from(entry.index)).ok_or(UNSOUND)?;

@@ -22,6 +22,8 @@ pub enum Governance {
     /// Updates the row of the server whose key signs it, and leaves no receipt. `last_at` must be the row's `announced_at`, so
     /// it cannot be replayed.
     Announce { announcement: Announcement, last_at: Option<i64> },
+    /// Takes the oldest pending [`crate::Job`] one step further, if there is one.
+    AdvanceJob,
 }
 
 /// A variant's position is its tag, so new kinds of change are appended.

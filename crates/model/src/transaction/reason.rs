@@ -121,7 +121,7 @@ pub enum Reason {
 
     #[error("this network takes no proposals")]
     NoGovernance,
-    #[error("PROPOSE and ENACT must each be the only statement of their transaction")]
+    #[error("PROPOSE, ENACT and a step of a job must each be the only statement of their transaction")]
     ProposalNotAlone,
     #[error("a proposal's title takes 1 to {limit} bytes, none of them NUL")]
     InvalidTitle { limit: u32 },

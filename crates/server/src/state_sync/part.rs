@@ -225,24 +225,27 @@ impl Part {
 /// The catalogue that the proven header at `height` commits to. It counts its queries in `answered`.
 pub async fn catalogue_at(peers: &Servers, height: Height, answered: &AtomicU64) -> Result<Catalogue, Error> {
     let mut past = PastCatalogue::after(peers.catalogue(), peers.certifier().trust().proofs(), height);
-    let Some(mut scan) = past.scan() else { return past.finish() };
-    let table = &past.first().tables()[usize::from(scan.table.0)].clone();
-    let part =
-        Part { table: scan.table, condition: scan.condition.clone(), order: Order::total([], table, scan.versions) };
     let sources = Sources::new(peers);
     let mut limits = of_any_age();
     let mut light_client = LightClient::new(peers, limits);
-    loop {
-        let piece = part.next_piece(&sources, &mut light_client, &mut limits, height, &scan).await?;
-        answered.fetch_add(1, Ordering::Relaxed);
-        for bytes in &piece.rows {
-            past.add(&row::decode(table, bytes).map_err(|error| Error::Failed(error.to_string()))?)?;
-        }
-        match piece.end {
-            Some(end) => scan.resume(end),
-            None => return past.finish(),
+    for mut scan in past.scans() {
+        let table = &past.first().tables()[usize::from(scan.table.0)].clone();
+        let part = Part {
+            table: scan.table,
+            condition: scan.condition.clone(),
+            order: Order::total([], table, scan.versions),
+        };
+        loop {
+            let piece = part.next_piece(&sources, &mut light_client, &mut limits, height, &scan).await?;
+            answered.fetch_add(1, Ordering::Relaxed);
+            for bytes in &piece.rows {
+                past.add(scan.table, &row::decode(table, bytes).map_err(|error| Error::Failed(error.to_string()))?)?;
+            }
+            let Some(end) = piece.end else { break };
+            scan.resume(end);
         }
     }
+    past.finish()
 }
 
 /// The runtime may stop meanwhile, as after another part's failure. The task must then end here, since any timer would panic.

@@ -1,13 +1,16 @@
 //! Finds the catalogue of a past height, which a state must have if it is to be built for that height.
 //!
-//! A reply proves only the newest catalogue. But each change of the schema is an enacted proposal, whose row can be read as
-//! of any height. Applying those changes to the network's first catalogue gives the catalogue of that height. The proofs of
-//! epochs say where the rules changed between them.
+//! A reply proves only the newest catalogue. But each change of it is an enacted proposal or the end of a job, whose rows can be
+//! read as of any height, or an epoch with new rules. Applying those in order to the network's first catalogue gives the
+//! catalogue of that height.
 
-use troth_database::StateBuilderError;
+use std::collections::BTreeMap;
+use troth_database::{StateBuilderError, StoreError};
 use troth_model::{
-    Catalogue, Cell, Change, Condition, EpochProof, Height, Order, Proposal, Rows, Rules, Scan, SchemaChange, Versions,
-    row, system::proposals, wire,
+    Catalogue, Cell, Change, ColumnId, Condition, EpochProof, Height, Job, JobStatus, Order, Proposal, Rows, Rules,
+    Scan, SchemaChange, TableId, Version, Versions, row,
+    system::{jobs, proposals},
+    wire,
 };
 
 use crate::Error;
@@ -15,9 +18,14 @@ use crate::Error;
 pub struct PastCatalogue {
     /// The first that has a table of proposals, if the height has one.
     first: Catalogue,
-    /// The rules of each epoch after the first that has begun by the height.
-    later_rules: Vec<u16>,
-    enacted: Vec<SchemaChange>,
+    /// By their heights, and their positions in those blocks. New rules come before a block's first transaction.
+    events: BTreeMap<(Height, Option<Version>), Event>,
+}
+
+enum Event {
+    Rules(u16),
+    Enacted(SchemaChange),
+    Concluded(Job),
 }
 
 impl PastCatalogue {
@@ -27,44 +35,49 @@ impl PastCatalogue {
         let is_closed = proofs.first().is_some_and(|proof| proof.header.height <= height);
         let first = is_closed.then(|| first.upgraded()).flatten().unwrap_or_else(|| first.clone());
         let begun = proofs.iter().take_while(|proof| proof.header.height < height);
-        Self { first, later_rules: begun.map(|proof| proof.next.rules).collect(), enacted: Vec::new() }
+        let events = begun.map(|proof| ((proof.header.height.next(), None), Event::Rules(proof.next.rules)));
+        Self { first, events: events.collect() }
     }
 
     pub fn first(&self) -> &Catalogue {
         &self.first
     }
 
-    /// The scan whose rows, as of the height, must all be given to [`Self::add`]. There is none if the schema cannot change.
-    pub fn scan(&self) -> Option<Scan> {
-        let (id, table) = self.first.find(proposals::NAME)?;
-        let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
+    /// The scans whose rows, as of the height, must all be given to [`Self::add`]. There are none if the schema cannot change.
+    pub fn scans(&self) -> Vec<Scan> {
         let is_enacted = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
-        Some(Scan { versions: Versions::All, rows, ..Scan::new(id, is_enacted) })
+        let is_concluded = Condition::Or([JobStatus::Done, JobStatus::Failed].map(JobStatus::condition).into());
+        let scan = |(name, condition)| {
+            let (id, table) = self.first.find(name)?;
+            let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
+            Some(Scan { versions: Versions::All, rows, ..Scan::new(id, condition) })
+        };
+        [(proposals::NAME, is_enacted), (jobs::NAME, is_concluded)].into_iter().filter_map(scan).collect()
     }
 
-    pub fn add(&mut self, row: &[Cell]) -> Result<(), Error> {
-        let encoded = row::cell(row, proposals::ENCODED).bytes().unwrap_or_default();
-        let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal").map_err(|_| {
-            Error::Failed("the network has enacted a proposal in an unknown format; update Troth".into())
-        })?;
-        for change in proposal.changes {
-            if let Change::Schema(change) = change {
-                self.enacted.push(change);
-            }
-        }
+    pub fn add(&mut self, table: TableId, row: &[Cell]) -> Result<(), Error> {
+        let unknown = |_| Error::Failed("the network has changed its schema in an unknown format; update Troth".into());
+        let event = if self.first.table(table).is_some_and(|table| table.name == jobs::NAME) {
+            Some(Event::Concluded(Job::from_row(row).map_err(unknown)?))
+        } else {
+            let encoded = row::cell(row, proposals::ENCODED).bytes().unwrap_or_default();
+            let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal").map_err(unknown)?;
+            proposal.changes.iter().find_map(Change::schema).cloned().map(Event::Enacted)
+        };
+        let since = Version(row::cell(row, ColumnId::SINCE).int().unwrap_or_default());
+        self.events.extend(event.map(|event| ((since.height(), Some(since)), event)));
         Ok(())
     }
 
     pub fn finish(self) -> Result<Catalogue, Error> {
-        let mut catalogue = self.first.after(&self.enacted).map_err(StateBuilderError::from)?;
-        for version in self.later_rules {
-            let rules = Rules::of_version(version).map_err(troth_node::Error::from)?;
-            if rules != catalogue.rules() {
-                let evolved = catalogue.evolve(rules, catalogue.tables().into());
-                catalogue = evolved.map_err(|error| Error::Failed(error.to_string()))?;
-                catalogue = catalogue.after(&self.enacted).map_err(StateBuilderError::from)?;
+        self.events.into_values().try_fold(self.first, |catalogue, event| match event {
+            Event::Rules(version) if version == catalogue.rules().version => Ok(catalogue),
+            Event::Rules(version) => {
+                let rules = Rules::of_version(version).map_err(troth_node::Error::from)?;
+                catalogue.evolve(rules, catalogue.tables().into()).map_err(|error| Error::Failed(error.to_string()))
             }
-        }
-        Ok(catalogue)
+            Event::Enacted(change) => Ok(change.apply(&catalogue).map_err(StateBuilderError::from)?),
+            Event::Concluded(job) => Ok(job.conclude(&catalogue).map_err(StoreError::from)?),
+        })
     }
 }

@@ -217,9 +217,10 @@ fn catalogue_at(
     let proofs = Vec::from_iter(epochs.proofs_after(0).into_iter().map(Arc::unwrap_or_clone));
     let first = Catalogue::decode(first_catalogue).map_err(StoreError::from)?;
     let mut past = PastCatalogue::after(&first, &proofs, header.height);
-    if let Some(scan) = past.scan() {
+    for scan in past.scans() {
+        let table = scan.table;
         read_pages(replica, header.height, scan, |page| {
-            page.rows.iter().try_for_each(|values| past.add(&row::cells(values)))
+            page.rows.iter().try_for_each(|values| past.add(table, &row::cells(values)))
         })?;
     }
     past.finish()

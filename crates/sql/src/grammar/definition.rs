@@ -11,8 +11,8 @@ use super::{
     symbol, table_name,
 };
 use crate::syntax::{
-    AddColumn, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, DropIndex, Expr, Name,
-    Rule, SchemaStatements,
+    AddColumn, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, DropConstraint,
+    DropIndex, Expr, Name, Rule, SchemaStatements,
 };
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
@@ -27,8 +27,11 @@ pub fn definition(input: &mut Input) -> Parsed<Definition> {
 
 /// One statement about the schema in a proposal, which is added to `statements`.
 pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<()> {
-    if let Some(columns) = opt(added_columns).parse_next(input)? {
-        statements.added_columns.extend(columns);
+    if let Some(table) = opt(preceded(("alter", "table", opt("only")), table_name)).parse_next(input)? {
+        alteration(input, &table, statements)?;
+        while eat(input, ",") {
+            alteration(input, &table, statements)?;
+        }
     } else if opt::<_, _, Stop, _>(("drop", "index", opt("concurrently"))).parse_next(input)?.is_some() {
         let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
         let names = list(preceded(opt(("public", ".")), need(name, "an index's name"))).parse_next(input)?;
@@ -39,29 +42,43 @@ pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<
     Ok(())
 }
 
-fn added_columns(input: &mut Input) -> Parsed<Vec<AddColumn>> {
-    let table = preceded(("alter", "table", opt("only")), table_name).parse_next(input)?;
-    if *next(input) == "drop" || *next(input) == "rename" {
+/// One action of an ALTER TABLE in a proposal.
+fn alteration(input: &mut Input, table: &Name, statements: &mut SchemaStatements) -> Parsed<()> {
+    let table = table.clone();
+    let added_column = ("add", not(("owned", "by")), opt("column"), if_not_exists, name);
+    let required_column = ("alter", opt("column"), name, "set", "not", symbol("NULL"));
+    if opt::<_, _, Stop, _>(("drop", "constraint")).parse_next(input)?.is_some() {
+        let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
+        let name = need(name, "the constraint's name").parse_next(input)?;
+        statements.dropped_constraints.push(DropConstraint { table, name, if_exists });
+    } else if *next(input) == "drop" || *next(input) == "rename" {
         let mistake =
-            next(input).span.mistake("nothing of a table can be dropped or renamed", "add a column, or a table");
+            next(input).span.mistake("no table or column can be dropped or renamed", "add a column, or a table");
         return Err(mistake.of(crate::ErrorKind::Unsupported).into());
-    }
-    let added = |input: &mut Input| {
-        let (_, (), _, if_not_exists, name) =
-            ("add", not(("owned", "by")), opt("column"), if_not_exists, name).parse_next(input)?;
+    } else if let Some((_, (), _, if_not_exists, name)) = opt(added_column).parse_next(input)? {
         let of_type = type_name(input)?;
         let constraints = repeat(0.., |input: &mut Input| constraint(input, Some(&name))).parse_next(input)?;
-        Ok(AddColumn { table: table.clone(), if_not_exists, column: ColumnDefinition { name, of_type }, constraints })
-    };
-    list(added).parse_next(input)
+        let column = ColumnDefinition { name, of_type };
+        statements.added_columns.push(AddColumn { table, if_not_exists, column, constraints });
+    } else if let Some((_, _, column, ..)) = opt(required_column).parse_next(input)? {
+        statements.required_columns.push((table, column));
+    } else {
+        statements.definitions.push(Definition::Alter(AlterTable { name: table, constraints: vec![action(input)?] }));
+    }
+    Ok(())
 }
 
 fn alter(input: &mut Input) -> Parsed<AlterTable> {
     let name = preceded(("alter", symbol("TABLE"), opt("only")), table_name).parse_next(input)?;
+    Ok(AlterTable { name, constraints: list(action).parse_next(input)? })
+}
+
+/// One action of an ALTER TABLE that a schema file can have too.
+fn action(input: &mut Input) -> Parsed<Constraint> {
     let constraint = |input: &mut Input| constraint(input, None);
     let added =
         preceded(symbol("ADD"), need(constraint, "a constraint; a column needs ADD COLUMN in a statement of its own"));
-    Ok(AlterTable { name, constraints: list(alt((new_type, added))).parse_next(input)? })
+    alt((new_type, added)).parse_next(input)
 }
 
 /// `REVOKE UPDATE, DELETE ON t FROM PUBLIC`. Nothing can TRUNCATE a table anyway.

@@ -1,11 +1,14 @@
 //! A proposal's statements about the schema, as typed edits of a running network's catalogue.
 
-use troth_model::{Catalogue, Column, SchemaChange, SchemaEdit, Table, TableId, Type};
+use troth_model::{
+    Catalogue, Column, Condition, IndexState, RuleKind, SchemaChange, SchemaEdit, Table, TableId, Type,
+    keyless_reference,
+};
 
-use super::{Schema, refuse_system_name, table, taken};
-use crate::bind::find_table;
-use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::syntax::{AddColumn, Constraint, Definition, DropIndex, Form, Name, Rule, SchemaStatements};
+use super::{Schema, fresh_name, is_named, refuse_system_name, table, taken};
+use crate::bind::{find_column, find_table};
+use crate::error::{Checked, ErrorKind, Span};
+use crate::syntax::{AddColumn, Constraint, Definition, DropConstraint, DropIndex, Form, Name, Rule, SchemaStatements};
 
 /// `span` is that of the whole proposal.
 pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Span) -> Checked<SchemaChange> {
@@ -20,28 +23,54 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
         annotations: catalogue.annotations().clone(),
     };
 
-    let exists = |name: &Name| catalogue.find(&name.text).is_some();
-    for definition in &written.definitions {
-        match definition {
-            Definition::Index(index) if exists(&index.table) => {
-                return Err(only_with_its_table("an index", &index.table));
-            }
-            Definition::Alter(alter) if exists(&alter.name) => {
-                return Err(only_with_its_table("a constraint or a column's type", &alter.name));
-            }
-            // A proposal's grammar has no views, which alone need the text.
-            _ => schema.define(definition, "")?,
-        }
+    // SQL makes no difference between the rules that are checked and those that are not yet.
+    schema.tables.iter_mut().for_each(|table| table.rules.append(&mut table.unchecked_rules));
+
+    // What is dropped goes first, so that its name can be used again.
+    let mut drops = Vec::new();
+    for constraint in &written.dropped_constraints {
+        drops.extend(schema.drop_constraint(constraint)?);
     }
+    for index in &written.dropped_indexes {
+        drops.extend(schema.drop_index(index)?);
+    }
+    let kept = schema.tables.clone();
+
+    let is_of_old_table = |definition: &&Definition| match definition {
+        Definition::Index(index) => catalogue.find(&index.table.text).is_some(),
+        Definition::Alter(alter) => catalogue.find(&alter.name.text).is_some(),
+        _ => false,
+    };
+    let (of_old_tables, others): (Vec<_>, Vec<_>) = written.definitions.iter().partition(is_of_old_table);
+    // A proposal's grammar has no views, which alone need the text.
+    others.into_iter().try_for_each(|definition| schema.define(definition, ""))?;
     let created = (0..).map(TableId).zip(&schema.tables).skip(old.len());
     let mut edits = Vec::from_iter(created.map(|(id, table)| SchemaEdit::CreateTable { id, table: table.clone() }));
     for column in &written.added_columns {
-        edits.extend(schema.add_column(column)?);
+        edits.extend(schema.add_column(column, catalogue.find(&column.table.text).is_some())?);
     }
-    for index in &written.dropped_indexes {
-        edits.extend(drop_index(old, index)?);
+    for definition in of_old_tables {
+        if let Definition::Alter(alter) = definition
+            && let Some(retyped) = alter.constraints.iter().find(|one| matches!(one.rule, Rule::Type(..)))
+        {
+            let mistake = retyped.span.mistake("the type of an existing column cannot change", "add a CHECK instead");
+            return Err(mistake.of(ErrorKind::Unsupported));
+        }
+        schema.define(definition, "")?;
     }
-    let change = SchemaChange { base: catalogue.hash(), edits };
+    for (table, column) in &written.required_columns {
+        find_table(old, table)?;
+        schema.require_column(table, column)?;
+    }
+
+    edits.extend(drops);
+    for ((id, kept), table) in (0..).map(TableId).zip(&kept).zip(&schema.tables) {
+        let (indexes, rules) = (&table.indexes[kept.indexes.len()..], &table.rules[kept.rules.len()..]);
+        edits.extend(indexes.iter().map(|index| SchemaEdit::CreateIndex { table: id, index: index.clone() }));
+        edits.extend(rules.iter().map(|rule| SchemaEdit::AddRule { table: id, rule: rule.clone() }));
+    }
+    check_references(schema.tables, old, span)?;
+    let change = SchemaChange { base: catalogue.schema_hash(), edits };
     match change.apply(catalogue) {
         Ok(_) => Ok(change),
         Err(reason) => Err(span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument)),
@@ -49,7 +78,7 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
 }
 
 impl Schema {
-    fn add_column(&mut self, written: &AddColumn) -> Checked<Option<SchemaEdit>> {
+    fn add_column(&mut self, written: &AddColumn, is_old_table: bool) -> Checked<Option<SchemaEdit>> {
         refuse_system_name(&written.table)?;
         let (id, table) = find_table(&self.tables, &written.table)?;
         let name = &written.column.name;
@@ -57,32 +86,83 @@ impl Schema {
             return if written.if_not_exists { Ok(None) } else { Err(taken("column", name)) };
         }
         table::check_room_for_column(table, name)?;
-        let says_nothing = |constraint: &&Constraint| match &constraint.rule {
+        let is_allowed = |constraint: &&Constraint| match &constraint.rule {
             Rule::Default(_, value) => matches!(value.form, Form::Null),
+            Rule::Check(_) | Rule::Unique(_) | Rule::ForeignKey { .. } => is_old_table,
             rule => matches!(rule, Rule::Nullable(_, true)),
         };
-        if let Some(constraint) = written.constraints.iter().find(|constraint| !says_nothing(constraint)) {
-            let problem = "an added column is NULL in every row, and can have neither a default nor a constraint";
-            return Err(constraint.span.mistake(problem, "give it only a name and a type").of(ErrorKind::Unsupported));
+        if let Some(constraint) = written.constraints.iter().find(|constraint| !is_allowed(constraint)) {
+            let problem = "an added column is NULL in every row, and can have neither a default nor NOT NULL";
+            let mend = if is_old_table {
+                "fill it first, and then propose SET NOT NULL"
+            } else {
+                "declare it in CREATE TABLE"
+            };
+            return Err(constraint.span.mistake(problem, mend).of(ErrorKind::Unsupported));
         }
         let column = Column::optional(&name.text, self.find_type(&written.column.of_type)?);
-        self.tables[usize::from(id.0)].add_column(column.clone());
+        let mut table = table.clone();
+        table.add_column(column.clone());
+        written.constraints.iter().try_for_each(|constraint| self.constrain(id, &mut table, constraint))?;
+        self.tables[usize::from(id.0)] = table;
         Ok(Some(SchemaEdit::AddColumn { table: id, column }))
     }
-}
 
-fn drop_index(tables: &[Table], DropIndex { name, if_exists }: &DropIndex) -> Checked<Option<SchemaEdit>> {
-    for (id, table) in (0..).map(TableId).zip(tables) {
-        if let Some((index, _)) = table.ready_indexes().find(|(_, index)| index.name == name.text) {
-            refuse_system_name(&Name { text: table.name.clone(), span: name.span })?;
-            return Ok(Some(SchemaEdit::DropIndex { table: id, index }));
+    /// `SET NOT NULL` becomes a CHECK, since the summaries that are stored depend on whether a column is nullable.
+    fn require_column(&mut self, table: &Name, name: &Name) -> Checked<()> {
+        refuse_system_name(table)?;
+        let (id, table) = find_table(&self.tables, table)?;
+        let column = find_column(table, name)?;
+        let kind = RuleKind::Check(Condition::Not(Condition::IsNull(column).into()));
+        if table.columns[column.index()].nullable && table.rules.iter().all(|rule| rule.kind != kind) {
+            let name =
+                fresh_name(table, &[column], "not_null", |name| table.rules.iter().any(|rule| rule.name == name));
+            self.tables[usize::from(id.0)].rules.push(troth_model::Rule { name, kind });
         }
+        Ok(())
     }
-    let missing = || name.span.mistake(format!("there is no index `{}`", name.text), "\\di lists the indexes");
-    if *if_exists { Ok(None) } else { Err(missing().of(ErrorKind::UnknownTable)) }
+
+    fn drop_constraint(
+        &mut self,
+        DropConstraint { table, name, if_exists }: &DropConstraint,
+    ) -> Checked<Option<SchemaEdit>> {
+        refuse_system_name(table)?;
+        let (id, table) = find_table(&self.tables, table)?;
+        if table.rules.iter().all(|rule| rule.name != name.text) {
+            let problem = format!("{} has no constraint `{}` that can be dropped", table.name, name.text);
+            return if *if_exists { Ok(None) } else { Err(name.span.mistake(problem, "\\d lists a table's rules")) };
+        }
+        self.tables[usize::from(id.0)].drop_rules(&name.text);
+        Ok(Some(SchemaEdit::DropRules { table: id, name: name.text.clone() }))
+    }
+
+    /// A unique index takes its constraint with it.
+    fn drop_index(&mut self, DropIndex { name, if_exists }: &DropIndex) -> Checked<Vec<SchemaEdit>> {
+        for (id, table) in (0..).map(TableId).zip(&mut self.tables) {
+            let Some(index) = table.indexes.iter().position(|index| is_named(index, &name.text)) else { continue };
+            refuse_system_name(&Name { text: table.name.clone(), span: name.span })?;
+            table.indexes[index].state = IndexState::Dropped;
+            let mut edits = Vec::new();
+            if table.rules.iter().any(|rule| rule.name == name.text && rule.kind.is_unique()) {
+                table.drop_rules(&name.text);
+                edits.push(SchemaEdit::DropRules { table: id, name: name.text.clone() });
+            }
+            edits.push(SchemaEdit::DropIndex { table: id, index: index as u8 });
+            return Ok(edits);
+        }
+        let missing = || name.span.mistake(format!("there is no index `{}`", name.text), "\\di lists the indexes");
+        if *if_exists { Ok(Vec::new()) } else { Err(missing().of(ErrorKind::UnknownTable)) }
+    }
 }
 
-fn only_with_its_table(what: &str, table: &Name) -> Mistake {
-    let problem = format!("{what} cannot be given to a table that exists");
-    table.span.mistake(problem, "declare it in the proposal that creates its table").of(ErrorKind::Unsupported)
+/// A foreign key can rely only on a UNIQUE that stays, and that the rows of the `old` tables are known to keep.
+fn check_references(mut tables: Vec<Table>, old: &[Table], span: Span) -> Checked<()> {
+    for (table, old) in tables.iter_mut().zip(old) {
+        table.unchecked_rules = table.rules.extract_if(.., |rule| !old.rules.contains(rule)).collect();
+    }
+    let Some(rule) = (0..old.len() as u16).find_map(|id| keyless_reference(&tables, TableId(id))) else {
+        return Ok(());
+    };
+    let problem = format!("the foreign key {} needs a UNIQUE that would be dropped, or is not checked yet", rule.name);
+    Err(span.mistake(problem, "add and check a UNIQUE before its foreign keys, and drop it after them"))
 }

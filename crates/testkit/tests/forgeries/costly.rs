@@ -109,7 +109,7 @@ fn no_catalogue_can_make_small_rows_costly() {
         })
     };
     let with_slots = |slots: Vec<Slot>| {
-        with_entries(&|Table { name, columns, primary_key, indexes, rules }| {
+        with_entries(&|Table { name, columns, primary_key, indexes, rules, .. }| {
             let index = (&indexes[0].name, "", Layout { slots: slots.clone() }, indexes[0].layout(Era::History));
             wire::encode(&(name, columns, primary_key, vec![index; indexes.len()], rules))
         })

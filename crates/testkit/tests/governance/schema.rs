@@ -15,7 +15,7 @@ const GRANTS: &str = "
     CREATE INDEX grants_by_month ON grants (month(at), interleave(magnitude(amount), at));
     CREATE INDEX paid_grants ON grants (at) WHERE stage = 'paid';";
 
-fn schema_change(network: &Network, sql: &str) -> SchemaChange {
+pub fn schema_change(network: &Network, sql: &str) -> SchemaChange {
     let statements = network.chain.statements(&format!("PROPOSE 't' AS $$ {sql} $$"));
     let [Statement::Govern(Governance::Propose { changes, .. })] = &statements[..] else { panic!("{statements:?}") };
     changes[0].schema().unwrap().clone()
@@ -85,9 +85,12 @@ fn a_change_of_the_schema_voids_the_others_and_can_be_replayed() {
     assert_eq!(network.enact(ids[1]), "schema_has_changed");
     assert_eq!(network.rows("SELECT count(*) FROM troth_members"), ["40"]);
 
-    enacted.insert(0, schema_change(&network, "DROP INDEX grants_by_month"));
+    enacted.push(schema_change(&network, "DROP INDEX grants_by_month"));
     network.pass("DROP INDEX grants_by_month");
-    assert_eq!(first.after(&enacted).as_ref(), Ok(network.chain.catalogue()));
+    assert_eq!(
+        enacted.iter().try_fold(first, |before, change| change.apply(&before)).as_ref(),
+        Ok(network.chain.catalogue())
+    );
 }
 
 #[test]
@@ -95,10 +98,18 @@ fn what_cannot_be_done_is_refused_when_it_is_proposed() {
     let mut network = Network::new();
     network.pass(GRANTS);
     for (changes, words) in [
-        ("CREATE INDEX ON notes (memo)", "an index cannot be given to a table that exists"),
-        ("ALTER TABLE notes ADD CHECK (id > 0)", "cannot be given to a table that exists"),
-        ("ALTER TABLE notes ADD n INT NOT NULL", "neither a default nor a constraint"),
-        ("ALTER TABLE notes ADD n INT DEFAULT 1", "neither a default nor a constraint"),
+        ("CREATE INDEX paid_grants ON notes (memo)", "exists already"),
+        ("CREATE INDEX ON troth_keys (staff)", "the network's own"),
+        ("ALTER TABLE notes ALTER memo TYPE VARCHAR(9)", "cannot change"),
+        ("ALTER TABLE notes ADD PRIMARY KEY (owner)", "one primary key"),
+        ("ALTER TABLE notes DROP CONSTRAINT notes_pkey", "has no constraint"),
+        ("ALTER TABLE troth_keys DROP CONSTRAINT troth_keys_system", "the network's own"),
+        (
+            "ALTER TABLE notes ADD UNIQUE (owner); ALTER TABLE grants ADD FOREIGN KEY (amount) REFERENCES notes (owner)",
+            "not checked yet",
+        ),
+        ("ALTER TABLE notes ADD n INT NOT NULL", "neither a default nor NOT NULL"),
+        ("ALTER TABLE notes ADD n INT DEFAULT 1", "neither a default nor NOT NULL"),
         ("ALTER TABLE notes ADD memo INT", "exists already"),
         ("ALTER TABLE notes DROP COLUMN memo", "dropped or renamed"),
         ("ALTER TABLE troth_keys ADD n INT", "the network's own"),
@@ -160,7 +171,11 @@ fn no_altered_byte_of_a_change_makes_a_server_panic() {
     let network = Network::new();
     let bytes = wire::encode(&schema_change(
         &network,
-        &format!("{GRANTS} ALTER TABLE notes ADD n stage; DROP INDEX notes_by_owner"),
+        &format!(
+            "{GRANTS} ALTER TABLE notes ADD n stage UNIQUE CHECK (n <> 'paid'); DROP INDEX notes_by_owner;
+            CREATE INDEX ON notes (memo) WHERE owner > 1; ALTER TABLE notes DROP CONSTRAINT notes_owner_owner,
+            ADD FOREIGN KEY (owner) REFERENCES grants, ADD FOR EACH (n) CHECK (sum(owner) > 0)"
+        ),
     ));
     let mut accepted = 0;
     for (place, flipped) in (0..bytes.len()).flat_map(|place| [1, 2, 3, 4, 8, 128].map(|bits| (place, bits))) {

@@ -1,8 +1,9 @@
 //! Today's binary opens the folders and files that a released binary wrote. `golden/README.md` says what they hold.
 
 use crate::{
-    governance::{pass, rows_from},
+    governance::{pass, relay, rows_from},
     harness::{Site, until},
+    jobs::run_jobs,
     mirrors::{said, url},
     restores::until_ready,
 };
@@ -114,6 +115,27 @@ fn v1_backup_joins_a_network_that_was_upgraded_without_it() {
     assert_has_every_row(&site, 3, &expected);
     assert_is_upgraded(&site);
     assert_chain_goes_on(&site);
+}
+
+#[test]
+fn v1_network_gains_every_index_of_todays_schema() {
+    let (mut site, expected) = unpack("v1/folders/killed.tar.xz");
+    start_validators(&mut site, &expected);
+    assert_is_upgraded(&site);
+    // The recorded schema is Openhand's but for this column.
+    pass(&site, "ALTER TABLE entries ADD country BIGINT");
+    let proposed = site.sql(include_str!("../../../../examples/openhand/indexes-since-0.1.0.sql")).expect("committed");
+    let id = proposed["proposal"].as_str().unwrap();
+    site.sql(&relay(&site, id, 27)).expect("committed");
+    site.sql(&format!("ENACT '{id}'")).expect("committed");
+    let sql = "SELECT count(*), sum(amount) FROM entries WHERE kind = 'payment' AND charity = 1";
+    let before = site.rows(sql);
+    let run = run_jobs(&site);
+    assert_eq!(run.code, 0, "{}", run.stderr);
+
+    assert_eq!(run.stdout.matches(": built over").count(), 6, "{}", run.stdout);
+    site.sql("UPDATE funds SET budget = 9").expect("committed");
+    (0..4).for_each(|server| assert_eq!(rows_from(&site, server, sql), before));
 }
 
 /// The same validators run rules 2, and all 40 founders can change the network.

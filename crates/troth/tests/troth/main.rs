@@ -36,6 +36,7 @@ mod import_order;
 mod import_times;
 mod import_whole;
 mod isolation;
+mod jobs;
 mod liars;
 #[cfg(target_os = "linux")]
 mod log_failures;

@@ -1,0 +1,166 @@
+//! Building an index over a table's rows, and checking a new constraint against them, one step in each transaction.
+//!
+//! The steps are members' transactions, so fair shares and back-pressure pace them as they pace any write.
+
+use super::{Failure, rules, tables::Tables, work::Work};
+use crate::{
+    job::{PartialBuild, StoredJob, cursor_at, oldest_first},
+    price::Price,
+    state::row_count,
+};
+use std::{mem, sync::Arc};
+use troth_model::{
+    Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Reason, SchemaChange, SchemaEdit, TableId, row,
+};
+
+/// How many bytes of rows a step reads at a time.
+const BATCH_BYTES: usize = 32 << 10;
+
+/// Records the jobs that an enacted `change` begins, and cancels those whose index or constraint it drops.
+pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> Result<(), Failure> {
+    let id = tables.schema().jobs.ok_or(Failure::Rejected(Reason::NoGovernance))?;
+    let table = |id: &TableId| &after.tables()[usize::from(id.0)];
+    let (mut begun, mut dropped) = (Vec::new(), Vec::new());
+    for edit in &change.edits {
+        let (list, kind, id, name) = match edit {
+            SchemaEdit::CreateIndex { table, index } => (&mut begun, JobKind::Index, table, &index.name),
+            SchemaEdit::AddRule { table, rule } if !rule.kind.limits_only_writers() => {
+                (&mut begun, JobKind::Constraint, table, &rule.name)
+            }
+            SchemaEdit::DropIndex { table: id, index } => {
+                (&mut dropped, JobKind::Index, id, &table(id).indexes[usize::from(*index)].name)
+            }
+            SchemaEdit::DropRules { table, name } => (&mut dropped, JobKind::Constraint, table, name),
+            _ => continue,
+        };
+        let subject = (kind, &table(id).name, name);
+        if !list.contains(&subject) {
+            list.push(subject);
+        }
+    }
+    for (job, bytes) in pending(tables, id)? {
+        if dropped.contains(&(job.kind, &job.table, &job.name)) {
+            tables.remove(id, &bytes)?;
+            store(tables, id, &Job { status: JobStatus::Cancelled, ..job })?;
+        }
+    }
+    // A constraint may need one of the indexes.
+    begun.sort_by_key(|(kind, ..)| *kind == JobKind::Constraint);
+    let first = tables.count(id, Era::Live, Condition::TRUE)? as i64 + 1;
+    (first..)
+        .zip(begun)
+        .try_for_each(|(number, (kind, table, name))| store(tables, id, &Job::new(number, kind, table, name)))
+}
+
+pub fn advance(tables: &mut Tables) -> Result<(), Failure> {
+    let schema = tables.schema();
+    let id = schema.jobs.ok_or(Failure::Rejected(Reason::NoGovernance))?;
+    // This block still runs under a catalogue that may lack the job's index, or not enforce its constraint.
+    if tables.next_catalogue.is_some() {
+        return Ok(());
+    }
+    let Some((mut job, bytes)) = pending(tables, id)?.into_iter().next() else { return Ok(()) };
+
+    // A step bounds its own work. If it could be rejected, one costly row would hold up every job for ever.
+    tables.work.lift_limit();
+    let stepped = match job.kind {
+        JobKind::Index => fill_index(tables, &mut job),
+        JobKind::Constraint => check_constraint(tables, &mut job),
+    };
+    (job.status, job.failure) = match stepped {
+        Ok(status) => (status, None),
+        Err(Failure::Rejected(reason)) => (JobStatus::Failed, Some(reason)),
+        Err(other) => return Err(other),
+    };
+    // The members have agreed to the index, so its rows count against nobody's quota.
+    tables.stored_bytes = 0;
+    tables.remove(id, &bytes)?;
+    store(tables, id, &job)?;
+
+    // Nothing can reject the transaction from here on, so this needs no undoing.
+    if job.kind == JobKind::Index {
+        tables.build = Some(PartialBuild::of(&job, schema)?);
+    }
+    if job.status != JobStatus::Pending {
+        tables.next_catalogue = Some(job.conclude(&schema.catalogue)?);
+    }
+    Ok(())
+}
+
+/// The history is copied too, so the index serves every past height.
+fn fill_index(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> {
+    let schema = tables.schema();
+    let PartialBuild { table, index, .. } = PartialBuild::of(job, schema)?;
+    step(tables, job, &[Era::Live, Era::History], |tables, era, row, bytes| {
+        tables.work.charge(schema.constraints(table).of_index_conditions.per_row(bytes.len()))?;
+        tables.change_in(schema.trie_number(table, index, era), row, bytes, false)
+    })
+}
+
+/// Writes have been held to the constraint since before the first step, so rows behind the cursor go on keeping it.
+fn check_constraint(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> {
+    let (id, declared) = job.table_in(&tables.schema().catalogue)?;
+    let table = tables.table(id)?;
+    if declared.unchecked_rules.iter().any(|rule| rule.name == job.name && !declared.can_enforce(&rule.kind)) {
+        return Ok(JobStatus::Failed);
+    }
+    let checked = Vec::from_iter(table.rules.iter().enumerate().filter(|(_, rule)| rule.name == job.name));
+    let check = |tables: &mut Tables, row: &[Cell]| {
+        tables.pay_for_rules(id, row)?;
+        checked.iter().try_for_each(|&(number, rule)| {
+            // A comparison with `now()` is about the moment of writing, so it is unknown here as it is in a load.
+            rules::meets(table, rule, row, None).map_err(Failure::Rejected)?;
+            rules::fits_under(rule, tables, id, row)?;
+            tables.balances.check_group(tables.parent, &mut tables.work, id, number, row)
+        })
+    };
+    step(tables, job, &[Era::Live], |tables, _, row, _| {
+        let of_step = mem::replace(&mut tables.work, Work::up_to(tables.parent.rules().job_step_work));
+        let checked = check(tables, row);
+        let of_row = mem::replace(&mut tables.work, of_step);
+        tables.work.charge(of_row.done()).and(checked)
+    })
+}
+
+/// Visits the rows after the job's cursor, until there are no more or the step has done its work.
+fn step(
+    tables: &mut Tables,
+    job: &mut Job,
+    eras: &[Era],
+    visit: impl Fn(&mut Tables, Era, &[Cell], &Arc<[u8]>) -> Result<(), Failure>,
+) -> Result<JobStatus, Failure> {
+    let (parent, schema) = (tables.parent, tables.schema());
+    let (id, table) = job.table_in(&schema.catalogue)?;
+    let counts = eras.iter().map(|&era| row_count(&parent.0.roots[schema.trie_number(id, 0, era)]));
+    job.rows_total = Some(counts.sum::<Result<u64, _>>()? as i64);
+    for &era in &eras[job.cursor.first().map_or(0, |&era| era.into())..] {
+        let trie = schema.trie_number(id, 0, era);
+        loop {
+            let after = job.cursor.strip_prefix(&[era as u8]).unwrap_or_default();
+            let batch = tables.search_in(trie, Price::default())?.rows_after(after, BATCH_BYTES)?;
+            if batch.is_empty() {
+                break;
+            }
+            for bytes in &batch {
+                let row = row::decode(table, bytes)?;
+                visit(tables, era, &row, bytes)?;
+                job.cursor = cursor_at(&schema.shapes[trie].key, era, &row);
+                job.rows_done += 1;
+                if tables.work.done() >= parent.rules().job_step_work {
+                    return Ok(JobStatus::Pending);
+                }
+            }
+        }
+    }
+    Ok(JobStatus::Done)
+}
+
+/// The pending jobs, oldest first.
+fn pending(tables: &mut Tables, id: TableId) -> Result<Vec<StoredJob>, Failure> {
+    let rows = tables.select(id, &JobStatus::Pending.condition(), usize::MAX)?;
+    Ok(oldest_first(tables.table(id)?, rows)?)
+}
+
+fn store(tables: &mut Tables, id: TableId, job: &Job) -> Result<(), Failure> {
+    tables.add(id, &job.to_row(Cell::Int(tables.version().0), &mut None))
+}

@@ -1,0 +1,145 @@
+//! The work that a new index or constraint leaves to be done on the rows that its table already has.
+//!
+//! Jobs run one at a time, in the order of their numbers. So at most one index is half built, and a constraint is checked only
+//! after the index that it needs. A job's progress is a row, since in the catalogue it would lengthen every reply.
+
+use super::change::drop_index;
+use crate::{
+    Catalogue, Cell, Condition, IndexState, Malformed, Reason, Table, TableId, row,
+    system::jobs::{CURSOR, DETAIL, KIND, NUMBER, ROWS_DONE, ROWS_TOTAL, STATUS, SUBJECT, TABLE_NAME},
+    wire,
+};
+
+/// A row of `troth_jobs`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Job {
+    pub number: i64,
+    pub kind: JobKind,
+    pub table: String,
+    /// The name of the index or the constraint.
+    pub name: String,
+    pub status: JobStatus,
+    pub rows_done: i64,
+    /// How many rows there were to read at the last step.
+    pub rows_total: Option<i64>,
+    /// A constraint fails without one if the index that it needs could not be built.
+    pub failure: Option<Reason>,
+    /// The era of the last row that was read, and then its key in the primary index. It is empty before the first.
+    pub cursor: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum JobKind {
+    Index,
+    Constraint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum JobStatus {
+    Pending,
+    Done,
+    /// A row does not fit, so the index or the constraint has been removed.
+    Failed,
+    /// A later proposal has dropped the index or the constraint.
+    Cancelled,
+}
+
+impl JobStatus {
+    /// Selects the jobs that have this status.
+    pub fn condition(self) -> Condition {
+        Condition::equal(STATUS, <&str>::from(self).into())
+    }
+}
+
+impl Job {
+    pub fn new(number: i64, kind: JobKind, table: &str, name: &str) -> Self {
+        Self {
+            number,
+            kind,
+            table: table.into(),
+            name: name.into(),
+            status: JobStatus::Pending,
+            rows_done: 0,
+            rows_total: None,
+            failure: None,
+            cursor: Vec::new(),
+        }
+    }
+
+    pub fn from_row(cells: &[Cell]) -> Result<Self, Malformed> {
+        const UNSOUND: Malformed = Malformed("job");
+        let cell = |column| row::cell(cells, column);
+        let text = |column| cell(column).bytes().and_then(|bytes| str::from_utf8(bytes).ok()).ok_or(UNSOUND);
+        let failure = cell(DETAIL).bytes().map(|bytes| wire::decode(bytes, Reason::BYTES_MAX, UNSOUND.0));
+        Ok(Self {
+            number: cell(NUMBER).int().ok_or(UNSOUND)?,
+            kind: text(KIND)?.parse().map_err(|_| UNSOUND)?,
+            table: text(TABLE_NAME)?.into(),
+            name: text(SUBJECT)?.into(),
+            status: text(STATUS)?.parse().map_err(|_| UNSOUND)?,
+            rows_done: cell(ROWS_DONE).int().ok_or(UNSOUND)?,
+            rows_total: cell(ROWS_TOTAL).int(),
+            failure: failure.transpose()?,
+            cursor: cell(CURSOR).bytes().ok_or(UNSOUND)?.into(),
+        })
+    }
+
+    /// The encoded failure is kept in `detail`.
+    pub fn to_row<'a>(&'a self, since: Cell<'a>, detail: &'a mut Option<Vec<u8>>) -> [Cell<'a>; 12] {
+        let text = |text: &'a str| Cell::Bytes(text.as_bytes());
+        *detail = self.failure.as_ref().map(wire::encode);
+        [
+            since,
+            Cell::Null,
+            Cell::Int(self.number),
+            text(self.kind.into()),
+            text(&self.table),
+            text(&self.name),
+            text(self.status.into()),
+            Cell::Int(self.rows_done),
+            self.rows_total.map_or(Cell::Null, Cell::Int),
+            self.failure.as_ref().map_or(Cell::Null, |reason| text(reason.code())),
+            detail.as_deref().map_or(Cell::Null, Cell::Bytes),
+            Cell::Bytes(&self.cursor),
+        ]
+    }
+
+    pub fn table_in<'c>(&self, catalogue: &'c Catalogue) -> Result<(TableId, &'c Table), Malformed> {
+        catalogue.find(&self.table).ok_or(Malformed("job: its table does not exist"))
+    }
+
+    /// The place of the index that the job builds.
+    pub fn index_in(&self, table: &Table) -> Result<u8, Malformed> {
+        let mut indexes = table.indexes.iter();
+        let place = indexes.position(|index| index.state == IndexState::Building && index.name == self.name);
+        place.map(|place| place as u8).ok_or(Malformed("job: its index is not being built"))
+    }
+
+    /// The catalogue once the job is done or has failed. A state sync applies this again, so it is part of the rules.
+    pub fn conclude(&self, catalogue: &Catalogue) -> Result<Catalogue, Malformed> {
+        let is_done = self.status == JobStatus::Done;
+        let mut tables = catalogue.tables().to_vec();
+        let table = &mut tables[usize::from(self.table_in(catalogue)?.0.0)];
+        match self.kind {
+            JobKind::Index => {
+                let place = usize::from(self.index_in(table)?);
+                table.indexes[place].state = if is_done { IndexState::Ready } else { IndexState::Dropped };
+            }
+            JobKind::Constraint => {
+                let is_unique =
+                    table.unchecked_rules.iter().any(|rule| rule.name == self.name && rule.kind.is_unique());
+                let checked = table.unchecked_rules.extract_if(.., |rule| rule.name == self.name);
+                table.rules.extend(checked.filter(|_| is_done));
+                // A unique index goes with its constraint, unless another has come to need it.
+                let own = table.ready_indexes().find(|(_, index)| index.name == self.name).map(|(place, _)| place);
+                let mut without = table.clone();
+                if is_unique && !is_done && own.is_some_and(|place| drop_index(&mut without, place.into()).is_ok()) {
+                    *table = without;
+                }
+            }
+        }
+        catalogue.evolve(catalogue.rules(), tables).map_err(|_| Malformed("catalogue after a job"))
+    }
+}
