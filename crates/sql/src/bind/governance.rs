@@ -13,7 +13,8 @@ impl Binder<'_> {
         if catalogue.find(system::proposals::NAME).is_none() {
             let mistake =
                 Span::default().mistake("this network takes no proposals", "they need version 2 of the rules");
-            return Err(mistake.of(ErrorKind::Unsupported));
+            // The network may have been upgraded, and this kind makes a client fetch the newest catalogue.
+            return Err(mistake.of(ErrorKind::UnknownTable));
         } else if self.unbound.is_some() {
             return self.describe_governance(written);
         }

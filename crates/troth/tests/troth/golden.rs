@@ -127,7 +127,7 @@ fn v1_network_gains_every_index_of_todays_schema() {
     let proposed = site.sql(include_str!("../../../../examples/openhand/indexes-since-0.1.0.sql")).expect("committed");
     let id = proposed["proposal"].as_str().unwrap();
     site.sql(&relay(&site, id, 27)).expect("committed");
-    site.sql(&format!("ENACT '{id}'")).expect("committed");
+    site.sql_with(&["--home", "knows-only-rules-1"], &format!("ENACT '{id}'")).expect("committed");
     let sql = "SELECT count(*), sum(amount) FROM entries WHERE kind = 'payment' AND charity = 1";
     let before = site.rows(sql);
     let run = run_jobs(&site);
