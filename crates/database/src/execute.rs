@@ -14,6 +14,7 @@ mod jobs;
 mod junk;
 mod keys;
 mod members;
+pub(crate) mod partial_build;
 pub(crate) mod quota;
 mod rehearsal;
 pub(crate) mod rules;

@@ -3,7 +3,7 @@
 //! A damaged segment's seal is still known. Its summary bounds the lost rows, so an ordinary query can fetch them, and its
 //! hash tells whether they are the right ones.
 
-use crate::{State, job::PartialBuild, saved};
+use crate::{State, execute::partial_build::PartialBuild, saved};
 use std::sync::Arc;
 use troth_model::{
     Cell, ColumnId, Comparison, Condition, Era, Header, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions,

@@ -2,12 +2,14 @@
 //!
 //! The steps are members' transactions, so fair shares and back-pressure pace them as they pace any write.
 
-use super::{Failure, rules, tables::Tables, work::Work};
-use crate::{
-    job::{PartialBuild, StoredJob, cursor_at, oldest_first},
-    price::Price,
-    state::row_count,
+use super::{
+    Failure,
+    partial_build::{PartialBuild, StoredJob, cursor_at, oldest_first},
+    rules,
+    tables::Tables,
+    work::Work,
 };
+use crate::{price::Price, state::row_count};
 use std::{mem, sync::Arc};
 use troth_model::{
     Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Reason, SchemaChange, SchemaEdit, TableId, row,

@@ -3,12 +3,8 @@
 //! It holds exactly the versions that lie at or before its job's cursor, and writes maintain only that part. So a state is a
 //! function of its rows in the middle of a build too, and can be fetched or repaired like any other.
 
-use crate::{
-    State,
-    execute::{Failure, search::Search, work::Work},
-    price::Price,
-    schema::Schema,
-};
+use super::{Failure, search::Search, work::Work};
+use crate::{State, price::Price, schema::Schema};
 use std::sync::Arc;
 use troth_model::{Cell, Era, IndexState, Job, JobKind, JobStatus, Key, Malformed, Table, TableId, TrieId, row};
 use troth_trie::{Shape, StoreError};
