@@ -25,3 +25,13 @@ The first version took a walk of a trie to be in the order of its keys. It is no
 Small tables hid that. Comparing the root with a bulk load's after every block of a build found it, and so did the scenario `evolution`, in which all twelve servers stopped at the assertion that a ready index holds every row.
 A step now keeps the least keys in a heap, and prunes by both bounds of each summary. The oldest pending job is found by sorting for the same reason.
 
+## Measured
+
+A real build of ca92e14 founded four servers with 2M entries. Today's program upgraded them, and the documented steps began the six indexes. [The manual](../docs/jobs.md#how-long-it-takes) has the figures of the first two, after which the run was stopped.
+It was one run, on 20 cores with a load average of 130 to 280, so the rates are probably low. A validator was busy for about a tenth of the time, so a runner that kept several steps in flight is the next gain.
+
+The scenario `evolution` held every promise with seed 895677, at 0.3 of the usual load. Writes paused for 0.4 s when three servers were replaced, and for 1.1 and 1.2 s at boundaries beside three paused servers.
+The sleeping phone's first answer took 9.2 KB more than its second. Three proofs of epochs make 3.7 KB of that, and most of the rest is the changed catalogue, which the scenario allows beside the 2 KB for each epoch.
+Its liars are proxies that lie to clients, mirrors and state syncs, and not in consensus.
+
+The three paused servers came back two epochs behind, and were current after 7.5 s. That had taken 34 to 36 s, since a follower waited 30 s for blocks that its peers had deleted. It now gives up once most of its upstreams lack a block that is so old.
