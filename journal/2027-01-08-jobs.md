@@ -34,4 +34,6 @@ The scenario `evolution` held every promise with seed 895677, at 0.3 of the usua
 The sleeping phone's first answer took 9.2 KB more than its second. Three proofs of epochs make 3.7 KB of that, and most of the rest is the changed catalogue, which the scenario allows beside the 2 KB for each epoch.
 Its liars are proxies that lie to clients, mirrors and state syncs, and not in consensus.
 
-The three paused servers came back two epochs behind, and were current after 7.5 s. That had taken 34 to 36 s, since a follower waited 30 s for blocks that its peers had deleted. It now gives up once most of its upstreams lack a block that is so old.
+With seed 490187 and the whole load, every promise held too, and the pauses were 0.9, 1.1 and 1.1 s. The paused servers came back two epochs behind, and were current after 7.5 s in the first run and 66 s in the second, on much busier cores.
+
+Where no mirror has the old blocks, such a server used to wait 30 s for blocks that its peers had deleted. It now gives up once most of its upstreams lack a block that is so old. A test shows that the wait is gone, but the gain was not timed.
