@@ -94,7 +94,7 @@ fn fill_index(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> 
     let schema = tables.schema();
     let PartialBuild { table, index, .. } = PartialBuild::of(job, schema)?;
     step(tables, job, &[Era::Live, Era::History], |tables, era, row, bytes| {
-        tables.work.charge(schema.constraints(table).of_index_conditions.per_row(bytes.len()))?;
+        tables.count_changed_row(table, bytes)?;
         tables.change_in(schema.trie_number(table, index, era), row, bytes, false)
     })
 }

@@ -135,6 +135,10 @@ impl Catalogue {
         }
         let mut tables: Vec<Table> = reader.get("catalogue")?;
         check_bounds(&tables)?;
+        let mut creation_order = added_indexes(&[], &tables);
+        if rules.has_catalogue_trailer {
+            trailer::read(&mut reader, &mut tables, &mut creation_order)?;
+        }
         if !tables.iter().all(|table| table.has_only_enforceable_rules(&tables)) {
             return Err(Malformed("catalogue: it has a constraint that validators cannot enforce").into());
         }
@@ -145,10 +149,6 @@ impl Catalogue {
         };
         if columns.any(is_too_new) {
             return Err(Malformed("catalogue: it has a type or a default that is newer than its rules").into());
-        }
-        let mut creation_order = added_indexes(&[], &tables);
-        if rules.has_catalogue_trailer {
-            trailer::read(&mut reader, &mut tables, &mut creation_order)?;
         }
         let mut annotations = Annotations::default();
         if rules.has_annotations && !reader.0.is_empty() {

@@ -113,9 +113,13 @@ impl SchemaChange {
                     table.ok_or_else(invalid)?.indexes.push(index);
                 }
                 SchemaEdit::AddRule { table: id, rule } => {
-                    catalogue.table(*id).ok_or_else(invalid)?;
+                    let old_indexes = catalogue.table(*id).ok_or_else(invalid)?.indexes.len();
                     let table = declared(&mut tables, *id).ok_or_else(invalid)?;
-                    if added_rules.insert((*id, &rule.name)) && table.all_rules().any(|old| old.name == rule.name) {
+                    // A UNIQUE that fails takes the index of its name with it, which must not be an older one.
+                    let is_namesake = |index: &Index| index.name == rule.name && !index.is_dropped();
+                    if rule.kind.is_unique() && table.indexes[..old_indexes].iter().any(is_namesake)
+                        || added_rules.insert((*id, &rule.name)) && table.all_rules().any(|old| old.name == rule.name)
+                    {
                         return Err(Reason::NameTaken { name: Name::new(&rule.name) });
                     }
                     let rules =

@@ -5,15 +5,15 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use troth_database::StateBuilder;
 use troth_model::{
     ColumnId, Condition, Governance, IndexState, Moment, Order, Query, Rows, Rule, RuleKind, Scan, SchemaEdit,
-    Statement, TableId, Versions, row,
+    Statement, TableId, Value, Versions, row,
 };
 
-const ROWS: i64 = 20_000;
-const JOBS: &str = "SELECT name, status, reason FROM troth_jobs ORDER BY number";
+pub const ROWS: i64 = 20_000;
+pub const JOBS: &str = "SELECT name, status, reason FROM troth_jobs ORDER BY number";
 
 impl Network {
     /// Member 1 has notes with the even ids below `2 * ROWS`, each with a memo of its own.
-    fn with_notes() -> Self {
+    pub fn with_notes() -> Self {
         let (catalogue, store) = (catalogue(Rules::NEWEST), Arc::new(MemoryStore::default()));
         let notes = catalogue.find("notes").unwrap().0;
         let chain = TestChain::found(catalogue, store, &std::env::temp_dir(), 64 << 20, |genesis| {
@@ -24,7 +24,7 @@ impl Network {
         Self { chain: chain.unwrap() }
     }
 
-    fn signed_step(&mut self) -> SignedTransaction {
+    pub fn signed_step(&mut self) -> SignedTransaction {
         self.chain.sign(&key(2), vec![Statement::Govern(Governance::AdvanceJob)])
     }
 
@@ -33,7 +33,7 @@ impl Network {
         assert_eq!(code(&self.include(step)), COMMITTED);
     }
 
-    fn pending_jobs(&self) -> usize {
+    pub fn pending_jobs(&self) -> usize {
         self.rows("SELECT number FROM troth_jobs WHERE status = 'pending'").len()
     }
 
@@ -45,20 +45,32 @@ impl Network {
 
     /// Fails unless a bulk load of every version of every row has the root of the newest header.
     fn assert_equals_bulk_load(&self) {
+        self.bulk_loaded();
+    }
+
+    /// The store that such a load makes.
+    pub fn bulk_loaded(&self) -> Arc<MemoryStore> {
         let (catalogue, store) = (self.chain.catalogue(), Arc::new(MemoryStore::default()));
-        let mut builder = StateBuilder::new(store, catalogue.clone(), &std::env::temp_dir()).unwrap();
+        let mut builder = StateBuilder::new(store.clone(), catalogue.clone(), &std::env::temp_dir()).unwrap();
         for (id, table) in (0..).map(TableId).zip(catalogue.tables()) {
             let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
-            let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) };
-            loop {
-                let results = self.chain.ask(&Query { as_of: Moment::Now, scans: vec![scan.clone()] });
-                let piece = &results.pieces[0];
-                piece.rows.iter().for_each(|values| builder.restore(id, &row::encode(&row::cells(values))).unwrap());
-                let Some(end) = piece.end.clone() else { break };
-                scan.resume(end);
+            for values in self.scanned(Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }) {
+                builder.restore(id, &row::encode(&row::cells(&values))).unwrap();
             }
         }
         builder.finish_as(self.chain.header(), &[]).unwrap();
+        store
+    }
+
+    pub fn scanned(&self, mut scan: Scan) -> Vec<Vec<Value>> {
+        let mut rows = Vec::new();
+        loop {
+            let results = self.chain.ask(&Query { as_of: Moment::Now, scans: vec![scan.clone()] });
+            let piece = results.into_inner().pieces.remove(0);
+            rows.extend(piece.rows);
+            let Some(end) = piece.end else { return rows };
+            scan.resume(end);
+        }
     }
 }
 
@@ -144,6 +156,25 @@ fn a_constraint_is_kept_if_every_row_meets_it_and_is_otherwise_removed() {
         assert_eq!(network.run(1, &breach), reason, "{change}");
         network.assert_equals_bulk_load();
     }
+}
+
+#[test]
+fn a_unique_that_fails_cannot_take_an_older_index_with_it() {
+    let mut network = Network::new();
+    let mut change = schema_change(&network, "ALTER TABLE notes ADD UNIQUE (memo)");
+    let Some(SchemaEdit::AddRule { rule, .. }) = change.edits.last_mut() else { panic!("{change:?}") };
+    rule.name = "notes_by_owner".into();
+    assert_eq!(change.apply(network.chain.catalogue()).unwrap_err().code(), "name_taken");
+    network.pass("DROP INDEX notes_by_owner; CREATE UNIQUE INDEX notes_by_owner ON notes (owner)");
+}
+
+#[test]
+fn a_catalogue_cannot_hold_an_unchecked_rule_that_is_not_enforceable() {
+    let catalogue = catalogue(Rules::NEWEST);
+    let mut tables = catalogue.tables().to_vec();
+    let notes = &mut tables[usize::from(catalogue.find("notes").unwrap().0.0)];
+    notes.unchecked_rules.push(Rule { name: "r".into(), kind: RuleKind::Unique(vec![ColumnId(99)]) });
+    assert!(catalogue.evolve(Rules::NEWEST, tables).is_err());
 }
 
 #[test]

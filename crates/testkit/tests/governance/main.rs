@@ -1,6 +1,7 @@
 //! A network changes only by the agreement of over two thirds of its members.
 
 mod approvals;
+mod job_recovery;
 mod jobs;
 mod members;
 mod schema;
