@@ -39,3 +39,18 @@ The command was `scripts/overload late --rate 3500 --cores 0.36 --round-trip 70`
 The machine was about a tenth quicker in the last two runs, so they do not prove that either change is enough alone. In all three that passed, some new visitors waited 10 s during or just after the pause.
 
 A first version of the scenario paused the fourth server three times for 3 s. The rounds' timeout grew to 4.9 s, and no row was written for about 20 s. The old build stayed collapsed after that too, and the new one was not run.
+
+## The other scenarios
+
+These are single runs with `--rate 3500 --cores 0.36 --seconds 10`, on the same cores. No compared answer was wrong.
+
+| Scenario | Build | Round trip, ms | Verdict |
+|---|---|--:|---|
+| `silent` | New | 50 | Passed. New visitors had a p99 of 553 to 590 ms |
+| `surge` | New | 50 | Passed. A first attempt never started, because the relay met a device that was still down |
+| `double` | New | 50 | **Stayed collapsed** at 1,250 answers a second, with the load 9 s late |
+| `double` | New | 0 | **Stayed collapsed** at 941, with the load 1.4 s late |
+| `double` | Old | 0 | **Stayed collapsed** at 1,040, with the load 10.6 s late |
+
+So these changes do not end an overload of the processor. In all three runs of `double`, headers were over 4 s old, and the servers ended below their quota. The cause was not found.
+One server with 7,000 queries a second could not be judged, since its load shared four cores with it and ran 8 s late.
