@@ -37,3 +37,11 @@ Its liars are proxies that lie to clients, mirrors and state syncs, and not in c
 With seed 490187 and the whole load, every promise held too, and the pauses were 0.9, 1.1 and 1.1 s. The paused servers came back two epochs behind, and were current after 7.5 s in the first run and 66 s in the second, on much busier cores.
 
 Where no mirror has the old blocks, such a server used to wait 30 s for blocks that its peers had deleted. It now gives up once most of its upstreams lack a block that is so old. A test shows that the wait is gone, but the gain was not timed.
+
+## An independent review
+
+It found that a `UNIQUE` with the name of an older index dropped that index when its job failed. Such a name is now refused.
+A new test found the same charges and roots after restarts, state syncs and repairs of segments in the middle of a build.
+
+With seed 157234 and half of the load, `evolution` gave no wrong answer and lost no write, but it broke promise 64: writes paused for 2.6 s when three servers were replaced, where 2 s are allowed. The other pauses were 3.1 and 3.2 s.
+The load average was between 70 and 500 on 20 cores. All three pauses were nearly three times those of the run before, which suggests a lack of CPU. That has not been confirmed on a quiet machine.
