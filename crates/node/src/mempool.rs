@@ -9,6 +9,7 @@ pub(crate) mod backlog_notes;
 pub mod overflow;
 
 use backlog::{Backlog, Pace};
+use foldhash::HashMap;
 use overflow::{Overflow, UNORDERED_BYTES_MAX, kept_bytes};
 use parking_lot::Mutex;
 use std::{
@@ -53,7 +54,7 @@ struct Queue {
     vouched: VecDeque<Vec<SignedTransaction>>,
     /// The transactions of the final blocks that are unexecuted or recent, with their places if they were held. No receipt may
     /// show them yet. If late gossip or an impatient client added them again, they would be proposed again.
-    ordered: VecDeque<(Height, BTreeMap<TransactionId, Option<u64>>)>,
+    ordered: VecDeque<(Height, HashMap<TransactionId, Option<u64>>)>,
     /// The lanes for which a second signature of a held transaction has come.
     signed_twice: BTreeSet<Signer>,
     final_time: Timestamp,
@@ -175,7 +176,7 @@ impl Mempool {
     pub fn holds(&self, transaction: &SignedTransaction) -> bool {
         let queue = self.0.lock();
         let place = queue.places.get(&transaction.id());
-        place.is_some_and(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival].bytes() == transaction.bytes())
+        place.is_some_and(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival] == *transaction)
     }
 
     /// Remembers for a while that these signatures are good. They came in a block, and their gossip may yet follow.

@@ -16,6 +16,12 @@ pub fn start_of(bytes: &[u8]) {
     range(bytes.as_ptr(), bytes.len().min(BYTES_MAX));
 }
 
+/// The counts of an `Arc`, which lie just before its value.
+#[inline]
+pub fn counts<T: ?Sized>(shared: &std::sync::Arc<T>) {
+    cache_line(std::sync::Arc::as_ptr(shared).cast::<u8>().wrapping_sub(2 * size_of::<usize>()));
+}
+
 /// A prefetch reads nothing and cannot fault, so the range need not be valid.
 #[inline]
 pub fn range(start: *const u8, length: usize) {

@@ -27,7 +27,7 @@ pub(crate) const BYTES_PER_WEIGHT: usize = 128;
 
 /// Stands for the newest version of an empty base.
 const BEFORE_ALL_VERSIONS: i64 = i64::MIN;
-const GENESIS_VERSION: i64 = 0;
+pub(crate) const GENESIS_VERSION: i64 = 0;
 
 /// Weighing rows bounds the bytes of a segment and of a tail. The cap lets the largest row be a segment by itself.
 pub fn weight(row: &[u8]) -> u32 {

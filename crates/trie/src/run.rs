@@ -16,9 +16,10 @@ pub use edit::{Edit, Selection, apply, apply_into, insert};
 use crate::{
     bits, rule,
     seals::{SealBatch, SealId},
-    with_stack,
+    varint, with_stack,
 };
 use smallvec::SmallVec;
+use std::hint::select_unpredictable;
 use troth_model::{
     Malformed,
     seal::{self, HASH_BYTES},
@@ -67,12 +68,14 @@ pub fn read_into<'a>(run: &'a [u8], items: &mut Vec<Item<'a>>) -> Result<(), Mal
     items.reserve(run.len() / USUAL_ROW_BYTES_MIN + 1);
     while !reader.0.is_empty() {
         let rows = reader.varint()? as u16;
-        let mut page = (rows, reader.bytes()?);
-        for _ in 0..rows {
-            let (page_rows, page_seal) = std::mem::take(&mut page);
-            let fork = reader.varint()? as u16;
-            let origin = Some(items.len() as u16);
-            items.push(Item { row: reader.bytes()?, fork, origin, stored_at: origin, page_rows, page_seal });
+        let page_seal = reader.bytes()?;
+        let first = items.len();
+        for position in first..first + usize::from(rows) {
+            let ((fork, row), origin) = (read_row(&mut reader)?, Some(position as u16));
+            items.push(Item { origin, stored_at: origin, ..Item::new(row, fork) });
+        }
+        if let Some(first) = items.get_mut(first) {
+            (first.page_rows, first.page_seal) = (rows, page_seal);
         }
     }
     Ok(())
@@ -91,6 +94,11 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     pub fn next_row(&mut self) -> Result<Option<&'a [u8]>, Malformed> {
+        Ok(self.next_with_fork()?.map(|(_, row)| row))
+    }
+
+    #[inline(always)]
+    fn next_with_fork(&mut self) -> Result<Option<(u16, &'a [u8])>, Malformed> {
         while self.left_in_page == 0 {
             if self.reader.0.is_empty() {
                 return Ok(None);
@@ -99,13 +107,18 @@ impl<'a> Rows<'a> {
             let _seal = self.reader.bytes()?;
         }
         self.left_in_page -= 1;
-        let _fork = self.reader.varint()?;
-        self.reader.bytes().map(Some)
+        read_row(&mut self.reader).map(Some)
     }
 }
 
-/// A run that has been written with zeros in place of the hashes that its batch has yet to work out.
-pub struct Unhashed {
+/// Reads a row and its fork.
+#[inline(always)]
+fn read_row<'a>(reader: &mut Reader<'a>) -> Result<(u16, &'a [u8]), Malformed> {
+    Ok((reader.varint()? as u16, reader.bytes()?))
+}
+
+/// A run whose nodes are in a batch, which has their summaries and works out their hashes.
+pub struct Sealed {
     /// `None` if the run is empty.
     pub root: Option<SealId>,
     pages: Pages,
@@ -116,17 +129,46 @@ type Pages = SmallVec<[Page; 12]>;
 struct Page {
     rows: u16,
     seal: SealId,
-    /// Where the seal starts in the buffer.
+    /// Where the seal starts in the buffer, once the run is written.
     seal_at: u32,
 }
 
-impl Unhashed {
+impl Sealed {
+    /// Divides a run into pages, and adds its nodes to `batch`.
+    pub fn new(batch: &mut SealBatch, items: &[Item], page_rows: usize) -> Result<Self, Malformed> {
+        let mut sealer = Sealer { batch, page_rows, pages: Pages::new() };
+        let root = (!items.is_empty()).then(|| sealer.add_pages(items)).transpose()?;
+        Ok(Self { root, pages: sealer.pages })
+    }
+
     /// The number of rows and the seal of each page.
     pub fn pages(&self) -> impl ExactSizeIterator<Item = (u16, SealId)> {
         self.pages.iter().map(|page| (page.rows, page.seal))
     }
 
-    /// Completes the run in `buffer`, after [`SealBatch::hash`].
+    /// How many bytes [`Self::write`] appends.
+    pub fn length(&self, batch: &SealBatch, items: &[Item]) -> usize {
+        let with_length = |bytes: &[u8]| varint::length(bytes.len() as u64) + bytes.len();
+        let heads = self.pages().map(|(rows, seal)| varint::length(rows.into()) + with_length(batch.seal(seal)));
+        let rows = with_stored_forks(items).map(|(fork, row)| varint::length(fork) + with_length(row));
+        heads.sum::<usize>() + rows.sum::<usize>()
+    }
+
+    /// Appends the run. If that is before [`SealBatch::hash`], [`Self::fill_in`] must complete it afterwards.
+    pub fn write(&mut self, batch: &SealBatch, items: &[Item], out: &mut Vec<u8>) {
+        let mut rows = with_stored_forks(items);
+        for page in &mut self.pages {
+            let seal = batch.seal(page.seal);
+            wire::put_varint(out, page.rows.into());
+            wire::put_bytes(out, seal);
+            page.seal_at = (out.len() - seal.len()) as u32;
+            for (fork, row) in rows.by_ref().take(page.rows.into()) {
+                wire::put_varint(out, fork);
+                wire::put_bytes(out, row);
+            }
+        }
+    }
+
     pub fn fill_in(&self, batch: &SealBatch, buffer: &mut [u8]) {
         for page in &self.pages {
             buffer[page.seal_at as usize..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page.seal)).0);
@@ -134,16 +176,10 @@ impl Unhashed {
     }
 }
 
-/// Appends a run to `out`, and adds its nodes to `batch`.
-pub fn write(
-    batch: &mut SealBatch,
-    items: &[Item],
-    page_rows: usize,
-    out: &mut Vec<u8>,
-) -> Result<Unhashed, Malformed> {
-    let mut writer = Writer { batch, page_rows, out, pages: Pages::new() };
-    let root = (!items.is_empty()).then(|| writer.write_pages(items)).transpose()?;
-    Ok(Unhashed { root, pages: writer.pages })
+/// The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
+#[inline(always)]
+fn with_stored_forks<'a>(items: &[Item<'a>]) -> impl Iterator<Item = (u64, &'a [u8])> {
+    items.iter().enumerate().map(|(n, item)| (if n == 0 { 0 } else { item.fork.into() }, item.row))
 }
 
 pub fn weight(items: &[Item]) -> u32 {
@@ -166,49 +202,58 @@ pub fn stored_seal<'a>(subtree: &[Item<'a>]) -> Option<&'a [u8]> {
 
 /// The position of the row that a descent by the bits of `key` ends at. If any row has that key, it is this one.
 pub fn descend(forks: impl Iterator<Item = u16>, key: &[u8]) -> usize {
-    let mut position = 0;
-    // Every later row that forks at or after this bit lies to the right of a left turn, and is out of reach.
-    let mut left_turn = u16::MAX;
-    for (n, fork) in forks.enumerate().skip(1) {
-        if fork >= left_turn {
-            continue;
-        }
-        if bits::is_set(key, fork.into()) {
-            position = n;
-            left_turn = u16::MAX;
-        } else {
-            left_turn = fork;
-        }
-    }
-    position
+    let mut descent = Descent::towards(key);
+    forks.enumerate().skip(1).fold(0, |position, (n, fork)| if descent.moves_to(fork) { n } else { position })
 }
 
-struct Writer<'w, 's> {
-    batch: &'w mut SealBatch<'s>,
+/// The row itself, straight from the run's bytes. `None` if the run is empty.
+pub fn nearest<'a>(run: &'a [u8], key: &[u8]) -> Result<Option<&'a [u8]>, Malformed> {
+    let (mut rows, mut descent) = (Rows::new(run), Descent::towards(key));
+    let mut nearest = rows.next_row()?;
+    while let Some((fork, row)) = rows.next_with_fork()? {
+        nearest = select_unpredictable(descent.moves_to(fork), Some(row), nearest);
+    }
+    Ok(nearest)
+}
+
+/// A descent that is shown the forks of a run in their order.
+struct Descent<'k> {
+    key: &'k [u8],
+    /// Every later row that forks at or after this bit lies to the right of a left turn, and is out of reach.
+    left_turn: u16,
+}
+
+impl<'k> Descent<'k> {
+    fn towards(key: &'k [u8]) -> Self {
+        Self { key, left_turn: u16::MAX }
+    }
+
+    /// Whether the descent ends at the row with this fork, unless it moves on later. Keys are random, so it does not branch.
+    #[inline(always)]
+    fn moves_to(&mut self, fork: u16) -> bool {
+        let (is_in_reach, turns_right) = (fork < self.left_turn, bits::is_set(self.key, fork.into()));
+        let turn = select_unpredictable(turns_right, u16::MAX, fork);
+        self.left_turn = select_unpredictable(is_in_reach, turn, self.left_turn);
+        is_in_reach & turns_right
+    }
+}
+
+struct Sealer<'b, 's> {
+    batch: &'b mut SealBatch<'s>,
     page_rows: usize,
-    out: &'w mut Vec<u8>,
     pages: Pages,
 }
 
-impl Writer<'_, '_> {
-    fn write_pages(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
+impl Sealer<'_, '_> {
+    fn add_pages(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
         if items.len() > SHALLOW_ROWS_MAX {
-            return with_stack(|| self.add_branch(items, Self::write_pages));
+            return with_stack(|| self.add_branch(items, Self::add_pages));
         }
         if items.len() > self.page_rows {
-            return self.add_branch(items, Self::write_pages);
+            return self.add_branch(items, Self::add_pages);
         }
         let seal = self.add_subtree(items)?;
-        wire::put_varint(self.out, items.len() as u64);
-        wire::put_bytes(self.out, self.batch.seal(seal));
-        let seal_at = (self.out.len() - self.batch.seal(seal).len()) as u32;
-        self.pages.push(Page { rows: items.len() as u16, seal, seal_at });
-        for (n, item) in items.iter().enumerate() {
-            // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
-            let is_first = n == 0 && self.pages.len() == 1;
-            wire::put_varint(self.out, if is_first { 0 } else { item.fork.into() });
-            wire::put_bytes(self.out, item.row);
-        }
+        self.pages.push(Page { rows: items.len() as u16, seal, seal_at: 0 });
         Ok(seal)
     }
 

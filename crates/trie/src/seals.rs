@@ -3,180 +3,179 @@
 //! Sixteen hashes side by side take little longer than two in turn. So a [`SealBatch`] works out each node's summary as
 //! the node is added, but puts its hash off. It then hashes all the rows, then all the branches just above them, and so on.
 
+mod arena;
 mod integers;
 mod lanes;
 mod summaries;
 
 pub use summaries::merge_summaries;
 
-use crate::Shape;
+use crate::{
+    Shape,
+    scratch::{Pool, Reusable, Scratch},
+};
+use arena::{Arena, Span};
 use lanes::{INPUT_BYTES_MAX, LANES, Lanes};
-use std::{cell::RefCell, mem, ops::Range};
+use std::{cell::RefCell, thread::LocalKey};
 use summaries::Summariser;
 use troth_model::{
     Domain, Malformed, digest,
     seal::{self, HASH_BYTES},
 };
 
-const USUAL_NODE_BYTES: usize = 96;
-
 thread_local! {
-    /// The lanes take 17 KB, which would take longer to clear than a small batch takes to hash.
+    /// The lanes take 18 KB, which would take longer to clear than a small batch takes to hash.
     static SHARED_LANES: RefCell<Box<Lanes>> = RefCell::new(Box::new(Lanes::new()));
 }
 
 /// The nodes of any number of subtrees of one trie. The more it is given before [`Self::hash`], the less each costs.
 pub struct SealBatch<'a> {
-    /// The seals, and the rows of the leaves.
-    bytes: Vec<u8>,
-    nodes: Vec<Node>,
-    /// The nodes before this one have their hashes.
-    first_unhashed: usize,
+    nodes: Scratch<Nodes>,
     summariser: Summariser<'a>,
 }
 
 /// Names a seal in the batch that made it.
 #[derive(Clone, Copy)]
-pub struct SealId(usize);
+pub struct SealId {
+    seal: Span,
+    /// How many rounds of hashing it takes until the seal has its hash.
+    rounds: u32,
+}
 
-struct Node {
+#[derive(Default)]
+struct Nodes {
+    arena: Arena,
+    unhashed: Vec<Unhashed>,
+    /// The newest node of each round of hashing. Leaves are in the first round, and a branch comes after its children.
+    newest_of_round: Vec<Option<u32>>,
+}
+
+struct Unhashed {
     seal: Span,
     /// What is hashed: a row and nothing, or the seals of two children.
     input: [Span; 2],
-    /// The round of hashing that it belongs to, which is later than its children's.
-    level: u32,
+    earlier_in_round: Option<u32>,
 }
 
-const KNOWN_LEVEL: u32 = 0;
-const LEAF_LEVEL: u32 = 1;
-
-#[derive(Clone, Copy, Default)]
-struct Span {
-    start: u32,
-    end: u32,
-}
+const LEAF_ROUND: u32 = 0;
 
 impl<'a> SealBatch<'a> {
     pub fn new(shape: &'a Shape, expected_nodes: usize) -> Self {
-        Self {
-            bytes: Vec::with_capacity(expected_nodes * USUAL_NODE_BYTES),
-            nodes: Vec::with_capacity(expected_nodes),
-            first_unhashed: 0,
-            summariser: Summariser::new(shape),
-        }
+        let mut nodes = Scratch::<Nodes>::default();
+        nodes.unhashed.reserve(expected_nodes);
+        Self { nodes, summariser: Summariser::new(shape) }
     }
 
     /// Adds a node whose seal is known already.
     #[inline(always)]
     pub fn known(&mut self, seal: &[u8]) -> SealId {
-        let seal = append(&mut self.bytes, &[], seal);
-        self.add(Node { seal, input: Default::default(), level: KNOWN_LEVEL })
+        SealId { seal: self.nodes.arena.append(0, seal), rounds: 0 }
     }
 
+    #[inline]
     pub fn leaf(&mut self, row: &[u8]) -> Result<SealId, Malformed> {
-        let input = [append(&mut self.bytes, &[], row), Span::default()];
-        let seal = append(&mut self.bytes, &[0; HASH_BYTES], self.summariser.leaf(self.nodes.len(), row)?);
-        Ok(self.add(Node { seal, input, level: LEAF_LEVEL }))
+        let input = [self.nodes.arena.append(0, row), Span::default()];
+        self.summariser.leaf(row)?;
+        let seal = self.summariser.write_seal(&mut self.nodes.arena);
+        Ok(self.nodes.add(seal, input, LEAF_ROUND))
     }
 
+    #[inline]
     pub fn branch(&mut self, left: SealId, right: SealId) -> Result<SealId, Malformed> {
-        let child = |SealId(id)| (id, seal::summary(&self.bytes[self.nodes[id].seal.range().start..]));
-        let summary = self.summariser.branch(self.nodes.len(), child(left), child(right))?;
-        let seal = append(&mut self.bytes, &[0; HASH_BYTES], summary);
-        Ok(self.add_branch(seal, left, right))
+        let child = |SealId { seal, .. }| (seal, seal::summary(self.nodes.arena.padded(seal).bytes));
+        self.summariser.branch(child(left), child(right))?;
+        let seal = self.summariser.write_seal(&mut self.nodes.arena);
+        Ok(self.nodes.add_branch(seal, left, right))
     }
 
     /// Adds a branch whose summary is known already.
     #[inline]
     pub fn summarised_branch(&mut self, left: SealId, right: SealId, summary: &[u8]) -> SealId {
-        let seal = append(&mut self.bytes, &[0; HASH_BYTES], summary);
-        self.add_branch(seal, left, right)
+        let seal = self.nodes.arena.append(HASH_BYTES, summary);
+        self.nodes.add_branch(seal, left, right)
     }
 
-    /// The seal's summary and its length are right at once, but its hash is zero until [`Self::hash`] is called.
+    /// The seal's summary and its length are right at once, but its hash is arbitrary until [`Self::hash`] is called.
     #[inline]
-    pub fn seal(&self, SealId(id): SealId) -> &[u8] {
-        &self.bytes[self.nodes[id].seal.range()]
+    pub fn seal(&self, id: SealId) -> &[u8] {
+        self.nodes.arena.get(id.seal)
     }
 
     /// Fills in the hash of every node so far. More nodes may be added afterwards.
     pub fn hash(&mut self) {
-        let (sorted, level_ends) = by_level(&self.nodes[self.first_unhashed..]);
+        let Nodes { arena, unhashed, newest_of_round } = &mut *self.nodes;
         SHARED_LANES.with_borrow_mut(|lanes| {
-            for (level, ends) in (LEAF_LEVEL..).zip(level_ends.windows(2)) {
-                let domain = if level == LEAF_LEVEL { Domain::Leaf } else { Domain::Branch };
-                sorted[ends[0]..ends[1]]
-                    .chunks(LANES)
-                    .for_each(|group| hash_group(lanes, domain, group, &mut self.bytes));
+            for (round, mut next) in (LEAF_ROUND..).zip(newest_of_round.drain(..)) {
+                let domain = if round == LEAF_ROUND { Domain::Leaf } else { Domain::Branch };
+                while next.is_some() {
+                    next = hash_group(lanes, domain, unhashed, next, arena);
+                }
             }
         });
-        self.first_unhashed = self.nodes.len();
+        unhashed.clear();
+    }
+}
+
+impl Nodes {
+    #[inline(always)]
+    fn add_branch(&mut self, seal: Span, left: SealId, right: SealId) -> SealId {
+        self.add(seal, [left.seal, right.seal], left.rounds.max(right.rounds).max(LEAF_ROUND + 1))
     }
 
     #[inline(always)]
-    fn add_branch(&mut self, seal: Span, SealId(left): SealId, SealId(right): SealId) -> SealId {
-        let [left, right] = [&self.nodes[left], &self.nodes[right]];
-        self.add(Node { seal, input: [left.seal, right.seal], level: left.level.max(right.level).max(LEAF_LEVEL) + 1 })
-    }
-
-    #[inline(always)]
-    fn add(&mut self, node: Node) -> SealId {
-        self.nodes.push(node);
-        SealId(self.nodes.len() - 1)
+    fn add(&mut self, seal: Span, input: [Span; 2], round: u32) -> SealId {
+        if self.newest_of_round.len() <= round as usize {
+            self.newest_of_round.resize(round as usize + 1, None);
+        }
+        let earlier_in_round = self.newest_of_round[round as usize].replace(self.unhashed.len() as u32);
+        self.unhashed.push(Unhashed { seal, input, earlier_in_round });
+        SealId { seal, rounds: round + 1 }
     }
 }
 
-impl Span {
-    #[inline]
-    fn range(self) -> Range<usize> {
-        self.start as usize..self.end as usize
+impl Reusable for Nodes {
+    fn pool() -> &'static LocalKey<Pool<Self>> {
+        thread_local!(static POOL: Pool<Nodes> = Pool::default());
+        &POOL
+    }
+
+    fn clear(&mut self) {
+        self.arena.clear();
+        self.unhashed.clear();
+        self.newest_of_round.clear();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.arena.memory_bytes() + self.unhashed.capacity() * size_of::<Unhashed>()
     }
 }
 
-#[inline(always)]
-fn append(bytes: &mut Vec<u8>, first: &[u8], second: &[u8]) -> Span {
-    let start = bytes.len() as u32;
-    bytes.extend_from_slice(first);
-    bytes.extend_from_slice(second);
-    Span { start, end: u32::try_from(bytes.len()).expect("a batch takes far less than 4 GB") }
-}
-
-/// A counting sort. It also returns where each level ends.
-fn by_level(nodes: &[Node]) -> (Vec<&Node>, Vec<usize>) {
-    let highest = nodes.iter().map(|node| node.level).max().unwrap_or(KNOWN_LEVEL);
-    let mut next_place = vec![0; highest as usize + 1];
-    for node in nodes {
-        next_place[node.level as usize] += 1;
-    }
-    let mut start = 0;
-    for place in &mut next_place {
-        start += mem::replace(place, start);
-    }
-    let mut sorted = Vec::from_iter(nodes);
-    for node in nodes {
-        let place = &mut next_place[node.level as usize];
-        sorted[*place] = node;
-        *place += 1;
-    }
-    (sorted, next_place)
-}
-
-/// Hashes up to [`LANES`] nodes of which none is above another.
-fn hash_group(lanes: &mut Lanes, domain: Domain, group: &[&Node], bytes: &mut [u8]) {
-    let mut places = [0; LANES];
+/// Hashes the nodes of one round from `next` on until the lanes are full, and returns the first that is left.
+fn hash_group(
+    lanes: &mut Lanes,
+    domain: Domain,
+    unhashed: &[Unhashed],
+    mut next: Option<u32>,
+    arena: &mut Arena,
+) -> Option<u32> {
+    let mut seals = [Span::default(); LANES];
     let mut count = 0;
-    for Node { seal, input: [first, second], .. } in group {
-        let input @ [first, second] = [&bytes[first.range()], &bytes[second.range()]];
-        if first.len() + second.len() <= INPUT_BYTES_MAX {
+    while let Some(number) = next.filter(|_| count < LANES) {
+        let Unhashed { seal, input, earlier_in_round } = unhashed[number as usize];
+        next = earlier_in_round;
+        let (first, second) = (arena.padded(input[0]), arena.padded(input[1]));
+        if first.length + second.length <= INPUT_BYTES_MAX {
             lanes.push(first, second);
-            places[count] = seal.range().start;
+            seals[count] = seal;
             count += 1;
         } else {
-            let hash = if second.is_empty() { digest(domain, first) } else { digest(domain, &input.concat()) };
-            bytes[seal.range()][..HASH_BYTES].copy_from_slice(&hash.0);
+            let parts = input.map(|span| arena.get(span));
+            let hash = if second.length == 0 { digest(domain, parts[0]) } else { digest(domain, &parts.concat()) };
+            arena.get_mut(seal)[..HASH_BYTES].copy_from_slice(&hash.0);
         }
     }
-    for (&place, hash) in places[..count].iter().zip(lanes.finish(domain)) {
-        bytes[place..][..HASH_BYTES].copy_from_slice(hash);
+    for (&seal, hash) in seals[..count].iter().zip(lanes.finish(domain)) {
+        arena.get_mut(seal)[..HASH_BYTES].copy_from_slice(hash);
     }
+    next
 }

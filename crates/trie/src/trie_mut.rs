@@ -37,15 +37,15 @@ impl<'a> TrieMut<'a> {
     ///
     /// An insert's key must be free, and a delete's must be taken. To replace a row, delete it first. The trie trusts
     /// its caller in this, because checking would take the very read that tails avoid.
-    pub fn set(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) {
+    pub fn set(&mut self, key: impl AsRef<[u8]>, row: Option<Arc<[u8]>>) {
         self.new_bytes += BYTES_PER_CHANGE + row.as_ref().map_or(0, |row| row.len());
-        self.waiting.add((key, row));
+        self.waiting.add(key.as_ref(), row);
     }
 
     /// The same as [`Self::set`], for a change that reverses an earlier one and so has no forecast of its own.
-    pub fn undo(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) -> Result<(), StoreError> {
+    pub fn undo(&mut self, key: impl AsRef<[u8]>, row: Option<Arc<[u8]>>) -> Result<(), StoreError> {
         if let Some(row) = &row {
-            self.forecast.restore(self.access, &self.root, &key, row)?;
+            self.forecast.restore(self.access, &self.root, key.as_ref(), row)?;
         }
         self.set(key, row);
         Ok(())

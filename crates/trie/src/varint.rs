@@ -31,6 +31,11 @@ pub fn put(buffer: &mut [u8], start: usize, n: u64) -> usize {
 }
 
 #[inline(always)]
+pub fn length(n: u64) -> usize {
+    (n | 1).ilog2() as usize / 7 + 1
+}
+
+#[inline(always)]
 pub fn read(reader: &mut Reader) -> Result<u64, Malformed> {
     let Some((word @ [0x80..=0xff, ..], rest)) = reader.0.split_first_chunk::<8>() else { return reader.varint() };
     let word = u64::from_le_bytes(*word);
@@ -67,7 +72,7 @@ fn varints_of_every_length_are_those_of_the_wire() {
         troth_model::wire::put_varint(&mut plain, n);
         let mut quick = [0; ROOM_BYTES];
         let end = put(&mut quick, 0, n);
-        assert_eq!(quick[..end], plain);
+        assert_eq!((&quick[..end], length(n)), (&plain[..], plain.len()));
         for rest in [&[][..], &[0; 9], &[0xff; 9]] {
             let bytes = [&plain, rest].concat();
             let mut reader = Reader(&bytes);

@@ -4,17 +4,25 @@
 //! applied at the end of the block, when the tries and their subtrees can be changed in parallel.
 
 use crate::{Change, run::Edit};
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use rayon::prelude::*;
-use std::{mem, sync::Arc};
+use smallvec::SmallVec;
+use std::{hash::BuildHasher, mem, sync::Arc};
+
+/// A key. One of a usual length needs no allocation.
+pub type KeyBytes = SmallVec<[u8; 72]>;
+
+/// Sorting fewer changes takes less time than waking another thread.
+const PARALLEL_SORT_MIN: usize = 8192;
 
 /// A row's bytes, or `None` if it is deleted.
 type Row = Option<Arc<[u8]>>;
 
 /// What a series of changes comes to for one key.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct NetChange {
-    pub key: Vec<u8>,
+    pub key: KeyBytes,
     pub row: Row,
     /// Whether the trie has a row with this key. Knowing that it has none saves an insert from reading the base.
     pub existed: bool,
@@ -22,16 +30,18 @@ pub struct NetChange {
 
 #[derive(Default)]
 pub struct Waiting {
-    /// The changes that came before the last look-up: the newest row of each key, and whether the key existed.
-    by_key: HashMap<Vec<u8>, (Row, bool)>,
-    /// The changes since then, oldest first.
-    noted: Vec<Change>,
+    /// Oldest first. Each says that its key existed if it is a delete.
+    changes: Vec<NetChange>,
+    /// The position of each key's newest change, among those that came before the last look-up.
+    newest: HashTable<u32>,
+    hasher: RandomState,
+    indexed: usize,
 }
 
 impl NetChange {
     /// A key's changes alternate between inserts and deletes, so the first one tells whether the key existed.
     pub fn first((key, row): Change) -> Self {
-        Self { key, existed: row.is_none(), row }
+        Self { key: key.into(), existed: row.is_none(), row }
     }
 
     pub fn edit(&self) -> Edit<'_, '_> {
@@ -40,25 +50,33 @@ impl NetChange {
 }
 
 impl Waiting {
-    pub fn add(&mut self, change: Change) {
-        self.noted.push(change);
+    pub fn add(&mut self, key: &[u8], row: Row) {
+        self.changes.push(NetChange { key: KeyBytes::from_slice(key), existed: row.is_none(), row });
     }
 
     /// The last change under `key`.
     pub fn get(&mut self, key: &[u8]) -> Option<&Row> {
-        for NetChange { key, row, existed } in self.noted.drain(..).map(NetChange::first) {
-            self.by_key.entry(key).or_insert((None, existed)).0 = row;
+        let Self { changes, newest, hasher, indexed } = self;
+        let key_at = |position: &u32| changes[*position as usize].key.as_slice();
+        let hash_at = |position: &u32| hasher.hash_one(key_at(position));
+        for position in mem::replace(indexed, changes.len()) as u32..changes.len() as u32 {
+            newest.entry(hash_at(&position), |other| key_at(other) == key_at(&position), hash_at).insert(position);
         }
-        self.by_key.get(key).map(|(row, _)| row)
+        let position = newest.find(hasher.hash_one(key), |position| key_at(position) == key)?;
+        Some(&changes[*position as usize].row)
     }
 
     /// The net change under each key, sorted by key.
     pub fn take(&mut self) -> Vec<NetChange> {
-        let Self { by_key, noted } = mem::take(self);
-        let earlier = by_key.into_iter().map(|(key, (row, existed))| NetChange { key, row, existed });
-        let mut changes = Vec::from_iter(earlier.chain(noted.into_iter().map(NetChange::first)));
-        // The sort is stable, so the changes to one key stay in their order.
-        changes.par_sort_by(|one, other| one.key.cmp(&other.key));
+        let mut unsorted = mem::take(self).changes;
+        // References are quicker to move. The sort is stable, so the changes to one key stay in their order.
+        let mut sorted = Vec::from_iter(&mut unsorted);
+        if sorted.len() < PARALLEL_SORT_MIN {
+            sorted.sort_by(|one, other| one.key.cmp(&other.key));
+        } else {
+            sorted.par_sort_by(|one, other| one.key.cmp(&other.key));
+        }
+        let mut changes = Vec::from_iter(sorted.into_iter().map(mem::take));
         changes.dedup_by(|later, first| {
             let is_same_key = later.key == first.key;
             if is_same_key {
@@ -76,14 +94,14 @@ fn the_first_change_tells_whether_a_key_existed_and_the_last_what_it_holds() {
     let put = |key: u8, row: u8| (vec![key], Some(Arc::from([row])));
     let delete = |key: u8| (vec![key], None);
     let mut waiting = Waiting::default();
-    for change in [put(3, 0), delete(1), put(1, 1), put(4, 0)] {
-        waiting.add(change);
+    for (key, row) in [put(3, 0), delete(1), put(1, 1), put(4, 0)] {
+        waiting.add(&key, row);
     }
     assert_eq!(waiting.get(&[1]), Some(&put(1, 1).1));
-    for change in [delete(2), delete(3), delete(4), put(4, 1)] {
-        waiting.add(change);
+    for (key, row) in [delete(2), delete(3), delete(4), put(4, 1)] {
+        waiting.add(&key, row);
     }
-    let net = |(key, row), existed| NetChange { key, row, existed };
+    let net = |change, existed| NetChange { existed, ..NetChange::first(change) };
     assert_eq!(waiting.take(), [net(put(1, 1), true), net(delete(2), true), net(put(4, 1), false)]);
     assert_eq!(waiting.take(), []);
 }

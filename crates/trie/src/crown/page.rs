@@ -124,6 +124,13 @@ impl PageBody {
         matches!(*lock(&self.0), PagePlace::Memory(_))
     }
 
+    /// Starts to fetch the branch that the page starts at into the processor's cache.
+    pub(super) fn prefetch_top(&self) {
+        if let PagePlace::Memory(top) = &*lock(&self.0) {
+            top.prefetch();
+        }
+    }
+
     fn set_place(&self, place: PagePlace) {
         *lock(&self.0) = place;
     }

@@ -1,7 +1,8 @@
 //! Inserting and deleting rows in a run. Working out a row's key is slow, so it is done for only one old row per edit.
 
 use super::{Item, descend};
-use crate::{Shape, bits, shape::Keys};
+use crate::{Shape, bits, scratch::Scratch, shape::Keys};
+use smallvec::SmallVec;
 use troth_model::{KEY_BYTES_MAX, Malformed};
 
 /// A key, with its new row or `None` to delete it.
@@ -64,14 +65,14 @@ pub fn insert<'a>(
     rows: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<Vec<Item<'a>>, Malformed> {
     let mut keys = Keys::new(shape);
-    let mut all = Vec::with_capacity(2048);
+    let mut all = Scratch::<Vec<u8>>::default();
     let with_key = |row| {
         let start = all.len();
         all.extend_from_slice(keys.of(row)?);
         Ok((start..all.len(), row))
     };
-    let keyed = rows.into_iter().map(with_key).collect::<Result<Vec<_>, _>>()?;
-    apply(shape, old, keyed.into_iter().map(|(key, row)| (&all[key], Some(row))))
+    let keyed = rows.into_iter().map(with_key).collect::<Result<SmallVec<[_; 40]>, _>>()?;
+    apply(shape, old, keyed.iter().map(|(key, row)| (&all[key.clone()], Some(*row))))
 }
 
 fn copy<'a>(old: &[Item<'a>], last_edit: &mut Option<(&[u8], u16)>, out: &mut Selection<'a>) {

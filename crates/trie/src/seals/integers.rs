@@ -4,6 +4,7 @@
 //! that come out are those of [`Layout::summarise`] and [`Layout::merge`], which clients use and which define them.
 
 use crate::varint;
+use smallvec::SmallVec;
 use troth_model::{
     Layout, Malformed,
     wire::{self, Reader},
@@ -36,15 +37,17 @@ pub enum RowColumn {
     Summarised { slot: u8 },
 }
 
+pub type RowColumns = SmallVec<[RowColumn; 24]>;
+
 pub fn has_only_integers(layout: &Layout) -> bool {
     layout.slots.iter().all(|slot| slot.bytes_kept.is_none())
 }
 
 /// The table's columns up to the last that is summarised, or `None` unless each slot has an integer column of its own.
-pub fn row_columns(layout: &Layout, holds_bytes: impl Iterator<Item = bool>) -> Option<Vec<RowColumn>> {
+pub fn row_columns(layout: &Layout, holds_bytes: impl Iterator<Item = bool>) -> Option<RowColumns> {
     let width = layout.slots.iter().map(|slot| slot.column.index() + 1).max().unwrap_or(0);
     let kind = |holds_bytes| if holds_bytes { RowColumn::Bytes } else { RowColumn::Integer };
-    let mut columns = Vec::from_iter(holds_bytes.take(width).map(kind));
+    let mut columns = RowColumns::from_iter(holds_bytes.take(width).map(kind));
     for (number, slot) in layout.slots.iter().enumerate() {
         let column = columns.get_mut(slot.column.index()).filter(|column| **column == RowColumn::Integer)?;
         *column = RowColumn::Summarised { slot: number.try_into().ok()? };

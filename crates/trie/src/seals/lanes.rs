@@ -4,6 +4,7 @@
 //! blocks. A node is one to three blocks long and ends in a partial one. So this is the compression function of the BLAKE3
 //! specification (section 2.2), for keyed inputs of one chunk. The tests compare it with the crate at every length.
 
+use super::arena::{Padded, SLACK_BYTES};
 use fearless_simd::{Level, dispatch, prelude::*};
 use troth_model::{Domain, digest};
 
@@ -34,10 +35,10 @@ pub struct Lanes {
 
 type HashBytes = [u8; 32];
 
-/// The further block has room for the zeros that pad an input.
+/// It has further room for the zeros that pad an input, and for the end of a copy.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Input([u8; INPUT_BYTES_MAX + BLOCK_BYTES]);
+struct Input([u8; INPUT_BYTES_MAX + SLACK_BYTES]);
 
 impl Lanes {
     pub fn new() -> Self {
@@ -52,11 +53,11 @@ impl Lanes {
 
     /// Adds the input that is `first` followed by `second`. There must be a free lane, and the input must fit in it.
     #[inline]
-    pub fn push(&mut self, first: &[u8], second: &[u8]) {
+    pub fn push(&mut self, first: Padded, second: Padded) {
         let Input(input) = &mut self.inputs[self.count];
-        let length = first.len() + second.len();
-        input[..first.len()].copy_from_slice(first);
-        input[first.len()..length].copy_from_slice(second);
+        let length = first.length + second.length;
+        copy(first, input);
+        copy(second, &mut input[first.length..]);
         input[length..][..BLOCK_BYTES].fill(0);
         self.lengths[self.count] = length as u32;
         self.count += 1;
@@ -84,6 +85,15 @@ impl Lanes {
             let words = hash_chunks(simd, domain, &self.inputs[lanes.clone()], &self.lengths[lanes.clone()]);
             store_hashes::<S>(words, &mut self.hashes[lanes]);
         }
+    }
+}
+
+/// Most seals take one piece of a fixed length. A copy of their exact length would branch unpredictably.
+#[inline(always)]
+fn copy(from: Padded, to: &mut [u8]) {
+    to[..SLACK_BYTES].copy_from_slice(&from.bytes[..SLACK_BYTES]);
+    if from.length > SLACK_BYTES {
+        to[SLACK_BYTES..from.length].copy_from_slice(&from.bytes[SLACK_BYTES..from.length]);
     }
 }
 
@@ -228,8 +238,12 @@ mod tests {
                     inputs.insert(random.random_range(0..count), vec![0; length]);
                     for input in &mut inputs {
                         random.fill_bytes(input);
-                        let (first, second) = input.split_at(random.random_range(0..=input.len()));
-                        lanes.push(first, second);
+                        let (bytes, middle) =
+                            ([input, &[0xff; SLACK_BYTES][..]].concat(), random.random_range(0..=input.len()));
+                        lanes.push(
+                            Padded { bytes: &bytes, length: middle },
+                            Padded { bytes: &bytes[middle..], length: input.len() - middle },
+                        );
                     }
                     let expected = Vec::from_iter(inputs.iter().map(|input| digest(domain, input).0));
                     assert_eq!(lanes.finish(domain), expected, "{level:?}, {length} bytes");

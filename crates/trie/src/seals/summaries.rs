@@ -3,12 +3,16 @@
 //! A parent nearly always comes just after its children. So summaries of integers stay decoded on a stack until their
 //! parent takes them, and are decoded from their bytes only if they are not at its top.
 
-use super::integers::{self, IntegerBounds, IntegerSummary, RowColumn};
+use super::{
+    arena::{Arena, Span},
+    integers::{self, IntegerBounds, IntegerSummary, RowColumns},
+};
 use crate::{Shape, shape::LabelBytes};
-use smallvec::SmallVec;
+use std::cell::RefCell;
 use troth_model::{
     Layout, Malformed, Table,
     row::{self, Cells},
+    seal::HASH_BYTES,
     wire::Reader,
 };
 
@@ -18,17 +22,19 @@ pub struct Summariser<'a> {
     layout: &'a Layout,
     table: &'a Table,
     /// `None` if the layout summarises text or bytes.
-    integer_columns: Option<Vec<RowColumn>>,
-    /// The nodes that have no parent yet: the name and the number of rows of each.
-    stack: Vec<(usize, u64)>,
-    /// The columns of those nodes, in the same order.
+    integer_columns: Option<RowColumns>,
+    /// The nodes that have no parent yet: the seal and the number of rows of each.
+    stack: Vec<(Span, u64)>,
+    /// The columns of those nodes in the same order, and then those of the newest node.
     columns: Vec<IntegerBounds>,
-    /// It starts with the summary that was worked out last.
+    /// The newest node's number of rows.
+    count: u64,
+    /// The newest node's summary, if it is not of integers.
     encoded: Vec<u8>,
 }
 
-/// A node's name, and bytes that start with its summary. The name is any number that no other node in use has.
-pub type Child<'c> = (usize, &'c [u8]);
+/// A node's seal, and bytes that start with its summary.
+pub type Child<'c> = (Span, &'c [u8]);
 
 impl<'a> Summariser<'a> {
     pub fn new(shape: &'a Shape) -> Self {
@@ -42,74 +48,104 @@ impl<'a> Summariser<'a> {
             ),
             stack: Vec::with_capacity(USUAL_DEPTH),
             columns: Vec::with_capacity(USUAL_DEPTH * layout.slots.len()),
-            encoded: vec![0; integers::room_bytes(layout)],
+            count: 0,
+            encoded: Vec::new(),
         }
     }
 
+    /// Summarises a row. [`Self::write_seal`] must come next.
     #[inline]
-    pub fn leaf(&mut self, name: usize, row: &[u8]) -> Result<&[u8], Malformed> {
-        let Some(row_columns) = &self.integer_columns else {
-            let mut cells = Cells::new();
-            row::read(self.table, &mut Reader(row), &mut cells)?;
-            self.encoded.clear();
-            self.layout.summarise(&cells, &mut self.encoded);
-            return Ok(&self.encoded);
-        };
-        let start = self.columns.len();
-        self.columns.resize(start + self.layout.slots.len(), IntegerBounds::NO_VALUES);
-        let mut summary = IntegerSummary { layout: self.layout, count: 0, columns: &mut self.columns[start..] };
-        summary.set_to_row(row_columns, row)?;
-        self.stack.push((name, summary.count));
-        Ok(summary.encode(&mut self.encoded))
+    pub fn leaf(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        let Some(row_columns) = &self.integer_columns else { return self.leaf_with_bytes(row) };
+        let columns = place(&mut self.columns, self.layout, self.stack.len());
+        columns.fill(IntegerBounds::NO_VALUES);
+        self.count = 1;
+        IntegerSummary { layout: self.layout, count: 0, columns }.set_to_row(row_columns, row)
     }
 
+    #[inline(never)]
+    fn leaf_with_bytes(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        let mut cells = Cells::new();
+        row::read(self.table, &mut Reader(row), &mut cells)?;
+        self.encoded.clear();
+        self.layout.summarise(&cells, &mut self.encoded);
+        Ok(())
+    }
+
+    /// Summarises the rows of two nodes. [`Self::write_seal`] must come next.
     #[inline]
-    pub fn branch(&mut self, name: usize, left: Child, right: Child) -> Result<&[u8], Malformed> {
+    pub fn branch(&mut self, left: Child, right: Child) -> Result<(), Malformed> {
         if self.integer_columns.is_none() {
             self.encoded.clear();
-            self.layout.merge(left.1, right.1, &mut self.encoded)?;
-            return Ok(&self.encoded);
+            return self.layout.merge(left.1, right.1, &mut self.encoded);
         }
         let width = self.layout.slots.len();
-        let mut take = |(child, _): Child| self.stack.pop_if(|(name, _)| *name == child).map(|(_, count)| count);
+        let mut take = |(child, _): Child| self.stack.pop_if(|(seal, _)| *seal == child).map(|(_, count)| count);
         let right_count = take(right);
         let left_count = take(left);
         if left_count.or(right_count).is_none() {
-            self.columns.resize(self.columns.len() + width, IntegerBounds::NO_VALUES);
+            place(&mut self.columns, self.layout, self.stack.len()).fill(IntegerBounds::NO_VALUES);
         }
 
         // The parent takes the place of the first of its children that are on the stack.
-        let second_count = left_count.and(right_count);
-        let end = self.columns.len() - second_count.map_or(0, |_| width);
-        let (columns, second) = self.columns[end - width..].split_at_mut(width);
+        let (columns, second) = self.columns[self.stack.len() * width..].split_at_mut(width);
         let mut summary =
             IntegerSummary { layout: self.layout, count: left_count.or(right_count).unwrap_or(0), columns };
-        summary.add(second_count.unwrap_or(0), second)?;
+        if let Some(second_count) = left_count.and(right_count) {
+            summary.add(second_count, second)?;
+        }
         if left_count.is_none() {
             summary.add_encoded(left.1)?;
         }
         if right_count.is_none() {
             summary.add_encoded(right.1)?;
         }
-        let encoded = summary.encode(&mut self.encoded);
-        self.stack.push((name, summary.count));
-        self.columns.truncate(end);
-        Ok(encoded)
+        self.count = summary.count;
+        Ok(())
     }
+
+    /// Appends the newest node's seal, with a gap for its hash.
+    #[inline]
+    pub fn write_seal(&mut self, arena: &mut Arena) -> Span {
+        if self.integer_columns.is_none() {
+            return arena.append(HASH_BYTES, &self.encoded);
+        }
+        let columns = place(&mut self.columns, self.layout, self.stack.len());
+        let summary = IntegerSummary { layout: self.layout, count: self.count, columns };
+        let length =
+            summary.encode(&mut arena.room(HASH_BYTES + integers::room_bytes(self.layout))[HASH_BYTES..]).len();
+        let seal = arena.commit(HASH_BYTES + length);
+        self.stack.push((seal, self.count));
+        seal
+    }
+}
+
+/// The columns of the node at `depth` in the stack.
+#[inline(always)]
+fn place<'c>(columns: &'c mut Vec<IntegerBounds>, layout: &Layout, depth: usize) -> &'c mut [IntegerBounds] {
+    let width = layout.slots.len();
+    if columns.len() < (depth + 1) * width {
+        columns.resize((depth + 1) * width, IntegerBounds::NO_VALUES);
+    }
+    &mut columns[depth * width..][..width]
 }
 
 /// Appends the summary of the rows of both, for a branch that is made by itself.
 #[inline]
 pub fn merge_summaries(layout: &Layout, left: &[u8], right: &[u8], out: &mut LabelBytes) -> Result<(), Malformed> {
-    if !integers::has_only_integers(layout) {
-        let mut summary = Vec::with_capacity(left.len() + right.len());
-        return layout.merge(left, right, &mut summary).map(|()| out.extend_from_slice(&summary));
-    }
-    let mut columns = SmallVec::<[_; 10]>::new();
-    columns.extend(layout.slots.iter().map(|_| IntegerBounds::NO_VALUES));
-    let mut summary = IntegerSummary { layout, count: 0, columns: &mut columns };
-    summary.add_encoded(left)?;
-    summary.add_encoded(right)?;
-    out.extend_from_slice(summary.encode(&mut SmallVec::<[u8; 512]>::from_elem(0, integers::room_bytes(layout))));
-    Ok(())
+    thread_local!(static BUFFERS: RefCell<(Vec<IntegerBounds>, Vec<u8>)> = RefCell::default());
+    BUFFERS.with_borrow_mut(|(columns, encoded)| {
+        if !integers::has_only_integers(layout) {
+            encoded.clear();
+            return layout.merge(left, right, encoded).map(|()| out.extend_from_slice(encoded));
+        }
+        let columns = place(columns, layout, 0);
+        columns.fill(IntegerBounds::NO_VALUES);
+        let mut summary = IntegerSummary { layout, count: 0, columns };
+        summary.add_encoded(left)?;
+        summary.add_encoded(right)?;
+        encoded.resize(integers::room_bytes(layout), 0);
+        out.extend_from_slice(summary.encode(encoded));
+        Ok(())
+    })
 }

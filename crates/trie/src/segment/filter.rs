@@ -17,14 +17,14 @@ type Seed = [u8; 8];
 pub struct Filter(pub Box<[u8]>);
 
 impl Filter {
-    pub fn of(shape: &Shape, items: &[Item]) -> Result<Self, Malformed> {
+    pub fn of(shape: &Shape, runs: &[&[Item]]) -> Result<Self, Malformed> {
         if !is_searched_by_key(shape) {
             return Ok(Self(Box::default()));
         }
         let seed: Seed = rand::random();
-        let mut bits = vec![0; (items.len() * BITS_PER_KEY).div_ceil(8)];
+        let mut bits = vec![0; (runs.iter().map(|run| run.len()).sum::<usize>() * BITS_PER_KEY).div_ceil(8)];
         let mut keys = Keys::new(shape);
-        for item in items {
+        for item in runs.iter().copied().flatten() {
             for (byte, mask) in probes(seed, bits.len(), keys.of(item.row)?) {
                 bits[byte] |= mask;
             }
@@ -33,7 +33,7 @@ impl Filter {
     }
 
     pub fn of_tail(shape: &Shape, tail: &TailBytes) -> Result<Self, Malformed> {
-        Self::of(shape, &if is_searched_by_key(shape) { tail.read()?.1 } else { Vec::new() })
+        Self::of(shape, &[&if is_searched_by_key(shape) { tail.read()?.1 } else { Vec::new() }])
     }
 
     /// An empty filter rules nothing out.

@@ -132,10 +132,12 @@ impl Bundle {
 }
 
 impl ImageBytes {
-    pub fn new(base: &[u8], tail: Option<&TailBytes>) -> Self {
+    /// `write_base` must append `base_bytes` bytes.
+    pub fn new(base_bytes: usize, write_base: impl FnOnce(&mut Vec<u8>), tail: Option<&TailBytes>) -> Self {
         let tail = tail.map_or(&[][..], |tail| &tail.0);
-        let mut bytes = Vec::with_capacity(base.len() + tail.len() + 4);
-        wire::put_bytes(&mut bytes, base);
+        let mut bytes = Vec::with_capacity(base_bytes + tail.len() + 4);
+        wire::put_varint(&mut bytes, base_bytes as u64);
+        write_base(&mut bytes);
         bytes.extend_from_slice(tail);
         Self(bytes.into())
     }

@@ -10,6 +10,7 @@
 use crate::{
     Shape, rule,
     run::{self, Item, Selection},
+    shape::Keys,
 };
 use std::sync::Arc;
 use troth_model::{
@@ -100,7 +101,8 @@ impl Patch {
     }
 
     pub fn adds(&self, shape: &Shape, key: &[u8]) -> Result<bool, Malformed> {
-        self.parts()?.added.into_iter().try_fold(false, |found, row| Ok(found || shape.key_of(row)? == key))
+        let mut keys = Keys::new(shape);
+        self.parts()?.added.into_iter().try_fold(false, |found, row| Ok(found || keys.of(row)? == key))
     }
 
     fn parts(&self) -> Result<Parts<'_>, Malformed> {

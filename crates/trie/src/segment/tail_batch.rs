@@ -4,6 +4,7 @@ use super::{Contents, Image, Loaded, Patch, Segment, SegmentBody, Tail, TailByte
 use crate::{
     StoreError, rule,
     run::{self, Item},
+    scratch::Scratch,
     seals::SealBatch,
     storage::Access,
     waiting::NetChange,
@@ -11,13 +12,12 @@ use crate::{
 use std::{mem, sync::Arc};
 
 const USUAL_TAIL_NODES: usize = 24;
-const USUAL_TAIL_BYTES: usize = 2048;
 
 pub struct TailBatch<'a> {
     access: Access<'a>,
     seals: SealBatch<'a>,
     /// The new tails, one after another.
-    buffer: Vec<u8>,
+    buffer: Scratch<Vec<u8>>,
     segments: Vec<NextSegment<'a>>,
     /// Empty vectors for a tail's rows before and after its changes. Reused memory is in the processor's cache.
     spare: [Vec<Item<'static>>; 2],
@@ -45,7 +45,7 @@ impl<'a> TailBatch<'a> {
         Self {
             access,
             seals: SealBatch::new(access.shape, expected_segments * USUAL_TAIL_NODES),
-            buffer: Vec::with_capacity(expected_segments * USUAL_TAIL_BYTES),
+            buffer: Scratch::default(),
             segments: Vec::with_capacity(expected_segments),
             spare: Default::default(),
         }

@@ -1,0 +1,81 @@
+//! Working memory that each thread keeps from one use to the next.
+//!
+//! A fresh buffer is in no cache, and the allocator often has to ask the kernel for a large one.
+
+use std::{
+    cell::RefCell,
+    mem,
+    ops::{Deref, DerefMut},
+    thread::LocalKey,
+};
+
+/// A thread keeps no more than this of each kind, so an unusual block leaves nothing behind.
+const KEPT_BYTES_MAX: usize = 1 << 20;
+
+pub type Pool<T> = RefCell<Vec<T>>;
+
+pub trait Reusable: Default + 'static {
+    fn pool() -> &'static LocalKey<Pool<Self>>;
+    fn clear(&mut self);
+    fn memory_bytes(&self) -> usize;
+}
+
+/// It starts empty, and goes back to its thread's pool when it is dropped.
+pub struct Scratch<T: Reusable>(T);
+
+impl<T: Reusable> Default for Scratch<T> {
+    fn default() -> Self {
+        Self(T::pool().with_borrow_mut(Vec::pop).unwrap_or_default())
+    }
+}
+
+impl<T: Reusable> Drop for Scratch<T> {
+    fn drop(&mut self) {
+        T::pool().with_borrow_mut(|pool| {
+            if pool.iter().chain([&self.0]).map(T::memory_bytes).sum::<usize>() <= KEPT_BYTES_MAX {
+                self.0.clear();
+                pool.push(mem::take(&mut self.0));
+            }
+        });
+    }
+}
+
+impl<T: Reusable> Deref for Scratch<T> {
+    type Target = T;
+
+    #[inline(always)]
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T: Reusable> DerefMut for Scratch<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl Reusable for Vec<u8> {
+    fn pool() -> &'static LocalKey<Pool<Self>> {
+        thread_local!(static POOL: Pool<Vec<u8>> = Pool::default());
+        &POOL
+    }
+
+    fn clear(&mut self) {
+        Vec::clear(self);
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.capacity()
+    }
+}
+
+#[test]
+fn a_buffer_comes_back_empty_unless_it_is_too_large_to_keep() {
+    for (length, is_kept) in [(1000, true), (KEPT_BYTES_MAX + 1, false)] {
+        Scratch::<Vec<u8>>::default().resize(length, 1);
+        let next = Scratch::<Vec<u8>>::default();
+        assert_eq!((next.len(), next.capacity() >= length), (0, is_kept));
+    }
+}
