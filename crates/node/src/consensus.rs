@@ -112,7 +112,7 @@ pub struct ConsensusContext {
     pub has_fetched_first_state: bool,
     epochs: FixedEpocher,
     pages: CacheRef,
-    timing: Timing,
+    pub timing: Timing,
     /// Of the clock by which the engine times its rounds and its fetches.
     pub dilation: Dilation,
     blocks_per_file: NonZeroU64,

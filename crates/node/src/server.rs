@@ -27,6 +27,7 @@ use crate::{
     ordering::{BackPressure, Orderer, Terms},
     p2p,
     relay::{Assembly, Relay, SlowAsks, Stock},
+    runtime::WallClock,
     service::Inbox,
     settings::millis,
     states::proof_cache::ProofCache,
@@ -374,7 +375,7 @@ impl EpochRun {
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
-        let leads_soon = leads_soon(seat);
+        let leads_soon = proposes_soon(seat, gossip.mempool.clone(), runtime.child("proposals"));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, leads_soon));
         let stamps = channels.take(Channel::Stamps);
         let stamping = thread("timekeeper")
@@ -444,14 +445,17 @@ impl EpochRun {
     }
 }
 
-/// Returns a function that says whether this server leads the open round or the one after it.
-fn leads_soon(seat: &ConsensusContext) -> impl Fn() -> bool + use<> {
+/// Returns a function that says whether this server leads the open round or the one after it, and the next block is nearly due.
+fn proposes_soon<C: WallClock>(seat: &ConsensusContext, mempool: Mempool, clock: C) -> impl Fn() -> bool + use<C> {
     let vote_tracker = seat.vote_tracker.clone();
-    let chain = seat.chain.clone();
+    let (chain, clock_check) = (seat.chain.clone(), seat.clock_check.clone());
     let number = usize::from(seat.number);
+    // Gossip is looked at once in each of its intervals, and checking it takes less than another.
+    let quiet = millis(seat.timing.block_interval_ms).saturating_sub(2 * millis(seat.timing.gossip_interval_ms));
     move || {
         let open_view = vote_tracker.certified_view() + 1;
         [open_view, open_view + 1].into_iter().any(|view| chain.leader_number(view) == number)
+            && clock_check.agreed_time(&clock).is_none_or(|now| now >= mempool.final_time().after(quiet))
     }
 }
 
