@@ -12,7 +12,7 @@ use troth_model::{
 use crate::{
     Refusal, States,
     mempool::{Added, Mempool, backlog_notes::BacklogNotes},
-    signatures,
+    signatures::{self, WellSigned},
     states::LAG_MAX,
 };
 use receipt_waiters::ReceiptWaiters;
@@ -71,18 +71,23 @@ impl Intake {
 
     /// Takes a transaction. Once this returns, it is pending here, or its fate can already be proven.
     ///
-    /// Anyone can send a forgery in any member's name. So each signature is checked by itself, on the caller's thread,
-    /// before the transaction joins a queue or counts against a share. A forgery then costs about what a query does.
+    /// Anyone can send a forgery in any member's name. So the signature is checked on the caller's thread, before the
+    /// transaction joins a queue or counts against a share. A forgery then costs about what a query does.
     pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
+        self.offer_knowing(transaction, None)
+    }
+
+    /// The same, but it does not check the signature again if `signed` is this very transaction.
+    pub fn offer_knowing(&self, transaction: SignedTransaction, signed: Option<&WellSigned>) -> Result<(), Refusal> {
+        let is_signed = || signed.is_some_and(|signed| signed.is(&transaction)) || transaction.is_signed();
         let Some(screened @ Screened { signer, .. }) = self.screen(&transaction)? else {
-            let is_signed = self.mempool.holds(&transaction) || transaction.is_signed();
-            return if is_signed { Ok(()) } else { Err(Refusal::BadSignature) };
+            return if self.mempool.holds(&transaction) || is_signed() { Ok(()) } else { Err(Refusal::BadSignature) };
         };
         if self.mempool.is_backed_up(signer) {
             let proof = self.prove_backlog(signer, transaction.signer()).unwrap_or_default();
             return Err(Refusal::Overloaded { proof });
         }
-        if !transaction.is_signed() {
+        if !is_signed() {
             return Err(Refusal::BadSignature);
         }
         signatures::check_well_formed(&transaction)?;

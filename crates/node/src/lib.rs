@@ -63,6 +63,7 @@ pub use runtime::{Context, Engine, LogFailure, Machine, Runtime, now};
 pub use server::Server;
 pub use service::Service;
 pub use settings::{CacheBytes, Limits, Timing};
+pub use signatures::WellSigned;
 pub use states::{Newest, States};
 pub use status::{Position, Status};
 pub use timekeeper::TimeMessage;

@@ -16,6 +16,21 @@ const BATCH_LEN_MAX: usize = 512;
 /// block's execution in the thread pool, nor takes every core from the queries.
 const SERIAL_BATCHES_MAX: usize = 2;
 
+/// A transaction whose signature has been found good. Its statements may still be malformed.
+pub struct WellSigned(SignedTransaction);
+
+impl WellSigned {
+    /// Checks the signatures as one batch on this thread. It returns all the transactions, or none if any is forged.
+    pub fn all(transactions: Vec<SignedTransaction>, random: &mut impl CryptoRng) -> Vec<Self> {
+        let are_signed = !transactions.is_empty() && SignedTransaction::all_signed(&transactions, random);
+        transactions.into_iter().filter(|_| are_signed).map(Self).collect()
+    }
+
+    pub fn is(&self, transaction: &SignedTransaction) -> bool {
+        self.0 == *transaction
+    }
+}
+
 /// Whether each transaction's signature is good. None is checked that a block has had checked already.
 pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random: &mut impl CryptoRng) -> Vec<bool> {
     let mut verdicts = Vec::from_iter(transactions.iter().map(|one| mempool.is_vouched(one)));

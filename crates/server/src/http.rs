@@ -16,6 +16,7 @@ pub mod metrics;
 mod openapi;
 mod problem;
 mod routing;
+mod signature_batches;
 mod stream;
 mod threads;
 mod validators;
@@ -58,6 +59,7 @@ use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
 use problem::Refused;
 use routing::{Admission, Handler, Response};
+use signature_batches::SignatureBatches;
 use threads::Handles;
 use troth_node::{Limits, Refusal, Service, States, Timing, settings::millis, states::LAG_MAX};
 use worker_pools::{WorkerPool, WorkerPools};
@@ -137,6 +139,7 @@ struct Api {
     acceptor: Acceptor,
     table: Arc<ConnectionTable>,
     worker_pools: Arc<WorkerPools>,
+    signature_batches: SignatureBatches,
     /// Validators have it to themselves, and share it as addresses share the others.
     state_sync: Arc<WorkerPool>,
     /// Whose turn it is, of the followers, to read the log.
@@ -174,6 +177,7 @@ pub fn serve(
         acceptor,
         table: table.clone(),
         worker_pools,
+        signature_batches: SignatureBatches::default(),
         state_sync,
         log_turn: Arc::default(),
         forwarder,
@@ -281,18 +285,24 @@ async fn submit(
     let settled = api.service.intake.settled(transaction.id());
     let is_hedge = has_flag(flags.as_deref(), "hedge");
     let forwarded = api.forwarder(flags.as_deref(), &admission).map(|_| transaction.clone());
+    let now = std::time::Instant::now;
+    let signed = if is_hedge { None } else { api.signature_batches.check(&transaction, now()).await };
+    let was_batched = signed.is_some();
     let offer = move || {
         if is_hedge {
             intake.refuse_if_in_backlog(&transaction)?;
         }
         let was_pending = intake.is_pending(&transaction);
-        intake.offer(transaction.clone())?;
+        intake.offer_knowing(transaction.clone(), signed.as_ref())?;
         Ok(!was_pending && intake.is_pending(&transaction))
     };
     // Only a member can send a new transaction, and the mempool limits each member. Were its writes counted against its
     // address, a crowd would leave a charity the share of one client. Anyone can replay an old transaction.
     let is_new = api.worker_pools.run(&admission.caller, CHEAP_PAGES, offer).await;
     admission.caller.set_exempt(matches!(is_new, Ok(true)));
+    if matches!(is_new, Ok(true)) {
+        api.signature_batches.note_new(was_batched, now());
+    }
     let began = Instant::now();
     // A server that lags judges keys, quotas and backlogs by an old state, so its peer may take what it has refused.
     if let Some(transaction) = forwarded.filter(|one| is_new.is_ok() || one.is_signed())

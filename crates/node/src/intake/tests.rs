@@ -92,6 +92,17 @@ fn a_slow_signature_check_lets_in_nothing_that_was_included_meanwhile() {
 }
 
 #[test]
+fn a_good_signature_excuses_no_other_signature_of_the_same_transaction() {
+    let server = Fixture::new();
+    let (intake, sent) = (&server.service.intake, server.sign(&server.member, 0, Vec::new()));
+    let signed = WellSigned::all(vec![sent.clone()], &mut rand::rng());
+    let refusal = intake.offer_knowing(crate::mempool::tests::forged(&sent), signed.first());
+    assert!(matches!(refusal, Err(Refusal::BadSignature)), "{refusal:?}");
+    intake.offer_knowing(sent, signed.first()).unwrap();
+    assert_eq!((signed.len(), intake.pending()), (1, 1));
+}
+
+#[test]
 fn under_the_released_rules_no_mempool_takes_a_proposal_and_no_valid_block_holds_one() {
     for rules in Rules::ALL {
         let server = Fixture::under(rules);

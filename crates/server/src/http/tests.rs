@@ -32,6 +32,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         service,
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
         worker_pools: WorkerPools::new(&threads.handles()),
+        signature_batches: SignatureBatches::default(),
         state_sync: WorkerPool::new(&threads.handles().state_sync, 1),
         log_turn: Arc::default(),
         forwarder: None,
