@@ -3,7 +3,7 @@
 //! The server that a client chose sends its transaction to all the others, once, and nobody passes it further. Gossip
 //! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
 //! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
-//! Under a heavy load, a server that is not about to lead lets some gather first: see `deferral`.
+//! Under a heavy load, a server that is not about to propose lets some gather first: see `deferral`.
 //!
 //! It is sent no faster than the links carry it, so that no member can make votes wait behind it: see `pace`.
 
@@ -88,16 +88,16 @@ impl Gossip {
     /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
     /// are known by their keys, so each can do that only once in a while.
     ///
-    /// `leads_soon` says whether this server leads the open round or the next, and so needs all gossip in its mempool.
+    /// `proposes_soon` says whether this server is about to propose a block, and so needs all gossip in its mempool.
     pub async fn listen(
         self,
         mut runtime: impl Runtime,
         unchecked: Unchecked,
         mut heard: mpsc::UnboundedReceiver<Arc<Batch>>,
-        leads_soon: impl Fn() -> bool,
+        proposes_soon: impl Fn() -> bool,
     ) {
         let mut accounts = BTreeMap::new();
-        while let Some(messages) = deferral::next_messages(&mut heard, &runtime, self.interval, &leads_soon).await {
+        while let Some(messages) = deferral::next_messages(&mut heard, &runtime, self.interval, &proposes_soon).await {
             let now = runtime.current();
             let mut new = Vec::new();
             // A server that is catching up can use no gossip, and holds that against nobody.
@@ -137,7 +137,7 @@ impl Gossip {
             }
             // A leader looks twice as often at a stream, which makes up for half of the delay that its senders add.
             let is_stream = messages.iter().any(|message| STEADY_STREAM_BYTES.contains(&message.bytes()));
-            let pause = if is_stream && leads_soon() { self.interval / 2 } else { self.interval };
+            let pause = if is_stream && proposes_soon() { self.interval / 2 } else { self.interval };
             drop(messages);
             runtime.sleep_until(now + pause).await;
         }

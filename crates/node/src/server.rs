@@ -375,8 +375,8 @@ impl EpochRun {
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
-        let leads_soon = proposes_soon(seat, gossip.mempool.clone(), runtime.child("proposals"));
-        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, leads_soon));
+        let proposes_soon = proposes_soon(seat, gossip.mempool.clone(), runtime.child("proposals"));
+        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, proposes_soon));
         let stamps = channels.take(Channel::Stamps);
         let stamping = thread("timekeeper")
             .spawn(async move |runtime| timekeeper.run(runtime, &mut *wishes.lock().await, stamps).await);

@@ -27,7 +27,7 @@ pub async fn next_messages(
     heard: &mut mpsc::UnboundedReceiver<Arc<Batch>>,
     clock: &impl Clock,
     interval: Duration,
-    leads_soon: impl Fn() -> bool,
+    proposes_soon: impl Fn() -> bool,
 ) -> Option<Vec<Arc<Batch>>> {
     let mut messages = vec![heard.recv().await?];
     let began = clock.current();
@@ -43,7 +43,7 @@ pub async fn next_messages(
         let count: usize = messages.iter().map(|message| message.transactions.len()).sum();
         let is_heavy = count >= intervals * HEAVY_COUNT_MIN;
         let may_wait = is_heavy && bytes < WAITING_BYTES_MAX && elapsed(clock, began) < WAIT_MAX;
-        if !may_wait || leads_soon() {
+        if !may_wait || proposes_soon() {
             return Some(messages);
         }
         intervals += 1;
@@ -79,8 +79,8 @@ mod tests {
                     clock.sleep(INTERVAL).await;
                 }
             };
-            let leads_soon = || elapsed(&clock, began) >= INTERVAL * leads_from;
-            let ((), messages) = futures::join!(send, next_messages(&mut heard, &clock, INTERVAL, leads_soon));
+            let proposes_soon = || elapsed(&clock, began) >= INTERVAL * leads_from;
+            let ((), messages) = futures::join!(send, next_messages(&mut heard, &clock, INTERVAL, proposes_soon));
             messages.unwrap().len()
         })
     }
