@@ -33,7 +33,6 @@ pub use work::Allowance;
 
 use crate::State;
 use admit::CANDIDATES_PER_THREAD_MIN;
-use ahead::PREFETCHED_TRANSACTIONS;
 use claims::Balances;
 use junk::InVain;
 use quota::Ledger;
@@ -174,9 +173,6 @@ fn run_in_turn(
     let (mut decoded, mut announced) = (decoded.into_iter(), BTreeSet::new());
     let rules = tables.schema().catalogue.rules();
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
-        if n % PREFETCHED_TRANSACTIONS == 0 && left_out.len() < PREFETCHED_TRANSACTIONS + included.len() {
-            tables.parent.prefetch_inserts(&decoded.as_slice()[..decoded.len().min(PREFETCHED_TRANSACTIONS)]);
-        }
         let decoded = decoded.next();
         let is_announcement = rules.has_governance && signer.is_ok_and(Signer::is_server);
         let admitted = match (signer, u16::try_from(included.len())) {

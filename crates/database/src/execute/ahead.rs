@@ -1,4 +1,4 @@
-//! Reading what a transaction will need before its turn comes, so that a block need not wait for the disk or for memory.
+//! Reading what a transaction will need before its turn comes, so that a block need not wait for the disk.
 //!
 //! None of this is charged, and none of it can change a result.
 
@@ -6,10 +6,10 @@ use super::{tables::pinned_primary_key, work};
 use crate::State;
 use rayon::prelude::*;
 use troth_model::{
-    Cell, Era, KEY_BYTES_MAX, SignedTransaction, Statement, TableId, Transaction,
+    Cell, SignedTransaction, Statement, TableId, Transaction,
     row::{self, Cells},
 };
-use troth_trie::{StoreError, Upcoming};
+use troth_trie::StoreError;
 
 /// What a row that is read ahead is reckoned to cost.
 const UNITS_PER_ROW: u64 = 20;
@@ -18,43 +18,7 @@ const ROWS_MAX: usize = 64;
 /// Of those that are read for a transaction that may fail at once, and so pay no more than its least charge.
 const UNPAID_ROWS_MAX: usize = 4;
 
-/// The paths of so many transactions are fetched together. More would not stay in the processor's cache until their turn.
-pub const PREFETCHED_TRANSACTIONS: usize = 32;
-/// Of one transaction. Each takes well under a microsecond.
-const PREFETCHED_PATHS_MAX: usize = 24;
-/// The most work units that testing a row against its table's partial indexes may take, if nobody pays for it.
-const UNPAID_CONDITIONS_MAX: u64 = 16;
-
 impl State {
-    /// Fetches into the processor's cache the paths that the first rows which `transactions` insert will take.
-    pub(super) fn prefetch_inserts(&self, transactions: &[Transaction]) {
-        let schema = &self.0.schema;
-        let mut keys = Vec::with_capacity(256 * transactions.len());
-        let mut paths = Vec::with_capacity(8 * transactions.len());
-        for transaction in transactions {
-            let mut room = PREFETCHED_PATHS_MAX;
-            for (table, row) in inserted(self, transaction).take(UNPAID_ROWS_MAX) {
-                let bytes = row.iter().filter_map(|cell| cell.bytes()).map(<[u8]>::len).sum();
-                if bytes > KEY_BYTES_MAX
-                    || schema.constraints(table).of_index_conditions.per_row(bytes) > UNPAID_CONDITIONS_MAX
-                {
-                    continue;
-                }
-                for trie in schema.ready_tries(table, Era::Live).take(room) {
-                    room -= 1;
-                    let (shape, start) = (&schema.shapes[trie], keys.len());
-                    if shape.index().holds(&row) {
-                        shape.key.write(&row, Era::Live, &mut keys);
-                        paths.push((trie, start..keys.len(), shape.id.index == 0));
-                    }
-                }
-            }
-        }
-        let upcoming =
-            |(trie, key, is_looked_up)| Upcoming { root: &self.0.roots[trie], key: &keys[key], is_looked_up };
-        troth_trie::prefetch_paths(paths.into_iter().map(upcoming));
-    }
-
     /// Caches the rows that each transaction's first updates and deletes name. Statements run one at a time, but here the
     /// disk is asked for all of them at once.
     pub(super) fn cache_replaced_rows(&self, transactions: &[&Transaction]) -> Result<(), StoreError> {
