@@ -9,32 +9,44 @@ use std::{
     thread::LocalKey,
 };
 
-/// A thread keeps no more than this of each kind, so an unusual block leaves nothing behind.
-const KEPT_BYTES_MAX: usize = 1 << 20;
-
 pub type Pool<T> = RefCell<Vec<T>>;
 
 pub trait Reusable: Default + 'static {
+    /// A thread keeps no more than this in all, so an unusual block leaves nothing behind.
+    const KEPT_BYTES_MAX: usize;
+
     fn pool() -> &'static LocalKey<Pool<Self>>;
     fn clear(&mut self);
     fn memory_bytes(&self) -> usize;
 }
 
 /// It starts empty, and goes back to its thread's pool when it is dropped.
-pub struct Scratch<T: Reusable>(T);
+pub struct Scratch<T: Reusable> {
+    value: T,
+    is_pooled: bool,
+}
+
+impl<T: Reusable> Scratch<T> {
+    /// One that is freed when it is dropped.
+    pub fn unpooled(value: T) -> Self {
+        Self { value, is_pooled: false }
+    }
+}
 
 impl<T: Reusable> Default for Scratch<T> {
     fn default() -> Self {
-        Self(T::pool().with_borrow_mut(Vec::pop).unwrap_or_default())
+        Self { value: T::pool().with_borrow_mut(Vec::pop).unwrap_or_default(), is_pooled: true }
     }
 }
 
 impl<T: Reusable> Drop for Scratch<T> {
     fn drop(&mut self) {
         T::pool().with_borrow_mut(|pool| {
-            if pool.iter().chain([&self.0]).map(T::memory_bytes).sum::<usize>() <= KEPT_BYTES_MAX {
-                self.0.clear();
-                pool.push(mem::take(&mut self.0));
+            if self.is_pooled
+                && pool.iter().chain([&self.value]).map(T::memory_bytes).sum::<usize>() <= T::KEPT_BYTES_MAX
+            {
+                self.value.clear();
+                pool.push(mem::take(&mut self.value));
             }
         });
     }
@@ -45,18 +57,20 @@ impl<T: Reusable> Deref for Scratch<T> {
 
     #[inline(always)]
     fn deref(&self) -> &T {
-        &self.0
+        &self.value
     }
 }
 
 impl<T: Reusable> DerefMut for Scratch<T> {
     #[inline(always)]
     fn deref_mut(&mut self) -> &mut T {
-        &mut self.0
+        &mut self.value
     }
 }
 
 impl Reusable for Vec<u8> {
+    const KEPT_BYTES_MAX: usize = 128 << 10;
+
     fn pool() -> &'static LocalKey<Pool<Self>> {
         thread_local!(static POOL: Pool<Vec<u8>> = Pool::default());
         &POOL
@@ -73,7 +87,7 @@ impl Reusable for Vec<u8> {
 
 #[test]
 fn a_buffer_comes_back_empty_unless_it_is_too_large_to_keep() {
-    for (length, is_kept) in [(1000, true), (KEPT_BYTES_MAX + 1, false)] {
+    for (length, is_kept) in [(1000, true), (Vec::KEPT_BYTES_MAX + 1, false)] {
         Scratch::<Vec<u8>>::default().resize(length, 1);
         let next = Scratch::<Vec<u8>>::default();
         assert_eq!((next.len(), next.capacity() >= length), (0, is_kept));

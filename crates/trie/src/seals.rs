@@ -23,8 +23,11 @@ use troth_model::{
     seal::{self, HASH_BYTES},
 };
 
+const USUAL_NODE_BYTES: usize = 96;
+const USUAL_ROUNDS: usize = 16;
+
 thread_local! {
-    /// The lanes take 18 KB, which would take longer to clear than a small batch takes to hash.
+    /// The lanes take 16 KB, which would take longer to clear than a small batch takes to hash.
     static SHARED_LANES: RefCell<Box<Lanes>> = RefCell::new(Box::new(Lanes::new()));
 }
 
@@ -61,9 +64,19 @@ const LEAF_ROUND: u32 = 0;
 
 impl<'a> SealBatch<'a> {
     pub fn new(shape: &'a Shape, expected_nodes: usize) -> Self {
-        let mut nodes = Scratch::<Nodes>::default();
-        nodes.unhashed.reserve(expected_nodes);
-        Self { nodes, summariser: Summariser::new(shape) }
+        let nodes = Nodes {
+            arena: Arena::with_room(
+                expected_nodes * USUAL_NODE_BYTES + HASH_BYTES + integers::room_bytes(shape.layout()),
+            ),
+            unhashed: Vec::with_capacity(expected_nodes),
+            newest_of_round: Vec::with_capacity(USUAL_ROUNDS),
+        };
+        Self { nodes: Scratch::unpooled(nodes), summariser: Summariser::new(shape) }
+    }
+
+    /// A batch in memory that its thread keeps. It is only for changing segments, which few threads do.
+    pub fn pooled(shape: &'a Shape) -> Self {
+        Self { nodes: Scratch::default(), summariser: Summariser::new(shape) }
     }
 
     /// Adds a node whose seal is known already.
@@ -134,6 +147,9 @@ impl Nodes {
 }
 
 impl Reusable for Nodes {
+    /// Enough for a usual batch of tails and one base.
+    const KEPT_BYTES_MAX: usize = 384 << 10;
+
     fn pool() -> &'static LocalKey<Pool<Self>> {
         thread_local!(static POOL: Pool<Nodes> = Pool::default());
         &POOL

@@ -8,7 +8,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use rayon::prelude::*;
 use smallvec::SmallVec;
-use std::{hash::BuildHasher, mem, sync::Arc};
+use std::{hash::BuildHasher, mem, ops::Range, sync::Arc};
 
 /// A key. One of a usual length needs no allocation.
 pub type KeyBytes = SmallVec<[u8; 72]>;
@@ -20,7 +20,7 @@ const PARALLEL_SORT_MIN: usize = 8192;
 type Row = Option<Arc<[u8]>>;
 
 /// What a series of changes comes to for one key.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub struct NetChange {
     pub key: KeyBytes,
     pub row: Row,
@@ -30,8 +30,10 @@ pub struct NetChange {
 
 #[derive(Default)]
 pub struct Waiting {
-    /// Oldest first. Each says that its key existed if it is a delete.
-    changes: Vec<NetChange>,
+    /// The keys of the changes, one after another.
+    keys: Vec<u8>,
+    /// Oldest first, each with the place of its key.
+    changes: Vec<(Range<usize>, Row)>,
     /// The position of each key's newest change, among those that came before the last look-up.
     newest: HashTable<u32>,
     hasher: RandomState,
@@ -41,7 +43,11 @@ pub struct Waiting {
 impl NetChange {
     /// A key's changes alternate between inserts and deletes, so the first one tells whether the key existed.
     pub fn first((key, row): Change) -> Self {
-        Self { key: key.into(), existed: row.is_none(), row }
+        Self::of(&key, row)
+    }
+
+    fn of(key: &[u8], row: Row) -> Self {
+        Self { key: KeyBytes::from_slice(key), existed: row.is_none(), row }
     }
 
     pub fn edit(&self) -> Edit<'_, '_> {
@@ -51,32 +57,34 @@ impl NetChange {
 
 impl Waiting {
     pub fn add(&mut self, key: &[u8], row: Row) {
-        self.changes.push(NetChange { key: KeyBytes::from_slice(key), existed: row.is_none(), row });
+        self.changes.push((self.keys.len()..self.keys.len() + key.len(), row));
+        self.keys.extend_from_slice(key);
     }
 
     /// The last change under `key`.
     pub fn get(&mut self, key: &[u8]) -> Option<&Row> {
-        let Self { changes, newest, hasher, indexed } = self;
-        let key_at = |position: &u32| changes[*position as usize].key.as_slice();
+        let Self { keys, changes, newest, hasher, indexed } = self;
+        let key_at = |position: &u32| &keys[changes[*position as usize].0.clone()];
         let hash_at = |position: &u32| hasher.hash_one(key_at(position));
         for position in mem::replace(indexed, changes.len()) as u32..changes.len() as u32 {
             newest.entry(hash_at(&position), |other| key_at(other) == key_at(&position), hash_at).insert(position);
         }
         let position = newest.find(hasher.hash_one(key), |position| key_at(position) == key)?;
-        Some(&changes[*position as usize].row)
+        Some(&changes[*position as usize].1)
     }
 
     /// The net change under each key, sorted by key.
     pub fn take(&mut self) -> Vec<NetChange> {
-        let mut unsorted = mem::take(self).changes;
-        // References are quicker to move. The sort is stable, so the changes to one key stay in their order.
-        let mut sorted = Vec::from_iter(&mut unsorted);
-        if sorted.len() < PARALLEL_SORT_MIN {
-            sorted.sort_by(|one, other| one.key.cmp(&other.key));
+        let Self { keys, mut changes, .. } = mem::take(self);
+        let key_of = |(key, _): &(Range<usize>, Row)| &keys[key.clone()];
+        // The sort is stable, so the changes to one key stay in their order.
+        if changes.len() < PARALLEL_SORT_MIN {
+            changes.sort_by_key(key_of);
         } else {
-            sorted.par_sort_by(|one, other| one.key.cmp(&other.key));
+            changes.par_sort_by_key(key_of);
         }
-        let mut changes = Vec::from_iter(sorted.into_iter().map(mem::take));
+        let first = |(key, row): (Range<usize>, Row)| NetChange::of(&keys[key], row);
+        let mut changes = Vec::from_iter(changes.into_iter().map(first));
         changes.dedup_by(|later, first| {
             let is_same_key = later.key == first.key;
             if is_same_key {

@@ -2,7 +2,7 @@
 //!
 //! One descent waits for memory at each of its lowest nodes in turn. Many descents that go a level at a time wait together.
 
-use super::{Pins, Root, Tree};
+use super::{Pins, Tree};
 use crate::bits;
 
 /// Nobody pays for a prefetch, and a writer can make a path thousands of nodes long.

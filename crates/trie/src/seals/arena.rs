@@ -26,6 +26,10 @@ pub struct Padded<'a> {
 }
 
 impl Arena {
+    pub fn with_room(length: usize) -> Self {
+        Self { bytes: vec![0; length + SLACK_BYTES], end: 0 }
+    }
+
     /// Room for at least `length` more bytes. [`Self::commit`] keeps what was written there.
     #[inline(always)]
     pub fn room(&mut self, length: usize) -> &mut [u8] {
@@ -38,7 +42,10 @@ impl Arena {
     #[cold]
     fn grow(&mut self, length: usize) {
         const STEP_BYTES: usize = 4096;
-        self.bytes.resize(self.end + length + SLACK_BYTES + STEP_BYTES, 0);
+        let needed = self.end + length + SLACK_BYTES;
+        // Doubling would soon make it too large for its thread to keep.
+        self.bytes.reserve_exact(needed + STEP_BYTES.max(needed / 4) - self.bytes.len());
+        self.bytes.resize(self.bytes.capacity(), 0);
         assert!(u32::try_from(self.bytes.len()).is_ok(), "a batch takes far less than 4 GB");
     }
 

@@ -10,8 +10,8 @@ use troth_model::{Domain, digest};
 
 /// The most inputs that are hashed together. A processor with narrower vectors takes them in several turns.
 pub const LANES: usize = 16;
-/// A longer input is a tree of several chunks.
-pub const INPUT_BYTES_MAX: usize = 1024;
+/// It must be at most 1,024, since a longer input is a tree of several chunks. With its slack it fills 15 blocks.
+pub const INPUT_BYTES_MAX: usize = 15 * BLOCK_BYTES - SLACK_BYTES;
 
 const BLOCK_BYTES: usize = 64;
 const IV: [u32; 4] = [0x6A09_E667, 0xBB67_AE85, 0x3C6E_F372, 0xA54F_F53A];

@@ -11,8 +11,6 @@ use crate::{
 };
 use std::{mem, sync::Arc};
 
-const USUAL_TAIL_NODES: usize = 24;
-
 pub struct TailBatch<'a> {
     access: Access<'a>,
     seals: SealBatch<'a>,
@@ -44,7 +42,7 @@ impl<'a> TailBatch<'a> {
     pub fn new(access: Access<'a>, expected_segments: usize) -> Self {
         Self {
             access,
-            seals: SealBatch::new(access.shape, expected_segments * USUAL_TAIL_NODES),
+            seals: SealBatch::pooled(access.shape),
             buffer: Scratch::default(),
             segments: Vec::with_capacity(expected_segments),
             spare: Default::default(),
