@@ -65,6 +65,9 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
             let proof = key.prove_possession(files::network(&network)?.id, member);
             let grant = format!("GRANT KEY '{}' TO 'a name' WITH PROOF '{proof}';", key.public());
             show::note(&format!("Member {member} lets it write with: {grant}"));
+            show::note(
+                "To limit it, end that with a scope, such as: FOR INSERT ON t VALID UNTIL '2030-01-01' QUOTA 10 PERCENT",
+            );
             proof.to_string()
         }
         Action::Consent { file, network, old, new } => {

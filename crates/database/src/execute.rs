@@ -18,6 +18,7 @@ pub(crate) mod partial_build;
 pub(crate) mod quota;
 mod rehearsal;
 pub(crate) mod rules;
+mod scope;
 pub(crate) mod search;
 mod servers;
 mod statement;
@@ -185,14 +186,14 @@ fn run_in_turn(
             }
             _ => Err(Inadmissible::BlockFull),
         };
-        let Ok((signer, version, (account, over_quota))) = admitted.map_err(|why| left_out.push((n, why))) else {
+        let Ok((signer, version, (account, refusal))) = admitted.map_err(|why| left_out.push((n, why))) else {
             continue;
         };
 
         let transaction = &decoded.unwrap_or_else(|| candidate.transaction());
         tables.apply_if_much_waits()?;
         tables.begin(version, rules.transaction_work_max);
-        let ran = match over_quota {
+        let ran = match refusal.or_else(|| ledger.beyond_scope(transaction)) {
             Some(reason) => Err(Failure::Rejected(reason)),
             None => statement::run(tables, signer, candidate, transaction),
         };
@@ -217,7 +218,7 @@ fn run_in_turn(
         let receipt_work =
             if is_announcement { 0 } else { tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()))? };
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
-        ledger.pay(signer.member, account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
+        ledger.pay(signer, candidate.signer(), account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
     }
     Ok(left_out)

@@ -3,7 +3,7 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, RuleKind, Table, TableId, TrieId,
-    system::{approvals, epochs, jobs, members, proposals, quotas, servers},
+    system::{approvals, epochs, jobs, key_scopes, members, proposals, quotas, servers},
 };
 use troth_trie::{Shape, StoreError};
 
@@ -17,6 +17,8 @@ pub struct Schema {
     live_tries: Vec<Vec<usize>>,
     constraints: Vec<Constraints>,
     pub quotas: Option<TableId>,
+    /// `None` under rules 1, and without quotas.
+    pub key_scopes: Option<TableId>,
     /// `None` if the network takes no proposals.
     pub governance: Option<GovernanceTables>,
     /// `None` under rules 1.
@@ -62,6 +64,7 @@ impl Schema {
         }
         let quotas = catalogue.find(quotas::NAME).map(|(id, _)| id);
         let governance = GovernanceTables::of(&catalogue).filter(|_| quotas.is_some());
+        let key_scopes = governance_table(&catalogue, key_scopes::NAME).filter(|_| quotas.is_some());
         let epochs = EpochTables::of(&catalogue);
         let jobs = governance_table(&catalogue, jobs::NAME);
         let enforced = Vec::from_iter(catalogue.tables().iter().map(as_enforced));
@@ -70,6 +73,7 @@ impl Schema {
             enforced,
             jobs,
             quotas,
+            key_scopes,
             governance,
             epochs,
             shapes,

@@ -201,6 +201,11 @@ class Writing(WithPhone):
         self.assertEqual((last.added, last.removed), ([], [[8]]))
         await self.refuses(self.phone.watch("SELECT count(*) FROM samples"), "can be watched")
 
+    async def test_only_a_staff_key_can_be_given_a_scope(self):
+        alter = "ALTER KEY $1 FOR INSERT ON samples VALID UNTIL $2 QUOTA $3 PERCENT"
+        rejected = await self.write(alter, "ab" * 32, datetime(2030, 1, 1, tzinfo=UTC), 10, ends=Outcome.REJECTED)
+        self.assertEqual(rejected.code, "not_staff_key")
+
     async def test_a_member_over_its_quota_is_told_when_there_will_be_room(self):
         key = troth.import_key(cluster().key_file.with_name("charity-39.key").read_text())
         large = "DELETE FROM funds WHERE id = -1 AND name IN ($1, $2, $3, $4, $5, $6, $7, $8)"

@@ -84,6 +84,7 @@ pub use transaction::{
     read_set::{Range, Reads},
     reason,
     receipt::{Ending, Receipt},
+    scope::{KeyScope, Privilege, WriteKind},
     servers::{Announcement, EpochChange, ServerRecord},
     signer::Signer,
 };

@@ -16,7 +16,7 @@ pub struct Rules {
     pub has_catalogue_trailer: bool,
     /// Whether a schema file must quote names such as `begin` and `commit`.
     pub reserves_transaction_words: bool,
-    /// Whether a block may hold `PROPOSE`, `APPROVE`, `ENACT` and announcements. If not, only a closing block ends an epoch.
+    /// Whether a block may hold `PROPOSE`, `APPROVE`, `ENACT`, announcements and scopes of keys. If not, only a closing block ends an epoch.
     pub has_governance: bool,
     /// Whether an inserted row may lack its last columns, as one that was signed before they were added does.
     pub pads_inserted_rows: bool,

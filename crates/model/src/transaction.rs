@@ -9,12 +9,13 @@ pub(crate) mod quota;
 pub(crate) mod read_set;
 pub mod reason;
 pub(crate) mod receipt;
+pub(crate) mod scope;
 pub(crate) mod servers;
 pub(crate) mod signer;
 
 use crate::{
-    ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, Malformed, PublicKey, Reads, Rules,
-    SecretKey, Signature, TableId, Timestamp, TransactionId, Value, digest,
+    ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, KeyScope, Malformed, PublicKey, Reads,
+    Rules, SecretKey, Signature, TableId, Timestamp, TransactionId, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -69,6 +70,11 @@ pub enum Statement {
         consents: Vec<Consent>,
     },
     Govern(Governance),
+    /// Limits a key of the signer's staff, from the next block on.
+    SetScope {
+        key: PublicKey,
+        scope: KeyScope,
+    },
 }
 
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
@@ -136,9 +142,11 @@ impl SignedTransaction {
     /// Fails if the transaction has a statement that is newer than `rules`. A program that knows no later rules cannot decode
     /// such a transaction, so no block may include it.
     pub fn check_allowed_by(&self, rules: &Rules) -> Result<(), Malformed> {
-        let governs = |statement: &Statement| matches!(statement, Statement::Govern(_));
-        if !rules.has_governance && self.try_transaction()?.statements.iter().any(governs) {
-            return Err(Malformed("transaction: PROPOSE, APPROVE and ENACT need version 2 of the rules"));
+        let is_newer = |statement: &Statement| matches!(statement, Statement::Govern(_) | Statement::SetScope { .. });
+        if !rules.has_governance && self.try_transaction()?.statements.iter().any(is_newer) {
+            return Err(Malformed(
+                "transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules",
+            ));
         }
         Ok(())
     }

@@ -179,7 +179,7 @@ impl Executor {
                 _ => None,
             };
             self.mempool.note_left_out(height, transaction, signer);
-            if matches!(why, Inadmissible::OverQuota { .. }) {
+            if matches!(why, Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred) {
                 self.service.intake.turn_away(transaction.id());
             }
         }
@@ -213,18 +213,22 @@ impl Executor {
         Ok(())
     }
 
-    /// Empties the mempool of what a revoked key or a member without quota has signed, which would be logged in vain.
+    /// Empties the mempool of what a revoked or barred key, or a member without quota has signed, which would be logged in vain.
     fn evict(&mut self, Executed { state, revoked, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
         self.revoked.retain(|_, height| height.0 + REVOKED_BLOCKS > state.height().0);
         self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
         for signer in self.mempool.signers() {
-            let is_shut_out = state.is_shut_out(signer.member, time)?;
+            let is_shut_out = state.is_shut_out(signer.member, time)? || state.shuts_out_barred_keys(signer, time)?;
             if !is_shut_out && self.revoked.is_empty() {
                 continue;
             }
             for transaction in self.mempool.held_for(signer) {
                 if self.revoked.contains_key(&transaction.signer())
-                    || is_shut_out && matches!(state.admits(&transaction, time)?, Err(Inadmissible::OverQuota { .. }))
+                    || is_shut_out
+                        && matches!(
+                            state.admits(&transaction, time)?,
+                            Err(Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred)
+                        )
                 {
                     self.mempool.evict(transaction.id());
                     // Its client then asks again at once, and is told why.

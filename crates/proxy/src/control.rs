@@ -143,6 +143,7 @@ impl<'a> Words<'a> {
                 };
                 Control::Declare { name: name.into(), is_held, body: self.start_of(n + 3) }
             }
+            ["alter", "key", ..] => return Ok(None),
             ["create" | "alter" | "drop" | "truncate", ..] => {
                 return Err(Problem::new("0A000", "a network's tables are fixed at its founding"));
             }

@@ -318,6 +318,7 @@ impl<'a> Session<'a> {
             Some(Statement::Delete { .. }) => "DELETE",
             Some(Statement::Authorise { .. }) => "GRANT",
             Some(Statement::Revoke { .. }) => "REVOKE",
+            Some(Statement::SetScope { .. }) => "ALTER KEY",
             Some(Statement::Replace { .. }) => "REPLACE",
             Some(Statement::Govern(Governance::Propose { .. })) => "PROPOSE",
             Some(Statement::Govern(Governance::Announce { .. } | Governance::AdvanceJob)) => "ANNOUNCE",

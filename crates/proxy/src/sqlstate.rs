@@ -84,7 +84,13 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::UnknownServer { .. } => "42704",
         Reason::TooManyDropped { .. } | Reason::TooManyServers { .. } => "54000",
         Reason::ServerNotReady { .. } | Reason::TooFewServersReady { .. } | Reason::EpochHasEnded => "55000",
-        Reason::NotServerKey => "42501",
+        Reason::NotServerKey
+        | Reason::WriteRevoked { .. }
+        | Reason::WriteOutOfScope { .. }
+        | Reason::StatementOutOfScope
+        | Reason::KeyExpired { .. } => "42501",
+        Reason::InvalidScope => "22023",
+        Reason::KeyOverQuota { .. } => "53100",
     }
 }
 

@@ -17,6 +17,7 @@ mod moment;
 mod nested;
 mod parameter;
 mod row;
+mod scope;
 mod select;
 mod text;
 mod value;
@@ -55,7 +56,7 @@ pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Ca
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
-    let binder = Binder { all_tables: catalogue.tables(), rules: catalogue.rules(), ..binder };
+    let mut binder = Binder { all_tables: catalogue.tables(), rules: catalogue.rules(), ..binder };
     Ok(match statement {
         Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
         Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
@@ -63,10 +64,16 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Update(update) => Command::Write(vec![binder.update(update, catalogue)?]),
         Statement::Delete(delete) => Command::Write(vec![binder.delete(delete, catalogue)?]),
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
-        Statement::Grant { .. } | Statement::Revoke { .. } | Statement::Replace { .. } if binder.unbound.is_some() => {
+        Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
+            if binder.unbound.is_some() =>
+        {
             binder.sketch_key(statement)?
         }
-        Statement::Grant { key, name, proof } => Command::Write(vec![binder.grant(key, name, proof)?]),
+        Statement::Grant { key, name, proof, scope } => {
+            let scope = scope.as_ref().map(|scope| binder.set_scope(key, scope, catalogue)).transpose()?;
+            Command::Write([binder.grant(key, name, proof)?].into_iter().chain(scope).collect())
+        }
+        Statement::AlterKey { key, scope } => Command::Write(vec![binder.set_scope(key, scope, catalogue)?]),
         Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
         Statement::Replace { old, new, consents } => Command::Write(vec![binder.replace(old, new, consents)?]),
         Statement::Govern(written) => binder.governance(written, catalogue)?,

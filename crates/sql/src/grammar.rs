@@ -12,6 +12,7 @@ mod governance;
 mod keyword;
 mod primary_keys;
 mod query;
+mod scope;
 mod statement;
 mod token;
 

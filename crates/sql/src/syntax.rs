@@ -22,13 +22,23 @@ pub enum Statement {
     Update(Update),
     Delete(Delete),
     Assert(Expr),
-    Grant { key: Expr, name: Expr, proof: Expr },
+    Grant { key: Expr, name: Expr, proof: Expr, scope: Option<Box<Scope>> },
+    AlterKey { key: Expr, scope: Box<Scope> },
     Revoke { key: Expr },
     Replace { old: Expr, new: Expr, consents: Vec<Expr> },
     Govern(Governance),
     Begin { is_read_only: bool },
     Commit,
     Rollback,
+}
+
+#[derive(Debug)]
+pub struct Scope {
+    /// The writes and the tables of each FOR. Without tables, it is for all.
+    pub privileges: Vec<(Vec<troth_model::WriteKind>, Option<Vec<Name>>)>,
+    pub valid_until: Option<Expr>,
+    pub quota_percent: Option<Expr>,
+    pub span: Span,
 }
 
 #[derive(Debug)]

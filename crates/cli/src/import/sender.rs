@@ -79,13 +79,18 @@ impl Sender<'_> {
         Ok(round)
     }
 
-    /// Also returns the last rejection for being over the quota, which is no fault of any line's.
+    /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.
     pub async fn send(&mut self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
         let over_quota = Cell::new(None);
         let fate = async |transaction| match self.light_client.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
-                Ending::Rejected(reason @ Reason::OverQuota { .. }) => {
+                Ending::Rejected(
+                    reason @ (Reason::OverQuota { .. }
+                    | Reason::KeyOverQuota { .. }
+                    | Reason::KeyExpired { .. }
+                    | Reason::WriteOutOfScope { .. }),
+                ) => {
                     over_quota.set(Some(reason));
                     Fate::Expired
                 }

@@ -23,7 +23,7 @@ const HELP: &str = r"Statements end with a semicolon. Tab completes names, and C
 
   SELECT ...           ask, and check the proof
   EXPLAIN SELECT ...   show which index answered, and what the proof was made of
-  INSERT, UPDATE, DELETE, ASSERT, GRANT KEY, REVOKE KEY, REPLACE KEY,
+  INSERT, UPDATE, DELETE, ASSERT, GRANT KEY, ALTER KEY, REVOKE KEY, REPLACE KEY,
   PROPOSE, APPROVE, ENACT, BEGIN, COMMIT, ROLLBACK
                        write, signing with --key
 

@@ -32,8 +32,8 @@ struct Known {
     by_key: BTreeMap<PublicKey, Standing>,
 }
 
-/// The member for which a key speaks, and that member's accounts.
-type Standing = Option<(Signer, Option<Arc<Accounts>>)>;
+/// The member for which a key speaks, that member's accounts, and whether the key has expired or used up its share.
+type Standing = Option<(Signer, Option<Arc<Accounts>>, bool)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Inadmissible {
@@ -54,6 +54,9 @@ pub enum Inadmissible {
     /// Even the member's account for rejections is used up.
     #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]
     OverQuota { member: i64, room_at: i64 },
+    /// And the member's account for rejections is used up.
+    #[error("the key has expired, or has used up its share of the storage quota")]
+    KeyBarred,
 }
 
 impl State {
@@ -94,8 +97,8 @@ impl State {
             return Ok(Err(Inadmissible::AlreadyIncluded));
         }
         Ok(match self.standing(known, transaction.signer(), time)? {
-            Some((signer, Some(accounts))) => accounts.payer(signer, transaction).map(|_| signer),
-            Some((signer, None)) => Ok(signer),
+            Some((signer, Some(accounts), is_barred)) => accounts.payer(signer, transaction, is_barred).map(|_| signer),
+            Some((signer, None, _)) => Ok(signer),
             None => {
                 match self.server(&transaction.signer())?.map(|server| (server, servers::announced_after(transaction)))
                 {
@@ -120,7 +123,14 @@ impl State {
             return Ok(standing);
         }
         let standing = match self.signer(&key)? {
-            Some(signer) => Some((signer, self.accounts(signer.member, time)?.map(Arc::new))),
+            Some(signer) => {
+                let accounts = self.accounts(signer.member, time)?;
+                let is_barred = accounts
+                    .as_ref()
+                    .filter(|_| signer.is_staff)
+                    .map_or(Ok(false), |accounts| self.is_barred(&key, accounts, time))?;
+                Some((signer, accounts.map(Arc::new), is_barred))
+            }
             None => None,
         };
         if let Ok(mut known) = known.write() {

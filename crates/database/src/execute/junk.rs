@@ -2,7 +2,7 @@
 //!
 //! A member must not be able to make an honest leader look faulty. So three kinds of transaction that get no receipt are not
 //! junk: one that did not fit because others cost more than they seemed to, one whose key was revoked while it may have
-//! waited in the leader's mempool, and one whose member ran out of quota meanwhile.
+//! waited in the leader's mempool, and one whose member or key ran out of quota, or whose key expired, meanwhile.
 
 use super::{
     Failure, Inadmissible, Signer, keys,
@@ -51,7 +51,9 @@ pub(super) fn charge(
         }
         let debtor = match why {
             Inadmissible::BlockFull if may_start[place] => parent.signer(&candidate.signer())?,
-            Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } => parent.owner(&candidate.signer(), time)?,
+            Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred => {
+                parent.owner(&candidate.signer(), time)?
+            }
             _ => None,
         };
         match debtor.filter(|_| seen.insert(candidate.id())) {

@@ -1,11 +1,11 @@
 //! The keys of a member's staff write for it, but only its own key can add or revoke them. That key is replaced only if
 //! over two thirds of the members consent.
 
-use super::{Failure, Signer, members, rules, tables::Tables};
+use super::{Failure, Signer, members, rules, scope, tables::Tables};
 use crate::choose::Sought;
 use std::{collections::BTreeSet, sync::Arc};
 use troth_model::{
-    Cell, Condition, Consent, Era, PublicKey, Reason, Signature, Value, row, supermajority, system::keys,
+    Cell, Condition, Consent, Era, KeyScope, PublicKey, Reason, Signature, Value, row, supermajority, system::keys,
 };
 
 const NAME_BYTES_MAX: usize = 256;
@@ -46,9 +46,20 @@ pub fn authorise(
 
 /// The key stays in the history, and so in the receipts of all that it wrote.
 pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<(), Failure> {
+    let bytes = find_staff(tables, signer, key)?;
+    remove(tables, &bytes)
+}
+
+pub fn set_scope(tables: &mut Tables, signer: Signer, key: &PublicKey, new: &KeyScope) -> Result<(), Failure> {
+    find_staff(tables, signer, key)?;
+    scope::set(tables, signer.member, key, new)
+}
+
+/// The row of `key`, if the signer is the member to whose staff it belongs.
+fn find_staff(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<Arc<[u8]>, Failure> {
     is_in_charge(signer)?;
     match find(tables, key)? {
-        Some((holder, bytes)) if holder == Signer { is_staff: true, ..signer } => remove(tables, &bytes),
+        Some((holder, bytes)) if holder == Signer { is_staff: true, ..signer } => Ok(bytes),
         _ => Err(Failure::Rejected(Reason::NotStaffKey { key: *key, member: signer.member })),
     }
 }
@@ -121,7 +132,10 @@ pub fn owner(tables: &mut Tables, key: &PublicKey) -> Result<Option<i64>, Failur
 fn remove(tables: &mut Tables, bytes: &Arc<[u8]>) -> Result<(), Failure> {
     let row = row::decode(tables.table(keys::TABLE)?, bytes)?;
     let key = row::cell(&row, keys::KEY).bytes().and_then(|key| key.try_into().ok());
-    tables.revoked.extend(key.map(PublicKey));
+    if let Some(key) = key.map(PublicKey) {
+        tables.revoked.push(key);
+        scope::remove(tables, &key)?;
+    }
     tables.remove(keys::TABLE, bytes)
 }
 

@@ -4,17 +4,22 @@
 //! room pays for a whole transaction, and may go into debt by it. So no transaction is too large for a quota.
 //! See "Quotas" in `docs/protocol.md`.
 
-use super::{Failure, Inadmissible, Signer, tables::Tables};
+use super::{
+    Failure, Inadmissible, Signer,
+    scope::{self, ScopedKey},
+    tables::Tables,
+};
 use crate::State;
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
 };
 use troth_model::{
-    Cell, Height, KEY_BYTES_MAX, Malformed, Quota, Reason, SignedTransaction, Slot, Statement, Timestamp, Version,
+    Cell, Height, KEY_BYTES_MAX, Malformed, PublicKey, Quota, Reason, SignedTransaction, Slot, Statement, Timestamp,
+    Transaction, Version,
     row::{self, Cells},
     seal::HASH_BYTES,
-    system::{self, quotas},
+    system::{self, headers, quotas},
 };
 use troth_trie::{Shape, StoreError};
 
@@ -25,17 +30,11 @@ pub const GRACE_BLOCKS: u64 = 128;
 const BYTES_PER_WEIGHT: usize = 128;
 /// Whether a transaction only revokes keys is asked before its signature is checked, so it must be cheap to decode.
 const REVOCATION_BYTES_MAX: usize = 4 << 10;
-const DAY_MS: i128 = 86_400_000;
 
 /// The row of a member that has used nothing yet.
 pub fn first_row(since: Version, member: i64, quota: Quota) -> Cells<'static> {
     let numbers = [member, quota.bytes as i64, quota.bytes_per_day as i64, 0, 0, 0, 0, 0, 0, 0];
     [Cell::Int(since.0), Cell::Null].into_iter().chain(numbers.map(Cell::Int)).collect()
-}
-
-/// What has been forgiven since 1970. Taking differences of it loses nothing to rounding.
-fn forgiven(quota: Quota, time: Timestamp) -> i128 {
-    i128::from(quota.bytes_per_day) * i128::from(time.int()) / DAY_MS
 }
 
 /// What a row counts for in one index.
@@ -85,17 +84,23 @@ impl Accounts {
         [Account::Writes, Account::Revocations, Account::Rejections].into_iter().filter(|&one| suits(one)).find(may_pay)
     }
 
-    pub fn payer(&self, signer: Signer, transaction: &SignedTransaction) -> Result<Account, Inadmissible> {
+    /// A key that `is_barred` has expired or used up its share. It must not spend the member's quota on rejections.
+    pub fn payer(
+        &self,
+        signer: Signer,
+        transaction: &SignedTransaction,
+        is_barred: bool,
+    ) -> Result<Account, Inadmissible> {
+        if is_barred {
+            return Some(Account::Rejections).filter(|&account| self.has_room(account)).ok_or(Inadmissible::KeyBarred);
+        }
         let over_quota = || Inadmissible::OverQuota { member: self.member, room_at: self.room_at() };
         self.first(signer, transaction, |account| self.has_room(account)).ok_or_else(over_quota)
     }
 
     /// In seconds since 1970. It holds unless the member has more ordered meanwhile.
     fn room_at(&self) -> i64 {
-        const LAST_SECOND_OF_9999: i64 = 253_402_300_799;
-        let debt = i128::from(self.used[Account::Writes as usize]) - i128::from(self.quota.bytes);
-        let wait_ms = (debt + 1) * DAY_MS / i128::from(self.quota.bytes_per_day.max(1));
-        ((i128::from(self.time.int()) + wait_ms) / 1000 + 1).min(LAST_SECOND_OF_9999.into()) as i64
+        self.quota.room_at(self.used[Account::Writes as usize], self.time)
     }
 
     fn pay(&mut self, account: Account, height: Height, mut bytes: u64) {
@@ -173,6 +178,18 @@ impl State {
         Ok(self.accounts(member, time)?.is_some_and(is_empty))
     }
 
+    /// Whether such a block would give no receipt to this signer's keys that have expired or used up their shares.
+    pub fn shuts_out_barred_keys(&self, signer: Signer, time: Timestamp) -> Result<bool, StoreError> {
+        Ok(signer.is_staff
+            && self.accounts(signer.member, time)?.is_some_and(|accounts| !accounts.has_room(Account::Rejections)))
+    }
+
+    pub(super) fn is_barred(&self, key: &PublicKey, of: &Accounts, time: Timestamp) -> Result<bool, StoreError> {
+        let Some(mut scoped) = self.scoped_key(key)? else { return Ok(false) };
+        scoped.renew(of.quota, time);
+        Ok(scoped.bar(of.quota, time).is_some())
+    }
+
     pub(super) fn accounts(&self, member: i64, time: Timestamp) -> Result<Option<Accounts>, StoreError> {
         let Some(id) = self.0.schema.quotas else { return Ok(None) };
         let Some(row) = self.find(id, &[Cell::Null, Cell::Null, Cell::Int(member)])? else { return Ok(None) };
@@ -183,8 +200,7 @@ impl State {
         };
         let (quota, then) = (Quota { bytes: number(0)?, bytes_per_day: number(1)? }, Timestamp(number(2)?));
         let time = time.max(then);
-        let left =
-            |used: u64, size: Quota| (i128::from(used) - (forgiven(size, time) - forgiven(size, then))).max(0) as u64;
+        let left = |used: u64, size: Quota| size.still_used(used, then, time);
         let used = [left(number(3)?, quota), left(number(5)?, Quota::RESERVE), left(number(7)?, Quota::RESERVE)];
         let heights = [number(4)?, number(6)?, number(8)?].map(Height);
         drop(cells);
@@ -197,13 +213,23 @@ pub(super) struct Ledger<'a> {
     parent: &'a State,
     time: Timestamp,
     members: BTreeMap<i64, Option<Accounts>>,
+    keys: BTreeMap<PublicKey, Option<ScopedKey>>,
+    /// The keys that have paid from their shares, and their members.
+    paying_keys: BTreeMap<PublicKey, i64>,
     /// The quotas that the block has enacted. They hold from the next block on.
     pub new_quotas: BTreeMap<i64, Quota>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(parent: &'a State, time: Timestamp) -> Self {
-        Self { parent, time, members: BTreeMap::new(), new_quotas: BTreeMap::new() }
+        Self {
+            parent,
+            time,
+            members: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            paying_keys: BTreeMap::new(),
+            new_quotas: BTreeMap::new(),
+        }
     }
 
     fn of(&mut self, member: i64) -> Result<Option<&mut Accounts>, StoreError> {
@@ -219,31 +245,90 @@ impl<'a> Ledger<'a> {
         signer: Signer,
         transaction: &SignedTransaction,
     ) -> Result<Result<(Account, Option<Reason>), Inadmissible>, StoreError> {
+        let bar = self.bar(signer, transaction.signer(), self.time)?;
         let Some(accounts) = self.of(signer.member)? else { return Ok(Ok((Account::Writes, None))) };
-        let reason = || Reason::OverQuota { member: signer.member, room_at: accounts.room_at() };
-        Ok(accounts.payer(signer, transaction).map(|account| (account, (account == Account::Rejections).then(reason))))
+        let over_quota = || Reason::OverQuota { member: signer.member, room_at: accounts.room_at() };
+        let payer = accounts.payer(signer, transaction, bar.is_some());
+        Ok(payer.map(|account| (account, bar.or_else(|| (account == Account::Rejections).then(over_quota)))))
     }
 
-    pub fn pay(&mut self, member: i64, account: Account, bytes: u64) -> Result<(), StoreError> {
-        let height = self.parent.height().next();
-        self.of(member)?.into_iter().for_each(|accounts| accounts.pay(account, height, bytes));
+    /// Why an admitted transaction is beyond its key's privileges, if it is.
+    pub fn beyond_scope(&self, transaction: &Transaction) -> Option<Reason> {
+        let ScopedKey { scope, .. } = self.keys.get(&transaction.signer)?.as_ref()?;
+        transaction.statements.iter().find_map(|statement| scope.refusal(statement, self.parent.catalogue()))
+    }
+
+    /// A staff key's scope if it has one, and its member's quota.
+    fn scoped(&mut self, signer: Signer, key: PublicKey) -> Result<Option<(&mut ScopedKey, Quota)>, StoreError> {
+        if !signer.is_staff {
+            return Ok(None);
+        }
+        let quota = self.of(signer.member)?.map_or(Quota::UNREACHABLE, |accounts| accounts.quota);
+        let scoped = match self.keys.entry(key) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(self.parent.scoped_key(&key)?),
+        };
+        scoped.iter_mut().for_each(|scoped| scoped.renew(quota, self.time));
+        Ok(scoped.as_mut().map(|scoped| (scoped, quota)))
+    }
+
+    fn bar(&mut self, signer: Signer, key: PublicKey, time: Timestamp) -> Result<Option<Reason>, StoreError> {
+        Ok(self.scoped(signer, key)?.and_then(|(scoped, quota)| scoped.bar(quota, time)))
+    }
+
+    /// What a key takes from its member's quota counts against its own share too.
+    pub fn pay(&mut self, signer: Signer, key: PublicKey, account: Account, mut bytes: u64) -> Result<(), StoreError> {
+        let (height, time, is_first) = (self.parent.height().next(), self.time, !self.paying_keys.contains_key(&key));
+        if account == Account::Writes
+            && let Some((scoped, quota)) = self.scoped(signer, key)?
+            && scoped.scope.quota_percent.is_some()
+        {
+            if scoped.bar(quota, time).is_none() {
+                scoped.usage.height = height;
+            }
+            // The last version of the key's row goes into the history.
+            bytes += if is_first { of_row(scoped.row_bytes) } else { 0 };
+            scoped.usage.bytes += bytes;
+            self.paying_keys.insert(key, signer.member);
+        }
+        self.of(signer.member)?.into_iter().for_each(|accounts| accounts.pay(account, height, bytes));
         Ok(())
     }
 
     /// For a transaction that gets no receipt, but stays in the block log. Says whether any account has paid. It must be one
     /// that can have let the transaction into a mempool, so that its debt keeps the next ones out.
     pub fn pay_in_vain(&mut self, signer: Signer, transaction: &SignedTransaction) -> Result<bool, StoreError> {
-        let height = self.parent.height().next();
+        let (height, key) = (self.parent.height().next(), transaction.signer());
+        let is_barred = self.bar(signer, key, self.time)?.is_some();
+        let was_usable = !is_barred || self.is_lately_barred(signer, key)?;
         let Some(accounts) = self.of(signer.member)? else { return Ok(true) };
         let had_room = |account| {
             accounts.has_room(account) || height.0 <= accounts.heights[account as usize].0.saturating_add(GRACE_BLOCKS)
         };
-        let Some(account) = accounts.first(signer, transaction, had_room) else { return Ok(false) };
-        accounts.pay(account, height, transaction.bytes().len() as u64);
-        Ok(true)
+        let account = match is_barred && had_room(Account::Rejections) {
+            true => Some(Account::Rejections),
+            false => accounts.first(signer, transaction, had_room).filter(|_| was_usable),
+        };
+        account.map_or(Ok(false), |account| {
+            self.pay(signer, key, account, transaction.bytes().len() as u64).map(|()| true)
+        })
     }
 
-    /// Writes the row of each member that has paid, or has a new quota.
+    /// Whether a barred key may have been usable within the grace, so that an honest leader can still order what it signed.
+    /// Later, a faulty leader must not be able to spend the member's quota with it.
+    fn is_lately_barred(&mut self, signer: Signer, key: PublicKey) -> Result<bool, StoreError> {
+        let start = Height(self.parent.height().next().0.saturating_sub(GRACE_BLOCKS));
+        if self.scoped(signer, key)?.is_some_and(|(scoped, _)| scoped.usage.height >= start) {
+            return Ok(true);
+        }
+        let like = [Cell::Null, Cell::Null, Cell::Int(start.0 as i64)];
+        let Some(header) = self.parent.find(headers::TABLE, &like)? else { return Ok(true) };
+        let cells = row::decode(&self.parent.catalogue().tables()[usize::from(headers::TABLE.0)], &header)?;
+        let then = row::cell(&cells, headers::TIME_MS).int().ok_or(Malformed("header"))?;
+        Ok(self.bar(signer, key, Timestamp(then as u64))?.is_none())
+    }
+
+    /// Writes the row of each member and key that has paid, and of each member with a new quota.
     pub fn record(mut self, tables: &mut Tables) -> Result<(), StoreError> {
         let Some(id) = self.parent.0.schema.quotas else { return Ok(()) };
         let since = Version::new(self.parent.height().next(), 0);
@@ -255,6 +340,13 @@ impl<'a> Ledger<'a> {
                 accounts.is_changed = true;
             } else {
                 tables.record(id, &first_row(since, member, quota))?;
+            }
+        }
+        for (key, &member) in &self.paying_keys {
+            if let Some(Some(scoped)) = self.keys.get(key)
+                && let Err(Failure::Store(error)) = scope::record_usage(tables, member, key, scoped.usage)
+            {
+                return Err(error);
             }
         }
         for accounts in self.members.into_values().flatten().filter(|accounts| accounts.is_changed) {

@@ -15,13 +15,12 @@ pub fn is_writable(table: &Table) -> Result<(), Reason> {
     }
 }
 
-/// Fails if the table has the rule `forbidding`, and there is a row to replace.
-pub fn may_replace(table: &Table, forbidding: &RuleKind, first: Option<&[u8]>) -> Result<(), Failure> {
-    let Some((rule, bytes)) = table.rules.iter().find(|rule| rule.kind == *forbidding).zip(first) else {
-        return Ok(());
-    };
-    let key = Columns::new(table, &table.primary_key, &row::decode(table, bytes)?);
-    Err(Failure::Rejected(Reason::CheckViolation { rule: Constraint::new(table, &rule.name), key }))
+/// Fails if the table has the rule `forbidding`, whether or not there is a row to replace.
+pub fn may_replace(table: &Table, forbidding: &RuleKind) -> Result<(), Failure> {
+    match table.rules.iter().find(|rule| rule.kind == *forbidding) {
+        Some(rule) => Err(Failure::Rejected(Reason::WriteRevoked { rule: Constraint::new(table, &rule.name) })),
+        None => Ok(()),
+    }
 }
 
 pub fn has_every_column(table: &Table, values: &[Value]) -> Result<(), Reason> {

@@ -70,7 +70,7 @@ impl<'a> Run<'_, 'a> {
             }
             Statement::Update { table: id, set, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
-                rules::may_replace(table, &RuleKind::NoUpdate, old.first().map(AsRef::as_ref))?;
+                rules::may_replace(table, &RuleKind::NoUpdate)?;
                 let price: Price = set.iter().map(|(_, value)| Price::of_expression(value)).sum();
                 self.tables.work.charge(old.iter().map(|bytes| price.per_row(bytes.len())).sum())?;
                 let now = self.tables.now().filter(|_| set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)));
@@ -80,11 +80,12 @@ impl<'a> Run<'_, 'a> {
             }
             Statement::Delete { table: id, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
-                rules::may_replace(table, &RuleKind::NoDelete, old.first().map(AsRef::as_ref))?;
+                rules::may_replace(table, &RuleKind::NoDelete)?;
                 self.replace(*id, &old, &[])
             }
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
             Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
+            Statement::SetScope { key, scope } => keys::set_scope(self.tables, self.signer, key, scope),
             Statement::Revoke { key } => keys::revoke(self.tables, self.signer, key),
             Statement::Replace { old, new, consents } => keys::replace(self.tables, *old, *new, consents),
             Statement::Govern(statement) => {

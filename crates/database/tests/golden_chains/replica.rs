@@ -133,6 +133,7 @@ fn recorded_name(why: Inadmissible) -> String {
         Inadmissible::ExpiresTooLate => "expires too late".into(),
         Inadmissible::UnknownKey => "unknown key".into(),
         Inadmissible::AlreadyIncluded => "already included".into(),
+        Inadmissible::KeyBarred => "key barred".into(),
         Inadmissible::BlockFull => "block full".into(),
         Inadmissible::NotAnnouncement => "not an announcement".into(),
         Inadmissible::AnnouncedTooOften => "announced too often".into(),

@@ -44,6 +44,35 @@ pub mod keys {
     pub const STAFF_KEYS_MAX: u32 = 1000;
 }
 
+/// One row for each staff key that has a [`crate::KeyScope`].
+pub mod key_scopes {
+    use crate::{Column, ColumnId, Table, Type};
+    pub const NAME: &str = "troth_key_scopes";
+    pub const KEY: ColumnId = ColumnId(2);
+    pub const USED_BYTES: ColumnId = ColumnId(7);
+    pub const TIME_MS: ColumnId = ColumnId(8);
+    pub const USED_HEIGHT: ColumnId = ColumnId(9);
+    /// The whole scope. Other columns repeat what SQL is likely to ask for.
+    pub const ENCODED: ColumnId = ColumnId(10);
+
+    pub(super) fn table() -> Table {
+        let columns = [
+            Column::required("key", Type::Bytes),
+            Column::required("member", Type::Integer),
+            Column::optional("privileges", Type::Text { chars_max: None }),
+            Column::optional("valid_until", Type::Time),
+            Column::optional("quota_percent", Type::Integer),
+            Column::required("used_bytes", Type::Integer),
+            Column::required("time_ms", Type::Integer),
+            Column::required("used_height", Type::Integer),
+            Column::required("encoded", Type::Bytes),
+        ];
+        let mut table = super::table("key_scopes", columns);
+        table.set_primary_key(&[KEY], &[]);
+        table
+    }
+}
+
 /// One row for each member: what it may make every server keep, and what it has used of that.
 pub mod quotas {
     use crate::{Column, ColumnId, Table, Type};
@@ -140,11 +169,11 @@ pub mod jobs {
     pub const CURSOR: ColumnId = ColumnId(11);
 }
 
-/// The tables of [`members`], [`proposals`], [`approvals`], [`servers`], [`epochs`] and [`jobs`].
+/// The tables of [`members`], [`proposals`], [`approvals`], [`servers`], [`epochs`], [`jobs`] and [`key_scopes`].
 ///
 /// Servers find them by their names, so the closing block can append them to any catalogue of rules 1. A server may execute
 /// that block again at any later time, so they must not change once rules 2 are released.
-pub fn governance_tables() -> [Table; 6] {
+pub fn governance_tables() -> [Table; 7] {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);
     let time = |name| Column::required(name, Type::Time);
@@ -220,7 +249,7 @@ pub fn governance_tables() -> [Table; 6] {
     );
     jobs.set_primary_key(&[jobs::NUMBER], &[jobs::STATUS]);
 
-    [members, proposals, approvals, servers, epochs, jobs]
+    [members, proposals, approvals, servers, epochs, jobs, key_scopes::table()]
 }
 
 pub fn tables() -> Vec<Table> {

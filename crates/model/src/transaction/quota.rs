@@ -1,6 +1,9 @@
 //! How much one member may make every server store.
 
+use crate::Timestamp;
 use borsh::{BorshDeserialize, BorshSerialize};
+
+const DAY_MS: i128 = 86_400_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Quota {
@@ -18,6 +21,21 @@ impl Quota {
     pub const OVERRUN_BYTES: u64 = 100_000_000;
     /// At worst, since a small segment takes whole blocks of the file.
     pub const DISK_BYTES_PER_BYTE: u64 = 2;
+
+    /// What is left at `now` of the bytes that counted as `used` at `then`.
+    pub fn still_used(self, used: u64, then: Timestamp, now: Timestamp) -> u64 {
+        // Taking differences of what has been forgiven since 1970 loses nothing to rounding.
+        let forgiven = |time: Timestamp| i128::from(self.bytes_per_day) * i128::from(time.int()) / DAY_MS;
+        (i128::from(used) - (forgiven(now) - forgiven(then))).max(0) as u64
+    }
+
+    /// The second since 1970 at which there is room again, if `used` counts at `time` and no more is added.
+    pub fn room_at(self, used: u64, time: Timestamp) -> i64 {
+        const LAST_SECOND_OF_9999: i64 = 253_402_300_799;
+        let debt = i128::from(used) - i128::from(self.bytes);
+        let wait_ms = (debt + 1) * DAY_MS / i128::from(self.bytes_per_day.max(1));
+        ((i128::from(time.int()) + wait_ms) / 1000 + 1).min(LAST_SECOND_OF_9999.into()) as i64
+    }
 
     /// Whether both figures are above 0, and fit in a BIGINT.
     pub fn is_valid(self) -> bool {

@@ -10,7 +10,7 @@ mod fields;
 
 pub use fields::{Columns, Comparands, Constraint, Name, Sample};
 
-use crate::{Hash, Height, PublicKey, TransactionId, Type, Undefined, time};
+use crate::{Hash, Height, PublicKey, TransactionId, Type, Undefined, WriteKind, time};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(
@@ -182,6 +182,20 @@ pub enum Reason {
     EpochHasEnded,
     #[error("only a server's own key can announce it")]
     NotServerKey,
+
+    #[error("this is not a scope that a key of this network can have")]
+    InvalidScope,
+    #[error("the key's scope does not allow {write} on {table}")]
+    WriteOutOfScope { write: WriteKind, table: Name },
+    #[error("the key's scope allows only writes to tables")]
+    StatementOutOfScope,
+    /// `at` is in seconds since 1970, as is `room_at` below.
+    #[error("the key expired at {}", time::format(*.at))]
+    KeyExpired { at: i64 },
+    #[error("the key has used up its share of the storage quota; there will be room again at {}", time::format(*.room_at))]
+    KeyOverQuota { room_at: i64 },
+    #[error("{rule}: this kind of write has been revoked on {}; insert a row that corrects the old one", .rule.table)]
+    WriteRevoked { rule: Constraint },
 }
 
 impl Reason {
@@ -199,6 +213,7 @@ impl Reason {
     pub fn constraint(&self) -> Option<&Constraint> {
         match self {
             Self::SystemTable { rule }
+            | Self::WriteRevoked { rule }
             | Self::CheckViolation { rule, .. }
             | Self::NotOwner { rule, .. }
             | Self::UniqueViolation { rule, .. }
@@ -223,6 +238,7 @@ impl Reason {
             | Self::TextTooLong { table, .. }
             | Self::UndefinedValue { table, .. }
             | Self::UndefinedCondition { table, .. }
+            | Self::WriteOutOfScope { table, .. }
             | Self::NulInText { table, .. } => Some(table),
             _ => self.constraint().map(|rule| &rule.table),
         }

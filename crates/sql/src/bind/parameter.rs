@@ -118,12 +118,15 @@ impl Binder<'_> {
 
     /// GRANT, REVOKE and REPLACE take text, and cannot be made of NULLs.
     pub(super) fn sketch_key(mut self, statement: &Statement) -> Checked<Command> {
-        if let Statement::Grant { key, .. } | Statement::Revoke { key } = statement {
+        if let Statement::Grant { key, .. } | Statement::AlterKey { key, .. } | Statement::Revoke { key } = statement {
             self.constant(key, &Kind::TEXT)?;
         }
         if let Statement::Grant { name, proof, .. } = statement {
             self.constant(name, &Kind::TEXT)?;
             self.constant(proof, &Kind::TEXT)?;
+        }
+        if let Statement::Grant { scope: Some(scope), .. } | Statement::AlterKey { scope, .. } = statement {
+            self.sketch_scope(scope)?;
         }
         if let Statement::Replace { old, new, consents } = statement {
             for text in [old, new].into_iter().chain(consents) {

@@ -95,7 +95,7 @@ impl<'a> Binder<'a> {
         Ok(Statement::Replace { old, new, consents })
     }
 
-    fn key(&mut self, expr: &Expr) -> Checked<PublicKey> {
+    pub(super) fn key(&mut self, expr: &Expr) -> Checked<PublicKey> {
         let hint = "write the 64 hex digits that `troth key show` prints, in single quotes";
         self.hex(expr, "this is not a public key", hint).map(PublicKey)
     }

@@ -6,6 +6,7 @@ use winnow::combinator::{alt, opt, preceded};
 use super::expression::{sum, value};
 use super::governance::governance;
 use super::query::{filter, query};
+use super::scope::{alter_key, scope};
 use super::{Input, Parsed, bracketed, column_name, column_names, eat, list, need, next, since, symbol, table_name};
 use crate::syntax::{Assigned, Delete, Insert, Statement, Update};
 
@@ -25,6 +26,7 @@ fn other_than_select(input: &mut Input) -> Parsed<Statement> {
         alt((
             preceded("assert", value).map(Statement::Assert),
             grant,
+            alter_key,
             revoke,
             replace,
             governance.map(Statement::Govern),
@@ -83,7 +85,7 @@ fn grant(input: &mut Input) -> Parsed<Statement> {
     let (key, (), name) = preceded(("grant", symbol("KEY")), (sum, symbol("TO"), sum)).parse_next(input)?;
     need(("with", "proof"), "WITH PROOF and the key's proof of possession, which `troth key prove` makes")
         .parse_next(input)?;
-    Ok(Statement::Grant { key, name, proof: sum(input)? })
+    Ok(Statement::Grant { key, name, proof: sum(input)?, scope: scope(input)? })
 }
 
 fn revoke(input: &mut Input) -> Parsed<Statement> {

@@ -14,12 +14,17 @@ impl History {
         let nothing = Hash::default();
         history.govern("no_governance", Governance::Enact { proposal: nothing });
 
-        let catalogue = troth_sql::Schema::new().finish().with_quotas_and_governance();
+        let mut schema = troth_sql::Schema::new();
+        schema.read("CREATE TABLE log (id BIGINT PRIMARY KEY); REVOKE DELETE ON log FROM PUBLIC").unwrap();
+        let catalogue = schema.finish().with_quotas_and_governance();
         let store = std::sync::Arc::new(troth_trie::MemoryStore::default());
         history.test_chain = TestChain::found(catalogue, store, &std::env::temp_dir(), 64 << 20, |genesis| {
-            genesis.add_quotas(|_| Quota::UNREACHABLE)
+            genesis.add_quotas(|member| {
+                if member == 39 { Quota { bytes: 20_000, bytes_per_day: 1 } } else { Quota::UNREACHABLE }
+            })
         })
         .unwrap();
+        history.leave_a_scope();
         history.propose_badly();
         history.change_the_servers_badly();
         history.propose_a_bad_schema();
@@ -43,6 +48,23 @@ impl History {
         history.sql("proposal_expired", &format!("ENACT '{first}'"));
         history.fill_the_committee();
         history
+    }
+
+    fn leave_a_scope(&mut self) {
+        self.sql("write_revoked", "DELETE FROM log");
+        let staff = TestChain::key(77);
+        let (key, proof) = (staff.public(), staff.prove_possession(self.test_chain.network.id, 39));
+        let mut sql =
+            |code, signer, sql: &str| self.send(code, &TestChain::key(signer), self.test_chain.statements(sql));
+        sql("committed", 39, &format!("GRANT KEY '{key}' TO 'Ana' WITH PROOF '{proof}' FOR UPDATE"));
+        sql("write_out_of_scope", 77, "DELETE FROM log");
+        sql("committed", 39, &format!("ALTER KEY '{key}' QUOTA 1 PERCENT"));
+        sql("statement_out_of_scope", 77, &format!("REVOKE KEY '{key}'"));
+        sql("key_over_quota", 77, "DELETE FROM log");
+        sql("committed", 39, &format!("ALTER KEY '{key}' VALID UNTIL '2000-01-01'"));
+        sql("key_expired", 77, "DELETE FROM log");
+        let scope = troth_model::KeyScope { quota_percent: Some(0), ..Default::default() };
+        self.send("invalid_scope", &TestChain::key(39), vec![Statement::SetScope { key, scope }]);
     }
 
     fn propose_badly(&mut self) {

@@ -5,6 +5,7 @@ mod job_recovery;
 mod jobs;
 mod members;
 mod schema;
+mod scopes;
 mod servers;
 
 use std::{ops::Range, sync::Arc};

@@ -101,7 +101,7 @@ fn a_table_with_text_keys_is_fetched_in_several_parts() {
     site.kill([0]);
     begin_sync(&mut site);
     assert_eq!(from_server_0(&site, "SELECT count(*) FROM users"), serde_json::json!([[159_999]]));
-    // Ten of the parts are the system's tables.
+    // Eleven of the parts are the system's tables.
     let said = site.read("said-0");
-    assert!(said.contains("parts=13") || said.contains("parts=12"), "{said}");
+    assert!(said.contains("parts=14") || said.contains("parts=13"), "{said}");
 }

@@ -243,6 +243,25 @@ fn a_key_of_staff_writes_is_named_in_the_history_and_is_revoked_at_once() {
     assert_eq!(site.rows("SELECT amount FROM entries"), json!([[11]]));
 }
 
+#[test]
+fn a_key_beyond_its_scope_gets_a_proven_rejection_also_after_a_restart() {
+    let mut site = Site::openhand(4);
+    let key = site.run(&["key", "new", "ana.key"]).stdout.trim().to_owned();
+    let proof = site.run(&["key", "prove", "ana.key", "--network", "net/network.json", "--member", "1"]).stdout;
+    let grant =
+        format!("GRANT KEY '{key}' TO 'Ana' WITH PROOF '{}' FOR INSERT ON entries QUOTA 5 PERCENT", proof.trim());
+    site.sql(&grant).expect("committed");
+    let ana = ["--key", "ana.key"];
+    site.sql_with(&ana, &payment(1, 1, 7, 10)).expect("committed");
+
+    site.kill(0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_says(&site.sql_with(&ana, "DELETE FROM entries").expect("rejected"), "does not allow DELETE on entries");
+    site.sql(&format!("ALTER KEY '{key}' VALID UNTIL '2020-01-01'")).expect("committed");
+    assert_says(&site.sql_with(&ana, &payment(2, 1, 7, 10)).expect("rejected"), "expired at 2020-01-01");
+    assert_eq!(site.rows("SELECT id FROM entries"), json!([[1]]));
+}
+
 #[tokio::test]
 async fn a_statement_that_is_dropped_before_it_starts_keeps_the_rest_from_committing() {
     let site = Site::openhand(1);

@@ -67,6 +67,11 @@ impl OwnWrites {
             {
                 return Err(Unforeseen::Governance.into());
             }
+            if catalogue.table(id).is_some_and(|table| table.name == system::key_scopes::NAME)
+                && statements.iter().any(|one| table_of(one) == Some(system::keys::TABLE))
+            {
+                return Err(Unforeseen::Keys.into());
+            }
             let own: Vec<_> = statements.iter().filter(|one| table_of(one) == Some(id)).cloned().collect();
             match catalogue.table(id).filter(|_| !own.is_empty()) {
                 None => {}
@@ -200,6 +205,7 @@ fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Va
             | Statement::Authorise { .. }
             | Statement::Revoke { .. }
             | Statement::Replace { .. }
+            | Statement::SetScope { .. }
             | Statement::Govern(_) => {}
         }
     }
@@ -222,7 +228,10 @@ fn table_of(statement: &Statement) -> Option<TableId> {
         Statement::Insert { table, .. } | Statement::Update { table, .. } | Statement::Delete { table, .. } => {
             Some(*table)
         }
-        Statement::Authorise { .. } | Statement::Revoke { .. } | Statement::Replace { .. } => Some(system::keys::TABLE),
+        Statement::Authorise { .. }
+        | Statement::Revoke { .. }
+        | Statement::Replace { .. }
+        | Statement::SetScope { .. } => Some(system::keys::TABLE),
         Statement::Guard(_) | Statement::Govern(_) => None,
     }
 }

@@ -131,6 +131,7 @@ def errors():
         ("42501", "UPDATE funds SET budget = 1 WHERE id = 8"),
         ("P0004", "ASSERT (SELECT count(*) FROM funds) = 0"),
         ("0A000", "CREATE TABLE t (id INT)"),
+        ("42601", "ALTER KEY 'ab' FOR NOTHING"),
         ("0A000", "SET TIME ZONE 'Europe/Paris'"),
     ]:
         fails(code, connection.execute, sql)

@@ -1,0 +1,125 @@
+//! The rows of `troth_key_scopes`: what a staff key may do, and what it has used of its share of the quota.
+//!
+//! A block judges its transactions by the scopes of its parent state, so a change holds from the next block on.
+
+use super::{Failure, tables::Tables};
+use crate::State;
+use troth_model::{
+    Cell, Height, KeyScope, Malformed, Privilege, PublicKey, Quota, Reason, Table, Timestamp, row, system::key_scopes,
+    wire,
+};
+use troth_trie::StoreError;
+
+#[derive(Clone, Default)]
+pub(super) struct ScopedKey {
+    pub scope: KeyScope,
+    pub usage: Usage,
+    /// The length of its stored row.
+    pub row_bytes: usize,
+}
+
+/// A token bucket, like a member's accounts. It is kept only for a key that has a share.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Usage {
+    pub bytes: u64,
+    /// The date up to which it has been renewed.
+    pub time: Timestamp,
+    /// The last height at which the key paid while it had room, or its scope was set.
+    pub height: Height,
+}
+
+impl ScopedKey {
+    fn from_row(table: &Table, bytes: &[u8]) -> Result<Self, Malformed> {
+        let cells = row::decode(table, bytes)?;
+        let number = |column| row::cell(&cells, column).int().map(|n| n as u64).ok_or(Malformed("scope of a key"));
+        let encoded = row::cell(&cells, key_scopes::ENCODED).bytes().unwrap_or_default();
+        let usage = Usage {
+            bytes: number(key_scopes::USED_BYTES)?,
+            time: Timestamp(number(key_scopes::TIME_MS)?),
+            height: Height(number(key_scopes::USED_HEIGHT)?),
+        };
+        Ok(Self { scope: wire::decode(encoded, encoded.len(), "scope of a key")?, usage, row_bytes: bytes.len() })
+    }
+
+    /// Forgives what the key's share of its member's `quota` has been renewed by, up to `time`.
+    pub fn renew(&mut self, quota: Quota, time: Timestamp) {
+        if let Some(share) = self.share(quota).filter(|_| time > self.usage.time) {
+            self.usage = Usage { bytes: share.still_used(self.usage.bytes, self.usage.time, time), time, ..self.usage };
+        }
+    }
+
+    /// Why nothing that the key signs may run at `time`, if that is so. It must have been renewed up to then.
+    pub fn bar(&self, quota: Quota, time: Timestamp) -> Option<Reason> {
+        if let Some(at) = self.scope.valid_until.filter(|&at| time.int() / 1000 >= at) {
+            return Some(Reason::KeyExpired { at });
+        }
+        let share = self.share(quota).filter(|share| self.usage.bytes >= share.bytes)?;
+        Some(Reason::KeyOverQuota { room_at: share.room_at(self.usage.bytes, self.usage.time) })
+    }
+
+    fn share(&self, quota: Quota) -> Option<Quota> {
+        let percent = u128::from(self.scope.quota_percent?);
+        let part = |bytes: u64| (u128::from(bytes) * percent).div_ceil(100) as u64;
+        Some(Quota { bytes: part(quota.bytes), bytes_per_day: part(quota.bytes_per_day) })
+    }
+}
+
+impl State {
+    pub(super) fn scoped_key(&self, key: &PublicKey) -> Result<Option<ScopedKey>, StoreError> {
+        let Some(id) = self.0.schema.key_scopes else { return Ok(None) };
+        let Some(bytes) = self.find(id, &like(key))? else { return Ok(None) };
+        Ok(Some(ScopedKey::from_row(&self.catalogue().tables()[usize::from(id.0)], &bytes)?))
+    }
+}
+
+/// The caller has checked that `key` is one of the member's staff.
+pub fn set(tables: &mut Tables, member: i64, key: &PublicKey, new: &KeyScope) -> Result<(), Failure> {
+    if tables.schema().key_scopes.is_none() || !new.is_valid(&tables.schema().catalogue) {
+        return Err(Failure::Rejected(Reason::InvalidScope));
+    }
+    let old = remove(tables, key)?.unwrap_or_default();
+    let usage = Usage { height: tables.version().height(), ..old.usage };
+    add(tables, member, key, &old.scope.altered(new), usage)
+}
+
+/// Keeps whatever the block has done to the key's scope, which may be to remove it.
+pub(super) fn record_usage(tables: &mut Tables, member: i64, key: &PublicKey, usage: Usage) -> Result<(), Failure> {
+    let Some(old) = remove(tables, key)? else { return Ok(()) };
+    add(tables, member, key, &old.scope, Usage { height: usage.height.max(old.usage.height), ..usage })
+}
+
+pub(super) fn remove(tables: &mut Tables, key: &PublicKey) -> Result<Option<ScopedKey>, Failure> {
+    let Some(id) = tables.schema().key_scopes else { return Ok(None) };
+    let Some(bytes) = tables.get(id, &like(key))? else { return Ok(None) };
+    tables.remove(id, &bytes)?;
+    Ok(Some(ScopedKey::from_row(tables.table(id)?, &bytes)?))
+}
+
+fn add(tables: &mut Tables, member: i64, key: &PublicKey, scope: &KeyScope, usage: Usage) -> Result<(), Failure> {
+    let Some(id) = tables.schema().key_scopes else { return Ok(()) };
+    let spell = |Privilege { write, table }: &Privilege| match table.and_then(|id| tables.schema().catalogue.table(id))
+    {
+        Some(table) => format!("{write} ON {}", table.name),
+        None => write.to_string(),
+    };
+    let privileges = scope.privileges.as_ref().map(|all| Vec::from_iter(all.iter().map(spell)).join(", "));
+    let encoded = wire::encode(scope);
+    let cells = [
+        Cell::Int(tables.version().0),
+        Cell::Null,
+        Cell::Bytes(&key.0),
+        Cell::Int(member),
+        privileges.as_ref().map_or(Cell::Null, |text| Cell::Bytes(text.as_bytes())),
+        scope.valid_until.map_or(Cell::Null, Cell::Int),
+        scope.quota_percent.map_or(Cell::Null, |percent| Cell::Int(percent.into())),
+        Cell::Int(usage.bytes as i64),
+        Cell::Int(usage.time.int()),
+        Cell::Int(usage.height.0 as i64),
+        Cell::Bytes(&encoded),
+    ];
+    tables.add(id, &cells)
+}
+
+fn like(key: &PublicKey) -> [Cell<'_>; 3] {
+    [Cell::Null, Cell::Null, Cell::Bytes(&key.0)]
+}

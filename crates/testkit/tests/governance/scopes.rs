@@ -1,0 +1,144 @@
+//! Staff keys with privileges, an expiry and a share of the quota.
+
+use std::{sync::Arc, time::Duration};
+use troth_database::Inadmissible;
+use troth_model::{Datum, KeyScope, Quota, Rules, SecretKey, SignedTransaction, Statement, Timestamp};
+use troth_testkit::TestChain;
+
+const MEMBER: u8 = 1;
+const ANA: u8 = 101;
+const QUOTA: Quota = Quota { bytes: 10_000_000, bytes_per_day: 1_000_000 };
+
+fn with_ana(scope: &str) -> TestChain {
+    let mut schema = troth_sql::Schema::new();
+    schema.read("CREATE TABLE a (id BIGINT PRIMARY KEY, s TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY)").unwrap();
+    let (catalogue, store) =
+        (schema.finish().with_quotas_and_governance(), Arc::new(troth_trie::MemoryStore::default()));
+    let mut chain =
+        TestChain::found(catalogue, store, &std::env::temp_dir(), 64 << 20, |genesis| genesis.add_quotas(|_| QUOTA))
+            .unwrap();
+    let proof = ana().prove_possession(chain.network.id, MEMBER.into());
+    let grant = format!("GRANT KEY '{}' TO 'Ana' WITH PROOF '{proof}' {scope}", ana().public());
+    expect(&mut chain, MEMBER, &grant, "committed");
+    chain
+}
+
+fn ana() -> SecretKey {
+    TestChain::key(ANA)
+}
+
+fn alter(scope: &str) -> String {
+    format!("ALTER KEY '{}' {scope}", ana().public())
+}
+
+#[track_caller]
+fn expect(chain: &mut TestChain, key: u8, sql: &str, code: &str) {
+    assert_eq!(chain.write(key, sql).reason().map_or("committed", |reason| reason.code()), code, "{sql:.99}");
+}
+
+/// It changes nothing, and counts for 60 kB.
+fn large() -> String {
+    format!("DELETE FROM a WHERE s = '{}'", "s".repeat(60_000))
+}
+
+fn sign_large(chain: &mut TestChain) -> SignedTransaction {
+    chain.sign(&ana(), chain.statements(&vec![large(); 8].join(";")))
+}
+
+#[test]
+fn a_key_signs_only_the_writes_of_its_scope() {
+    let chain = &mut with_ana("FOR INSERT ON a, b FOR UPDATE ON b");
+    for (sql, code) in [
+        ("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); ASSERT EXISTS (SELECT * FROM a)", "committed"),
+        ("UPDATE b SET id = 2", "committed"),
+        ("UPDATE a SET id = 2", "write_out_of_scope"),
+        ("INSERT INTO a VALUES (3); DELETE FROM b WHERE id = 9", "write_out_of_scope"),
+        ("PROPOSE 'x' AS $$ DROP MEMBER 2 $$", "statement_out_of_scope"),
+        (&alter("FOR ALL"), "statement_out_of_scope"),
+    ] {
+        expect(chain, ANA, sql, code);
+    }
+    assert_eq!(chain.select("SELECT id FROM a").rows, [[Datum::Integer(1)]]);
+
+    expect(chain, 2, &alter("FOR ALL"), "not_staff_key");
+    expect(chain, MEMBER, &alter("QUOTA 50 PERCENT"), "committed");
+    let shown = chain.select("SELECT privileges, quota_percent FROM troth_key_scopes").rows;
+    assert_eq!(shown, [[Datum::Text("INSERT ON a, INSERT ON b, UPDATE ON b".into()), Datum::Integer(50)]]);
+    expect(chain, MEMBER, &alter("FOR DELETE"), "committed");
+    expect(chain, ANA, "DELETE FROM a; DELETE FROM b", "committed");
+    expect(chain, ANA, "INSERT INTO a VALUES (1)", "write_out_of_scope");
+}
+
+#[test]
+fn a_key_is_rejected_from_the_moment_of_its_expiry() {
+    let end = TestChain::FOUNDED.0 / 1000 + 100;
+    let chain = &mut with_ana(&format!("VALID UNTIL {end}"));
+    expect(chain, ANA, &alter("VALID UNTIL '2999-01-01'"), "not_member_key");
+    chain.commit_at(Timestamp(1000 * end - 500), &[]);
+    expect(chain, ANA, "DELETE FROM a", "committed");
+    expect(chain, ANA, "DELETE FROM a", "key_expired");
+    expect(chain, MEMBER, &alter("VALID UNTIL '2999-01-01'"), "committed");
+    expect(chain, ANA, "DELETE FROM a", "committed");
+}
+
+#[test]
+fn a_key_cannot_use_more_than_its_share_even_by_being_rejected() {
+    let chain = &mut with_ana("QUOTA 1 PERCENT FOR INSERT");
+    for code in ["write_out_of_scope", "write_out_of_scope", "key_over_quota"] {
+        expect(chain, ANA, &large(), code);
+    }
+    let mut left_out = Vec::new();
+    for _ in 0..12 {
+        let transaction = sign_large(chain);
+        left_out = chain.commit(&[transaction]);
+    }
+    assert_eq!(left_out, [(0, Inadmissible::KeyBarred)]);
+    assert!(chain.state().used_quota(MEMBER.into()).unwrap() < 130_000);
+    expect(chain, MEMBER, "INSERT INTO a VALUES (1)", "committed");
+
+    chain.commit_at(chain.header().time.after(Duration::from_hours(72)), &[]);
+    expect(chain, ANA, "INSERT INTO a VALUES (2)", "committed");
+}
+
+#[test]
+fn the_member_pays_for_a_barred_key_only_while_an_honest_leader_may_order_it() {
+    let end = TestChain::FOUNDED.0 / 1000 + 600;
+    let chain = &mut with_ana("VALID UNTIL '2000-01-01'");
+    let cost_of_one = |chain: &mut TestChain| {
+        let (before, transaction) = (chain.state().used_quota(MEMBER.into()).unwrap(), sign_large(chain));
+        chain.commit(&[transaction]);
+        chain.state().used_quota(MEMBER.into()).unwrap().saturating_sub(before)
+    };
+    let outlast_grace = |chain: &mut TestChain| (0..130).for_each(|_| drop(chain.commit(&[])));
+    (0..12).for_each(|_| assert_eq!(cost_of_one(chain), 0));
+    expect(chain, MEMBER, &alter(&format!("VALID UNTIL {end}")), "committed");
+    outlast_grace(chain);
+    chain.commit_at(Timestamp(1000 * end), &[]);
+    assert!(cost_of_one(chain) > 400_000, "or else a member could make an honest leader look faulty");
+    outlast_grace(chain);
+    assert_eq!(cost_of_one(chain), 0);
+}
+
+#[test]
+fn a_block_that_pays_from_a_share_keeps_its_change_of_the_scope() {
+    let chain = &mut with_ana("QUOTA 10 PERCENT");
+    let revoke = format!("REVOKE KEY '{}'", ana().public());
+    for (sql, rows) in [(alter("QUOTA 20 PERCENT"), vec![vec![Datum::Integer(20)]]), (revoke, Vec::new())] {
+        let block = [sign_large(chain), chain.sign(&TestChain::key(MEMBER), chain.statements(&sql))];
+        assert_eq!(chain.commit(&block), []);
+        assert_eq!(chain.select("SELECT quota_percent FROM troth_key_scopes WHERE used_bytes > 480000").rows, rows);
+    }
+}
+
+#[test]
+fn a_bad_scope_is_refused_and_rules_1_have_none() {
+    let chain = &mut with_ana("");
+    for scope in ["", "VALID UNTIL NULL", "QUOTA 0 PERCENT", "QUOTA 101 PERCENT", "QUOTA NULL PERCENT", "FOR ALL ON c"]
+    {
+        assert!(troth_sql::parse(&alter(scope), &[], chain.catalogue()).is_err(), "{scope}");
+    }
+    let described = troth_sql::describe("ALTER KEY $1 VALID UNTIL $2 QUOTA $3 PERCENT", &[], chain.catalogue());
+    assert_eq!(described.unwrap().parameters.len(), 3);
+    let signed = chain.sign(&ana(), vec![Statement::SetScope { key: ana().public(), scope: KeyScope::default() }]);
+    assert!(signed.check_allowed_by(Rules::V1).is_err());
+}
