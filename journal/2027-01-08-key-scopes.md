@@ -23,6 +23,11 @@ A proven rejection needs a receipt, and a receipt costs storage. We weighed thre
 What is ordered without a receipt must be someone's fault. If it were always the leader's, a member could empty that account, let a key expire with full mempools, and so frame honest leaders.
 If it were always the member's, a faulty leader with an expired key could drain the quota. So the member pays for 128 blocks after the key was last usable, as it does after a revocation.
 
+## What an independent review found
+
+- A revocation removed the key's row. For 128 blocks a faulty leader could then charge the member for a key that had long expired: 5.8 MB in the test. The row now stays.
+- Usage was always recorded at position 0. After an `ALTER KEY` later in the same block, a version ended before it began, and another could be overwritten in the history. The block's own version is now amended.
+
 ## Cost
 
 A member's own key needs no further look-up in execution. A staff key needs one in each block. A key with a share also rewrites its row once in each block in which it writes, and pays for that.

@@ -18,7 +18,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::mpsc;
-use troth_database::{Checkpoint, Executed, Inadmissible, State};
+use troth_database::{Checkpoint, Executed, Inadmissible, Standings, State};
 use troth_model::{EpochConfig, Header, Height, PublicKey, Timestamp, TransactionId};
 
 use crate::{
@@ -217,6 +217,7 @@ impl Executor {
     fn evict(&mut self, Executed { state, revoked, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
         self.revoked.retain(|_, height| height.0 + REVOKED_BLOCKS > state.height().0);
         self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
+        let standings = Standings::default();
         for signer in self.mempool.signers() {
             let is_shut_out = state.is_shut_out(signer.member, time)? || state.shuts_out_barred_keys(signer, time)?;
             if !is_shut_out && self.revoked.is_empty() {
@@ -226,7 +227,7 @@ impl Executor {
                 if self.revoked.contains_key(&transaction.signer())
                     || is_shut_out
                         && matches!(
-                            state.admits(&transaction, time)?,
+                            state.admits_knowing(&standings, &transaction, time)?,
                             Err(Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred)
                         )
                 {

@@ -132,10 +132,7 @@ pub fn owner(tables: &mut Tables, key: &PublicKey) -> Result<Option<i64>, Failur
 fn remove(tables: &mut Tables, bytes: &Arc<[u8]>) -> Result<(), Failure> {
     let row = row::decode(tables.table(keys::TABLE)?, bytes)?;
     let key = row::cell(&row, keys::KEY).bytes().and_then(|key| key.try_into().ok());
-    if let Some(key) = key.map(PublicKey) {
-        tables.revoked.push(key);
-        scope::remove(tables, &key)?;
-    }
+    tables.revoked.extend(key.map(PublicKey));
     tables.remove(keys::TABLE, bytes)
 }
 

@@ -342,17 +342,17 @@ impl<'a> Ledger<'a> {
                 tables.record(id, &first_row(since, member, quota))?;
             }
         }
-        for (key, &member) in &self.paying_keys {
-            if let Some(Some(scoped)) = self.keys.get(key)
-                && let Err(Failure::Store(error)) = scope::record_usage(tables, member, key, scoped.usage)
-            {
-                return Err(error);
-            }
-        }
         for accounts in self.members.into_values().flatten().filter(|accounts| accounts.is_changed) {
             // With no limit on work, and an integer for a key, only the store can fail.
             if let Err(Failure::Store(error)) =
                 tables.remove(id, &accounts.row).and_then(|()| tables.add(id, &accounts.cells(since)))
+            {
+                return Err(error);
+            }
+        }
+        for (key, &member) in &self.paying_keys {
+            if let Some(Some(scoped)) = self.keys.get(key)
+                && let Err(Failure::Store(error)) = scope::record_usage(tables, member, key, scoped.usage)
             {
                 return Err(error);
             }

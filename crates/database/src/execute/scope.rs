@@ -1,12 +1,14 @@
 //! The rows of `troth_key_scopes`: what a staff key may do, and what it has used of its share of the quota.
 //!
 //! A block judges its transactions by the scopes of its parent state, so a change holds from the next block on.
+//! A revoked key keeps its row, which still limits what a leader can order in its name at the member's cost.
 
 use super::{Failure, tables::Tables};
 use crate::State;
+use std::sync::Arc;
 use troth_model::{
-    Cell, Height, KeyScope, Malformed, Privilege, PublicKey, Quota, Reason, Table, Timestamp, row, system::key_scopes,
-    wire,
+    Cell, ColumnId, Height, KeyScope, Malformed, Privilege, PublicKey, Quota, Reason, Table, TableId, Timestamp,
+    Version, row, system::key_scopes, wire,
 };
 use troth_trie::StoreError;
 
@@ -82,15 +84,26 @@ pub fn set(tables: &mut Tables, member: i64, key: &PublicKey, new: &KeyScope) ->
     add(tables, member, key, &old.scope.altered(new), usage)
 }
 
-/// Keeps whatever the block has done to the key's scope, which may be to remove it.
+/// Call it after the block's transactions. It keeps whatever they have done to the key's scope.
 pub(super) fn record_usage(tables: &mut Tables, member: i64, key: &PublicKey, usage: Usage) -> Result<(), Failure> {
+    let Some((id, bytes)) = find(tables, key)? else { return Ok(()) };
+    // A version that this block has made is amended, since no version may end before it began.
+    let since = row::cell(&row::decode(tables.table(id)?, &bytes)?, ColumnId::SINCE).int().unwrap_or_default();
+    tables.begin(Version::new(tables.version().height(), 0).max(Version(since)), u64::MAX);
     let Some(old) = remove(tables, key)? else { return Ok(()) };
     add(tables, member, key, &old.scope, Usage { height: usage.height.max(old.usage.height), ..usage })
 }
 
-pub(super) fn remove(tables: &mut Tables, key: &PublicKey) -> Result<Option<ScopedKey>, Failure> {
+/// The table, and the key's row in it.
+type Found = (TableId, Arc<[u8]>);
+
+fn find(tables: &mut Tables, key: &PublicKey) -> Result<Option<Found>, Failure> {
     let Some(id) = tables.schema().key_scopes else { return Ok(None) };
-    let Some(bytes) = tables.get(id, &like(key))? else { return Ok(None) };
+    Ok(tables.get(id, &like(key))?.map(|bytes| (id, bytes)))
+}
+
+fn remove(tables: &mut Tables, key: &PublicKey) -> Result<Option<ScopedKey>, Failure> {
+    let Some((id, bytes)) = find(tables, key)? else { return Ok(None) };
     tables.remove(id, &bytes)?;
     Ok(Some(ScopedKey::from_row(tables.table(id)?, &bytes)?))
 }

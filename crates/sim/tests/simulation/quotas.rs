@@ -2,7 +2,7 @@
 
 use crate::{SECOND, commit, committed};
 use troth_database::{Inadmissible, Quota};
-use troth_model::{Consent, SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
+use troth_model::{Consent, KeyScope, Rules, SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
 use troth_node::Refusal;
 use troth_sim::Simulation;
 
@@ -159,5 +159,33 @@ fn what_a_member_without_quota_has_signed_leaves_the_mempool_unlogged() {
         assert!(taken > 10_000_000 && simulation.service(0).intake.pending() == 0, "{taken}");
         // The quota, the account for rejections, and two blocks that were under way.
         assert!(logged(simulation) < 9_000_000, "{}", logged(simulation));
+    });
+}
+
+/// As above, but the member has quota, so only its account for rejections runs out.
+#[test]
+fn what_an_expired_key_has_signed_leaves_the_mempool_unlogged() {
+    Simulation::run_governed(91, (4, 0), Rules::NEWEST, async |simulation| {
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        let [member, staff] = hire(simulation).await;
+        let scope = KeyScope { valid_until: Some(0), ..KeyScope::default() };
+        let expire = sign(simulation, &member, 1, vec![Statement::SetScope { key: staff.public(), scope }]);
+        let own = Vec::from_iter([expire].into_iter().chain(simulation.costliest(1).take(24)));
+        own.iter().for_each(|one| simulation.service(0).intake.offer(one.clone()).unwrap());
+        committed(simulation, 0, &own[0]).await;
+        committed(simulation, 0, &own[3]).await;
+        let mut taken = 0;
+        for salt in 0..75 {
+            let large = padding(simulation, &staff, salt);
+            taken += simulation.service(0).intake.offer(large.clone()).map_or(0, |()| large.bytes().len());
+            simulation.wait(SECOND / 20).await;
+        }
+        simulation.wait(15 * SECOND).await;
+        assert!(taken > 10_000_000 && (0..4).all(|server| simulation.service(server).intake.pending() == 0), "{taken}");
+        assert!(logged(simulation) < 9_000_000, "{}", logged(simulation));
+        let refusal = simulation.service(0).intake.offer(padding(simulation, &staff, 75));
+        assert!(matches!(refusal, Err(Refusal::Inadmissible(Inadmissible::KeyBarred))), "{refusal:?}");
     });
 }

@@ -123,10 +123,11 @@ fn the_member_pays_for_a_barred_key_only_while_an_honest_leader_may_order_it() {
 fn a_block_that_pays_from_a_share_keeps_its_change_of_the_scope() {
     let chain = &mut with_ana("QUOTA 10 PERCENT");
     let revoke = format!("REVOKE KEY '{}'", ana().public());
-    for (sql, rows) in [(alter("QUOTA 20 PERCENT"), vec![vec![Datum::Integer(20)]]), (revoke, Vec::new())] {
+    for (sql, used) in [(alter("QUOTA 20 PERCENT"), 480_000), (revoke, 960_000)] {
         let block = [sign_large(chain), chain.sign(&TestChain::key(MEMBER), chain.statements(&sql))];
         assert_eq!(chain.commit(&block), []);
-        assert_eq!(chain.select("SELECT quota_percent FROM troth_key_scopes WHERE used_bytes > 480000").rows, rows);
+        let shown = chain.select(&format!("SELECT quota_percent FROM troth_key_scopes WHERE used_bytes > {used}"));
+        assert_eq!(shown.rows, [[Datum::Integer(20)]]);
     }
 }
 
@@ -141,4 +142,37 @@ fn a_bad_scope_is_refused_and_rules_1_have_none() {
     assert_eq!(described.unwrap().parameters.len(), 3);
     let signed = chain.sign(&ana(), vec![Statement::SetScope { key: ana().public(), scope: KeyScope::default() }]);
     assert!(signed.check_allowed_by(Rules::V1).is_err());
+}
+
+#[test]
+fn a_revocation_does_not_open_the_quota_to_a_key_that_was_long_barred() {
+    let chain = &mut with_ana("VALID UNTIL '2000-01-01'");
+    let order = |chain: &mut TestChain| {
+        for _ in 0..12 {
+            let transaction = sign_large(chain);
+            chain.commit(&[transaction]);
+        }
+    };
+    order(chain);
+    (0..130).for_each(|_| drop(chain.commit(&[])));
+    expect(chain, MEMBER, &format!("REVOKE KEY '{}'", ana().public()), "committed");
+    order(chain);
+    let used = chain.state().used_quota(MEMBER.into()).unwrap();
+    assert!(used < 10_000, "{used}");
+}
+
+#[test]
+fn the_history_keeps_each_scope_of_a_block_that_also_pays_from_the_share() {
+    let chain = &mut with_ana("QUOTA 10 PERCENT");
+    let mut block = Vec::from([20, 30].map(|percent| {
+        chain.sign(&TestChain::key(MEMBER), chain.statements(&alter(&format!("QUOTA {percent} PERCENT"))))
+    }));
+    block.push(sign_large(chain));
+    assert_eq!(chain.commit(&block), []);
+    expect(chain, MEMBER, &alter("QUOTA 40 PERCENT"), "committed");
+
+    let all = "SELECT quota_percent, _since, _until FROM troth_key_scopes FOR SYSTEM_TIME ALL ORDER BY _since";
+    let versions = chain.select(all).rows;
+    assert_eq!(Vec::from_iter(versions.iter().map(|row| row[0].clone())), [10, 20, 30, 40].map(Datum::Integer));
+    assert!(versions.windows(2).all(|pair| pair[0][2] == pair[1][1]), "{versions:?}");
 }
