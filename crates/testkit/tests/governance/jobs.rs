@@ -200,7 +200,7 @@ fn an_unchecked_foreign_key_protects_its_parents_and_rules_for_writers_need_no_j
     let update = network.sign(1, "UPDATE notes SET memo = 'x'");
     network.pass("ALTER TABLE notes ADD FOREIGN KEY (owner) REFERENCES notes; REVOKE UPDATE ON notes FROM PUBLIC");
     assert_eq!(network.run(1, "DELETE FROM notes WHERE id = 1"), "still_referenced");
-    assert_eq!(code(&network.include(update)), "check_violation");
+    assert_eq!(code(&network.include(update)), "write_revoked");
     assert_eq!(network.rows(JOBS), ["notes_owner_fkey pending "]);
 }
 
