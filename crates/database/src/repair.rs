@@ -33,7 +33,7 @@ impl Repair {
     /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
         let saved::Saved { writer, state, header, certificate } = saved::open(store, budget)?;
-        // If the job's own row is damaged, so that this fails, only damage to its index cannot be repaired.
+        // This fails if the job's own row is damaged. Its index can then be repaired only after that row.
         let build = state.partial_build().ok().flatten();
         Ok(Self { writer, state, header, certificate, build })
     }
@@ -85,6 +85,7 @@ impl Repair {
         let mut roots = old.roots.clone();
         roots[damage.trie_number] = root;
         self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);
+        self.build = self.build.take().or_else(|| self.state.partial_build().ok().flatten());
         true
     }
 

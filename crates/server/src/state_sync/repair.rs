@@ -190,6 +190,8 @@ impl Fetcher<'_> {
             }
         }
         self.wait_for(Moment::Height(saved)).await?;
+        // A half-built index needs the second pass if the first had to restore the row that says how far it has come.
+        self.restore_as_of(saved).await?;
         if self.restore_as_of(saved).await? == 0 { Ok(()) } else { Err(RepairError::WrongRows) }
     }
 

@@ -47,7 +47,7 @@ fn steps_do_not_depend_on_a_validators_past() {
         let tables = network.chain.catalogue().tables();
         let is_unfinished =
             |trie: &TrieId| !tables[usize::from(trie.table.0)].indexes[usize::from(trie.index)].is_ready();
-        let tries = damage_and_repair(&store, &network, &mut rng);
+        let tries = damage_and_repair(&store, &network);
         repaired.extend(tries.into_iter().filter(is_unfinished).map(|trie| trie.era));
     }
     assert_eq!(network.rows(JOBS), ["by_memo done ", "by_memo done ", "few done "]);
@@ -67,11 +67,10 @@ fn random_write(rng: &mut StdRng) -> String {
     }
 }
 
-/// Returns the trie of each segment that was repaired.
-fn damage_and_repair(store: &Arc<MemoryStore>, peers: &Network, rng: &mut StdRng) -> Vec<TrieId> {
+/// Damages every segment, and returns the trie of each.
+fn damage_and_repair(store: &Arc<MemoryStore>, peers: &Network) -> Vec<TrieId> {
     let open = || Repair::open(store.clone(), MemoryBudget::of_cache(0));
-    for _ in 0..60 {
-        let offset = 4096 * rng.random_range(2..store.size_bytes() / 4096);
+    for offset in (2..store.size_bytes() / 4096).map(|page| 4096 * page) {
         store.corrupt(offset);
         // Damage to the journal needs a state sync, so it is undone.
         if open().is_err() {
