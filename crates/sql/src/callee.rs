@@ -51,7 +51,7 @@ impl Callee {
 
     #[inline(never)]
     pub(crate) fn evaluate(&self, parts: &[Formula], value_of: &dyn Fn(&Formula) -> Computed) -> Computed {
-        let mut values = parts.iter().map(value_of).collect::<Computed<Vec<_>>>()?;
+        let mut values = values_of(parts, value_of)?;
         match self {
             Callee::Builtin(builtin) => builtin.apply(&values),
             Callee::Cast(from, to) => convert::cast(&values[0], from, to),
@@ -123,4 +123,21 @@ impl Formula {
         let column = if let Formula::StartOf(_, time) = self { time } else { self };
         matches!(column.unscaled().0, Formula::Slot(_))
     }
+}
+
+/// For one row, or for the arguments of one call.
+const ROW_BYTES_MAX: usize = 32 << 20;
+
+pub fn values_of(formulas: &[Formula], value_of: &dyn Fn(&Formula) -> Computed) -> Computed<Vec<Operand>> {
+    let (mut values, mut bytes) = (Vec::with_capacity(formulas.len()), 0);
+    for formula in formulas {
+        bytes += Operand::bytes_of([&*values.push_mut(value_of(formula)?)]);
+        if bytes > ROW_BYTES_MAX {
+            return Err(crate::ValueError::Invalid(
+                crate::ErrorKind::TooComplex,
+                "a row or a call may have at most 32 MiB of values",
+            ));
+        }
+    }
+    Ok(values)
 }

@@ -10,7 +10,7 @@ mod page;
 mod spellings;
 mod totals;
 
-use troth_model::{Query, Rules, Scan, Table, wire};
+use troth_model::{ColumnId, Query, Rules, Scan, Table, wire};
 
 use crate::Plan;
 
@@ -29,6 +29,21 @@ pub fn fits_in_request(plan: &Plan) -> bool {
     let scans = plan.sources.iter().map(|source| &source.scan);
     scans.clone().all(|scan| scan.size() <= SCAN_SIZE_MAX)
         && scans.map(|scan| wire::encode(scan).len()).sum::<usize>() <= SCANS_BYTES_MAX
+}
+
+pub fn leads_an_index(table: &Table, column: ColumnId) -> bool {
+    let mut keys = table.ready_indexes().filter_map(|(_, index)| index.key(table));
+    keys.any(|key| key.columns().chain(table.primary_key.iter().copied()).next() == Some(column))
+}
+
+/// Whether a total over many tables is better read table by table, as a compound query is. A plan reads a joined table once
+/// for each batch of the rows before it, which takes quadratic time if no index leads to its keys.
+pub fn rereads_tables(plan: &Plan, catalogue: &troth_model::Catalogue) -> bool {
+    let is_looked_up = |source: &crate::Source| {
+        let table = catalogue.table(source.scan.table);
+        source.join.keys.iter().any(|&(column, _)| table.is_some_and(|table| leads_an_index(table, column)))
+    };
+    plan.aggregation.is_some() && plan.sources.len() > 2 && !plan.sources[1..].iter().all(is_looked_up)
 }
 
 /// `tables` holds each source's table.

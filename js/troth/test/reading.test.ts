@@ -28,6 +28,22 @@ test("an age that rests on the device's clock is not called proven", async () =>
   expect(proven).toEqual([true, false, true]);
 });
 
+test("subqueries, windows, time zones and intervals work, and the deepest query fits the stack", async () => {
+  const mine = await phone();
+  const { rows } = await mine.query(sql`
+    SELECT sum(id) OVER (ORDER BY id) AS total, id * INTERVAL '36 hours' AS wait, sqrt(id) AS root,
+      to_char(TIMESTAMPTZ '2026-07-01 23:30Z' AT TIME ZONE 'Europe/London', 'DD Mon') AS day
+    FROM lines WHERE id IN (SELECT id * 2 FROM lines WHERE id < 3) ORDER BY id DESC LIMIT 1`);
+  expect(rows).toEqual([{ total: 6n, wait: "144:00:00", root: "2", day: "02 Jul" }]);
+
+  const level = "(SELECT min(id) FROM lines WHERE id < 3 AND id >= ";
+  const nested = await mine.query(sql.raw(`SELECT ${level.repeat(14)}t.id${")".repeat(14)} FROM lines t WHERE id < 2`));
+  expect(nested.rows).toEqual([{ min: 0n }, { min: 1n }]);
+  const chain = Array.from({ length: 200 }, (_, n) => `, w${n + 1} AS (SELECT DISTINCT id FROM w${n})`).join("");
+  const endless = mine.query(sql.raw(`WITH w0 AS (SELECT 1 AS id)${chain} SELECT * FROM w200`));
+  await expect(endless).rejects.toThrow("nested too deeply");
+});
+
 test("every type comes back exactly as it was written, and so do sums beyond 64 bits", async () => {
   const [mine, most] = [await phone(), 2n ** 63n - 1n];
   const rows = [

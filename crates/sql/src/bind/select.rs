@@ -62,7 +62,7 @@ impl<'a> Binder<'a> {
             let mend = "use IN for a list of values, or ask in several queries";
             return Err(select.span.mistake("the conditions are too long to send", mend).of(ErrorKind::TooComplex));
         }
-        Ok(Some(plan))
+        Ok(Some(plan).filter(|plan| self.dialect == crate::Dialect::V1 || !pushdown::rereads_tables(plan, catalogue)))
     }
 
     pub(super) fn optional(&mut self, condition: Option<&Expr>) -> Checked<Formula> {

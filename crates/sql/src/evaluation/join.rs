@@ -2,8 +2,8 @@
 
 use troth_model::{Comparison, sorting};
 
-use super::Run;
 use super::table::{Table, evaluate_all, localised};
+use super::{EvaluationError, Run, Stop};
 use crate::relation::Input;
 use crate::{ErrorKind, Formula, Operand, ValueError};
 
@@ -57,9 +57,10 @@ impl Join {
     /// The `n`th left row meets only right rows of the context `contexts[n]`. The right rows' columns stand for `slots`.
     pub fn run(&self, left: &Table, contexts: &[usize], right: &Table, slots: &[usize], room: usize) -> Run {
         let right_keys = Vec::from_iter(self.keys.right.iter().map(|key| localised(key, slots)));
-        let mut sorted = Vec::new();
+        let (mut sorted, mut room) = (Vec::new(), room);
         for (n, row) in right.rows.iter().enumerate() {
             let key = evaluate_all(&right_keys, &row.values)?;
+            room = room.checked_sub(Operand::bytes_of(&key)).ok_or(Stop::Failed(EvaluationError::TooLarge))?;
             sorted.extend((!key.iter().any(Operand::is_null)).then_some(((row.context, key), n)));
         }
         sorting::sort(&mut sorted);

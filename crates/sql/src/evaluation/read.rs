@@ -3,7 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use troth_model::{ColumnId, Comparison, Condition, Height, Order, Sort, Versions, system::headers};
+use troth_model::{ColumnId, Comparison, Condition, Height, system::headers};
 
 use super::table::Table;
 use super::{Evaluation, Run, Step, Stop};
@@ -95,9 +95,7 @@ impl Evaluation {
     }
 
     fn leads_an_index(&self, source: &Source, column: ColumnId) -> bool {
-        let Some(table) = self.compound.catalogue.table(source.scan.table) else { return false };
-        let mut keys = table.ready_indexes().filter_map(|(_, index)| index.key(table));
-        keys.any(|key| Order::total(key.columns().map(Sort::ascending), table, Versions::Live).0[0].column == column)
+        self.compound.catalogue.table(source.scan.table).is_some_and(|table| pushdown::leads_an_index(table, column))
     }
 
     /// Whether an index leads straight to the rows of the plan's first table.

@@ -9,6 +9,9 @@ use crate::lookup::Lookup;
 use crate::relation::Test;
 use crate::{Formula, Operand};
 
+/// A larger value is worked out for each row, since constants count towards no budget.
+const CONSTANT_BYTES_MAX: usize = 4096;
+
 impl Evaluation {
     /// Works out all in `formula` that is the same for every row. Scans can then take those values as constants.
     pub(super) fn settle(&mut self, formula: &mut Formula, contexts: &Table) -> Run<()> {
@@ -28,6 +31,7 @@ impl Evaluation {
             && !matches!(formula, Formula::Slot(_) | Formula::And(_))
             && !formula.is_pending()
             && let Ok(value) = formula.evaluate(&[] as &[Operand])
+            && Operand::bytes_of([&value]) <= CONSTANT_BYTES_MAX
         {
             *formula = Formula::Constant(value);
         }

@@ -127,16 +127,6 @@ pub fn localised(formula: &Formula, slots: &[usize]) -> Formula {
     formula
 }
 
-/// A row can take no more than this, however wide it is.
-const ROW_BYTES_MAX: usize = 32 << 20;
-
 pub fn evaluate_all(formulas: &[Formula], row: &[Operand]) -> Computed<Vec<Operand>> {
-    let (mut values, mut bytes) = (Vec::with_capacity(formulas.len()), 0);
-    for formula in formulas {
-        bytes += Operand::bytes_of([&*values.push_mut(formula.evaluate(row)?)]);
-        if bytes > ROW_BYTES_MAX {
-            return Err(crate::ValueError::Invalid(crate::ErrorKind::TooComplex, "a row may take at most 32 MiB"));
-        }
-    }
-    Ok(values)
+    crate::callee::values_of(formulas, &|formula| formula.evaluate(row))
 }

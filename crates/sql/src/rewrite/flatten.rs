@@ -40,7 +40,7 @@ impl Block {
         }
         let tables = plan.sources.iter().map(|source| catalogue.table(source.scan.table)).collect::<Option<_>>()?;
         pushdown::push(&mut plan, tables, catalogue.rules()).ok()?;
-        Some(plan).filter(pushdown::fits_in_request)
+        Some(plan).filter(|plan| pushdown::fits_in_request(plan) && !pushdown::rereads_tables(plan, catalogue))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use troth_client::TransactionBody;
 use troth_model::{Datum, Ending, Moment, Query, time};
-use troth_sql::{ErrorKind, parse};
+use troth_sql::{Command, Dialect, ErrorKind, parse, parse_in};
 use troth_testkit::TestChain;
 use troth_verify::{Answer, AnswerBudget, AnswerError};
 
@@ -111,6 +111,17 @@ fn a_list_of_keys_may_be_longer_than_a_request() {
     ] {
         assert_eq!(shown(&test_chain.select(sql).rows), expected, "{sql}");
     }
+}
+
+#[test]
+fn a_saved_total_over_many_tables_keeps_its_scans() {
+    let mut test_chain = ledger(2);
+    let sql = "SELECT count(*) FROM funds f JOIN entries a ON a.amount = f.id JOIN entries b ON b.at = a.at";
+    for (dialect, is_compound) in [(Dialect::V1, false), (Dialect::V2, true)] {
+        let Ok(Command::Select(plan)) = parse_in(dialect, sql, &[], test_chain.catalogue()) else { panic!("{sql}") };
+        assert_eq!(plan.compound.is_some(), is_compound);
+    }
+    expect(&mut test_chain, sql, "32");
 }
 
 #[test]

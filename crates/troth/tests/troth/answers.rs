@@ -86,6 +86,27 @@ fn each_statement_is_answered_as_soon_as_its_semicolon_arrives() {
 }
 
 #[test]
+fn a_saved_compound_query_verifies_with_the_same_time_and_only_with_all_its_replies() {
+    let site = things(&["id,name\n1,a\n2,b\n3,b\n"]);
+    let verify = |file| site.run(&["verify", "--network", "net/network.json", "--format", "json", file]);
+    for moment in ["", "AS OF HEIGHT 0"] {
+        let sql = format!(
+            "SELECT id, rank() OVER (ORDER BY id DESC), now() FROM things {moment} t
+             WHERE EXISTS (SELECT * FROM things WHERE name = t.name AND id <> t.id) ORDER BY id"
+        );
+        let rows = site.sql_with(&["--save", "saved"], &sql).expect("verified")["rows"].clone();
+        assert_eq!([&rows[0][0], &rows[0][1], &rows[1][0], &rows[1][1]], [2, 2, 3, 1]);
+        assert_eq!(verify("saved").expect("verified")["rows"], rows);
+
+        let saved = site.read("saved");
+        let lines = Vec::from_iter(saved.lines());
+        site.write("short", [&lines[..2], &lines[3..]].concat().join("\n"));
+        verify("short").expect("refused");
+        std::fs::remove_file(site.path("saved")).unwrap();
+    }
+}
+
+#[test]
 fn a_long_answer_is_shown_whole_or_not_at_all() {
     const ROWS: u64 = 60_000;
     let rows: String = (0..ROWS).map(|id| format!("{id},{id:0>100}\n")).collect();
