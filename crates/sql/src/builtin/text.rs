@@ -1,5 +1,8 @@
 //! Functions of text. Places and lengths count characters.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use md5::{Digest, Md5};
 use troth_model::{Cell, TextFunction, like, regex};
 
@@ -148,6 +151,21 @@ fn md5(a: &[Operand]) -> Computed {
     Ok(hex::encode(Md5::digest(a[0].bytes()?)).into())
 }
 
+/// The last few patterns are kept, since compiling one takes longer than matching a row.
+fn compiled(pattern: &str, ignores_case: bool) -> Computed<Rc<regex::Regex>> {
+    thread_local!(static RECENT: RefCell<Vec<(String, bool, Rc<regex::Regex>)>> = const { RefCell::new(Vec::new()) });
+    RECENT.with_borrow_mut(|recent| {
+        if let Some((.., known)) =
+            recent.iter().find(|(known, ignored, _)| known == pattern && *ignored == ignores_case)
+        {
+            return Ok(known.clone());
+        }
+        recent.truncate(7);
+        recent.insert(0, (pattern.into(), ignores_case, without_choices(pattern, ignores_case)?.into()));
+        Ok(recent[0].2.clone())
+    })
+}
+
 /// PostgreSQL takes the longest match, and the library the first. They agree if the pattern leaves no such choice.
 fn without_choices(pattern: &str, ignores_case: bool) -> Computed<regex::Regex> {
     let repetitions = pattern.matches(['*', '+', '?', '{']).count();
@@ -162,7 +180,7 @@ fn first_match(a: &[Operand]) -> Computed {
     if a[1].text()?.contains('(') {
         return Err(unsupported("a substring's regular expression may have no brackets"));
     }
-    Ok(without_choices(a[1].text()?, false)?.find(a[0].text()?).map_or(Operand::Null, |found| found.as_str().into()))
+    Ok(compiled(a[1].text()?, false)?.find(a[0].text()?).map_or(Operand::Null, |found| found.as_str().into()))
 }
 
 fn regexp_replace(a: &[Operand]) -> Computed {
@@ -170,7 +188,7 @@ fn regexp_replace(a: &[Operand]) -> Computed {
     if a[2].text()?.contains('\\') || flags.contains(|flag| flag != 'g' && flag != 'i') {
         return Err(unsupported("a replacement may have no backslash, and no flags but g and i"));
     }
-    let pattern = without_choices(a[1].text()?, flags.contains('i'))?;
+    let pattern = compiled(a[1].text()?, flags.contains('i'))?;
     let (mut kept, mut end, mut next) = (Vec::new(), 0, Some(0));
     while let Some(found) = next.and_then(|start| pattern.find_at(text, start)) {
         kept.push(&text.as_bytes()[end..found.start()]);

@@ -35,7 +35,8 @@ impl Evaluation {
         let mut needed = BTreeSet::new();
         let [on_rows, _] = block.plan.formulas_mut();
         on_rows.iter().for_each(|formula| formula.for_each_slot(&mut |slot| _ = needed.insert(slot)));
-        let mut table = self.from(&block.from, contexts, needed)?;
+        let ignores_copies = block.plan.distinct && block.plan.aggregation.is_none() && !block.has_windows();
+        let mut table = self.from(&block.from, contexts, needed, ignores_copies)?;
         if let Some(mut groups) = block.plan.aggregation.take() {
             let having = groups.having.take().conjuncts();
             let mut on_rows =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use troth_model::{Comparison, sorting};
 
-use super::join::{Join, Keys, Unmatched};
+use super::join::{Join, JoinKind, Keys};
 use super::table::{FIRST_ARGUMENT, Table};
 use super::{Demand, Evaluation, Run};
 use crate::relation::{Block, Input, Origin, Partial};
@@ -16,9 +16,21 @@ type Needed = BTreeSet<usize>;
 
 impl Evaluation {
     /// The joined rows, each with the arguments of its context. `needed` has the slots that the rest of the block reads.
-    pub(super) fn from(&mut self, input: &Input, contexts: &Arc<Table>, mut needed: Needed) -> Run {
+    pub(super) fn from(
+        &mut self,
+        input: &Input,
+        contexts: &Arc<Table>,
+        mut needed: Needed,
+        ignores_copies: bool,
+    ) -> Run {
+        let is_exists = ignores_copies && needed.iter().all(|&slot| slot >= FIRST_ARGUMENT);
         add_needed(input, &mut needed);
-        self.input(input, contexts, &needed)
+        match input.parts() {
+            [only] if is_exists && !input.filter.iter().any(Formula::is_late) => {
+                self.stage(&mut |this| this.attach(contexts, only, &input.filter, JoinKind::Semi, contexts, &needed))
+            }
+            _ => self.input(input, contexts, &needed),
+        }
     }
 
     fn input(&mut self, input: &Input, contexts: &Arc<Table>, needed: &Needed) -> Run {
@@ -30,11 +42,11 @@ impl Evaluation {
             }
             Origin::Outer { sides, on, is_full } => {
                 let left = this.input(&sides[0], contexts, needed)?;
-                let unmatched = if *is_full { Unmatched::Both } else { Unmatched::Left };
-                let table = this.stage(&mut |this| this.attach(&left, &sides[1], on, unmatched, contexts, needed))?;
+                let kind = if *is_full { JoinKind::Full } else { JoinKind::Left };
+                let table = this.stage(&mut |this| this.attach(&left, &sides[1], on, kind, contexts, needed))?;
                 this.filter(table, &input.filter)
             }
-            _ => this.attach(contexts, input, &[], Unmatched::Neither, contexts, needed),
+            _ => this.attach(contexts, input, &[], JoinKind::Inner, contexts, needed),
         })
     }
 
@@ -67,7 +79,7 @@ impl Evaluation {
                 .expect("a factor needs only earlier ones");
             let on = conditions_for(&factors[next]);
             let joined =
-                Arc::unwrap_or_clone(this.attach(&left, &factors[next], &on, Unmatched::Neither, contexts, needed)?);
+                Arc::unwrap_or_clone(this.attach(&left, &factors[next], &on, JoinKind::Inner, contexts, needed)?);
             Ok(Table { factors: [&left.factors[..], &[next]].concat(), ..joined }.into())
         })
     }
@@ -102,7 +114,7 @@ impl Evaluation {
         left: &Arc<Table>,
         right: &Input,
         on: &[Formula],
-        unmatched: Unmatched,
+        kind: JoinKind,
         contexts: &Arc<Table>,
         needed: &Needed,
     ) -> Run {
@@ -111,7 +123,7 @@ impl Evaluation {
             return Err(ValueError::Invalid(ErrorKind::Unsupported, problem).into());
         }
         let ((keys, others), mut right) = (Keys::of(on, right), right.clone());
-        if unmatched != Unmatched::Both {
+        if kind != JoinKind::Full {
             if left.rows.is_empty() {
                 return Ok(left.clone());
             }
@@ -125,14 +137,14 @@ impl Evaluation {
                 right.push(among(key.clone(), values));
             }
         }
-        let join = Join { keys, others, unmatched };
+        let join = Join { keys, others, kind };
         let own_contexts = || Vec::from_iter(left.rows.iter().map(|row| row.context));
         match &right.origin {
-            Origin::Table(source, partial) if unmatched != Unmatched::Both => {
+            Origin::Table(source, partial) if kind != JoinKind::Full => {
                 let (slots, rows) = self.table(source, partial.as_ref(), &right.filter, needed)?;
                 join.run(left, &vec![0; left.rows.len()], &rows, &slots, self.room())
             }
-            Origin::Derived { relation, arguments, slots } if unmatched != Unmatched::Both => {
+            Origin::Derived { relation, arguments, slots } if kind != JoinKind::Full => {
                 let (inner, slots) = (left.contexts(arguments, self.room())?, Vec::from_iter(slots.clone()));
                 let conditions = Table::new(slots.clone()).all_localised(&right.filter);
                 let columns = Some(slots.iter().map(|slot| needed.contains(slot)).collect());

@@ -14,7 +14,7 @@ pub struct Join {
     pub keys: Keys,
     /// The rest of the condition.
     pub others: Vec<Formula>,
-    pub unmatched: Unmatched,
+    pub kind: JoinKind,
 }
 
 /// Values of the two sides that must be equal, pair by pair.
@@ -24,12 +24,13 @@ pub struct Keys {
     pub right: Vec<Formula>,
 }
 
-/// Whose rows go on, with NULLs, if they find no partner.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Unmatched {
-    Neither,
+pub enum JoinKind {
+    Inner,
+    /// Each left row takes only its first partner.
+    Semi,
     Left,
-    Both,
+    Full,
 }
 
 impl Keys {
@@ -71,30 +72,36 @@ impl Join {
             let rest = &sorted[sorted.partition_point(|(other, _)| *other < key)..];
             partners.push(&rest[..rest.partition_point(|(other, _)| *other == key)]);
         }
-        if partners.iter().map(|found| found.len() as u64).sum::<u64>() > PAIRS_MAX {
-            let problem = "a join or a subquery would compare over 200 million pairs of rows; narrow it, or match on equal values";
-            return Err(ValueError::Invalid(ErrorKind::TooComplex, problem).into());
+        if self.kind != JoinKind::Semi {
+            allow_pairs(partners.iter().map(|found| found.len() as u64).sum())?;
         }
 
         let mut joined = Table::new([&left.slots, slots].concat());
         let (condition, width) = (joined.localised(&Formula::And(self.others.clone())), joined.slots.len());
-        let mut is_matched = vec![false; right.rows.len()];
+        let (mut is_matched, mut tried) = (vec![false; right.rows.len()], 0);
         for (row, partners) in left.rows.iter().zip(partners) {
             let (mut pair, count) = (row.values.clone(), joined.rows.len());
-            for &(_, n) in partners {
+            // Rows are in the order of their values, so an inequality that holds for any is likely to hold at one end.
+            let last = partners.last().filter(|_| self.kind == JoinKind::Semi);
+            for &(_, n) in last.into_iter().chain(partners) {
+                tried += 1;
                 pair.extend_from_slice(&right.rows[n].values);
                 if condition.holds(&pair)? {
                     is_matched[n] = true;
                     joined.add(row.context, pair.clone(), room)?;
+                    if self.kind == JoinKind::Semi {
+                        break;
+                    }
                 }
                 pair.truncate(left.slots.len());
             }
-            if joined.rows.len() == count && self.unmatched != Unmatched::Neither {
+            allow_pairs(tried)?;
+            if joined.rows.len() == count && matches!(self.kind, JoinKind::Left | JoinKind::Full) {
                 pair.resize(width, Operand::Null);
                 joined.add(row.context, pair, room)?;
             }
         }
-        if self.unmatched == Unmatched::Both {
+        if self.kind == JoinKind::Full {
             // Both sides hold the arguments of their context.
             let padded = Vec::from_iter(joined.slots.iter().map(|&slot| localised(&Formula::Slot(slot), slots)));
             for (row, _) in right.rows.iter().zip(is_matched).filter(|(_, is_matched)| !is_matched) {
@@ -103,4 +110,10 @@ impl Join {
         }
         Ok(joined.into())
     }
+}
+
+fn allow_pairs(count: u64) -> Run<()> {
+    let problem =
+        "a join or a subquery would compare over 200 million pairs of rows; narrow it, or match on equal values";
+    if count > PAIRS_MAX { Err(ValueError::Invalid(ErrorKind::TooComplex, problem).into()) } else { Ok(()) }
 }
