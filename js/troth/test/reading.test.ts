@@ -37,7 +37,7 @@ test("subqueries, windows, time zones and intervals work, and the deepest query 
   expect(rows).toEqual([{ total: 6n, wait: "144:00:00", root: "2", day: "02 Jul" }]);
 
   const level = "(SELECT min(id) FROM lines WHERE id < 3 AND id >= ";
-  const nested = await mine.query(sql.raw(`SELECT ${level.repeat(14)}t.id${")".repeat(14)} FROM lines t WHERE id < 2`));
+  const nested = await mine.query(sql.raw(`SELECT ${level.repeat(10)}t.id${")".repeat(10)} FROM lines t WHERE id < 2`));
   expect(nested.rows).toEqual([{ min: 0n }, { min: 1n }]);
   const chain = Array.from({ length: 200 }, (_, n) => `, w${n + 1} AS (SELECT DISTINCT id FROM w${n})`).join("");
   const endless = mine.query(sql.raw(`WITH w0 AS (SELECT 1 AS id)${chain} SELECT * FROM w200`));

@@ -32,7 +32,7 @@ test("all that a browser downloads for a donor's first answer is at most 250 KB 
   expect(brotliBytes("the first download", needed)).toBeLessThanOrEqual(250_000);
 });
 
-// The rules of the time zones take 50 KB of it.
+// The rules of the time zones take 32 KB of it.
 test("the rest is at most 400 KB in Brotli", () => {
   expect(brotliBytes("the rest", [rest])).toBeLessThanOrEqual(400_000);
 });

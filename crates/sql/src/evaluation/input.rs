@@ -182,7 +182,11 @@ impl Evaluation {
             outputs: slots.iter().copied().map(Formula::Slot).collect(),
             ..Plan::EMPTY
         };
-        if let Some(Partial { keys, aggregates }) = partial {
+        let key = self.compound.catalogue.table(source.scan.table).map_or(&[][..], |table| &table.primary_key);
+        let has_no_copies = key.iter().all(|column| slots.contains(&(source.slots.start + column.index())));
+        if let Some(Partial { keys, aggregates }) =
+            partial.filter(|partial| !has_no_copies || **partial != Partial::default())
+        {
             let (totals, computed) = (aggregates.iter().map(|(slot, _)| *slot), keys.iter().map(|(slot, _)| *slot));
             slots = totals.chain(slots).chain(computed).collect();
             // With a constant among the keys, no rows make no group.

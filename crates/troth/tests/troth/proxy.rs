@@ -327,7 +327,7 @@ fn psql_lists_and_describes_tables() {
     {
         proxy.psql(&format!("SELECT {costly}")).fails_with(&["54000"]);
     }
-    proxy.psql(r"SELECT quote_ident('a') ~ '\w{200}'").fails_with(&["2201B"]);
+    proxy.psql(r"SELECT quote_ident('a') ~ '\w{300}'").fails_with(&["2201B"]);
     proxy.psql(&format!("SELECT {}", ["1"; 4000].join("+"))).ok();
 
     proxy.psql("DELETE FROM funds").fails_with(&["25006", "--key"]);
