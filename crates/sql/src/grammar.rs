@@ -43,7 +43,16 @@ pub fn statement_in(dialect: Dialect, text: &str) -> Checked<Statement> {
             "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, REPLACE, PROPOSE, APPROVE, ENACT, EXPLAIN, \
              BEGIN, COMMIT or ROLLBACK",
         );
-        terminated(one, opt(";")).parse_next(input)
+        let statement = terminated(one, opt(";")).parse_next(input)?;
+        // A query that is cut off inside a quote or a comment of its list can end up valid, with a BEGIN within it.
+        if let Statement::Select(select) = &statement
+            && select.from.is_none()
+            && text.split(';').any(boundary::ends_in_opening)
+        {
+            let hint = "close the quote or the comment before it, or give that text as a parameter";
+            return Err(select.span.mistake("this query seems to have run into a BEGIN", hint).into());
+        }
+        Ok(statement)
     })
 }
 

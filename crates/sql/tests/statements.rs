@@ -178,6 +178,7 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
         ("SELECT sum(memo) FROM entries", "memo", "BIGINT is needed"),
         ("SELECT DISTINCT fund FROM entries ORDER BY at", "at", "select it too"),
         ("SELECT count(*) OVER w FROM entries", "w", "WINDOW"),
+        ("SELECT 'a\nBEGIN; -- Ana's", "SELECT 'a\nBEGIN; -- Ana's", "run into a BEGIN"),
         ("SELECT 1 AS aBEGIN;", "aBEGIN", "run into a BEGIN"),
         ("SELECT id FROM entries JOIN funds ON fund = funds.id", "id", "entries.id or funds.id"),
         ("SELECT DISTINCT ON (fund) id FROM entries ORDER BY at", "fund", "put this first"),

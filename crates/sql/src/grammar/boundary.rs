@@ -111,7 +111,8 @@ fn is_remnant_of_opening(letters: &str) -> bool {
 }
 
 /// Whether the last words of `text` would begin a transaction if they stood alone.
-fn ends_in_opening(text: &str) -> bool {
+#[inline(never)]
+pub fn ends_in_opening(text: &str) -> bool {
     let mut has_modes = false;
     for word in words_from_end(text) {
         if !is_mode(word) {
