@@ -6,6 +6,8 @@ from common import call
 from liar import Front
 from scenarios import EVERYONE, LIGHT, others, scenario
 
+CHUNK = "/v1/chunk"
+
 
 def front(answer):
     return f"http://{HUB}:{Front(0, answer).server_address[1]}"
@@ -15,17 +17,25 @@ def piece_request(path, body):
     return path.startswith("/v1/query") and body and wire.split_piece_request(body)
 
 
+def smallest_chunk(body):
+    """The same request for a chunk, with a budget of one byte."""
+    return body[:49] + struct.pack("<I", 1) + body[53:]
+
+
 def distant(server):
     """An honest peer that takes 750 ms to begin a piece of the state."""
     def answer(path, body):
-        time.sleep(0.75 if piece_request(path, body) else 0)
+        time.sleep(0.75 if path == CHUNK or piece_request(path, body) else 0)
         return call(url(server), path, body)
     return front(answer)
 
 
 def quick_and_empty(server, pieces):
-    """It answers at once with a true piece, which ends before the first row. It needs no key for that."""
+    """It answers at once with a true piece, which ends before the first row, or a true chunk of one segment. It needs no key for that."""
     def answer(path, body):
+        if path == CHUNK:
+            next(pieces)
+            return call(url(server), path, smallest_chunk(body))
         if not (parts := piece_request(path, body)):
             return call(url(server), path, body)
         status, reply = call(url(server), path, parts[0] + b"\1" + bytes(4) + parts[1])  # Or([])

@@ -16,7 +16,7 @@ The liar of the older test now recognises the mirror's question by its path, sin
 **Cost.** The mirror checks the proof of one header in each of its f + 1 replies in 5 s. It had received such a proof before, and ignored it.
 
 **What is inherent in a second history.** A mirror that has not passed the last common block cannot tell which history was given up, and believes the certificates of both until it is restarted.
-An upstream that has kept a longer first history can also stop a mirror, by sending it a block of that history. That is meant: the block proves a fork, and a mirror [stops at a fork](../../docs/restoring.md#starting-a-network-again-from-backups) rather than choose a side.
+An upstream that has kept a longer first history can also stop a mirror, by sending it a block of that history. That is meant: the block proves a fork, and a mirror [stops at a fork](../../docs/restoring.md#starting-a-network-again-from-copies-of-folders) rather than choose a side.
 
 **Review of the second fix.** An independent reviewer withheld a real mirror's blocks for 20 s, and let its questions through. Its lag still rose with the time, to 16 s, and fell to 0 afterwards. No liar was tried.
 By reading, the older test is as strict as before: its liar sends the same reply to the same question, and its assertions are unchanged. That reply proves the header of another height than the one now asked for, so it is the newer test that covers the comparison of the headers.

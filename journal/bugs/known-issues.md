@@ -14,8 +14,8 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
 - **K3: an original that was only paused can vote beside a copy that was vouched for on another machine,** if it then hears only liars. Among twelve servers its lease ends that within two rounds.
   That server counts as one that lies meanwhile. So stop the original before you vouch for a copy. Test: `a_paused_original_enters_no_round`.
 - **C4: if only liars are in reach, they can draw an answer out for minutes.** The answer is right and states its age, and `--max-answer-age` bounds that. Test: `a_liar_that_alone_is_in_reach`.
-- **K11: a network cannot start again from backups that hold no whole state, or no block.** A state's file that is copied while it changes can be torn, and a state alone gives the engine nowhere to begin.
-  One whole state and one log, even of different servers and times, [are enough](../../docs/restoring.md#if-no-backup-is-sound). Test: `a_backup_without_any_block_will_do`.
+- **K11: a network cannot start again from copies of folders that hold no whole state, or no block.** A state's file that is copied while it changes can be torn, and a state alone gives the engine nowhere to begin.
+  [`troth backup`](../../docs/backups.md) has neither problem. One whole state and one log, even of different servers and times, [are enough](../../docs/restoring.md#if-no-backup-is-sound). Test: `a_backup_without_any_block_will_do`.
 - **L1: a crowd that gets no answers can keep the servers' links full,** because each unanswered query must try all twelve servers. The full peak collapsed with three servers down when it was last run on separate machines, which was before the fix.
   Since then we have only [runs on one machine](../2027-01-08-measurements-up-to-the-first-release.md#the-collapse-since-its-fixes), at a fiftieth of the peak or less, with narrow links and native clients. There, three crashes failed no request, and nor did a stall of the chain for 6 s.
   But a stall of 10 s or more started the collapse in all five runs, with links that had been under half full. So does a load that the links cannot bear. It then stops writes too, and lasts as long as the load.

@@ -1,5 +1,6 @@
 //! The commands of `troth`. Data goes to stdout; notes, progress and errors go to stderr.
 
+mod backup;
 pub mod cluster;
 mod connect;
 mod disk;
@@ -66,6 +67,8 @@ enum Command {
     Cluster(cluster::Args),
     /// Run one server
     Serve(serve::Args),
+    /// Back up a running network, check a backup, or restore one
+    Backup(backup::Args),
     /// Say that a stopped server's disk was restored, vouch that it was not, or recover from many lost disks
     Disk(disk::Args),
     /// Run a mirror: a server without a vote, which needs nobody's permission
@@ -105,6 +108,7 @@ pub fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args, None),
         Command::Serve(args) => serve::run(args),
+        Command::Backup(args) => backup::run(args),
         Command::Disk(args) => disk::run(args),
         Command::Mirror(args) => mirror::run(args),
         Command::Completions { shell } => print_completions(shell),

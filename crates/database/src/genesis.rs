@@ -1,4 +1,4 @@
-//! A whole state built from rows in any order, in bounded memory: the first one, or one fetched from peers.
+//! A whole state built from rows in any order, in bounded memory: the first one, or one that is rebuilt from its rows.
 //!
 //! Rows are sorted on disk for each index, and each trie is then built from left to right.
 

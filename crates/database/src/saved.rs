@@ -27,12 +27,31 @@ pub struct Writer {
 
 /// Saves the first state of an empty store.
 pub fn create(state: &State, anchor: Option<Anchor>, certificate: &[u8]) -> Result<(), StoreError> {
-    let journal = Journal::create(state.0.storage.clone(), metadata(state, anchor.as_ref()))?;
     let header = anchor.as_ref().map(|(header, _)| header.clone());
-    Writer { journal, catalogue: state.catalogue().hash(), anchor }.save(state, header.as_ref(), certificate)
+    Writer::create(state, anchor)?.save(state, header.as_ref(), certificate)
+}
+
+/// A store's anchor, and the header of its saved state. It reads none of the tries.
+pub fn peek(store: Arc<dyn Store>) -> Result<(Option<Anchor>, Option<Header>), StoreError> {
+    let recovery = Recovery::begin(store, MemoryBudget::of_cache(0))?;
+    let (_, anchor): (Vec<u8>, _) = wire::decode(&recovery.metadata()?, usize::MAX, "store's metadata")?;
+    let (_, _, header): (Height, Hash, _) = wire::Reader(recovery.note()).get("saved root")?;
+    Ok((anchor, header))
 }
 
 impl Writer {
+    /// For an empty store, which holds no state until the first save.
+    pub fn create(state: &State, anchor: Option<Anchor>) -> Result<Self, StoreError> {
+        let journal = Journal::create(state.0.storage.clone(), metadata(state, anchor.as_ref()))?;
+        Ok(Self { journal, catalogue: state.catalogue().hash(), anchor })
+    }
+
+    /// It takes effect with the next save, which is of a state with this one's catalogue.
+    pub fn replace_anchor(&mut self, state: &State, anchor: Anchor) {
+        self.journal.replace_metadata(metadata(state, Some(&anchor)));
+        self.anchor = Some(anchor);
+    }
+
     pub fn save(&mut self, state: &State, header: Option<&Header>, certificate: &[u8]) -> Result<(), StoreError> {
         if self.catalogue != state.catalogue().hash() {
             self.catalogue = state.catalogue().hash();

@@ -51,13 +51,7 @@ pub struct Constraints {
 
 impl Schema {
     pub fn new(catalogue: Catalogue) -> Result<Self, StoreError> {
-        let shape = |id: TrieId| {
-            let table = catalogue.tables()[usize::from(id.table.0)].clone();
-            let index = &table.indexes[usize::from(id.index)];
-            let key = index.key(&table).ok_or_else(|| StoreError::Unknown(format!("index {}", index.name)))?;
-            Ok::<_, StoreError>(Shape { id, table, key, rules: catalogue.rules() })
-        };
-        let shapes: Vec<_> = catalogue.tries().map(shape).collect::<Result<_, _>>()?;
+        let shapes: Vec<_> = catalogue.tries().map(|id| shape_of(&catalogue, id)).collect::<Result<_, _>>()?;
         let mut live_tries = vec![Vec::new(); catalogue.tables().len()];
         for (number, trie) in catalogue.tries().enumerate().filter(|(_, trie)| trie.era == Era::Live) {
             live_tries[usize::from(trie.table.0)].push(number);
@@ -102,6 +96,14 @@ impl Schema {
         let indexes = self.catalogue.table(table).into_iter().flat_map(Table::ready_indexes);
         indexes.map(move |(index, _)| self.trie_number(table, index, era))
     }
+}
+
+/// The trie must exist.
+pub fn shape_of(catalogue: &Catalogue, id: TrieId) -> Result<Shape, StoreError> {
+    let table = catalogue.tables()[usize::from(id.table.0)].clone();
+    let index = &table.indexes[usize::from(id.index)];
+    let key = index.key(&table).ok_or_else(|| StoreError::Unknown(format!("index {}", index.name)))?;
+    Ok(Shape { id, table, key, rules: catalogue.rules() })
 }
 
 fn governance_table(catalogue: &Catalogue, name: &str) -> Option<TableId> {

@@ -1,7 +1,7 @@
 //! A state whose catalogue has changed is still a function of its rows, and its store still opens.
 
 use std::sync::Arc;
-use troth_database::{Database, MemoryBudget, Quota, State, StateBuilder};
+use troth_database::{Chunk, ChunkError, Database, MemoryBudget, Quota, Snapshot, State, StateBuilder};
 use troth_model::{
     Catalogue, Column, Committee, Founding, Header, IndexState, Rules, SecretKey, TableId, Timestamp, Transaction, Type,
 };
@@ -80,6 +80,28 @@ fn a_changed_state_is_that_of_a_bulk_load_and_keeps_its_quotas() {
     assert_eq!(changed.root(), open(load(evolved())).1.root());
     assert_eq!([first.rules(), changed.rules()], [Rules::V1, Rules::V2]);
     assert_eq!(changed.quota(0), Ok(Some(Quota::UNREACHABLE)));
+}
+
+#[test]
+fn a_snapshot_derives_an_index_that_has_been_dropped_since_and_can_be_updated_to_the_new_catalogue() {
+    let (_, first) = open(load(parse(FIRST).with_quotas()));
+    let changed = first.with_catalogue(evolved()).unwrap();
+    let (store, budget) = (Arc::new(MemoryStore::default()), MemoryBudget::of_cache(0));
+    for (wanted, begin) in [&first, &changed].into_iter().zip([Snapshot::begin, Snapshot::update]) {
+        let (committee, catalogue) = (Committee(Vec::new()), wanted.catalogue());
+        let header =
+            Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries: wanted.tries() }.header();
+        let mut snapshot = begin(store.clone(), budget, catalogue.clone(), (header, Vec::new())).unwrap();
+        for range in snapshot.missing() {
+            let bytes = changed.chunk(&range, wanted.height(), Chunk::BUDGET_BYTES_MAX).unwrap().unwrap();
+            match Chunk::verify(&range, wanted.height(), changed.root(), changed.catalogue(), &bytes) {
+                Err(ChunkError::Dropped) => {}
+                chunk => snapshot.apply(vec![chunk.unwrap()]).unwrap(),
+            }
+        }
+        snapshot.finish(&[]).unwrap();
+        assert_eq!(open(store.clone()).1.root(), wanted.root());
+    }
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod anchor;
 pub mod announcer;
 pub mod block;
 pub mod certification;
+pub mod chunk;
 pub mod clock_check;
 mod committee;
 pub mod consensus;

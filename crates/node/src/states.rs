@@ -10,10 +10,10 @@ use std::{
 };
 use tokio::sync::{Notify, mpsc};
 use troth_database::{Budget, ProveError, State};
-use troth_model::{Header, Height, Moment, Reply, Request, Timestamp};
+use troth_model::{Header, Height, Reply, Request, Timestamp, wire};
 use troth_trie::StoreError;
 
-use crate::{Anchor, Epochs, Refusal, Status};
+use crate::{Anchor, Epochs, Refusal, Status, chunk::ChunkRequest};
 use proof_cache::{ProofCache, Subject};
 
 /// A server whose [`States::lag`] is greater is behind.
@@ -56,6 +56,13 @@ pub struct Newest {
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
     proofs: ProofCache,
+}
+
+impl Newest {
+    fn uncertified(header: &Header, state: &State) -> Self {
+        let (head, proofs) = (Reply::head(header, &[]), ProofCache::new(0));
+        Self { header: header.clone(), state: state.clone(), published: Instant::now(), head, proofs }
+    }
 }
 
 impl States {
@@ -108,16 +115,24 @@ impl States {
     }
 
     /// The same under the newest header that this server has computed, and with an empty certificate. It proves nothing.
-    /// While the first state is on offer, a query as of that is answered under the first header.
     pub fn answer_uncertified(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
-        let (header, state) = match self.first.load().as_deref() {
-            Some((first, state)) if request.query.as_of == Moment::Height(Height(0)) => {
-                (first.header.clone(), state.clone())
-            }
-            _ => self.executed.load().as_deref().cloned().ok_or(Refusal::CatchingUp)?,
+        let (header, state) = &*self.executed().ok_or(Refusal::CatchingUp)?;
+        self.answer_from(&Newest::uncertified(header, state), request)
+    }
+
+    /// A chunk of a snapshot, from the newest certified state. Only a validator is served before this server has caught up,
+    /// and then also from the first state, which needs no certificate.
+    pub fn chunk(&self, asked: &ChunkRequest, is_for_validator: bool) -> Result<Vec<u8>, Refusal> {
+        let newest = match self.first.load().as_deref() {
+            Some((first, state)) if is_for_validator => Arc::new(Newest::uncertified(&first.header, state)),
+            _ if is_for_validator => self.certified()?,
+            _ => self.newest()?,
         };
-        let (head, proofs) = (Reply::head(&header, &[]), ProofCache::new(0));
-        self.answer_from(&Newest { header, state, published: Instant::now(), head, proofs }, request)
+        let mut reply = Vec::new();
+        wire::put_bytes(&mut reply, &self.answer_from(&newest, &asked.request_for_header())?);
+        let chunk = newest.state.chunk(&asked.range, asked.height, asked.budget_bytes as usize);
+        reply.extend_from_slice(&chunk.map_err(|failure| self.fail(failure))?.unwrap_or_default());
+        Ok(reply)
     }
 
     fn answer_from(&self, newest: &Newest, request: &Request) -> Result<Vec<u8>, Refusal> {

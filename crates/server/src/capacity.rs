@@ -8,7 +8,7 @@ use super::folder::{DATA, STATE};
 use troth_node::Limits;
 
 const MB: u64 = 1_000_000;
-const STATE_SYNC_BYTES_PER_STATE_BYTE: u64 = 3;
+const STATE_SYNC_BYTES_PER_STATE_BYTE: u64 = 2;
 
 /// It only warns: a server that refused to start would be as lost to the network as one that is full.
 pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> Result<(), StoreError> {
@@ -46,7 +46,7 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
 
 /// The megabytes that a state sync can need in `data`, and those that are free there, if those are too few.
 ///
-/// A state sync keeps the old state until it has both the fetched rows and a whole new state.
+/// A state sync keeps the old state until it has a whole new one, which may be larger.
 pub fn state_sync_shortage(dir: &Path) -> Option<(u64, u64)> {
     let state = dir.join(STATE).join(DiskStore::FILE_NAME).metadata().ok()?;
     let disk = rustix::fs::statvfs(dir.join(DATA)).ok()?;

@@ -9,6 +9,8 @@ use troth_trie::StoreError;
 pub enum Error {
     #[error(transparent)]
     Node(#[from] troth_node::Error),
+    #[error(transparent)]
+    Backup(#[from] BackupError),
     #[error("cannot {action} {}: {cause}", path.display())]
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("{}: {problem}", path.display())]
@@ -76,6 +78,49 @@ pub enum Error {
     Genesis(#[from] StateBuilderError),
     #[error("the server stopped because a part of it failed: {0}")]
     Failed(String),
+}
+
+/// Why a backup could not be taken, checked or restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("{} is neither empty nor a backup; name a new folder", .0.display())]
+    OtherFolder(PathBuf),
+    #[error("{} holds no backup; give a folder that `troth backup take` has filled", .0.display())]
+    Missing(PathBuf),
+    #[error("another command is using the backup in {}; wait until that has ended", .0.display())]
+    InUse(PathBuf),
+    #[error("the backup is unfinished; run `troth backup take` on it again")]
+    Unfinished,
+    #[error("the backup is damaged: {0}. Take a new one in another folder")]
+    Damaged(String),
+    #[error("the backup is of another network")]
+    OtherNetwork,
+    #[error(
+        "the servers' history lacks the backup's block {0}, so the backup may hold the last copy of confirmed writes. \
+         Keep it, and take a new one in another folder"
+    )]
+    OtherHistory(Height),
+    #[error("the servers have not supplied {0} in time; see `troth status`, and run this again")]
+    Stalled(&'static str),
+    #[error(
+        "the backup is of epoch {backup}, and this server knows of epoch {known}, so it would not vote after that backup. \
+         Use a later backup, or see \"If the validators have changed since\" in docs/backups.md"
+    )]
+    EarlierEpoch { backup: u64, known: u64 },
+}
+
+impl BackupError {
+    pub(crate) fn damaged(why: impl ToString) -> Error {
+        Self::Damaged(why.to_string()).into()
+    }
+
+    /// For a failure of the backup's own store.
+    pub(crate) fn of_store(failure: StoreError) -> Error {
+        match failure {
+            StoreError::Damaged(why) => Self::damaged(why),
+            other => other.into(),
+        }
+    }
 }
 
 impl Error {

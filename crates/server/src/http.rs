@@ -4,6 +4,7 @@ mod admission;
 mod balancer;
 mod bodies;
 mod cached;
+mod chunks;
 mod connections;
 pub mod cors;
 mod early_reading;
@@ -228,6 +229,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(followers::epochs))
         .routes(routes!(followers::time))
         .routes(routes!(followers::anchor))
+        .routes(routes!(chunks::chunk))
         .routes(routes!(repair))
         .routes(routes!(openapi::description))
 }

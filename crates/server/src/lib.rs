@@ -4,6 +4,7 @@
 //! same API without a vote.
 
 mod address;
+pub mod backup;
 mod capacity;
 #[cfg(test)]
 mod cost_search;
@@ -29,7 +30,7 @@ pub mod tls;
 mod usage;
 mod vote_record;
 
-pub use error::Error;
+pub use error::{BackupError, Error};
 pub use genesis::{
     Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, join_running, rebuild_genesis,
 };
@@ -40,6 +41,6 @@ pub use roster::{network_of_newest_committee, updated_network};
 pub use run::run;
 pub use settings::advertised_url;
 pub use sockets::make_room_for_sockets;
-pub use state_sync::{PeerSelector, Rebuilt, Turn, rebuild_from_backup};
+pub use state_sync::{Rebuilt, rebuild_from_backup};
 pub use usage::{Usage, cpu_time, disk_bytes};
 pub use vote_record::{bound_liars, declare_restored, vouch};

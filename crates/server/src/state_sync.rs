@@ -1,13 +1,13 @@
 //! Fetching the state from peers, for a server whose own is missing, damaged or too far behind.
 //!
-//! A snapshot is a query: every version of every row, as of one height. So the server fetches it as any client would,
-//! from whichever peers answer, and every piece is proven under a certified header. Peers need hold nothing back for it,
-//! since the past stays in the history while writes go on. Each row travels once, and the indexes are built here.
+//! The server [plans](plan) a height, and [downloads](download) the segments of every index from whichever peers answer.
+//! Each chunk is proven under a certified header, and [taken back](troth_database::Snapshot) to the planned height.
 //!
 //! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it. Nothing on
 //! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
 
-mod anchor;
+pub mod anchor;
+pub mod download;
 mod executed_record;
 pub mod fast_catch_up;
 mod frames;
@@ -15,18 +15,17 @@ mod genesis_state;
 mod history;
 mod kept;
 pub mod ownership;
-mod part;
 mod past_catalogue;
 mod peer_selector;
-mod plan;
-mod rebuild;
+pub mod plan;
+pub mod queries;
+pub mod rebuild;
 mod repair;
 mod volumes;
 
 pub use executed_record::ExecutedRecord;
 pub use frames::FrameFile;
-pub use part::ask_until_proven;
-pub use peer_selector::{PeerSelector, Turn};
+pub use queries::ask_until_proven;
 pub use rebuild::{Rebuilt, rebuild_from_backup};
 pub use repair::wait_until_released;
 
@@ -40,17 +39,18 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::{LightClient, Servers};
-use troth_database::{Database, StateBuilder, StoreError};
+use troth_database::{Database, Snapshot, StoreError};
 use troth_model::{Founding, Hash, Header, Height};
 use troth_trie::DiskStore;
 
 use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::Error;
+use download::Progress;
 use history::OwnHistory;
 use kept::KeptData;
 use plan::Plan;
 use repair::RepairError;
-use troth_node::{Anchor, Error as NodeError, Limits, history::ExecutedBlocks};
+use troth_node::{Error as NodeError, Limits, history::ExecutedBlocks};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -170,8 +170,11 @@ async fn prepare(
     }
     let mut plan = match stored {
         Some(plan) => {
-            // The download that was interrupted may still be sorting its last rows.
+            // The download that was interrupted may still be saving its last chunks.
             repair::wait_until_released(&work.join("state")).await;
+            if saved == Some(&plan.header) {
+                take_back_installed(dir)?;
+            }
             // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
             if founding.is_none() {
                 plan::check_history(&LightClient::new(peers, troth_client::Limits::default()), own, plan.header.height)
@@ -198,10 +201,11 @@ async fn prepare(
                     Some(plan) => Either::Left(plan),
                     // Peers that get a certificate meanwhile serve the first state no more.
                     None => {
-                        let (founding, scratch) = (founding.expect("it was offered"), dir.join(SHORTCUT));
+                        let first = Plan::first(founding.expect("it was offered"), peers.catalogue());
+                        let scratch = dir.join(SHORTCUT);
                         tokio::select! {
                             plan = planning => Either::Left(plan?),
-                            rows = genesis_state::download(peers, founding, &scratch, limits) => Either::Right((founding, rows?)),
+                            snapshot = genesis_state::download(peers, &first, &scratch, limits) => Either::Right(snapshot?),
                         }
                     }
                 }
@@ -215,22 +219,20 @@ async fn prepare(
             }
             let plan = match found {
                 Either::Left(plan) => plan,
-                Either::Right((founding, rows)) => return build_first(dir, founding, rows).await.map(Some),
+                Either::Right(snapshot) => return finish_first(dir, snapshot).await.map(Some),
             };
             plan.save(&work)?;
             attempts.interruptions = 0;
             plan
         }
     };
-    // The chain may be waiting for a validator, but never for a mirror.
-    let asking = if founding.is_some() { part::of_any_age() } else { troth_client::Limits::default() };
     let withheld = withheld(dir, peers, founding, plan.header.height, attempts.interruptions);
     let download = async {
         loop {
-            let fetched = Arc::<AtomicU64>::default();
+            let progress = Progress::default();
             let lower = tokio::select! {
-                rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows,
-                lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
+                snapshot = plan.download(peers, &work, limits, &progress) => break snapshot,
+                lower = plan::lower_anchor(peers, founding, least, plan.header.height, &progress.entries) => lower,
             };
             plan = Plan::at_or_below(
                 peers,
@@ -245,15 +247,15 @@ async fn prepare(
             plan.save(&work)?;
         }
     };
-    let rows = tokio::select! {
-        rows = download => rows?,
+    let snapshot = tokio::select! {
+        snapshot = download => snapshot?,
         () = withheld => {
             attempts.interruptions += 1;
             return Ok(None);
         }
     };
     let height = plan.header.height;
-    plan.build(rows, work).await?;
+    plan.finish(snapshot, work).await?;
     Ok(Some(height))
 }
 
@@ -290,12 +292,24 @@ fn drop_unfinished(dir: &Path) -> Result<(), Error> {
     if exists(&dir.join(SNAPSHOT))? { discard_work(dir) } else { Ok(()) }
 }
 
-/// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
-async fn build_first(dir: &Path, founding: &Founding, rows: StateBuilder) -> Result<Height, Error> {
-    let (Anchor { header, finalization }, built, work) =
-        (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
+/// An installation that was interrupted may have moved the new state already. With a copy of that it can begin again.
+fn take_back_installed(dir: &Path) -> Result<(), Error> {
+    let folder = dir.join(SNAPSHOT).join("state");
+    let file = folder.join(DiskStore::FILE_NAME);
+    if !exists(&folder)? || exists(&file)? {
+        return Ok(());
+    }
+    let copy = file.with_extension("copy");
+    fs::copy(dir.join(STATE).join(DiskStore::FILE_NAME), &copy).map_err(cannot("create", &copy))?;
+    sync(&copy)?;
+    fs::rename(&copy, &file).map_err(cannot("rename", &copy))
+}
+
+/// The `snapshot` is in `data/shortcut/`. Nothing of that outlasts an interruption.
+async fn finish_first(dir: &Path, snapshot: Snapshot) -> Result<Height, Error> {
+    let (built, work) = (dir.join(SHORTCUT), dir.join(SNAPSHOT));
     blocking(move || {
-        rows.finish_as(&header, &finalization)?;
+        snapshot.finish(&[])?;
         remove(&work)?;
         fs::rename(&built, &work).map_err(cannot("rename", &built))
     })
@@ -368,7 +382,7 @@ fn discard_work(dir: &Path) -> Result<(), Error> {
     remove(&spent)
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
     tokio::task::spawn_blocking(work).await.map_err(|panic| Error::Failed(panic.to_string()))?
 }
 
@@ -386,18 +400,18 @@ async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
 }
 
 /// A disk that fails is not one that is empty.
-fn exists(path: &Path) -> Result<bool, Error> {
+pub fn exists(path: &Path) -> Result<bool, Error> {
     match path.try_exists() {
         Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => Ok(false),
         found => found.map_err(cannot("look for", path)),
     }
 }
 
-fn sync(path: &Path) -> Result<(), Error> {
+pub fn sync(path: &Path) -> Result<(), Error> {
     fs::File::open(path).and_then(|file| file.sync_all()).map_err(cannot("sync", path))
 }
 
-fn remove(path: &Path) -> Result<(), Error> {
+pub fn remove(path: &Path) -> Result<(), Error> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cannot("remove", path)(cause)),
         _ => Ok(()),

@@ -1,5 +1,9 @@
 //! Reading a trie a node at a time. A reader sees only branches and rows, and not where the segments begin.
 
+mod uncached;
+
+pub(crate) use uncached::PostOrder;
+
 use crate::{
     CombEffort, Root, Shape, Storage, StoreError,
     comb::{Comb, OpenComb},

@@ -6,7 +6,7 @@ use tokio::time::{sleep, timeout};
 use troth_client::{Call, LightClient, Servers};
 use troth_model::{Founding, Height, wire};
 
-use super::part;
+use super::queries;
 use crate::Error;
 use troth_node::{Anchor, Epoch};
 
@@ -111,7 +111,7 @@ async fn ask(peers: &Servers, server: usize, least: Height) -> Option<Offer> {
     }
     // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked first.
     // Any other could say for ever, under an old header, that the height has not been reached, so that is no answer.
-    let light_client = LightClient::new(peers, part::of_any_age());
+    let light_client = LightClient::new(peers, queries::of_any_age());
     light_client.prefer(server);
     let proven = light_client.reached_header(anchor.header.height).await.ok()?;
     // The next epoch begins from the last header of this one, and needs that header's own certificate.

@@ -7,17 +7,18 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::atomic::{AtomicU64, Ordering},
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
 use troth_client::{LightClient, Servers};
 use troth_model::{Founding, Height};
 
-use super::{Attempts, OwnHistory, Plan, drop_unfinished, install, own_state, plan::check_history, remove};
+use super::{
+    Attempts, OwnHistory, Plan, Progress, drop_unfinished, install, own_state,
+    plan::{check_history, new_block},
+    remove,
+};
 use crate::{
     Error,
     folder::{SHORTCUT, SNAPSHOT, cannot},
@@ -128,18 +129,26 @@ async fn prepare(
         (own_state(dir, limits, None).await?, LightClient::new(peers, troth_client::Limits::default()));
     let height = plan.header.height;
     let history = OwnHistory::new(dir, &own, attempts)?;
+    timeout(PATIENCE, new_block(&light_client)).await.map_err(|_| Error::SlowSnapshot)??;
     timeout(PATIENCE, check_history(&light_client, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
-    let fetched = Arc::<AtomicU64>::default();
-    let rows = tokio::select! {
-        done = plan.download(peers, work, limits, fetched.clone(), troth_client::Limits::default()) => done?,
+    let progress = Progress::default();
+    let snapshot = tokio::select! {
+        done = plan.download(peers, work, limits, &progress) => done?,
         // The chain may have stopped, and be waiting for this very server.
-        () = stalled(&fetched) => return Err(Error::SlowSnapshot),
-        // Liars can keep it going with tiny pieces.
+        () = halted(&light_client) => return Err(Error::SlowSnapshot),
+        () = stalled(&progress.entries) => return Err(Error::SlowSnapshot),
+        // Liars can keep it going with tiny chunks.
         () = sleep(replay + PATIENCE) => return Err(Error::SlowSnapshot),
     };
-    plan.build(rows, work.into()).await?;
+    plan.finish(snapshot, work.into()).await?;
     history.check_built(work, limits).await?;
     Ok((height, history))
+}
+
+async fn halted(light_client: &LightClient) {
+    while let Ok(Ok(_)) = timeout(PATIENCE, new_block(light_client)).await {
+        sleep(ASK_EVERY).await;
+    }
 }
 
 async fn stalled(fetched: &AtomicU64) {

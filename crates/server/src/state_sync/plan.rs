@@ -10,50 +10,45 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{
-    sync::{Semaphore, mpsc},
-    task::JoinSet,
-};
 use troth_client::{LightClient, Servers};
-use troth_database::{StateBuilder, StateBuilderError};
-use troth_model::{Catalogue, Founding, Header, Height, Moment, wire};
+use troth_database::{MemoryBudget, Snapshot, StoreError};
+use troth_model::{Catalogue, Condition, Founding, Header, Height, Moment, Order, TableId};
 use troth_trie::DiskStore;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     OwnHistory,
     anchor::{self, Offer},
     blocking,
+    download::{Progress, download},
     frames::FrameFile,
-    part::{self, Part, Sink, Sources},
-    remove, sync,
+    queries, remove, sync,
 };
 use crate::{Error, folder::cannot};
 use troth_node::{Anchor, Error as NodeError, Limits, history::FinalBlock};
 
-/// How many parts are fetched at once, if memory allows. [`Sources`] chooses the peer for each piece.
-const PARTS_AT_ONCE: u64 = 8;
-/// A part holds about a quarter of this while it verifies a piece.
-const MEMORY_PER_PART_BYTES: u64 = 96 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// How long a validator waits for a new block before it takes the chain to be standing still.
 pub const NEW_BLOCK_WAIT: Duration = Duration::from_secs(20);
 /// How long one that has data of its own waits for peers that have nothing to give.
 const HELP_WAIT: Duration = Duration::from_secs(40);
-/// A validator that gets fewer rows than this in so long asks whether its peers have the planned height at all.
-const STALL_ROWS: u64 = 5000;
+/// A validator that gets fewer index entries than this in so long asks whether its peers have the planned height at all.
+const STALL_ENTRIES: u64 = 5000;
 const STALL_WAIT: Duration = Duration::from_secs(5);
 const FILE_NAME: &str = "plan";
+/// The seed of the file's checksum tells its format.
+const FORMAT: u64 = 1;
+const FIRST_RELEASE_FORMAT: u64 = 0;
 
 /// It is kept for as long as peers serve it, so that an interruption loses nothing.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
     pub header: Header,
     /// See [`Anchor`]. It is empty for a mirror, which has no block log.
     finalization: Vec<u8>,
     catalogue: Vec<u8>,
-    parts: Vec<Part>,
+    /// See [`queries::size_at`].
     pub rows: u64,
+    pub entries: u64,
     /// No plan that replaces this one may be for a lower height.
     pub least: Height,
     /// See [`Offer`]. It is saved with the state, and is empty for a mirror.
@@ -106,7 +101,7 @@ impl Plan {
         own: &OwnHistory,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
-        let (light_client, no_rows) = (LightClient::new(peers, part::of_any_age()), AtomicU64::new(0));
+        let (light_client, no_rows) = (LightClient::new(peers, queries::of_any_age()), AtomicU64::new(0));
         loop {
             let height = offer.height();
             offer = tokio::select! {
@@ -125,10 +120,16 @@ impl Plan {
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
-        let catalogue = part::catalogue_at(peers, header.height, answered).await?;
-        let (parts, rows) = Part::all(light_client, &catalogue, header.height, answered).await?;
+        let catalogue = queries::catalogue_at(peers, header.height, answered).await?;
+        let (rows, entries) = queries::size_at(light_client, &catalogue, header.height, answered).await?;
         check_history(light_client, own, header.height).await?;
-        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
+        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), rows, entries, least, certificate })
+    }
+
+    /// For the network's first state, whose size is unknown.
+    pub fn first(founding: &Founding, catalogue: &Catalogue) -> Self {
+        let (Anchor { header, finalization }, catalogue) = (Anchor::first(founding), catalogue.bytes().into());
+        Self { header, finalization, catalogue, rows: 0, entries: 0, least: Height(0), certificate: Vec::new() }
     }
 
     /// Empties the folder `work`, and makes the plan durable in it.
@@ -137,7 +138,7 @@ impl Plan {
         fs::create_dir_all(work).map_err(cannot("create", work))?;
         let path = work.join(FILE_NAME);
         let write = |mut file: FrameFile| file.append(self).and_then(|()| file.sync());
-        FrameFile::open(&path, 0).and_then(write).map_err(cannot("write", &path))?;
+        FrameFile::open(&path, FORMAT).and_then(write).map_err(cannot("write", &path))?;
         // The data folder may be new as well.
         sync(&work.join(".."))?;
         sync(&work.join("../.."))
@@ -145,89 +146,57 @@ impl Plan {
 
     pub fn load(work: &Path) -> Option<Self> {
         let path = Some(work.join(FILE_NAME)).filter(|path| path.exists())?;
-        FrameFile::open(&path, 0).ok()?.read().ok()?
+        let plan = FrameFile::open(&path, FORMAT).ok()?.read().ok()?;
+        plan.or_else(|| Self::of_first_release(&path))
     }
 
-    /// Fetches what the files in `work` lack, makes it durable there, and sorts all the rows as they come.
-    /// It counts the rows in `fetched`. Dropping this ends the fetching of every part.
+    /// Release 0.1.0 fetched ranges of tables into files beside the plan. Those are not read, but the planned height stands.
+    fn of_first_release(path: &Path) -> Option<Self> {
+        type Parts = Vec<(TableId, Condition, Order)>;
+        let (header, finalization, catalogue, _, rows, least, certificate): (_, _, _, Parts, _, _, _) =
+            FrameFile::open(path, FIRST_RELEASE_FORMAT).ok()?.read().ok()??;
+        Some(Self { header, finalization, catalogue, rows, entries: rows, least, certificate })
+    }
+
+    /// Fetches what the state in `work` lacks, and makes it durable there.
     pub async fn download(
         &self,
         peers: &Servers,
         work: &Path,
         limits: &Limits,
-        fetched: Arc<AtomicU64>,
-        asking: troth_client::Limits,
-    ) -> Result<StateBuilder, Error> {
-        tracing::info!(height = %self.header.height, rows = self.rows, parts = self.parts.len(), "fetching a snapshot from peers");
-        let mut genesis = self.empty_state(work)?;
-        genesis.limit_memory(limits.memory_bytes);
-        let (pieces, mut received) = mpsc::channel(1);
-        let sink = Sink { pieces, rows: fetched.clone() };
-        let sorting = blocking(move || {
-            while let Some((table, piece)) = received.blocking_recv() {
-                piece.rows.iter().try_for_each(|row| genesis.restore(table, row))?;
-            }
-            Ok(genesis)
-        });
-        let at_once = (limits.memory_bytes / MEMORY_PER_PART_BYTES).clamp(2, PARTS_AT_ONCE);
-        let both = async { tokio::try_join!(sorting, self.fetch_parts(peers, work, at_once as usize, sink, asking)) };
+        progress: &Progress,
+    ) -> Result<Snapshot, Error> {
+        let (plan, folder, budget) = (self.clone(), work.join("state"), limits.memory_budget());
+        let snapshot = blocking(move || plan.open(&folder, budget)).await?;
+        let (height, kept) = (self.header.height, snapshot.entries());
+        tracing::info!(%height, rows = self.rows, kept, "fetching a snapshot from peers");
         let report = async {
             loop {
                 tokio::time::sleep(REPORT_EVERY).await;
-                tracing::info!("fetched {} of about {} rows", fetched.load(Ordering::Relaxed), self.rows);
+                let [fetched, saved] =
+                    [&progress.entries, &progress.saved_entries].map(|it| it.load(Ordering::Relaxed));
+                tracing::info!(saved, "fetched {fetched} of about {} index entries", self.entries.max(fetched));
             }
         };
-        tokio::select! { done = both => done.map(|(genesis, ())| genesis), never = report => never }
+        tokio::select! { done = download(peers, snapshot, limits.memory_bytes, progress) => done, never = report => never }
     }
 
-    fn empty_state(&self, work: &Path) -> Result<StateBuilder, Error> {
-        let built = work.join("state");
-        remove(&built)?;
-        let catalogue =
-            Catalogue::decode(&self.catalogue).map_err(|damage| StateBuilderError::Rule(damage.to_string()))?;
-        Ok(StateBuilder::new(Arc::new(DiskStore::open(&built)?), catalogue, work)?)
-    }
-
-    async fn fetch_parts(
-        &self,
-        peers: &Servers,
-        work: &Path,
-        at_once: usize,
-        sink: Sink,
-        asking: troth_client::Limits,
-    ) -> Result<(), Error> {
-        let plan_checksum = xxh3_64(&wire::encode(self));
-        let turns = Arc::new(Semaphore::new(at_once));
-        let (sources, mut tasks) = (Sources::new(peers), JoinSet::new());
-        for (n, part) in (0..).zip(&self.parts) {
-            let path = work.join(format!("part-{n}"));
-            let fetch =
-                part.clone().fetch(sources.clone(), self.header.height, path, plan_checksum ^ n, sink.clone(), asking);
-            let turn = turns.clone().acquire_owned();
-            tasks.spawn(async {
-                let _turn = turn.await;
-                fetch.await
-            });
+    fn open(self, folder: &Path, budget: MemoryBudget) -> Result<Snapshot, Error> {
+        match Snapshot::resume(Arc::new(DiskStore::open(folder)?), budget, &self.header) {
+            Err(StoreError::Damaged(_) | StoreError::TooLittleMemory { .. }) => remove(folder)?,
+            resumed => return Ok(resumed?),
         }
-        while let Some(ended) = tasks.join_next().await {
-            ended.map_err(|panic| Error::Failed(panic.to_string()))??;
-        }
-        Ok(())
+        let catalogue = Catalogue::decode(&self.catalogue).map_err(StoreError::from)?;
+        Ok(Snapshot::begin(Arc::new(DiskStore::open(folder)?), budget, catalogue, (self.header, self.finalization))?)
     }
 
-    /// Builds and saves the state in `work`, from what [`Self::download`] returned.
-    pub async fn build(self, mut genesis: StateBuilder, work: PathBuf) -> Result<(), Error> {
-        tracing::info!("fetched all rows");
-        let tenths_told = AtomicU64::new(0);
-        genesis.on_progress(move |done, all| {
-            if tenths_told.fetch_max(10 * done / all, Ordering::Relaxed) < 10 * done / all {
-                tracing::info!("built {}% of the indexes", 100 * done / all);
-            }
-        });
+    /// Checks and saves the state in `work`, from what [`Self::download`] returned.
+    pub async fn finish(self, snapshot: Snapshot, work: PathBuf) -> Result<(), Error> {
+        tracing::info!(entries = snapshot.entries(), "fetched all rows");
         blocking(move || {
-            let outcome = genesis.finish_with_certificate(&self.header, &self.finalization, &self.certificate);
+            let outcome = snapshot.finish(&self.certificate);
             // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
-            if matches!(outcome, Err(StateBuilderError::Rule(_))) {
+            if matches!(outcome, Err(StoreError::Damaged(_))) {
                 remove(&work.join(FILE_NAME))?;
             }
             Ok(outcome.map(drop)?)
@@ -267,7 +236,7 @@ async fn check_block(light_client: &LightClient, own: FinalBlock) -> Result<(), 
 pub async fn new_block(light_client: &LightClient) -> Result<Header, Error> {
     let mut began = None;
     loop {
-        let found = part::ask(light_client, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
+        let found = queries::ask(light_client, Moment::Now, queries::survey(troth_model::system::keys::TABLE)).await?;
         if began.is_none() {
             began = light_client.time().await.ok();
         }
@@ -327,7 +296,7 @@ pub async fn lower_anchor(
     loop {
         let before = fetched.load(Ordering::Relaxed);
         tokio::time::sleep(STALL_WAIT).await;
-        if fetched.load(Ordering::Relaxed) < before + STALL_ROWS
+        if fetched.load(Ordering::Relaxed) < before + STALL_ENTRIES
             && let Some(lower) = anchor::find_lower(peers, least, height).await
         {
             tracing::warn!("too few peers have the state at height {height}, so {} is taken", lower.height());

@@ -11,12 +11,13 @@ use commonware_runtime::{Runner, tokio as engine};
 use std::{fs, path::Path, sync::Arc};
 use troth_database::{Database, ProveError, StateBuilder, StoreError};
 use troth_model::{
-    Catalogue, Founding, Header, HeaderId, Height, Moment, Network, Query, Reply, Request, Scan, row, wire::Reader,
+    Catalogue, Condition, Founding, Header, HeaderId, Height, Moment, Network, Order, Query, Reply, Request, Rows,
+    Scan, TableId, Versions, row, wire::Reader,
 };
 use troth_trie::DiskStore;
 use troth_verify::Piece;
 
-use super::{exists, genesis_state, past_catalogue::PastCatalogue, remove, sync, volumes};
+use super::{exists, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
     Error, diagnosis, fit_to_memory,
     folder::{DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
@@ -30,6 +31,8 @@ use troth_node::{
     server::check_network,
 };
 
+/// The server's place in an epoch.
+type SeatIn<'a> = &'a dyn Fn(&Epoch) -> Result<ConsensusContext, NodeError>;
 type Archives = troth_node::consensus::Archives<engine::Context>;
 
 pub struct Rebuilt {
@@ -44,6 +47,14 @@ pub struct Rebuilt {
 /// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
 /// it is. Folders that exist are filled where they are, since they may be mount points.
 pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
+    make_data(dir, |work, network, seat_in, limits| rebuild(backup, work, network, seat_in, limits))
+}
+
+/// Has `make` fill the `data` of a scratch folder, and then gives that to the stopped server in `dir`, which must have none.
+pub fn make_data<T>(
+    dir: &Path,
+    make: impl FnOnce(&Path, &Network, SeatIn, &Limits) -> Result<T, Error>,
+) -> Result<T, Error> {
     let Folder { settings, key, network } = Folder::read(dir)?;
     let _claim = Claim::take(dir)?;
     let (data, founding) = (dir.join(DATA), &network.founding);
@@ -57,25 +68,25 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
     let work = if has_folder { &data } else { dir }.join(REBUILDING);
     let seat_in = |epoch: &Epoch| ConsensusContext::new(epoch, &key, settings.timing, limits);
     remove(&work)?;
-    let rebuilt = rebuild(backup, &work, &network, seat_in, &limits).and_then(|rebuilt| {
+    let made = make(&work, &network, &seat_in, &limits).and_then(|made| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
         // The record is of the data that was moved away, and may name a block that the new data gives up.
         remove(&dir.join(EXECUTED))?;
         sync(dir)?;
         if has_folder {
-            return volumes::fill(&work, dir).map(|()| rebuilt);
+            return volumes::fill(&work, dir).map(|()| made);
         }
         fs::rename(work.join(DATA), &data).map_err(cannot("create", &data))?;
-        sync(dir).map(|()| rebuilt)
+        sync(dir).map(|()| made)
     });
-    rebuilt.and_then(|rebuilt| remove(&work).map(|()| rebuilt)).inspect_err(|_| drop(remove(&work)))
+    made.and_then(|made| remove(&work).map(|()| made)).inspect_err(|_| drop(remove(&work)))
 }
 
 fn rebuild(
     backup: &Path,
     work: &Path,
     Network { founding, catalogue: first_catalogue, .. }: &Network,
-    seat_in: impl Fn(&Epoch) -> Result<ConsensusContext, NodeError>,
+    seat_in: SeatIn,
     limits: &Limits,
 ) -> Result<Rebuilt, Error> {
     // Opening a state or a log can change it, so both are copied.
@@ -116,9 +127,9 @@ fn rebuild(
     let catalogue = catalogue_at(&replica, &epochs, first_catalogue, &anchor.header)?;
     let mut genesis = StateBuilder::new(Arc::new(DiskStore::open(&new_state)?), catalogue, work)?;
     genesis.limit_memory(limits.memory_bytes);
-    for scan in genesis_state::whole_tables(genesis.catalogue()) {
+    for scan in whole_tables(genesis.catalogue()) {
         let table = scan.table;
-        read_pages(&replica, height, scan, |page| genesis_state::restore(&mut genesis, table, page))?;
+        read_pages(&replica, height, scan, |page| restore(&mut genesis, table, page))?;
     }
     drop((replica, database));
     remove(&old_state)?;
@@ -128,9 +139,14 @@ fn rebuild(
     genesis.finish_with_certificate(&anchor.header, &anchor.finalization, certificate)?;
     fs::create_dir_all(&new_log).map_err(cannot("create", &new_log))?;
     if let Some(block) = block {
-        with_log(&new_log, seat, async |log| Ok(log.add(&block).await?))?;
+        begin_log(&new_log, seat, &block)?;
     }
     Ok(Rebuilt { header: anchor.header, backup_height, is_proven })
+}
+
+/// Makes a log in `folder` that holds only `block`.
+pub fn begin_log(folder: &Path, seat: &ConsensusContext, block: &Block) -> Result<(), Error> {
+    with_log(folder, seat, async |log| Ok(log.add(block).await?))
 }
 
 fn with_log<T>(
@@ -226,7 +242,7 @@ fn catalogue_at(
     past.finish()
 }
 
-/// Reads the rows of `scan` as of `height`, by the queries that a state sync sends.
+/// Reads the rows of `scan` as of `height`.
 fn read_pages(
     replica: &Replica,
     height: Height,
@@ -252,4 +268,17 @@ fn read_pages(
             None => return Ok(()),
         }
     }
+}
+
+/// For each table, the scan of every version of every row.
+fn whole_tables(catalogue: &Catalogue) -> Vec<Scan> {
+    let whole = |(id, table)| {
+        let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
+        Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }
+    };
+    (0..).map(TableId).zip(catalogue.tables()).map(whole).collect()
+}
+
+fn restore(genesis: &mut StateBuilder, table: TableId, page: &Piece) -> Result<(), Error> {
+    Ok(page.rows.iter().try_for_each(|values| genesis.restore(table, &row::encode(&row::cells(values))))?)
 }

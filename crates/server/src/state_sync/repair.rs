@@ -29,7 +29,7 @@ use troth_model::{Catalogue, Cursor, Founding, Hash, Height, Moment, Query, Repl
 use troth_trie::DiskStore;
 use troth_verify::Handover;
 
-use super::{blocking, part, plan};
+use super::{blocking, plan, queries};
 use crate::{Error, folder::STATE};
 use troth_node::Error as NodeError;
 
@@ -173,7 +173,7 @@ impl Fetcher<'_> {
     /// Peers that are down are a reason to wait, since a state sync would need them too. Returns one peer's newest height.
     async fn wait_for(&self, moment: Moment) -> Result<Height, Error> {
         let found =
-            part::ask(&self.light_client(Limits::default()), moment, part::survey(system::keys::TABLE, None)).await?;
+            queries::ask(&self.light_client(Limits::default()), moment, queries::survey(system::keys::TABLE)).await?;
         Ok(found.header().header().height)
     }
 
@@ -306,8 +306,8 @@ impl Fetcher<'_> {
         loop {
             // Each page draws its own peer.
             let light_client = self.light_client(limits);
-            limits = part::more_patient(limits);
-            let accepted = timeout(PAGE_WAIT, part::ask_until_proven(&light_client, &query)).await;
+            limits = queries::more_patient(limits);
+            let accepted = timeout(PAGE_WAIT, queries::ask_until_proven(&light_client, &query)).await;
             let accepted = accepted.map_err(|_| RepairError::Unanswered)??;
             self.wire_bytes.fetch_add(accepted.warrant.wire_bytes, Relaxed);
             let page = accepted.value.into_inner().pieces.remove(0);

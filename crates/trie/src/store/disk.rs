@@ -49,6 +49,13 @@ impl DiskStore {
         self.admission.read(offset, length, read)
     }
 
+    /// Changes nothing, so the folder may be on a read-only volume. Several of these can have a folder open together.
+    pub fn open_read_only(folder_path: &Path) -> io::Result<Self> {
+        let folder = File::open(folder_path)?;
+        folder.try_lock_shared()?;
+        Ok(Self::of(File::open(folder_path.join(Self::FILE_NAME))?, folder))
+    }
+
     fn try_open(folder_path: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder_path)?;
         let folder = File::open(folder_path)?;
@@ -64,12 +71,16 @@ impl DiskStore {
         // Neighbouring segments are unrelated, so the system's read-ahead would only push out what is useful.
         #[cfg(target_os = "linux")]
         let _ = fadvise(&file, 0, None, Advice::Random);
-        Ok(Self {
+        Ok(Self::of(file, folder))
+    }
+
+    fn of(file: File, folder: File) -> Self {
+        Self {
             file,
             folder,
             #[cfg(target_os = "linux")]
             admission: Default::default(),
-        })
+        }
     }
 }
 

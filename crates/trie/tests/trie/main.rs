@@ -8,6 +8,7 @@ mod damage;
 mod effort;
 mod model;
 mod paging;
+mod range_proofs;
 mod reference;
 mod resources;
 mod shape;

@@ -46,6 +46,7 @@ mod mirrors;
 mod moments;
 mod monitoring;
 mod narrow_mirrors;
+mod online_backups;
 #[cfg(target_os = "linux")]
 mod open_files;
 mod origins;

@@ -20,8 +20,7 @@ use std::{
 };
 use troth_client::{LightClient, Limits, Servers};
 use troth_model::{
-    Coverage, Hash, Height, Moment, Network, Reply, Request, SecretKey, ServerAddress, StampDomain, TimeReading,
-    Timestamp, Versions,
+    Coverage, Hash, Height, Network, Reply, SecretKey, ServerAddress, StampDomain, TimeReading, Timestamp,
     wire::{self, Reader},
 };
 
@@ -324,7 +323,7 @@ fn height(url: &str) -> Option<u64> {
 }
 
 /// The upstream mirror is honest. Its feed holds a few blocks here, where it usually holds a minute of the peak,
-/// and each piece of a snapshot is held until the chain is 16 blocks further.
+/// and each chunk of a snapshot is held until the chain is 16 blocks further.
 #[test]
 fn a_mirror_of_a_mirror_catches_up_though_its_snapshot_outlasts_the_feed() {
     let mut site = Site::new();
@@ -337,12 +336,8 @@ fn a_mirror_of_a_mirror_catches_up_though_its_snapshot_outlasts_the_feed() {
     until("the upstream has caught up", || status(&site, 4)["ready"] == true);
     let upstream = url(&site, 4);
     let slow = relay(move |exchange| {
-        if let Ok(Request { query, .. }) = Request::decode(&exchange.body)
-            && let Moment::Height(snapshot) = query.as_of
-            && query.scans[0].versions == Versions::All
-            && query.scans[0].rows.is_some()
-        {
-            while height(&upstream)? < snapshot.0 + 16 {
+        if let Some(request) = crate::sync_liars::request_for_a_chunk(&exchange) {
+            while height(&upstream)? < request.height.0 + 16 {
                 thread::sleep(Duration::from_millis(100));
             }
         }

@@ -3,6 +3,7 @@
 use crate::{
     harness::{Site, payment, until},
     mirrors::status,
+    sync_resumption::{UNFINISHED_STATE, screen_chunks},
 };
 use serde_json::{Value, json};
 use std::{fmt::Write, fs, path::Path};
@@ -12,7 +13,7 @@ use troth_testkit::hostile_keys;
 pub const DATA: &str = "net/server-0/data";
 pub const EVERYTHING: &str = "SELECT count(*), sum(amount), sum(id), count(_until) FROM entries FOR SYSTEM_TIME ALL";
 
-/// Four servers, with enough rows that a snapshot takes several parts and pieces.
+/// Four servers, with enough rows that a snapshot takes several chunks of each index.
 pub fn site() -> Site {
     let mut site = Site::new();
     let mut entries = String::from("id,charity,fund,kind,amount,at,party,memo\n");
@@ -65,9 +66,12 @@ fn from_an_empty_disk_and_then_from_its_snapshot() {
     fs::remove_dir_all(site.path(DATA)).unwrap();
     write_some(&site, 2);
 
+    let go_on = site.path("go-on");
+    screen_chunks(&site, move |request| request.range.from.is_empty() || go_on.exists());
     site.serve(0);
-    until("the snapshot has begun", || site.path(DATA).join("snapshot/part-0").exists());
+    until("the snapshot has begun", || site.path(UNFINISHED_STATE).exists());
     site.kill([0]);
+    site.write("go-on", "");
     site.serve(0);
     write_some(&site, 3);
     from_server_0(&site, EVERYTHING);

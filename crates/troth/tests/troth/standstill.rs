@@ -6,7 +6,7 @@ use crate::{
     rejoining::{DATA, from_server_0},
     relay::{Exchange, relay},
     restores::shell,
-    sync_liars::request_for_a_piece,
+    sync_liars::{asks_for_rows, request_for_a_chunk},
 };
 use serde_json::json;
 use std::{
@@ -21,8 +21,8 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_model::{
-    Condition, Freshness, Header, Height, Moment, Request,
-    system::{headers, proposals},
+    Catalogue, Freshness, Header, Height, Moment, Request,
+    system::{self, headers},
 };
 use troth_trie::DiskStore;
 
@@ -115,7 +115,7 @@ fn a_liar_that_offers_the_highest_state_and_withholds_it_is_passed_over() {
     let mirror = url(&site, 4);
     let liar = relay(move |exchange| match exchange.target.as_str() {
         "/v1/anchor" => Some(anchor.clone()),
-        _ if request_for_a_piece(&exchange).is_some() => None,
+        _ if asks_for_rows(&exchange) => None,
         _ => exchange.pass_to(&mirror),
     });
     site.redirect_state_sync(0, [url(&site, 0), url(&site, 1), url(&site, 2), liar]);
@@ -328,18 +328,14 @@ fn assert_it_goes_on_from_its_own_data(site: &Site) {
 
 #[test]
 fn a_liar_that_alone_offers_a_state_and_withholds_its_rows_does_not_keep_a_server_from_its_own_data() {
-    // The plan reads the enacted proposals, to find the state's catalogue. This liar lets the plan be made.
-    let is_enacted = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
-    let site = with_a_withheld_state(false, move |exchange| {
-        request_for_a_piece(exchange).is_some_and(|request| request.query.scans[0].condition != is_enacted)
-    });
+    let site = with_a_withheld_state(false, |exchange| request_for_a_chunk(exchange).is_some());
     until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
     assert_it_goes_on_from_its_own_data(&site);
 }
 
 #[test]
 fn nor_does_one_that_withholds_the_catalogue_of_that_state_too() {
-    let site = with_a_withheld_state(false, |exchange| request_for_a_piece(exchange).is_some());
+    let site = with_a_withheld_state(false, asks_for_rows);
     until("server 0 waits", || site.read("said-0").contains("needs a state from its peers"));
     assert_it_goes_on_from_its_own_data(&site);
 }
@@ -358,11 +354,13 @@ fn nor_does_one_that_outbids_an_honest_offer_and_withholds_the_plan() {
 #[test]
 fn a_state_sync_goes_on_where_it_was_after_the_server_has_tried_its_own_data() {
     let (is_open, pieces) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
+    let system_tables = Catalogue::new(system::tables());
     let (opened, passed) = (is_open.clone(), pieces.clone());
     let site = with_a_withheld_state(false, move |exchange| {
-        let Some(Request { query, .. }) = request_for_a_piece(exchange) else { return false };
-        let is_withheld = query.scans[0].table == headers::TABLE && !opened.load(Relaxed);
-        passed.lock().unwrap().extend((!is_withheld).then_some(query.scans[0].table));
+        let Some(request) = request_for_a_chunk(exchange) else { return false };
+        let table = request.range.trie_id(&system_tables).map(|trie| trie.table);
+        let is_withheld = table == Some(headers::TABLE) && !opened.load(Relaxed);
+        passed.lock().unwrap().extend((!is_withheld).then_some(table));
         is_withheld
     });
     until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
@@ -371,5 +369,5 @@ fn a_state_sync_goes_on_where_it_was_after_the_server_has_tried_its_own_data() {
     assert!(!std::mem::take(&mut *pieces.lock().unwrap()).is_empty());
     is_open.store(true, Relaxed);
     until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
-    assert!(pieces.lock().unwrap().iter().all(|&table| table == headers::TABLE), "it has fetched rows twice");
+    assert!(pieces.lock().unwrap().iter().all(|&table| table == Some(headers::TABLE)), "it has fetched rows twice");
 }

@@ -1,9 +1,9 @@
-//! Peers and upstreams that tell only the truth, but too little of it, cannot keep a server from catching up.
+//! Peers and upstreams that lie, or tell too little of the truth, cannot keep a server from catching up.
 
 use crate::{
     harness::{Site, payment, until},
     mirrors::{assert_serves, said, status, url, wait_for_blocks},
-    rejoining::DATA,
+    rejoining::{self, DATA},
     relay::{Exchange, Response, relay},
 };
 use std::{
@@ -20,6 +20,7 @@ use troth_model::{
     proof::PieceHead,
     wire::{self, Reader},
 };
+use troth_node::chunk::ChunkRequest;
 
 /// A distant peer, or one that reads its disk. It is half of the turn that the guarantees allow an honest server.
 const HONEST_DELAY: Duration = Duration::from_millis(750);
@@ -37,9 +38,42 @@ pub fn request_for_a_piece(exchange: &Exchange) -> Option<Request> {
     (scan.versions == Versions::All && scan.rows.is_some()).then_some(request)
 }
 
+pub fn request_for_a_chunk(exchange: &Exchange) -> Option<ChunkRequest> {
+    ChunkRequest::decode(&exchange.body).ok().filter(|_| exchange.target == ChunkRequest::PATH)
+}
+
+pub fn asks_for_rows(exchange: &Exchange) -> bool {
+    request_for_a_piece(exchange).is_some() || request_for_a_chunk(exchange).is_some()
+}
+
+/// It tells each kind of lie in turn. Only one of them is a true chunk, of a single segment.
+pub fn lying_about_chunks(upstream: String) -> String {
+    let lies = AtomicUsize::new(0);
+    relay(move |exchange| {
+        let Some(mut request) = request_for_a_chunk(&exchange) else { return exchange.pass_to(&upstream) };
+        let lie = lies.fetch_add(1, Relaxed) % 6;
+        match lie {
+            0 => request.range.after = Some(request.height),
+            1 => request.range.from = vec![0xff; 9],
+            2 => request.range.live_trie ^= 2,
+            _ => request.budget_bytes = 1,
+        }
+        let mut response = Exchange { body: request.encode(), ..exchange }.pass_to(&upstream)?;
+        let mut reader = Reader(&response.body);
+        let chunk_bytes = reader.bytes().map(|_| reader.0.len()).ok()?;
+        let start = response.body.len() - chunk_bytes;
+        match lie {
+            3 => response.body[start + chunk_bytes / 2] ^= 1,
+            4 => response.body.truncate(start),
+            _ => {}
+        }
+        Some(response)
+    })
+}
+
 pub fn slow(upstream: String) -> String {
     relay(move |exchange| {
-        request_for_a_piece(&exchange).inspect(|_| thread::sleep(HONEST_DELAY));
+        thread::sleep(HONEST_DELAY * u32::from(asks_for_rows(&exchange)));
         exchange.pass_to(&upstream)
     })
 }
@@ -52,7 +86,8 @@ pub fn after_the_liar(upstream: String, pieces: Arc<AtomicUsize>) -> String {
     })
 }
 
-/// It answers each request for a piece with a true one, which ends before the first row. It needs no key for that.
+/// It answers each request for a piece with a true one, which ends before the first row, and each request for a chunk with
+/// a single segment. It needs no key for that.
 pub fn quick_and_empty(upstream: String, pieces: Arc<AtomicUsize>) -> String {
     empty_pieces(upstream, move || {
         let position = vec![Value::Int(i64::MIN + pieces.fetch_add(1, Relaxed) as i64)];
@@ -71,6 +106,10 @@ pub fn long_cursors(upstream: String, pieces: Arc<AtomicUsize>) -> String {
 
 fn empty_pieces(upstream: String, cursor: impl Fn() -> Cursor + Send + Sync + 'static) -> String {
     relay(move |exchange| {
+        if let Some(request) = request_for_a_chunk(&exchange) {
+            return Exchange { body: ChunkRequest { budget_bytes: 1, ..request }.encode(), ..exchange }
+                .pass_to(&upstream);
+        }
         let Some(mut request) = request_for_a_piece(&exchange) else { return exchange.pass_to(&upstream) };
         request.query.scans[0].condition = Condition::Or(Vec::new());
         request.query.scans[0].after.clear();
@@ -119,6 +158,21 @@ fn a_quick_liar_cannot_win_every_piece_of_a_mirrors_state() {
     let (mut site, pieces) = (site(), Arc::<AtomicUsize>::default());
     site.mirror(4, &[slow(url(&site, 0)), quick_and_empty(url(&site, 1), pieces.clone())]);
     assert_installs(&site, 4, &pieces);
+}
+
+/// The honest peers are slow, so the liar is asked for most chunks.
+#[test]
+fn a_liar_can_neither_spoil_a_state_nor_have_an_index_built_the_slow_way() {
+    let mut site = rejoining::site();
+    rejoining::write_some(&site, 1);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA)).unwrap();
+    let liar = lying_about_chunks(url(&site, 3));
+    site.redirect_state_sync(0, [liar.clone(), slow(url(&site, 1)), slow(url(&site, 2)), liar]);
+    site.serve_aloud(0);
+    rejoining::assert_server_0_is_whole_and_votes(&site);
+    let said = said(&site, 0);
+    assert!(said.matches("fetching a snapshot").count() == 1 && !said.contains("built from its table"), "{said}");
 }
 
 /// One true block a second, where the chain makes four.

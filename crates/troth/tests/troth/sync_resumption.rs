@@ -2,15 +2,27 @@
 
 use crate::{
     harness::{Site, until},
+    mirrors::url,
     rejoining::{DATA, assert_server_0_is_whole_and_votes, from_server_0, site, write_some},
+    relay::relay,
+    restores::shell,
+    sync_liars::request_for_a_chunk,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::{fs, path::PathBuf, thread, time::Duration};
+use std::{
+    fs,
+    net::TcpListener,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+use troth_node::chunk::ChunkRequest;
 
-fn parts(site: &Site) -> Vec<PathBuf> {
-    let files = fs::read_dir(site.path(DATA).join("snapshot")).into_iter().flatten().flatten().map(|file| file.path());
-    files.filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with("part-")).collect()
-}
+const PLAN: &str = "net/server-0/data/snapshot/plan";
+pub const UNFINISHED_STATE: &str = "net/server-0/data/snapshot/state/segments";
 
 /// Server 0 has lost its data, and has begun a state sync.
 fn syncing_site() -> Site {
@@ -24,38 +36,47 @@ fn syncing_site() -> Site {
 fn begin_sync(site: &mut Site) {
     fs::remove_dir_all(site.path(DATA)).unwrap();
     site.serve_aloud(0);
-    until("the plan is saved", || !parts(site).is_empty());
+    until("the sync has begun", || site.read("said-0").contains("fetching a snapshot"));
+}
+
+/// Server 0 gets a chunk only if `is_supplied` says so.
+pub fn screen_chunks(site: &Site, is_supplied: impl Fn(ChunkRequest) -> bool + Send + Sync + 'static) {
+    let is_supplied = Arc::new(is_supplied);
+    let peer = |server| {
+        let (url, is_supplied) = (url(site, server), is_supplied.clone());
+        relay(move |exchange| {
+            request_for_a_chunk(&exchange).is_none_or(&*is_supplied).then(|| exchange.pass_to(&url))?
+        })
+    };
+    site.redirect_state_sync(0, (0..4).map(peer));
 }
 
 #[test]
 fn kills_and_torn_files_never_poison_the_state_or_change_the_plan() {
     let mut site = syncing_site();
     let mut random = StdRng::seed_from_u64(1);
-    let plan_path = site.path(DATA).join("snapshot/plan");
-    let mut plan = fs::read(&plan_path).unwrap();
+    let (plan_path, state_path) = (site.path(PLAN), site.path(UNFINISHED_STATE));
+    let mut plan = fs::read(&plan_path).ok();
     for round in 0..12 {
         site.kill([0]);
         // Every round must damage a sync, so one that has finished is begun again.
-        while !plan_path.exists() {
-            // A build that reaches the wrong root also removes the plan, but leaves its folder.
-            let is_installed = site.path(DATA).join("state").exists() && !site.path(DATA).join("snapshot").exists();
-            assert!(is_installed, "{}", site.read("said-0"));
+        while !plan_path.exists() || !state_path.exists() {
+            // A sync that reaches the wrong root also removes the plan, but installs nothing.
+            assert!(site.path(DATA).join("state/segments").exists(), "{}", site.read("said-0"));
             begin_sync(&mut site);
-            plan = fs::read(&plan_path).unwrap();
+            plan = fs::read(&plan_path).ok();
             site.kill([0]);
         }
-        assert!(fs::read(&plan_path).unwrap() == plan);
-        for path in parts(&site) {
-            let mut bytes = fs::read(&path).unwrap();
-            let at = random.random_range(bytes.len() / 2..=bytes.len());
-            match round % 4 {
-                0 => bytes.truncate(at),
-                1 => bytes[at..].fill(0),
-                2 => bytes[at..].iter_mut().take(512).for_each(|byte| *byte = 0),
-                _ => bytes[at..].iter_mut().take(512).for_each(|byte| *byte = random.random()),
-            }
-            fs::write(path, bytes).unwrap();
+        assert!(fs::read(&plan_path).ok() == plan);
+        let mut bytes = fs::read(&state_path).unwrap();
+        let at = random.random_range(bytes.len() / 2..=bytes.len());
+        match round % 4 {
+            0 => bytes.truncate(at),
+            1 => bytes[at..].fill(0),
+            2 => bytes[at..].iter_mut().take(512).for_each(|byte| *byte = 0),
+            _ => bytes[at..].iter_mut().take(512).for_each(|byte| *byte = random.random()),
         }
+        fs::write(&state_path, bytes).unwrap();
         site.serve_aloud(0);
         until("the sync goes on", || site.read("said-0").contains("fetching a snapshot"));
         thread::sleep(Duration::from_millis(random.random_range(0..400)));
@@ -64,29 +85,65 @@ fn kills_and_torn_files_never_poison_the_state_or_change_the_plan() {
 }
 
 #[test]
-fn a_kill_during_the_build_needs_no_peer_afterwards() {
-    let mut site = syncing_site();
-    // Links keep the files as they are at the end of the download, however soon the server is done with them.
-    let kept = site.path("kept");
-    fs::create_dir(&kept).unwrap();
-    until("all rows are fetched", || {
-        let is_done = site.read("said-0").contains("fetched all rows");
-        for path in parts(&site).into_iter().chain([site.path(DATA).join("snapshot/plan")]) {
-            let _ = fs::hard_link(&path, kept.join(path.file_name().unwrap()));
-        }
-        is_done
+fn a_sync_that_is_killed_fetches_no_saved_chunk_again_though_the_rows_have_changed_since() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    let (is_open, first_chunks) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
+    let (opened, noted) = (is_open.clone(), first_chunks.clone());
+    screen_chunks(&site, move |ChunkRequest { range, .. }| {
+        noted.lock().unwrap().extend(range.from.is_empty().then_some(range.live_trie));
+        range.from.is_empty() || opened.load(Relaxed)
     });
-    site.kill(0..4);
-    fs::remove_dir_all(site.path(DATA)).unwrap();
-    fs::create_dir_all(kept.join("state")).unwrap();
-    fs::write(kept.join("state/segments"), "half of a build").unwrap();
-    fs::create_dir(site.path(DATA)).unwrap();
-    fs::rename(kept, site.path(DATA).join("snapshot")).unwrap();
+    begin_sync(&mut site);
+    let saved = |said: String| Some(said.rsplit_once("saved=")?.1.lines().next()?.to_owned());
+    let fetched = |said: String| Some(said.rsplit_once(" of about ")?.0.rsplit(' ').next()?.to_owned());
+    until("it has saved all that it can get", || {
+        let said = site.read("said-0");
+        let said = said.split_once("the snapshot waits for peers").map_or("", |(_, since)| since);
+        saved(said.into()).is_some_and(|saved| Some(saved) == fetched(said.into()))
+    });
+    site.kill([0]);
+    assert!(!std::mem::take(&mut *first_chunks.lock().unwrap()).is_empty());
+    site.sql("UPDATE entries SET party = 3 WHERE id BETWEEN 100000 AND 100100").expect("committed");
+    site.sql("DELETE FROM entries WHERE id BETWEEN 110000 AND 110100").expect("committed");
+
+    is_open.store(true, Relaxed);
+    site.serve_aloud(0);
+    assert_server_0_is_whole_and_votes(&site);
+    assert_eq!(*first_chunks.lock().unwrap(), [0u32; 0], "it has fetched rows twice");
+}
+
+/// `leave` makes the `data` of server 0 from `kept`, the folder of a snapshot whose chunks have all been fetched.
+fn assert_needs_no_peer_after(leave: &str) {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    // Links keep the files, however soon the server is done with them. It then stops, since its port is taken.
+    let taken = TcpListener::bind(url(&site, 0).trim_start_matches("http://")).unwrap();
+    let kept = site.path("kept");
+    screen_chunks(&site, move |_| kept.exists());
+    begin_sync(&mut site);
+    shell(&site, &format!("cp -al {DATA}/snapshot linked; mv linked kept"));
+    until("all rows are fetched", || site.read("said-0").contains("cannot listen"));
+    drop(taken);
+    site.kill(1..4);
+    shell(&site, &format!("rm -r {DATA}; mkdir {DATA}; cd {DATA}; mv ../../../kept .; {leave}"));
 
     site.serve_aloud(0);
-    until("the state is built", || site.read("said-0").contains("installed the snapshot"));
+    until("the state is installed", || site.read("said-0").contains("installed the snapshot"));
     (1..4).for_each(|server| site.serve(server));
     assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn a_kill_after_the_download_needs_no_peer_afterwards() {
+    assert_needs_no_peer_after("mv kept snapshot");
+}
+
+#[test]
+fn nor_does_a_kill_during_the_installation() {
+    assert_needs_no_peer_after("mkdir state; mv kept/state/segments state; mv kept snapshot");
 }
 
 #[test]
@@ -95,13 +152,17 @@ fn a_table_with_text_keys_is_fetched_in_several_parts() {
     site.write("schema.sql", "CREATE TABLE users (name TEXT PRIMARY KEY)");
     site.write(
         "users.csv",
-        String::from_iter((0..160_000).map(|n| format!("customer-é-{n}\n"))).replacen("customer-é-0", "name", 1),
+        String::from_iter((0..400_000).map(|n| format!("customer-é-{n}\n"))).replacen("customer-é-0", "name", 1),
     );
     site.up(&["--servers", "4", "--schema", "schema.sql", "--load", "users=users.csv"]);
     site.kill([0]);
+    let is_split = Arc::new(AtomicBool::new(false));
+    let noted = is_split.clone();
+    screen_chunks(&site, move |request| {
+        noted.fetch_or(request.range.to.is_some(), Relaxed);
+        true
+    });
     begin_sync(&mut site);
-    assert_eq!(from_server_0(&site, "SELECT count(*) FROM users"), serde_json::json!([[159_999]]));
-    // Eleven of the parts are the system's tables.
-    let said = site.read("said-0");
-    assert!(said.contains("parts=14") || said.contains("parts=13"), "{said}");
+    assert_eq!(from_server_0(&site, "SELECT count(*) FROM users"), serde_json::json!([[399_999]]));
+    assert!(is_split.load(Relaxed));
 }

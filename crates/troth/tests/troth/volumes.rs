@@ -93,7 +93,8 @@ fn a_state_and_a_log_on_another_volume_stay_there_through_a_state_sync() {
 /// It runs the command that the document gives.
 #[test]
 fn each_backup_is_a_whole_copy_though_the_data_is_behind_a_link() {
-    let document = include_str!("../../../../docs/restoring.md").split("## Taking a backup").nth(1).unwrap();
+    let document =
+        include_str!("../../../../docs/restoring.md").split("## Copying a validator's folder").nth(1).unwrap();
     let recipe = document.split("```sh\n").nth(1).unwrap().split("```").next().unwrap();
     let site = Site::new();
     shell(&site, "mkdir FOLDER volume; ln -s ../volume FOLDER/data");

@@ -29,7 +29,7 @@ use super::{
 };
 use troth_node::Limits;
 
-/// A state sync fetches eight parts at once, in replies of about 2 MiB.
+/// A state sync fetches up to twelve chunks at once, in replies of about 1 MiB.
 const VALIDATOR_CONNECTIONS: usize = 16;
 const VALIDATOR_BYTES_MIN: usize = 16 << 20;
 

@@ -1,0 +1,193 @@
+//! Copying the state of one height from servers that have gone on since, for a state sync or a backup.
+//!
+//! No server keeps old roots, but each index keeps every version of its rows. So an index is copied in [`Chunk`]s, each from
+//! any server's newest state, and each is taken back to the wanted height as it arrives. Servers hold nothing back for a copy,
+//! which can therefore pause for any time.
+//!
+//! Chunks are merged into the tries and saved just as blocks are. An unfinished copy is a store without a header, whose note lists
+//! the ranges that it lacks.
+
+mod changes;
+mod chunk;
+mod derive;
+mod range;
+
+pub use chunk::{Chunk, ChunkError};
+pub use range::IndexRange;
+
+use crate::{
+    State,
+    saved::{self, Anchor, Saved, Writer},
+    schema::Schema,
+};
+use range::can_be_copied;
+use rayon::prelude::*;
+use std::sync::{Arc, Mutex};
+use troth_model::{Catalogue, Era, Header, IndexState, wire};
+use troth_trie::{MemoryBudget, Root, Storage, Store, StoreError};
+
+/// A state that is being copied. After an error, drop it.
+pub struct Snapshot {
+    writer: Arc<Mutex<Writer>>,
+    header: Header,
+    /// It has the height and the catalogue of `header`, but only the rows so far.
+    state: State,
+    missing: Vec<IndexRange>,
+    entries: u64,
+    /// Whether the store holds an earlier whole state, which must stay until this one is whole.
+    is_update: bool,
+}
+
+impl Snapshot {
+    /// Begins to copy the state of `anchor`, whose `catalogue` this is, into an empty store.
+    pub fn begin(
+        store: Arc<dyn Store>,
+        budget: MemoryBudget,
+        catalogue: Catalogue,
+        anchor: Anchor,
+    ) -> Result<Self, StoreError> {
+        let header = anchor.0.clone();
+        let (state, missing) = starting_point(Storage::new(store, budget), None, catalogue, &header)?;
+        let writer = Writer::create(&state, Some(anchor))?;
+        let mut snapshot =
+            Self { writer: Arc::new(writer.into()), header, state, missing, entries: 0, is_update: false };
+        snapshot.save_progress().map(|()| snapshot)
+    }
+
+    /// Goes on with the copy of `header`'s state in `store`, which may be finished. It reads the whole store, and fails with
+    /// [`StoreError::Damaged`] unless that is such a copy, and sound.
+    pub fn resume(store: Arc<dyn Store>, budget: MemoryBudget, header: &Header) -> Result<Self, StoreError> {
+        let Saved { writer, state, header: finished, certificate: note } = saved::open(store, budget)?;
+        if writer.anchor.as_ref().is_none_or(|(anchor, _)| anchor != header) || state.height() != header.height {
+            return Err(StoreError::Damaged("it is a copy of another state".into()));
+        }
+        for (shape, root) in state.0.schema.shapes.iter().zip(&state.0.roots) {
+            if !root.scrub(shape, &state.0.storage)?.is_empty() {
+                return Err(StoreError::Damaged("a segment does not match its checksum".into()));
+            }
+        }
+        let (missing, entries) = match finished {
+            Some(_) => (Vec::new(), 0),
+            None => wire::decode(&note, usize::MAX, "progress of a snapshot")?,
+        };
+        Ok(Self { writer: Arc::new(writer.into()), header: header.clone(), state, missing, entries, is_update: false })
+    }
+
+    /// Begins to bring the whole state in `store` up to `anchor`, which must be later in the same history. Only what has changed
+    /// is copied. The store keeps the old state until [`Self::finish`], so an update cannot be resumed.
+    pub fn update(
+        store: Arc<dyn Store>,
+        budget: MemoryBudget,
+        catalogue: Catalogue,
+        anchor: Anchor,
+    ) -> Result<Self, StoreError> {
+        let Saved { mut writer, state: old, .. } = saved::open(store, budget)?;
+        let header = anchor.0.clone();
+        let (state, missing) = starting_point(old.0.storage.clone(), Some(&old), catalogue, &header)?;
+        writer.replace_anchor(&state, anchor);
+        Ok(Self { writer: Arc::new(writer.into()), header, state, missing, entries: 0, is_update: true })
+    }
+
+    /// The header of the state that was last copied into `store`, and whether that copy is finished. It reads very little.
+    pub fn peek(store: Arc<dyn Store>) -> Result<(Header, bool), StoreError> {
+        let (anchor, saved) = saved::peek(store)?;
+        let (header, _) = anchor.ok_or_else(|| StoreError::Damaged("it is no copy of a state".into()))?;
+        Ok((header, saved.is_some()))
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn catalogue(&self) -> &Catalogue {
+        self.state.catalogue()
+    }
+
+    /// The ranges to fetch. One that is left out is derived by [`Self::finish`], if [`IndexRange::can_be_derived`].
+    pub fn missing(&self) -> Vec<IndexRange> {
+        let can_be_copied =
+            |range: &&IndexRange| can_be_copied(self.catalogue(), self.state.0.schema.shapes[range.trie()].id);
+        self.missing.iter().filter(can_be_copied).cloned().collect()
+    }
+
+    /// How many rows have been added to all the tries.
+    pub fn entries(&self) -> u64 {
+        self.entries
+    }
+
+    /// Each chunk is of a part of what is missing. They may come in any order.
+    pub fn apply(&mut self, chunks: Vec<Chunk>) -> Result<(), StoreError> {
+        let mut changes = Vec::new();
+        for chunk in chunks {
+            let place = self.missing.iter().position(|range| range.contains(&chunk.range));
+            let whole = self.missing.swap_remove(place.expect("no range is fetched twice"));
+            self.missing.extend(whole.without(&chunk.range));
+            changes.push((chunk.range, chunk.changes));
+        }
+        self.merge(changes)
+    }
+
+    fn merge(&mut self, all: Vec<(IndexRange, changes::Changes)>) -> Result<(), StoreError> {
+        let old = &self.state.0;
+        let mut by_index = Vec::from_iter(old.roots.chunks(2).map(|_| Vec::new()));
+        for (range, changes) in all {
+            self.entries += changes.entries();
+            by_index[range.trie() / 2].push((range, changes));
+        }
+        let mut roots = old.roots.clone();
+        let indexes = roots.par_chunks_mut(2).zip(old.schema.shapes.par_chunks(2)).zip(by_index).with_max_len(1);
+        indexes.try_for_each(|((roots, shapes), own)| {
+            own.into_iter().try_for_each(|(range, changes)| changes.merge(&range, shapes, &old.storage, roots))
+        })?;
+        self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);
+        Ok(())
+    }
+
+    /// Makes the chunks so far durable, and brings the memory of the tries within its budget. It does nothing in an update.
+    pub fn save_progress(&mut self) -> Result<(), StoreError> {
+        self.deferred_save()()
+    }
+
+    /// The same as a job, during which further chunks may be applied. It must end before any later save begins.
+    pub fn deferred_save(&self) -> impl FnOnce() -> Result<(), StoreError> + Send + use<> {
+        let (writer, state) = (self.writer.clone(), self.state.clone());
+        let note = (!self.is_update).then(|| wire::encode(&(&self.missing, self.entries)));
+        move || note.map_or(Ok(()), |note| writer.lock().expect("no holder panics").save(&state, None, &note))
+    }
+
+    /// Saves the whole state, with the `certificate` of its header or of a later one, which may be empty.
+    /// It fails with [`StoreError::Damaged`] if the rows do not make the header's root.
+    pub fn finish(mut self, certificate: &[u8]) -> Result<State, StoreError> {
+        while let Some(range) = self.missing.pop() {
+            let primary = self.state.clone();
+            derive::changes(&primary, &range, |changes| self.merge(vec![(range.clone(), changes)]))?;
+            self.save_progress()?;
+        }
+        if self.state.root() != self.header.state {
+            let height = self.header.height;
+            return Err(StoreError::Damaged(format!("the rows that were copied are not the state at height {height}")));
+        }
+        self.writer.lock().expect("no holder panics").save(&self.state, Some(&self.header), certificate)?;
+        Ok(self.state)
+    }
+}
+
+/// The tries of `old` that only need bringing up to date, with empty ones for the rest, and what they all lack.
+fn starting_point(
+    storage: Arc<Storage>,
+    old: Option<&State>,
+    catalogue: Catalogue,
+    header: &Header,
+) -> Result<(State, Vec<IndexRange>), StoreError> {
+    let schema = Schema::new(catalogue)?;
+    let (mut roots, mut missing) = (Vec::new(), Vec::new());
+    for (trie, shape) in schema.shapes.iter().enumerate() {
+        let was_whole = |old: &&State| trie < old.0.roots.len() && can_be_copied(old.catalogue(), shape.id);
+        let base = old.filter(was_whole).filter(|_| shape.index().is_ready());
+        roots.push(base.map_or_else(Root::default, |old| old.0.roots[trie].clone()));
+        if shape.id.era == Era::Live && shape.index().state != IndexState::Dropped {
+            missing.push(IndexRange::whole(trie, base.map(State::height)));
+        }
+    }
+    Ok((State::new(header.height, schema.into(), storage, roots, 0), missing))
+}

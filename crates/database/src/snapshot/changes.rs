@@ -1,0 +1,103 @@
+//! Taking the versions of rows, as a later state has them, back to the height of a snapshot.
+
+use super::IndexRange;
+use std::sync::Arc;
+use troth_model::{
+    Cell, ColumnId, Era, Height, Malformed, Version,
+    row::{self, Cells},
+    wire::Reader,
+};
+use troth_trie::{Change, Root, Shape, Storage, StoreError, TrieMut};
+
+/// A position is a key of the live trie, followed by `_since`.
+const VERSION_BYTES: usize = size_of::<i64>();
+
+/// What some versions of rows change in the two tries of an index.
+#[derive(Default)]
+pub struct Changes {
+    live: Vec<Change>,
+    history: Vec<Change>,
+}
+
+impl Changes {
+    /// Leaves out the `rows` that are outside `range`, or that change nothing by `height`. `shape` is of either trie.
+    pub fn of<'r>(
+        shape: &Shape,
+        range: &IndexRange,
+        height: Height,
+        rows: impl Iterator<Item = &'r [u8]>,
+    ) -> Result<Self, Malformed> {
+        let is_by_height = |version: i64| version <= Version::end_of(height).0;
+        let is_new = |version: i64| range.after.is_none_or(|after| version > Version::end_of(after).0);
+        let columns = &shape.table.columns[..shape.key.width().max(ColumnId::HIDDEN)];
+        let (mut changes, mut cells, mut position) = (Self::default(), Cells::new(), Vec::new());
+        for bytes in rows {
+            row::read_columns(columns, &mut Reader(bytes), &mut cells)?;
+            position.clear();
+            shape.key.write(&cells, Era::History, &mut position);
+            let since = row::cell(&cells, ColumnId::SINCE).int().ok_or(Malformed("row: it has no version"))?;
+            if !range.holds(&position) || !is_by_height(since) {
+                continue;
+            }
+            let key = &position[..position.len() - VERSION_BYTES];
+            match row::cell(&cells, ColumnId::UNTIL).int() {
+                Some(until) if !is_new(until) => {}
+                Some(until) if is_by_height(until) => {
+                    changes.history.push((position.clone(), Some(bytes.into())));
+                    changes.live.extend((!is_new(since)).then(|| (key.into(), None)));
+                }
+                _ if !is_new(since) => {}
+                Some(_) => changes.live.push((key.into(), Some(while_live(shape, bytes)?))),
+                None => changes.live.push((key.into(), Some(bytes.into()))),
+            }
+        }
+        // A row is deleted before its successor is inserted.
+        for list in [&mut changes.live, &mut changes.history] {
+            list.sort_by(|one, other| (&one.0, one.1.is_some()).cmp(&(&other.0, other.1.is_some())));
+        }
+        Ok(changes)
+    }
+
+    /// How many rows they add.
+    pub fn entries(&self) -> u64 {
+        self.live.iter().chain(&self.history).filter(|(_, row)| row.is_some()).count() as u64
+    }
+
+    /// `shapes` and `roots` are those of the live trie and of the history.
+    pub fn merge(
+        mut self,
+        range: &IndexRange,
+        shapes: &[Shape],
+        storage: &Storage,
+        roots: &mut [Root],
+    ) -> Result<(), StoreError> {
+        let [mut live, history] = [0, 1].map(|era| TrieMut::new(&shapes[era], storage, &roots[era]));
+        if let Some(after) = range.after {
+            // The versions of the first and the last key may be spread over several chunks, which come in any order.
+            // Whichever comes first deletes the old row.
+            let mut edges =
+                Vec::from_iter(self.live.first().into_iter().chain(self.live.last()).map(|it| it.0.clone()));
+            edges.dedup();
+            self.live.retain(|(key, row)| row.is_some() || !edges.contains(key));
+            for key in edges {
+                let Some(old) = live.get(&key)? else { continue };
+                let since = row::cell(&row::decode(&shapes[0].table, &old)?, ColumnId::SINCE).int();
+                if since <= Some(Version::end_of(after).0) {
+                    live.set(key, None);
+                }
+            }
+        }
+        for ((mut trie, changes), root) in [(live, self.live), (history, self.history)].into_iter().zip(roots) {
+            changes.into_iter().for_each(|(key, row)| trie.set(key, row));
+            *root = trie.finish()?.0;
+        }
+        Ok(())
+    }
+}
+
+/// A version of the history as it was before it was replaced.
+fn while_live(shape: &Shape, bytes: &[u8]) -> Result<Arc<[u8]>, Malformed> {
+    let mut cells = row::decode(&shape.table, bytes)?;
+    cells[ColumnId::UNTIL.index()] = Cell::Null;
+    Ok(row::encode(&cells).into())
+}

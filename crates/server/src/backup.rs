@@ -1,0 +1,34 @@
+//! Online backups. A backup is taken as a state sync is, from servers that keep running, and needs no key.
+//!
+//! ```text
+//! network.json     the network, as the first backup was given it
+//! state/segments   the state, with its header and the finalization of its block
+//! proof-HEIGHT     that block, and what ties the header to a certificate
+//! ```
+//!
+//! The proof of a height is durable before its state is. So saving the state turns one whole backup into the next.
+
+mod proof;
+mod read;
+mod restore;
+mod take;
+
+pub use read::check;
+pub use restore::restore;
+pub use take::take;
+
+use troth_model::Header;
+
+use crate::error::BackupError;
+
+const STATE: &str = "state";
+
+/// What a backup holds.
+pub struct Contents {
+    pub header: Header,
+    /// Every version counts.
+    pub rows: u64,
+}
+
+/// It is told how many index entries are done, and of about how many, if that is known.
+pub type Report<'a> = &'a (dyn Fn(u64, Option<u64>) + Sync);

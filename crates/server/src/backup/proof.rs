@@ -1,0 +1,90 @@
+//! The file that makes a backup's state believable without any server.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::Decode;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+use troth_client::Certifier;
+use troth_model::{EpochProof, Header, Height, Network, wire};
+use troth_trie::StoreError;
+
+use super::BackupError;
+use crate::{Error, folder::cannot, state_sync::sync};
+use troth_node::{Anchor, Epoch, block::Block};
+
+pub const PREFIX: &str = "proof-";
+/// The first byte of the file.
+const FORMAT: u8 = 1;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// Those that had ended when the backup was taken, as [`EpochProof::encode_all`] writes them.
+    pub epochs: Vec<u8>,
+    /// Not every header gets a certificate, so these lead from the state's header to one that has.
+    pub later_headers: Vec<Header>,
+    pub certificate: Vec<u8>,
+    /// The engine can begin only at a block that it holds. It needs none after the last header of an epoch.
+    pub block: Vec<u8>,
+}
+
+/// Where a validator begins after a backup.
+pub struct Start {
+    pub epoch: Epoch,
+    /// `None` if the epoch has had no block yet.
+    pub block: Option<Block>,
+}
+
+impl Proof {
+    pub fn path(dir: &Path, height: Height) -> PathBuf {
+        dir.join(format!("{PREFIX}{height}"))
+    }
+
+    pub fn read(dir: &Path, height: Height) -> Result<Self, Error> {
+        let path = Self::path(dir, height);
+        match fs::read(&path).map_err(cannot("read", &path))?.split_first() {
+            Some((&FORMAT, bytes)) => wire::decode(bytes, usize::MAX, "proof").map_err(BackupError::damaged),
+            Some((format @ FORMAT.., _)) => Err(StoreError::Unknown(format!("a backup of format {format}")).into()),
+            _ => Err(BackupError::damaged("its proof is empty")),
+        }
+    }
+
+    pub fn write(&self, dir: &Path, height: Height) -> Result<(), Error> {
+        let path = Self::path(dir, height);
+        fs::write(&path, wire::encode(&(FORMAT, self))).map_err(cannot("write", &path))?;
+        sync(&path)?;
+        sync(dir)
+    }
+
+    /// Fails unless a quorum of `network` has certified the anchor's header, and made this block final.
+    pub fn verify(&self, anchor: &Anchor, network: &Network) -> Result<Start, Error> {
+        if anchor.header.network != network.id {
+            return Err(BackupError::OtherNetwork.into());
+        }
+        let certifier = Certifier::new(network).map_err(troth_client::SetupError::from)?;
+        let epochs = EpochProof::decode_all(&self.epochs).map_err(BackupError::damaged)?;
+        certifier.follow(&epochs).map_err(BackupError::damaged)?;
+        let mut last = &anchor.header;
+        for header in &self.later_headers {
+            if header.parent != last.hash() {
+                return Err(BackupError::damaged("its headers do not follow one another"));
+            }
+            last = header;
+        }
+        let trust = certifier.trust();
+        trust.certify(last.clone(), &self.certificate).map_err(BackupError::damaged)?;
+
+        let next = Epoch::of(&trust, anchor.header.epoch + 1);
+        if next.base() == anchor.header {
+            return Ok(Start { epoch: next, block: None });
+        }
+        let epoch = Epoch::of(&trust, anchor.header.epoch);
+        let block = Block::decode_cfg(Bytes::copy_from_slice(&self.block), &epoch.chain()?).ok();
+        match block.filter(|block| block.head().hash() == anchor.header.block && anchor.is_final(&epoch)) {
+            Some(block) => Ok(Start { epoch, block: Some(block) }),
+            None => Err(BackupError::damaged("it lacks the final block that its header names")),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Making a validator's data from a backup. The result is what a state sync to that height would leave, with that one block.
+
+use std::{fs, path::Path, sync::Arc, time::Instant};
+use troth_database::Snapshot;
+use troth_trie::DiskStore;
+
+use super::{BackupError, Contents, Report, proof::Start, read::Backup};
+use crate::{
+    Error,
+    folder::{LOG, STATE, cannot},
+    roster::Roster,
+    state_sync::{download::SAVE_EVERY, rebuild},
+    vote_record,
+};
+use troth_node::{Anchor, Error as NodeError, Limits};
+
+/// Gives the stopped validator in `dir`, which has no state and no log, those of the backup in `from`.
+///
+/// The validator then votes only once its peers have shown that it cannot vote twice. With `loses_later_writes` it takes part in a
+/// second history from the backup's height instead.
+pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report) -> Result<Contents, Error> {
+    let contents = rebuild::make_data(dir, |work, network, seat_in, limits| {
+        let backup = Backup::open(from, network)?;
+        let Start { epoch, block } = &backup.start;
+        let known = Roster::open(dir, network)?.trust().epoch();
+        if loses_later_writes && known > epoch.number() {
+            return Err(BackupError::EarlierEpoch { backup: epoch.number(), known }.into());
+        }
+        let log = work.join(LOG);
+        fs::create_dir_all(&log).map_err(cannot("create", &log))?;
+        match seat_in(epoch) {
+            Ok(seat) => block.iter().try_for_each(|block| rebuild::begin_log(&log, &seat, block))?,
+            // It has joined since, and follows the chain without a log up to its own epoch.
+            Err(NodeError::Outsider(_)) if !loses_later_writes => {}
+            Err(failure) => return Err(failure.into()),
+        }
+        copy_state(&backup, &work.join(STATE), limits, report)?;
+        backup.contents()
+    })?;
+    if loses_later_writes { vote_record::vouch(dir, true) } else { vote_record::declare_restored(dir) }?;
+    Ok(contents)
+}
+
+/// Only the rows are taken from the backup. No hash covers its filters or the sizes that execution charges by.
+fn copy_state(backup: &Backup, folder: &Path, limits: &Limits, report: Report) -> Result<(), Error> {
+    let (Anchor { header, finalization }, catalogue) = (backup.anchor.clone(), backup.state.catalogue().clone());
+    // Any other certificate may be of a height that a second history fills anew. Without this one, the server would not know
+    // that the next epoch has begun.
+    let opening = backup.start.epoch.proof().filter(|proof| proof.header == header);
+    let store = Arc::new(DiskStore::open(folder)?);
+    let mut snapshot = Snapshot::begin(store, limits.memory_budget(), catalogue, (header, finalization))?;
+    let mut saved_at = Instant::now();
+    backup.read(snapshot.missing(), report, |chunks| {
+        snapshot.apply(chunks)?;
+        if saved_at.elapsed() >= SAVE_EVERY {
+            snapshot.save_progress()?;
+            saved_at = Instant::now();
+        }
+        Ok(())
+    })?;
+    snapshot.finish(opening.map_or(&[], |proof| &proof.certificate))?;
+    Ok(())
+}
