@@ -190,7 +190,7 @@ impl Certifier {
         let Some(peer) = self.chain.servers.position(peer) else { return };
         match wire::decode(bytes, HeaderMessage::bytes_max(self.chain.servers.len()), "message about a header") {
             Ok(HeaderMessage::Signature(id, signature)) => {
-                back_pressure.note_signed(peer, id.height, now);
+                back_pressure.note_signed(peer, id.height, id.time, now);
                 self.service.status.note_signed(peer, id.time);
                 self.tally.add_signature(peer, id, signature);
             }

@@ -4,6 +4,8 @@
 //! then order no more than `limits.work_per_s` together, each an equal part. So the chain goes at the pace of its slowest
 //! validator or at that rate, whichever is quicker, and a faulty validator that claims to lag can slow it no further.
 //!
+//! A validator that returns from an absence is excused for as long as it gains quickly, since it will then catch up anyway.
+//!
 //! Voters hold faulty leaders to their parts. A liar could claim to lag to the voters alone, and so have an honest leader
 //! refused. So a voter first *warns* all its peers, and a leader that has been warned keeps to its part too.
 //!
@@ -21,6 +23,9 @@ use troth_model::{Height, Timestamp};
 const BACKLOG_MAX: u64 = work::BLOCK_MAX;
 /// A running validator repeats its newest signature, and any warning, twice a second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// A validator that returns is excused for this long. Each block that it signs adds two thirds of that block's own time, up to
+/// the same limit, so it must replay half as fast again as the chain goes.
+const EXCUSED_MAX: Duration = Duration::from_secs(5);
 /// Once a validator has lagged this long without a break, its peers warn each other.
 const WARN_AFTER: Duration = Duration::from_secs(2);
 /// And from then on they count what each leader orders.
@@ -48,8 +53,8 @@ struct State {
     recent_work: u64,
     /// A peer that has not signed this height lags.
     due: Height,
-    /// By peer, the height that it last signed, and when that was heard. These times are by the monotonic clock.
-    signed: BTreeMap<usize, (Height, SystemTime)>,
+    /// By peer. Each `SystemTime` here is by the monotonic clock.
+    signed: BTreeMap<usize, LastSigned>,
     warned_at: Option<SystemTime>,
     lagging_since: Option<SystemTime>,
     is_on: bool,
@@ -63,6 +68,16 @@ struct State {
     members: BTreeMap<i64, Timestamp>,
     /// The date of each leader's last block. Time that it left unused in that turn is lost.
     last_led: BTreeMap<u16, Timestamp>,
+}
+
+/// The header that a peer has last signed.
+#[derive(Clone, Copy)]
+struct LastSigned {
+    height: Height,
+    date: Timestamp,
+    heard_at: SystemTime,
+    /// For how long after that the peer does not count as lagging. Once that has run out, only another absence renews it.
+    excused: Duration,
 }
 
 impl BackPressure {
@@ -88,8 +103,16 @@ impl BackPressure {
     }
 
     /// It is the peer's own word, so its signature need not have been checked.
-    pub fn note_signed(&self, peer: usize, height: Height, now: SystemTime) {
-        self.0.lock().signed.insert(peer, (height, now));
+    pub fn note_signed(&self, peer: usize, height: Height, date: Timestamp, now: SystemTime) {
+        let signed = &mut self.0.lock().signed;
+        let excused = signed.get(&peer).and_then(|last| match now.duration_since(last.heard_at).unwrap_or_default() {
+            silence if silence >= SILENCE_MAX => Some(EXCUSED_MAX),
+            silence if silence < last.excused => {
+                Some(EXCUSED_MAX.min(last.excused - silence + date.since(last.date) / 3 * 2))
+            }
+            _ => None,
+        });
+        signed.insert(peer, LastSigned { height, date, heard_at: now, excused: excused.unwrap_or_default() });
     }
 
     pub fn note_warning(&self, now: SystemTime) {
@@ -104,7 +127,9 @@ impl BackPressure {
     pub fn review(&self, now: SystemTime) -> bool {
         let state = &mut *self.0.lock();
         let age = |time: SystemTime| now.duration_since(time).unwrap_or_default();
-        let laggard = state.signed.iter().find(|(_, (height, heard))| *height < state.due && age(*heard) < SILENCE_MAX);
+        let lags =
+            |last: &LastSigned| last.height < state.due && (last.excused..SILENCE_MAX).contains(&age(last.heard_at));
+        let laggard = state.signed.iter().find(|(_, last)| lags(last));
         state.lagging_since = laggard.map(|_| state.lagging_since.unwrap_or(now));
         let lasted = state.lagging_since.map(age);
         let is_enforced = lasted >= Some(ENFORCE_AFTER);

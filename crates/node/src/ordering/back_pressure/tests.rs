@@ -37,14 +37,15 @@ fn lead(members: i64, hear: impl Fn(&BackPressure, Height, SystemTime)) -> [u64;
 #[test]
 fn peers_that_keep_up_or_are_silent_slow_nothing() {
     let whole = [60 * work::BLOCK_MAX; 4];
-    assert_eq!(lead(9, |server, height, now| server.note_signed(7, Height(height.0 - 1), now)), whole);
-    let totals = lead(9, |server, _, _| server.note_signed(7, Height(0), at(0)));
+    assert_eq!(lead(9, |server, height, now| server.note_signed(7, Height(height.0 - 1), Timestamp(0), now)), whole);
+    let totals = lead(9, |server, _, _| server.note_signed(7, Height(0), Timestamp(0), at(0)));
     assert!(totals.iter().all(|&total| total >= 56 * work::BLOCK_MAX), "{totals:?}");
 }
 
 #[test]
 fn while_a_peer_lags_each_leader_gets_its_part_and_a_faulty_one_little_more() {
-    let (totals, part) = (lead(40, |server, _, now| server.note_signed(7, Height(0), now)), 60 * WORK_PER_S / 4);
+    let (totals, part) =
+        (lead(40, |server, _, now| server.note_signed(7, Height(0), Timestamp(0), now)), 60 * WORK_PER_S / 4);
     assert!([0, 2, 3].iter().all(|&leader| totals[leader].abs_diff(part) <= work::BLOCK_MAX), "{totals:?}");
     // It has four turns before its work is counted, and may overrun by one more.
     assert!(totals[1] < part + LEADER_DEBT_MAX + 5 * work::BLOCK_MAX, "{totals:?}");
@@ -55,4 +56,23 @@ fn a_warning_slows_this_leader_and_one_member_but_has_no_other_leader_refused() 
     let [own, faulty, second, third] = lead(1, |server, _, now| server.note_warning(now));
     assert!((own + second + third).abs_diff(60 * WORK_PER_S / MEMBER_PARTS) <= work::BLOCK_MAX);
     assert_eq!(faulty, 60 * 1_200_000);
+}
+
+#[test]
+fn a_peer_that_returns_slows_nothing_for_as_long_as_it_gains_quickly() {
+    // It is away from the second block until the 100th.
+    let total_if = |replayed: fn(u64) -> u64| {
+        lead(40, |server, Height(height), now| {
+            let signed = if height == 1 {
+                Some(0)
+            } else {
+                height.checked_sub(100).map(|since| replayed(since).min(height - 1))
+            };
+            signed.into_iter().for_each(|signed| server.note_signed(7, Height(signed), Timestamp(250 * signed), now));
+        })[0]
+    };
+    let if_it_stays_away = lead(40, |server, _, _| server.note_signed(7, Height(0), Timestamp(0), at(250)))[0];
+    assert_eq!(total_if(|blocks| 2 * blocks), if_it_stays_away);
+    assert!(total_if(|blocks| blocks) < 45 * work::BLOCK_MAX, "it only keeps pace");
+    assert!(total_if(|blocks| (20 * blocks).min(90)) < 38 * work::BLOCK_MAX, "it has stopped after a quick start");
 }
