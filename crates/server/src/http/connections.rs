@@ -291,7 +291,7 @@ async fn unless_hung_up<T>(stream: &mut Stream, work: impl Future<Output = T>) -
 
 fn class(head: &Head) -> Class {
     match head.target.path() {
-        "/v1/query" => Class::Query,
+        "/v1/query" | "/v1/chunk" => Class::Query,
         "/v1/blocks" => Class::Blocks,
         _ => Class::Write,
     }

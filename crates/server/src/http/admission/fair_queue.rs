@@ -33,6 +33,7 @@ pub enum Class {
     Write,
     /// A mirror's request for blocks, on which all its clients depend.
     Blocks,
+    /// Queries, and the chunks of a snapshot.
     Query,
     /// A handshake costs as much as three queries, and brings more of them.
     NewConnection,

@@ -147,6 +147,14 @@ fn validators_and_writes_come_before_queries_and_new_connections_last() {
 }
 
 #[test]
+fn a_strangers_request_for_a_chunk_passes_neither_a_write_nor_a_request_for_blocks() {
+    let server = Server::start(Limits::default());
+    let [chunk, blocks, write] = [1; 3].map(|address| server.open_from(address));
+    let requests = [(&chunk, "/v1/chunk?chunk"), (&blocks, "/v1/blocks?blocks"), (&write, "/v1/submit?write")];
+    assert_eq!(server.order_of(&requests), ["write", "blocks", "chunk"]);
+}
+
+#[test]
 fn a_mirrors_request_for_blocks_comes_before_a_query() {
     let server = Server::start(Limits::default());
     let [query, blocks] = [1; 2].map(|address| server.open_from(address));
