@@ -38,6 +38,8 @@ pub enum NoChunk {
     Header(#[from] Rejection),
     #[error("its state is of another history than the snapshot")]
     OtherHistory,
+    #[error("its state is from before the snapshot")]
+    Earlier,
     /// Nothing proves this.
     #[error("it says that the paths to those rows are too long to send")]
     TooLong,
@@ -83,10 +85,11 @@ impl ChunkRequest {
             let catalogue = troth_verify::catalogue_unless_known(&certified, head.catalogue, catalogue)?;
             // A history that was given up has genuine certificates too, and so has an earlier state.
             let past = troth_verify::past_header(self.height, &certified, &catalogue, head.proofs)?;
-            if past.into_inner().as_ref() != Some(header) {
-                return Err(NoChunk::OtherHistory);
+            match past.into_inner() {
+                Some(past) if past == *header => catalogue,
+                Some(_) => return Err(NoChunk::OtherHistory),
+                None => return Err(NoChunk::Earlier),
             }
-            catalogue
         };
         if reader.0.is_empty() {
             return Err(NoChunk::TooLong);

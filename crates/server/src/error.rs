@@ -52,6 +52,11 @@ pub enum Error {
     UsedKey(PublicKey),
     #[error("peers supply the snapshot too slowly")]
     SlowSnapshot,
+    #[error(
+        "the state at height {0} was being copied, but the servers now have another history, so the network was started again \
+         from a backup. Start this again to copy the new history; a backup needs a new folder for that"
+    )]
+    SnapshotOfOtherHistory(Height),
     #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]
     Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot listen on {address}: {cause}; free the port, or change --listen")]

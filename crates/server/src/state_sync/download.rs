@@ -64,6 +64,8 @@ struct Task {
     /// When it was last asked for, unless that request has failed.
     asked_at: Option<Instant>,
     failed_peers: BTreeSet<usize>,
+    /// Those of them that have proven another header at the snapshot's height.
+    forked_peers: BTreeSet<usize>,
     is_said_too_long: bool,
 }
 
@@ -76,7 +78,7 @@ enum Failure {
 }
 
 /// Returns once `snapshot` can be finished without peers, and waits for as long as none supplies the rest.
-/// Dropping this loses only the chunks since the last save.
+/// It fails if they have given up the snapshot's history. Dropping this loses only the chunks since the last save.
 pub async fn download(
     peers: &Servers,
     snapshot: Snapshot,
@@ -178,9 +180,12 @@ impl Source {
                         quiet_since = Instant::now();
                     }
                     tasks[place].asked_at.take_if(|last| *last == asked_at);
-                    if tasks[place].is_hopeless_after(turn.peer, &failure, peers)
-                        && range.can_be_derived(&self.catalogue)
-                    {
+                    tasks[place].note(turn.peer, &failure);
+                    if tasks[place].is_of_other_history(peers) {
+                        return Err(Error::SnapshotOfOtherHistory(self.header.height));
+                    }
+                    let is_dropped = matches!(failure, Failure::NoChunk(NoChunk::Chunk(ChunkError::Dropped)));
+                    if (is_dropped || tasks[place].is_too_long(peers)) && range.can_be_derived(&self.catalogue) {
                         tracing::warn!("no peer can supply the rest of an index, so that will be built from its table");
                         tasks.remove(place);
                     }
@@ -219,14 +224,23 @@ impl Source {
 
 impl Task {
     fn new(range: IndexRange) -> Self {
-        Self { range, asked_at: None, failed_peers: BTreeSet::new(), is_said_too_long: false }
+        let (failed_peers, forked_peers) = Default::default();
+        Self { range, asked_at: None, failed_peers, forked_peers, is_said_too_long: false }
+    }
+
+    fn note(&mut self, peer: usize, failure: &Failure) {
+        self.failed_peers.insert(peer);
+        self.forked_peers.extend(matches!(failure, Failure::NoChunk(NoChunk::OtherHistory)).then_some(peer));
+        self.is_said_too_long |= matches!(failure, Failure::NoChunk(NoChunk::TooLong));
     }
 
     /// A liar alone must not make this true, since building an index is slow.
-    fn is_hopeless_after(&mut self, peer: usize, failure: &Failure, peers: usize) -> bool {
-        self.failed_peers.insert(peer);
-        self.is_said_too_long |= matches!(failure, Failure::NoChunk(NoChunk::TooLong));
-        matches!(failure, Failure::NoChunk(NoChunk::Chunk(ChunkError::Dropped)))
-            || self.is_said_too_long && self.failed_peers.len() == peers
+    fn is_too_long(&self, peers: usize) -> bool {
+        self.is_said_too_long && self.failed_peers.len() == peers
+    }
+
+    /// Liars can replay a history that was given up, so it takes a third of the peers.
+    fn is_of_other_history(&self, peers: usize) -> bool {
+        3 * self.forked_peers.len() >= peers && self.failed_peers.len() == peers
     }
 }

@@ -178,7 +178,12 @@ impl Plan {
                 tracing::info!(saved, "fetched {fetched} of about {} index entries", self.entries.max(fetched));
             }
         };
-        tokio::select! { done = download(peers, snapshot, limits.memory_bytes, progress) => done, never = report => never }
+        let download = download(peers, snapshot, limits.memory_bytes, progress);
+        let outcome = tokio::select! { done = download => done, never = report => never };
+        if matches!(outcome, Err(Error::SnapshotOfOtherHistory(_))) {
+            remove(&work.join(FILE_NAME))?;
+        }
+        outcome
     }
 
     fn open(self, folder: &Path, budget: MemoryBudget) -> Result<Snapshot, Error> {

@@ -196,6 +196,28 @@ fn a_backup_of_the_first_history_is_not_overwritten_by_the_second() {
 }
 
 #[test]
+fn a_state_sync_of_a_history_that_was_given_up_says_so_and_can_begin_again() {
+    let mut site = Site::openhand(4);
+    succeed(&backup(&site, "take", &["older"]));
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+    let (upstream, go_on) = (url(&site, 0), site.path("go-on"));
+    let withholding = relay(move |exchange| {
+        (request_for_a_chunk(&exchange).is_none() || go_on.exists()).then(|| exchange.pass_to(&upstream))?
+    });
+    let upstreams = [withholding];
+    site.mirror(4, &upstreams);
+    until("the mirror has a plan", || said(&site, 4).contains("fetching a snapshot"));
+    site.kill(0..4);
+    destroy(&site, &FOLDERS);
+    start_again_from(&mut site, "older", &FOLDERS);
+    site.write("go-on", "");
+    until("the mirror stops", || !crate::harness::is_running(site.pid(4)));
+    assert!(said(&site, 4).contains("now have another history"), "{}", said(&site, 4));
+    site.mirror(4, &upstreams);
+    until_ready(&site, 4);
+}
+
+#[test]
 fn an_interrupted_backup_is_finished_later_and_an_interrupted_update_leaves_the_old_one() {
     let site = rejoining::site();
     let interrupt = || {
