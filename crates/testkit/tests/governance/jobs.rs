@@ -2,9 +2,9 @@
 
 use crate::{schema::schema_change, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use troth_database::StateBuilder;
+use troth_database::{Chunk, MemoryBudget, Snapshot, State, StateBuilder};
 use troth_model::{
-    ColumnId, Condition, Governance, IndexState, Moment, Order, Query, Rows, Rule, RuleKind, Scan, SchemaEdit,
+    ColumnId, Condition, Governance, Header, IndexState, Moment, Order, Query, Rows, Rule, RuleKind, Scan, SchemaEdit,
     Statement, TableId, Value, Versions, row,
 };
 
@@ -62,6 +62,25 @@ impl Network {
         store
     }
 
+    /// Fails unless each of the `past` states can be copied from the newest, both anew and by updating the copy of the one before.
+    fn assert_can_copy(&self, past: &[(Header, State)]) {
+        let (newest, mut earlier) = (self.chain.state(), None);
+        for (header, state) in past {
+            let fresh = Arc::new(MemoryStore::default());
+            let stores = [Some(fresh.clone()), earlier.replace(fresh)].into_iter().flatten();
+            for (store, open) in stores.zip([Snapshot::begin, Snapshot::update]) {
+                let (budget, anchor) = (MemoryBudget::of_cache(1 << 20), (header.clone(), Vec::new()));
+                let mut snapshot = open(store, budget, state.catalogue().clone(), anchor).unwrap();
+                while let Some(range) = snapshot.missing().pop() {
+                    let bytes = newest.chunk(&range, header.height, 200_000).unwrap().unwrap();
+                    let chunk = Chunk::verify(&range, header.height, newest.root(), newest.catalogue(), &bytes);
+                    snapshot.apply(vec![chunk.unwrap()]).unwrap();
+                }
+                assert_eq!(snapshot.finish(&[]).unwrap().root(), header.state);
+            }
+        }
+    }
+
     pub fn scanned(&self, mut scan: Scan) -> Vec<Vec<Value>> {
         let mut rows = Vec::new();
         loop {
@@ -91,7 +110,7 @@ fn indexes_that_are_built_beside_writes_equal_a_bulk_load_at_every_height() {
         "CREATE INDEX by_size ON notes (size) INCLUDE (owner); CREATE INDEX large ON notes (memo) WHERE size > 3",
     );
 
-    let mut blocks = 0;
+    let (mut blocks, mut states) = (0, Vec::new());
     while network.pending_jobs() > 0 {
         let mut block = Vec::new();
         for _ in 0..24 {
@@ -111,8 +130,10 @@ fn indexes_that_are_built_beside_writes_equal_a_bulk_load_at_every_height() {
         assert_eq!(network.chain.commit(&block), []);
         network.assert_equals_bulk_load();
         assert_eq!(network.chain.select(&past).rows, before.rows);
+        states.push((network.chain.header().clone(), network.chain.state().clone()));
         blocks += 1;
     }
+    network.assert_can_copy(&states);
     assert!(blocks > 3, "each index takes several steps");
     assert_eq!(network.rows(JOBS), ["by_size done ", "large done "]);
     assert!(network.chain.select(&past).bytes < before.bytes / 4, "the new index serves a height before it was made");

@@ -6,6 +6,7 @@ use crate::{
     rejoining::{self, DATA},
     relay::{Exchange, Response, relay},
 };
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     fs,
     sync::{
@@ -15,8 +16,9 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use troth_database::IndexRange;
 use troth_model::{
-    ColumnId, Condition, Cursor, Height, Order, Reply, Request, Sort, Value, Versions,
+    ColumnId, Condition, Cursor, Hash, Height, Order, Reply, Request, Sort, Value, Versions,
     proof::PieceHead,
     wire::{self, Reader},
 };
@@ -146,6 +148,36 @@ fn sync_validator(third_peer: impl Fn(String, Arc<AtomicUsize>) -> String) {
 #[test]
 fn slow_honest_peers_are_enough_for_a_state_sync() {
     sync_validator(|upstream, _| slow(upstream));
+}
+
+#[test]
+fn a_peer_that_sits_on_every_chunk_cannot_stall_a_state_sync() {
+    sync_validator(|upstream, _| {
+        relay(move |exchange| {
+            while request_for_a_chunk(&exchange).is_some() {
+                thread::park();
+            }
+            exchange.pass_to(&upstream)
+        })
+    });
+}
+
+#[test]
+fn no_request_for_a_chunk_stops_a_server() {
+    let site = rejoining::site();
+    rejoining::write_some(&site, 1);
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..300 {
+        let mut position =
+            || Vec::from_iter((0..random.random_range(0..20)).map(|_| [0, 1, 0x80, 0xff][random.random_range(0..4)]));
+        let (from, to) = (position(), Some(position()).filter(|to| to.len() % 3 != 1));
+        let after = [None, Some(Height(0)), Some(Height(u64::MAX))][random.random_range(0..3)];
+        let range = IndexRange { live_trie: random.random_range(0..60), after, from, to };
+        let (height, budget_bytes) = (Height(random.random_range(0..2)), [0, u32::MAX][random.random_range(0..2)]);
+        let request = ChunkRequest { epoch: random.random(), height, catalogue: Hash([0; 32]), budget_bytes, range };
+        let exchange = Exchange { method: "POST".into(), target: ChunkRequest::PATH.into(), body: request.encode() };
+        until("it is answered", || exchange.pass_to(&url(&site, 0)).is_some_and(|it| it.head.contains(" 200 ")));
+    }
 }
 
 #[test]

@@ -84,6 +84,38 @@ fn kills_and_torn_files_never_poison_the_state_or_change_the_plan() {
     assert_server_0_is_whole_and_votes(&site);
 }
 
+fn until_all_it_can_get_is_saved(site: &Site) {
+    let saved = |said: String| Some(said.rsplit_once("saved=")?.1.lines().next()?.to_owned());
+    let fetched = |said: String| Some(said.rsplit_once(" of about ")?.0.rsplit(' ').next()?.to_owned());
+    until("it has saved all that it can get", || {
+        let said = site.read("said-0");
+        let said = said.split_once("the snapshot waits for peers").map_or("", |(_, since)| since);
+        saved(said.into()).is_some_and(|saved| Some(saved) == fetched(said.into()))
+    });
+}
+
+/// The kills of the test above come too soon for most saves.
+#[test]
+fn damage_to_chunks_that_were_saved_never_poisons_the_state() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    let go_on = site.path("go-on");
+    screen_chunks(&site, move |request| request.range.from.is_empty() || go_on.exists());
+    begin_sync(&mut site);
+    until_all_it_can_get_is_saved(&site);
+    site.kill([0]);
+    let mut bytes = fs::read(site.path(UNFINISHED_STATE)).unwrap();
+    // That is among the segments, which a start does not read.
+    let middle = bytes.len() / 2;
+    bytes[middle..].iter_mut().step_by(4001).take(8).for_each(|byte| *byte ^= 1);
+    site.write(UNFINISHED_STATE, bytes);
+    site.write("go-on", "");
+    site.serve_aloud(0);
+    assert_server_0_is_whole_and_votes(&site);
+    assert!(!site.read("said-0").contains("damaged"), "it has installed the damage: {}", site.read("said-0"));
+}
+
 #[test]
 fn a_sync_that_is_killed_fetches_no_saved_chunk_again_though_the_rows_have_changed_since() {
     let mut site = site();
@@ -96,13 +128,7 @@ fn a_sync_that_is_killed_fetches_no_saved_chunk_again_though_the_rows_have_chang
         range.from.is_empty() || opened.load(Relaxed)
     });
     begin_sync(&mut site);
-    let saved = |said: String| Some(said.rsplit_once("saved=")?.1.lines().next()?.to_owned());
-    let fetched = |said: String| Some(said.rsplit_once(" of about ")?.0.rsplit(' ').next()?.to_owned());
-    until("it has saved all that it can get", || {
-        let said = site.read("said-0");
-        let said = said.split_once("the snapshot waits for peers").map_or("", |(_, since)| since);
-        saved(said.into()).is_some_and(|saved| Some(saved) == fetched(said.into()))
-    });
+    until_all_it_can_get_is_saved(&site);
     site.kill([0]);
     assert!(!std::mem::take(&mut *first_chunks.lock().unwrap()).is_empty());
     site.sql("UPDATE entries SET party = 3 WHERE id BETWEEN 100000 AND 100100").expect("committed");
