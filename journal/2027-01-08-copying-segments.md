@@ -50,6 +50,12 @@ Updating the validator's own state by chunks was not built: it would open the st
 While it replayed, its peers applied back-pressure, and in one run 1,286 writes were refused as overloaded. A validator that returns is now exempt for as long as it gains on the chain by half.
 Only an absence earns that exemption. Otherwise a slow validator would gain whenever writes were held back, and so end the very back-pressure that it needs. Refused writes were not counted again after that change.
 
+## What an independent review found
+
+- A stranger's request for a chunk had the class of a write. It therefore passed all queries in every queue. It now has the class of a query.
+- A state sync whose planned header was of a history that the network had given up waited for ever, even across restarts. The server now drops that plan and stops.
+- The test of torn files killed the server before nearly every save, so it damaged few chunks. Another test now waits for a save first.
+
 ## Not tested
 
 Nothing ran above 19M entries, under a cap on memory, between machines, or beside the peak's queries.
