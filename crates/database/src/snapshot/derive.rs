@@ -23,13 +23,14 @@ pub fn changes(
     if partial.is_none() && !shape.index().is_ready() {
         return Ok(());
     }
-    let holds = |row: &[Cell]| shape.index().holds(row) && partial.iter().all(|build| build.covers(shape, row));
     let mut merge_batch =
         |rows: Vec<Vec<u8>>| merge(Changes::of(shape, range, state.height(), rows.iter().map(Vec::as_slice))?);
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     // The history comes first, so that each replaced row is deleted before its successor is inserted.
     for era in [Era::History, Era::Live] {
         let primary = state.0.schema.trie_number(shape.id.table, 0, era);
+        let shape = &state.0.schema.shapes[state.0.schema.trie_number(shape.id.table, shape.id.index, era)];
+        let holds = |row: &[Cell]| shape.index().holds(row) && partial.iter().all(|build| build.covers(shape, row));
         let Some(top) = state.0.roots[primary].node() else { continue };
         visit_rows(&state.walk(primary), top, &mut |bytes| {
             if holds(&row::decode(&shape.table, bytes)?) {
