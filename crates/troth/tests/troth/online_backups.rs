@@ -3,7 +3,7 @@
 use crate::{
     following::{enact_when_ready, join},
     governance::{pass, rows_from},
-    harness::{Output, Site, payment, until},
+    harness::{Output, Site, is_running, payment, until},
     mirrors::{said, status, url},
     rejoining::{self, DATA, EVERYTHING, assert_server_0_is_whole_and_votes, files_in, write_some},
     relay::relay,
@@ -207,11 +207,12 @@ fn a_state_sync_of_a_history_that_was_given_up_says_so_and_can_begin_again() {
     let upstreams = [withholding];
     site.mirror(4, &upstreams);
     until("the mirror has a plan", || said(&site, 4).contains("fetching a snapshot"));
+    let mirror = site.read("net/mirror-4/pid").trim().parse().unwrap();
     site.kill(0..4);
     destroy(&site, &FOLDERS);
     start_again_from(&mut site, "older", &FOLDERS);
     site.write("go-on", "");
-    until("the mirror stops", || !crate::harness::is_running(site.pid(4)));
+    until("the mirror stops", || !is_running(mirror));
     assert!(said(&site, 4).contains("now have another history"), "{}", said(&site, 4));
     site.mirror(4, &upstreams);
     until_ready(&site, 4);
