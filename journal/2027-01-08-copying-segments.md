@@ -56,6 +56,9 @@ Only an absence earns that exemption. Otherwise a slow validator would gain when
 - A state sync whose planned header was of a history that the network had given up waited for ever, even across restarts. The server now drops that plan and stops.
 - The test of torn files killed the server before nearly every save, so it damaged few chunks. Another test now waits for a save first.
 
+The review ran the scenario `disks` with seed 107568, on a debug build and a machine with a load average of over 300. No answer was wrong and no write was lost. But three servers with old disks were not current
+after 90 s, and one call outlasted its timeout. On four free cores the same fault was over in 23 s, but a time limit ended that run before its verdict.
+
 ## Not tested
 
 Nothing ran above 19M entries, under a cap on memory, between machines, or beside the peak's queries.
