@@ -4,6 +4,7 @@ import { useLayoutEffect, useState } from "preact/hooks";
 import { type PageOptions, type Progress, type Sql, sql, TrothError, type Warrant } from "troth";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
+import { VERSIONS_PER_BLOCK } from "./cutoffs";
 import { rememberServer } from "./head-start";
 import { noteLedgerTime } from "./ledger-time";
 import { witness } from "./lies";
@@ -17,13 +18,21 @@ const CURRENT_MS = 45_000;
 const IDLE_S = 300;
 
 /** `asOf` goes after a table's name. It holds each statement of a question to the height of the first. */
-export type Ask = <Row>(statement: (asOf: Sql) => Sql) => Promise<Row[]>;
+export type AskAsOf = <Row>(statement: (asOf: Sql) => Sql) => Promise<Row[]>;
+
+export interface Ask extends AskAsOf {
+  /**
+   * For `FOR SYSTEM_TIME ALL`, which leaves no place for `asOf`. The statement must itself leave out what happened after
+   * `last`, the last version of the question's height. It cannot be a question's first.
+   */
+  history<Row>(statement: (last: bigint) => Sql): Promise<Row[]>;
+}
 
 /** It may `show` what it has so far, so that a view need not stay empty until all of it has come. */
 export type Question<T> = (ask: Ask, show: (part: T) => void) => Promise<T>;
 
 export interface Checked<T> {
-  /** All its warrants are of one height. */
+  /** All of it is about the height of its first warrant. */
   answer?: { value: T; warrants: Warrant[]; askedMs: number; epoch: number; extent: unknown };
   /** Whether some of the answer is still missing. */
   isPartial?: boolean;
@@ -117,13 +126,22 @@ function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
     rememberServer(trusted.phone.servers[answer.warrant.server]);
     return answer;
   }
-  return async <Row>(statement: (asOf: Sql) => Sql) => {
+  async function history<Row>(statement: (last: bigint) => Sql) {
+    if (!first) throw new Error("a question cannot begin with its history");
+    const { asOf } = await first;
+    const answer = await witness(trusted.phone.query<Row>(statement((asOf + 1n) * VERSIONS_PER_BLOCK - 1n), options));
+    if (answer.warrant.asOf < asOf) throw new Error("this view's history is older than its figures");
+    warrants.push(answer.warrant);
+    return answer.rows;
+  }
+  async function ask<Row>(statement: (asOf: Sql) => Sql) {
     if (first) return (await query<Row>(statement, (await first).asOf)).rows;
     const asking = query<Row>(statement);
     first = asking.then(({ warrant }) => warrant);
     await first;
     return (await asking).rows;
-  };
+  }
+  return Object.assign(ask, { history });
 }
 
 /** How far a view can be believed: as far as its oldest warrant, and not while a part is missing. */

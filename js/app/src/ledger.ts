@@ -1,7 +1,7 @@
-// Every statement that the app makes. journal/app.md has the size of each one's proof.
+// The app's statements, except those of revisions.ts. journal/app.md has the size of each one's proof.
 
 import { type Sql, sql } from "troth";
-import type { Ask } from "./checked";
+import type { Ask, AskAsOf } from "./checked";
 
 export type Kind = "donation" | "payment";
 
@@ -20,6 +20,11 @@ export interface Entry {
   at: Date;
   party: bigint;
   memo: string;
+  /** The form leaves these to their defaults. */
+  category?: bigint;
+  country?: bigint;
+  /** The entry that this one cancels. Only a schema with closed books has the column. */
+  reverses?: bigint | null;
 }
 
 export interface Total {
@@ -105,11 +110,15 @@ export async function overview(ask: Ask, id: bigint) {
   return { fund: rows[0], totals: rows.filter(({ kind }) => kind !== null) };
 }
 
-export const everyEntry = (where: Sql, order: Sql, asOf = sql``) =>
-  sql`SELECT * FROM entries ${asOf} WHERE ${where} ORDER BY ${order}`;
+export const everyEntry = (where: Sql, order: Sql) => sql`SELECT * FROM entries WHERE ${where} ORDER BY ${order}`;
 
 export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
-  ask<Entry>((asOf) => sql`${everyEntry(where, order, asOf)} LIMIT ${limit}`);
+  ask<Entry & { version: bigint }>(
+    (asOf) => sql`SELECT *, _since AS version FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
+  );
+
+export const entriesReversing = (ask: Ask, { id, charity }: Entry) =>
+  ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE reverses = ${id} AND charity = ${charity}`);
 
 export const entriesNumbered = async (ask: Ask, ids: bigint[]) =>
   ids.length ? ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${sql.list(ids)})`) : [];
@@ -124,7 +133,7 @@ LEFT JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key
 WHERE t.id = ${id} ORDER BY t._since DESC`;
 
 /** It reads every version, and so must be the first statement of its question. */
-export async function grantOf(ask: Ask, publicKey: string): Promise<Grant | undefined> {
+export async function grantOf(ask: AskAsOf, publicKey: string): Promise<Grant | undefined> {
   const [row] = await ask<{ member: bigint; staff: string | null; until: bigint | null }>(
     () =>
       sql`SELECT member, staff, _until AS until FROM troth_keys FOR SYSTEM_TIME ALL WHERE key = ${`\\x${publicKey}`}`,
@@ -132,6 +141,11 @@ export async function grantOf(ask: Ask, publicKey: string): Promise<Grant | unde
   return row && { charity: row.member, staff: row.staff ?? "", revoked: row.until !== null };
 }
 
-export const insertion = ({ id, charity, fund, kind, amount, at, party, memo }: Entry) =>
-  sql`INSERT INTO entries (id, charity, fund, kind, amount, at, party, memo)
-      VALUES (${sql.list([id, charity, fund, kind, amount, at, party, memo])})`;
+export function insertion(entry: Entry): Sql {
+  const { id, charity, fund, kind, amount, at, party, memo, category = 0n, country = 0n, reverses } = entry;
+  const columns = sql`id, charity, fund, kind, amount, at, party, memo`;
+  const values = sql.list([id, charity, fund, kind, amount, at, party, memo]);
+  if (typeof reverses !== "bigint") return sql`INSERT INTO entries (${columns}) VALUES (${values})`;
+  return sql`INSERT INTO entries (${columns}, category, country, reverses, reversed_amount)
+      VALUES (${values}, ${sql.list([category, country, reverses, -amount])})`;
+}

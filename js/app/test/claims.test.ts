@@ -109,6 +109,7 @@ test("a saved CSV keeps memos as text", async ({ page }) => {
   const memos = ["00123", "12345678901234567890", "Tents; -20% discount"];
   await sql(`${INSERT} ${memos.map((memo, n) => `(550${n}, 39, 55, 'payment', 1, ${n}, 0, '${memo}')`)}`, 39);
   await page.goto(`${site}/app/#/fund/55?kind=payment&order=oldest`);
+  await expectChecked(page);
   await press(page, "Save");
   const [, ...lines] = readFileSync(await saved(page, "As CSV"), "utf8")
     .trim()

@@ -114,6 +114,7 @@ test("a row's history shows each change and who made it", async ({ page }) => {
   await sql("INSERT INTO entries VALUES (3001, 10, 10, 'payment', 125000, '2026-03-14', 31, 0, 0, 'Blankets')", 10);
   await sql("UPDATE entries SET amount = 120000 WHERE id = 3001", 10);
   await page.goto(`${site}/app/#/fund/10`);
+  await expectChecked(page);
   await page.getByRole("link", { name: "Blankets" }).click();
   const versions = page.locator(".timeline li");
   await expect(versions).toHaveText([/^Changed.*by charity 10Amount1,200.00 was 1,250.00$/, /^Recorded.*1,250.00/]);
@@ -199,6 +200,7 @@ test("a fund's name can neither fill the screen nor pass for another charity's",
   await look(page, "long-name-gifts");
 
   await page.goto(`${site}/app/#/fund/-2`);
+  await expectChecked(page);
   await expect(page.getByText("Fund -2 · Charity 28")).toBeInViewport();
   await expect(page.locator(".balance")).toBeInViewport({ ratio: 1 });
   await expect(stamp(page)).toBeInViewport({ ratio: 1 });

@@ -2,7 +2,7 @@
 
 import { expect, type Locator } from "@playwright/test";
 import { enrol, receipts, record, recorded, review, slip } from "./desk";
-import { installed, look, press, site, sql, test } from "./phone";
+import { expectChecked, installed, look, press, site, sql, test } from "./phone";
 
 /** Taps twice on one spot, just right of the control's centre. */
 async function doubleTap(control: Locator, gapMs = 200) {
@@ -79,6 +79,7 @@ test("a double tap chooses a month, but turns two pages of the chart", async ({ 
   const gifts = [2021, 2023].map((year) => `(${2000 + year}, 39, 50, 'donation', 1, '${year}-01-01')`);
   await sql(`INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ${gifts}`, 39);
   await page.goto(`${site}/app/#/fund/50`);
+  await expectChecked(page);
   await doubleTap(page.getByRole("button", { name: "Earlier months" }));
   await expect(page.getByText("February 2020 to January 2021")).toBeVisible();
 });

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test as base, expect, type Page } from "@playwright/test";
 import axe from "axe-core";
-import { troth } from "../../testing/troth";
+import { runSql } from "./cluster";
 import { DIST } from "./host";
 
 export const site = process.env.WORLD_SITE ?? "";
@@ -24,11 +24,7 @@ export const test = base.extend({
 });
 
 /** The command-line client, which is the tests' second opinion. It writes with the key of `charity`. */
-export async function sql(statement: string, charity = 0): Promise<string[]> {
-  const key = file(`net/keys/charity-${charity}.key`);
-  const options = ["--network", file("net/network.json"), "--home", file("home"), "--key", key, "--format", "csv"];
-  return (await troth("sql", ...options, "--strict", "-c", statement)).trim().split(/\r?\n/).slice(1);
-}
+export const sql = (statement: string, charity = 0) => runSql(file(""), statement, charity);
 
 export const stamp = (page: Page) => page.locator(".stamp");
 export const press = (page: Page, name: string | RegExp) => page.getByRole("button", { name }).click();

@@ -3,22 +3,15 @@
 //     /app/     with the honest network.json beside it      /lying/   with one that leads to the liar
 //     /bare/    with none                                   /files/   network files for links to name
 
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { freePorts, ROOT, startTroth, troth } from "../../testing/troth";
+import { troth } from "../../testing/troth";
+import { startCluster } from "./cluster";
 import { appFiles, host } from "./host";
-import { asCsv, entries, funds } from "./sample";
+import { entries, funds } from "./sample";
 
 export default async function start() {
-  const dir = mkdtempSync(join(tmpdir(), "openhand-"));
-  const schema = ["schema", "solvency"].flatMap((name) => ["--schema", join(ROOT, `examples/openhand/${name}.sql`)]);
-  const load = Object.entries({ funds, entries }).flatMap(([table, rows]) => {
-    writeFileSync(join(dir, table), asCsv(rows));
-    return ["--load", `${table}=${join(dir, table)}`];
-  });
-  const shape = ["--servers", "4", "--port", `${await freePorts()}`, "--liar", "0=omitting"];
-  const cluster = await startTroth(["cluster", "up", join(dir, "net"), ...shape, ...schema, ...load], /ready:/);
+  const { dir, stop } = await startCluster(["schema", "solvency"], { funds, entries }, ["--liar", "0=omitting"]);
   await troth("cluster", "init", join(dir, "other"), "--server", "127.0.0.1:9");
 
   const read = (path: string) => readFileSync(join(dir, path));
@@ -35,7 +28,6 @@ export default async function start() {
 
   return async () => {
     site.stop();
-    await cluster.stop();
-    rmSync(dir, { recursive: true });
+    await stop();
   };
 }

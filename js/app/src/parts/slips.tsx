@@ -1,9 +1,11 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
 import type { Entry, Fund } from "../ledger";
+import { estimatedTime } from "../ledger-time";
 import { grouped, money } from "../money";
 import { hindrance, isPending, isSaved, send } from "../staff/outbox";
-import { discardSlip, kept, restoreSlip, type Slip } from "../staff/store";
+import { refusalOf } from "../staff/refusal";
+import { discardSlip, kept, resendSlip, restoreSlip, type Slip } from "../staff/store";
 import { day, trouble } from "../words";
 import { useAction } from "./form";
 import { FundLabel } from "./fund-label";
@@ -83,6 +85,8 @@ function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; on
   const stuck = useCell(hindrance);
   const { run, problem } = useAction();
   const tag = tagOf(slip, now);
+  const staff = useCell(kept)?.staff;
+  const { words, resend } = progress.status === "refused" ? refusalOf(progress) : {};
   return (
     <>
       <div class="status small">
@@ -102,13 +106,26 @@ function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; on
           )}
           {progress.status === "refused" && (
             <>
-              {progress.constraint === "solvent" && "The fund cannot pay out more than it has received. "}
+              {words && <b>{words} </b>}
               Nothing was recorded. {progress.byPhone ? "This phone could not sign it" : "The proven reason"}:{" "}
               <bdi>{progress.reason}</bdi>.
             </>
           )}
         </span>
       </div>
+      {resend && staff?.grant?.revoked === false && staff.grant.charity === slip.entry.charity && (
+        <button
+          type="button"
+          class="pill"
+          onClick={() =>
+            run(() =>
+              resendSlip(slip, staff.key, resend === "today" ? estimatedTime() : slip.entry.at).then(() => void send()),
+            )
+          }
+        >
+          {resend === "today" ? "Send again, dated today" : "Send again"}
+        </button>
+      )}
       {(progress.status === "draft" || progress.status === "refused") && (
         <button type="button" class="pill" onClick={() => run(() => discardSlip(slip).then(onDiscarded))}>
           {progress.status === "draft" ? "Discard" : "Dismiss"}
@@ -130,5 +147,7 @@ function tagOf(slip: Slip, now?: Entry | null) {
   if (!isSaved(slip)) return "Refused";
   if (now === null) return "Deleted";
   const columns = Object.keys(slip.entry) as (keyof Entry)[];
-  return now && columns.some((column) => now[column].valueOf() !== slip.entry[column].valueOf()) ? "Changed" : "Saved";
+  return now && columns.some((column) => now[column]?.valueOf() !== slip.entry[column]?.valueOf())
+    ? "Changed"
+    : "Saved";
 }

@@ -6,15 +6,18 @@ import { draftOf, type Fields } from "../draft";
 import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { money, signedMoney } from "../money";
+import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
 import { count, day } from "../words";
 import { Choice, Field, Form } from "./form";
 import { FundLabel } from "./fund-label";
 import { Icon } from "./icon";
+import { RevisionList, Tag } from "./revisions";
 import { SaveButton } from "./saver";
 import { Sheet } from "./sheet";
 
 const PAGE_ROWS = 25;
+const FIRST_REVISIONS = 3;
 
 interface Sums {
   totals: ledger.Total[];
@@ -23,7 +26,7 @@ interface Sums {
 }
 
 /**
- * The entries in `scope` that pass the link's filter, with their totals. It gives the element, and the answer that
+ * The entries in `scope` that pass the link's filter, with their totals. It gives the element, that of the revisions, and the answer that
  * the view's stamp must cover. `name` tells one scope from another, and names saved files. `askAbove` asks for the
  * figures that the view shows above the statement, so that they are of the same height.
  */
@@ -41,6 +44,7 @@ export function useStatement<Above>(
   // A longer list is asked for whole, so that it is one answer at one height, with no gap between its pages.
   const [longer, setLonger] = useState({ subject, limit: PAGE_ROWS });
   const limit = longer.subject === subject ? longer.limit : PAGE_ROWS;
+  const [revisionLimit, setRevisionLimit] = useState(FIRST_REVISIONS);
   const [totalled, setTotalled] = useState("");
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
 
@@ -57,7 +61,14 @@ export function useStatement<Above>(
     return { totals, reversals: ledger.countOf(reversals) };
   }
   const asked = JSON.stringify([where, order]);
-  type Value = { asked: string; above?: Above; list?: Awaited<ReturnType<typeof askList>>; sums?: Sums };
+  type Value = {
+    asked: string;
+    above?: Above;
+    list?: Awaited<ReturnType<typeof askList>>;
+    sums?: Sums;
+    past?: Revisions;
+    marks?: Map<bigint, Mark>;
+  };
   const checked = useChecked<Value>(
     async (ask, show) => {
       let value: Value = { asked };
@@ -66,10 +77,17 @@ export function useStatement<Above>(
         show(value);
       };
       if (askAbove) add({ above: await askAbove(ask) });
-      if (!where || !order) return value;
+      if (!askAbove && !where) return value;
+      const list = where && order && askList(ask, where, order);
+      const sums = where && wantsTotals ? askSums(ask, where) : undefined;
+      const past = revisions(ask, scope, revisionLimit);
       const parts = [
-        askList(ask, where, order).then((list) => add({ list })),
-        wantsTotals && askSums(ask, where).then((sums) => add({ sums })),
+        list?.then((list) => add({ list })),
+        sums?.then((sums) => add({ sums })),
+        past.then((past) => add({ past })),
+        Promise.all([list, past]).then(async ([list, past]) =>
+          add({ marks: await marks(ask, list?.rows ?? [], past) }),
+        ),
       ];
       // If one fails, the other is still shown.
       await Promise.allSettled(parts);
@@ -77,12 +95,18 @@ export function useStatement<Above>(
       return value;
     },
     name,
-    JSON.stringify([asked, limit, wantsTotals]),
+    JSON.stringify([asked, limit, wantsTotals, revisionLimit]),
   );
 
   // Until the answer for a new filter has come, only what stands above the statement stays on the screen.
   const isAsAsked = checked.answer?.value.asked === asked;
-  const { list: shown, sums } = (isAsAsked && checked.answer?.value) || {};
+  const { list: shown, sums, marks: rowMarks } = (isAsAsked && checked.answer?.value) || {};
+  const past = checked.answer?.value.past;
+  const revised = past ? (
+    <RevisionList {...past} onMore={() => setRevisionLimit(Math.max(PAGE_ROWS, 2 * past.newest.length))} />
+  ) : (
+    <p class="quiet small">Changes to past entries are not checked yet.</p>
+  );
   const what = isRead ? inWords(filter, of === "donor" ? "gifts" : "entries") : "";
   const element = (
     <section>
@@ -110,7 +134,7 @@ export function useStatement<Above>(
         </p>
       )}
       {isRead && !shown && <p class="card empty">Waiting for proof of these entries…</p>}
-      {shown && <Entries {...shown} />}
+      {shown && (shown.rows.length ? <Entries {...shown} marks={rowMarks} /> : <NoEntries past={past} />)}
       {shown?.hasMore && (
         <button type="button" class="wide" onClick={() => setLonger({ subject, limit: 2 * shown.rows.length })}>
           Show more
@@ -118,7 +142,7 @@ export function useStatement<Above>(
       )}
     </section>
   );
-  return { element, isRead, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
+  return { element, revised, isRead, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
 }
 
 function Totals({ totals, reversals, of }: Sums & { of: "fund" | "donor" }) {
@@ -138,8 +162,18 @@ function Totals({ totals, reversals, of }: Sums & { of: "fund" | "donor" }) {
   );
 }
 
-function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }) {
-  if (!rows.length) return <p class="card empty">There are none in the ledger now. That too is proven.</p>;
+function NoEntries({ past }: { past?: Revisions }) {
+  if (!past) return <p class="card empty">Waiting for proof that none was deleted…</p>;
+  return (
+    <p class="card empty">
+      {past.hasRewrites
+        ? "Nothing matches now, but entries were changed or deleted. They are listed above."
+        : "There are none in the ledger now. That too is proven."}
+    </p>
+  );
+}
+
+function Entries({ rows, funds, marks }: { rows: ledger.Entry[]; funds: ledger.Fund[]; marks?: Map<bigint, Mark> }) {
   const days: { date: string; entries: ledger.Entry[] }[] = [];
   for (const entry of rows) {
     if (days.at(-1)?.date !== day(entry.at)) days.push({ date: day(entry.at), entries: [] });
@@ -154,7 +188,11 @@ function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }
             {entries.map((entry) => (
               <li key={`${entry.id}`}>
                 <a href={`#/entry/${entry.id}`}>
-                  <EntryLine entry={entry} fund={funds.find(({ id }) => id === entry.fund)} />
+                  <EntryLine
+                    entry={entry}
+                    fund={funds.find(({ id }) => id === entry.fund)}
+                    mark={marks?.get(entry.id)}
+                  />
                 </a>
               </li>
             ))}
@@ -165,7 +203,15 @@ function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }
   );
 }
 
-export function EntryLine({ entry: { kind, amount, party, memo }, fund }: { entry: ledger.Entry; fund?: ledger.Fund }) {
+export function EntryLine({
+  entry: { kind, amount, party, memo },
+  fund,
+  mark,
+}: {
+  entry: ledger.Entry;
+  fund?: ledger.Fund;
+  mark?: Mark;
+}) {
   const [noun, whom] = kind === "donation" ? ["Donation", "from donor"] : ["Payment", "to payee"];
   const change = ledger.effect(kind, amount);
   const about = party && !fund ? ` ${whom} ${party}` : "";
@@ -177,6 +223,7 @@ export function EntryLine({ entry: { kind, amount, party, memo }, fund }: { entr
           {amount < 0n ? `Reversed ${kind}` : noun}
           {about}
         </span>
+        {mark && <Tag mark={mark} />}
         {fund && <FundLabel fund={fund} />}
       </span>
       <span class={change > 0n ? "amount in" : "amount"}>{signedMoney(change)}</span>

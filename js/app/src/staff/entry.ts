@@ -42,6 +42,24 @@ export function parseEntry(kind: Kind, fields: Fields, funds: Fund[]): Entry {
   return { id: newId(fund.charity, now), charity: fund.charity, fund: fund.id, kind, amount, at, party, memo };
 }
 
+/** It is dated today, since the month of the entry that it cancels may be closed. */
+export function reversalOf({ id, charity, fund, kind, amount, party, category, country }: Entry): Entry {
+  const [at, memo] = [estimatedTime(), `Reversal of entry ${id}`];
+  return {
+    id: newId(charity, at),
+    charity,
+    fund,
+    kind,
+    amount: -amount,
+    at,
+    party,
+    category,
+    country,
+    memo,
+    reverses: id,
+  };
+}
+
 /** Compares with the proven time and not the estimate, since a wrong clock would agree with the date that it gave. */
 export function dateWarning(at: Date): string | undefined {
   const proven = provenTime();

@@ -69,7 +69,7 @@ async function advance({ key, entry, progress }: Slip): Promise<Progress> {
       return { status: "saved", height: outcome.height };
     case "aborted":
     case "rejected":
-      return { status: "refused", reason: outcome.reason, constraint: outcome.constraint };
+      return { status: "refused", reason: outcome.reason, code: outcome.code, constraint: outcome.constraint };
     case "expired":
       return { status: "draft" };
     case "unknown":

@@ -22,7 +22,7 @@ export type Progress =
   | { status: "signed"; signed: Signed }
   | { status: "saved"; height: bigint }
   /** The reason is proven, unless it is this phone that refused. */
-  | { status: "refused"; reason: string; constraint?: string | undefined; byPhone?: true };
+  | { status: "refused"; reason: string; code?: string; constraint?: string | undefined; byPhone?: true };
 
 /** An entry on its way to the ledger. */
 export interface Slip {
@@ -116,6 +116,15 @@ export function moveSlip({ number, step }: Slip, progress: Progress) {
   return write("slips", async (store) => {
     const stored = await store.get(number);
     if (stored?.step === step && !isDiscarded(stored)) await store.put({ ...stored, progress, step: step + 1 });
+  });
+}
+
+/** Makes a draft of a refused slip, for the key that the phone has now. It keeps its id, so it is recorded at most once. */
+export function resendSlip({ number, step }: Slip, key: Key, at: Date) {
+  return write("slips", async (store) => {
+    const stored = await store.get(number);
+    if (stored?.step !== step || stored.progress.status !== "refused" || isDiscarded(stored)) return;
+    await store.put({ ...stored, key, entry: { ...stored.entry, at }, progress: { status: "draft" }, step: step + 1 });
   });
 }
 

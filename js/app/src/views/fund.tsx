@@ -11,7 +11,9 @@ import { monthOf } from "../words";
 
 export function FundView({ id }: { id: bigint }) {
   const here = useCell(route);
-  const { checked, element } = useStatement(ledger.ofFund(id), `fund-${id}`, "fund", (ask) => ledger.overview(ask, id));
+  const { checked, element, revised } = useStatement(ledger.ofFund(id), `fund-${id}`, "fund", (ask) =>
+    ledger.overview(ask, id),
+  );
   const { fund, totals = [] } = checked.answer?.value.above ?? {};
   const time = checked.answer?.warrants[0]?.time;
 
@@ -26,6 +28,7 @@ export function FundView({ id }: { id: bigint }) {
         {time && !fund && <p class="card empty">There is no fund with this number.</p>}
         {time && fund && (
           <>
+            {revised}
             <dl class="card balance">
               <div>
                 <dt>Balance</dt>

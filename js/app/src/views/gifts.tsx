@@ -47,7 +47,14 @@ export function Gifts() {
 }
 
 function Given({ donor }: { donor: bigint }) {
-  const { checked, element, isRead } = useStatement(ofDonor(donor), `donor-${donor}`, "donor");
+  const { checked, element, revised, isRead } = useStatement(ofDonor(donor), `donor-${donor}`, "donor");
   // Nothing is asked while the filter is wrong, so a stamp would wait for ever.
-  return isRead ? <Stamp of={checked}>{element}</Stamp> : element;
+  return isRead ? (
+    <Stamp of={checked}>
+      {revised}
+      {element}
+    </Stamp>
+  ) : (
+    element
+  );
 }

@@ -4,10 +4,11 @@ import { useChecked } from "../checked";
 import * as ledger from "../ledger";
 import { grouped, money, signedMoney } from "../money";
 import { Page } from "../parts/page";
+import { Reverser } from "../parts/reverser";
 import { SaveButton } from "../parts/saver";
 import { Stamp } from "../parts/stamp";
 import { route } from "../route";
-import { moment } from "../words";
+import { day, moment } from "../words";
 
 /** A row's fields, by the names that people read. */
 type Facts = Record<string, string>;
@@ -15,7 +16,13 @@ type Facts = Record<string, string>;
 export function EntryHistory({ id }: { id: bigint }) {
   type Row = ledger.Entry & ledger.Version & { category: bigint; country: bigint };
   const statement = ledger.everyVersion(sql`entries`, id);
-  const history = useChecked((ask) => ask<Row>(() => statement), "");
+  const history = useChecked(async (ask) => {
+    const rows = await ask<Row>(() => statement);
+    // `reverses` is null only under closed books, and only for an entry that is not itself a reversal.
+    const reversible = rows.find(({ until, reverses }) => until === null && reverses === null);
+    const [reversal] = reversible ? await ledger.entriesReversing(ask, reversible) : [];
+    return { rows, reversible, reversal };
+  }, "");
   const facts = (row: Row): Facts => ({
     Kind: row.kind === "donation" ? "Donation" : "Payment",
     Amount: money(row.amount),
@@ -27,7 +34,7 @@ export function EntryHistory({ id }: { id: bigint }) {
     Category: `${row.category}`,
     Country: `${row.country}`,
   });
-  const rows = history.answer?.value;
+  const { rows, reversible, reversal } = history.answer?.value ?? {};
   const [last] = rows ?? [];
   const change = last ? ledger.effect(last.kind, last.amount) : 0n;
   return (
@@ -43,6 +50,17 @@ export function EntryHistory({ id }: { id: bigint }) {
             <FactList facts={{ ...facts(last), Amount: "" }} />
           </div>
         )}
+        {reversal && (
+          <p class="notice">
+            <a href={`#/entry/${reversal.id}`}>Reversed by an entry dated {day(reversal.at)}</a>
+          </p>
+        )}
+        {typeof last?.reverses === "bigint" && (
+          <p class="notice">
+            <a href={`#/entry/${last.reverses}`}>This reverses entry {`${last.reverses}`}</a>
+          </p>
+        )}
+        {reversible && !reversal && <Reverser entry={reversible} />}
         {rows && <Versions rows={rows} facts={facts} name={`entry-${id}`} statement={statement} />}
       </Stamp>
     </Page>

@@ -1,0 +1,51 @@
+import { useState } from "preact/hooks";
+import { useCell } from "../cell";
+import type { Entry } from "../ledger";
+import { money } from "../money";
+import { reversalOf } from "../staff/entry";
+import { isRefused, send } from "../staff/outbox";
+import { addSlip, kept } from "../staff/store";
+import { day } from "../words";
+import { useAction } from "./form";
+import { Sheet } from "./sheet";
+
+/** Lets the staff of an entry's charity reverse it. Nobody else sees it. */
+export function Reverser({ entry }: { entry: Entry }) {
+  const { staff, slips = [] } = useCell(kept) ?? {};
+  // Its id is drawn when the sheet opens, so a second tap stores nothing more.
+  const [reversal, setReversal] = useState<Entry>();
+  const { run, busy, problem } = useAction();
+  if (staff?.grant?.revoked !== false || staff.grant.charity !== entry.charity) return null;
+  if (slips.some((slip) => slip.entry.reverses === entry.id && !isRefused(slip))) {
+    return <a href="#/staff">This phone has recorded a reversal of it</a>;
+  }
+
+  const record = async (reversal: Entry) => {
+    await addSlip(staff.key, reversal);
+    send();
+    location.hash = "#/staff";
+  };
+  return (
+    <>
+      <button type="button" class="wide" onClick={() => setReversal(reversalOf(entry))}>
+        Reverse this {entry.kind}
+      </button>
+      {reversal && (
+        <Sheet title={`Reverse this ${entry.kind}?`} onClose={() => setReversal(undefined)}>
+          <div class="stack">
+            <p class="figure">{money(entry.amount)}</p>
+            <p>
+              A new entry, dated {day(reversal.at)}, will cancel it. To correct a mistake, record the right {entry.kind}{" "}
+              afterwards.
+            </p>
+            {problem}
+            <button type="button" class="primary" aria-disabled={busy} onClick={() => run(() => record(reversal))}>
+              Record the reversal
+            </button>
+            <p class="caption quiet small">Both entries stay public, and a reversal cannot be undone.</p>
+          </div>
+        </Sheet>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,68 @@
+import { GRACE_DAYS } from "../cutoffs";
+import type { Entry } from "../ledger";
+import { money } from "../money";
+import type { Mark, Revision, Revisions } from "../revisions";
+import { day, moment } from "../words";
+import { Icon } from "./icon";
+
+export const Tag = ({ mark }: { mark: Mark }) => <b class={`tag small ${mark.toLowerCase()}`}>{mark}</b>;
+
+/** What was changed, deleted or back-dated. It stands above the figures, and no filter hides it. */
+export function RevisionList({ newest, hasMore, hasRewrites, onMore }: Revisions & { onMore(): void }) {
+  if (!newest.length) return <p class="quiet small">No entry was changed, deleted or back-dated.</p>;
+  return (
+    <section class="card revisions">
+      <h2>
+        <Icon name="warning" /> {hasRewrites ? "These books were revised" : "Entries were back-dated"}
+      </h2>
+      <ul class="rows">
+        {newest.map((revision) => (
+          <li key={`${revision.version} ${revision.entry.id}`}>
+            <RevisionLine {...revision} />
+          </li>
+        ))}
+      </ul>
+      {newest.some(({ mark }) => mark === "Back-dated") && (
+        <p class="quiet small">Back-dated means recorded over {GRACE_DAYS} days after its month ended.</p>
+      )}
+      {hasMore && (
+        <button type="button" class="wide" onClick={onMore}>
+          More revisions
+        </button>
+      )}
+    </section>
+  );
+}
+
+function RevisionLine({ mark, entry, after, writer }: Revision) {
+  return (
+    <a href={`#/entry/${entry.id}`}>
+      <span class="what">
+        <span>
+          <Tag mark={mark} /> {entry.kind === "donation" ? "Donation" : "Payment"} of {money(entry.amount)}, dated{" "}
+          {day(entry.at)}. {after && <b>{differences(entry, after)}</b>}
+        </span>
+        {writer && (
+          <span class="quiet small">
+            {moment(writer.at)}, by charity {`${writer.charity}`}
+            {writer.staff && <bdi> ({writer.staff})</bdi>}
+          </span>
+        )}
+      </span>
+    </a>
+  );
+}
+
+function differences(before: Entry, after: Entry): string {
+  const news = [
+    after.amount !== before.amount && money(after.amount),
+    after.kind !== before.kind && `a ${after.kind}`,
+    !Object.is(+after.at, +before.at) && `dated ${moment(after.at)}`,
+    after.fund !== before.fund && `in fund ${after.fund}`,
+    after.party !== before.party && `under another ${after.kind === "donation" ? "donor" : "payee"}`,
+    after.category !== before.category && "in another category",
+    after.country !== before.country && "in another country",
+    after.memo !== before.memo && "with another memo",
+  ].filter(Boolean);
+  return news.length ? `Now ${news.join(", ")}.` : "";
+}

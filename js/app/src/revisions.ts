@@ -1,0 +1,164 @@
+// Finds the entries that were changed, deleted or back-dated. journal/2027-01-08-statements-show-their-past.md has the design.
+//
+// No summary compares an entry's date with the time of its write. But summaries do give each month's last write, and if
+// that was on time, so were all the others. So the proof grows with the number of months, and not with that of entries.
+
+import { type Sql, sql } from "troth";
+import type { Ask } from "./checked";
+import { type Cutoff, cutoffsOf, isBackDated } from "./cutoffs";
+import type { Entry } from "./ledger";
+import { trusted } from "./trust";
+
+/** The most values in one `IN`, so that a request stays small however long a list is. */
+const BATCH_MAX = 400;
+
+export interface Writer {
+  charity: bigint;
+  staff: string | null;
+  at: Date;
+}
+
+export type Mark = "Changed" | "Deleted" | "Back-dated";
+
+export interface Revision {
+  mark: Mark;
+  /** The version of the transaction that made it. */
+  version: bigint;
+  /** For a change or a deletion, the entry as it was before. */
+  entry: Entry;
+  after?: Entry;
+  writer?: Writer;
+}
+
+export interface Revisions {
+  /** Changes and deletions, and then back-dated entries, which are common and would bury them. Both are newest first. */
+  newest: Revision[];
+  hasMore: boolean;
+  /** Whether any entry was ever changed or deleted, also beyond `newest`. */
+  hasRewrites: boolean;
+  cutoffs: Cutoff[];
+}
+
+type Versioned = Entry & { version: bigint };
+
+export async function revisions(ask: Ask, scope: Sql, limit: number): Promise<Revisions> {
+  const [rewrites, { cutoffs, late }] = await Promise.all([
+    rewritten(ask, scope, limit + 1),
+    backDated(ask, scope, limit + 1),
+  ]);
+  // A change to an old entry is also a late write. Late writes are shown only once every change is known.
+  const changes = new Set(rewrites.map(({ version, entry }) => `${version} ${entry.id}`));
+  const all = [...rewrites, ...late.filter(({ version, entry }) => !changes.has(`${version} ${entry.id}`))];
+  const shown = all.slice(0, limit);
+  const writerOf = await writers(ask, shown);
+  const newest = shown.map((revision) => ({ ...revision, writer: writerOf(revision.version) }));
+  return { newest, hasMore: all.length > limit, hasRewrites: rewrites.length > 0, cutoffs };
+}
+
+/** The marks of a statement's rows, by id. They do not depend on how many revisions are listed. */
+export async function marks(ask: Ask, rows: Versioned[], { cutoffs }: Revisions): Promise<Map<bigint, Mark>> {
+  const changed = await inBatches(
+    rows.filter(hasReceipt).map(({ id }) => id),
+    (ids) =>
+      ask.history<{ id: bigint }>(
+        (last) =>
+          sql`SELECT id FROM entries FOR SYSTEM_TIME ALL WHERE id IN (${ids}) AND _until <= ${last} GROUP BY id`,
+      ),
+  );
+  const marks = new Map<bigint, Mark>();
+  for (const row of rows) if (isBackDated(row, cutoffs)) marks.set(row.id, "Back-dated");
+  for (const { id } of changed) marks.set(id, "Changed");
+  return marks;
+}
+
+async function rewritten(ask: Ask, scope: Sql, limit: number): Promise<Revision[]> {
+  const ended = await ask.history<Versioned>(
+    (last) => sql`
+    SELECT *, _until AS version FROM entries FOR SYSTEM_TIME ALL
+    WHERE ${scope} AND _until <= ${last} ORDER BY _until DESC, id LIMIT ${limit}`,
+  );
+  const successors = await inBatches(
+    ended.map(({ id }) => id),
+    (ids, batch) => {
+      const versions = new Set(ended.filter(({ id }) => batch.includes(id)).map(({ version }) => version));
+      return ask.history<Versioned>(
+        () => sql`
+        SELECT *, _since AS version FROM entries FOR SYSTEM_TIME ALL
+        WHERE id IN (${ids}) AND _since IN (${sql.list([...versions])})`,
+      );
+    },
+  );
+  const byVersion = new Map(successors.map((row) => [`${row.version} ${row.id}`, row]));
+  return ended.map((entry) => {
+    const after = byVersion.get(`${entry.version} ${entry.id}`);
+    return { mark: after ? "Changed" : "Deleted", version: entry.version, entry, after };
+  });
+}
+
+/** It reads old versions too, or a later change of the memo would hide that an entry was back-dated. */
+async function backDated(ask: Ask, scope: Sql, limit: number) {
+  // The bound on `at` leaves out future months that no Date can hold, which would be taken for past ones.
+  const months = await ask.history<{ month: Date; version: bigint }>(
+    (last) => sql`
+    SELECT month(at) AS month, max(_since) AS version FROM entries FOR SYSTEM_TIME ALL
+    WHERE ${scope} AND _since <= ${last} AND at < '9998-01-01' GROUP BY month(at)`,
+  );
+  const writerOf = await writers(ask, months.filter(hasReceipt));
+  const lastWrites = months.flatMap((month) => {
+    const written = writerOf(month.version)?.at;
+    return written ? [{ ...month, written }] : [];
+  });
+  const cutoffs = await cutoffsOf(lastWrites, (ms) => firstBlockFrom(ask, ms));
+  if (!cutoffs.length) return { cutoffs, late: [] };
+
+  const isLate = cutoffs
+    .map(({ before, version }) => sql`at < ${before} AND _since >= ${version}`)
+    .reduce((all, term) => sql`${all} OR ${term}`);
+  const rows = await ask.history<Versioned>(
+    (last) => sql`
+    SELECT *, _since AS version FROM entries FOR SYSTEM_TIME ALL
+    WHERE ${scope} AND _since <= ${last} AND (${isLate}) ORDER BY _since DESC, id LIMIT ${limit}`,
+  );
+  return { cutoffs, late: rows.map((entry): Revision => ({ mark: "Back-dated", version: entry.version, entry })) };
+}
+
+// Receipts and headers never change, so a page that stays open proves each of them once.
+const knownWriters = new Map<string, Writer>();
+const knownBlocks = new Map<string, { height: bigint; ms: bigint } | undefined>();
+const keyOf = (value: bigint | number) => `${trusted.phone.network} ${value}`;
+
+async function writers(ask: Ask, writes: { version: bigint }[]) {
+  const unknown = writes.map(({ version }) => version).filter((version) => !knownWriters.has(keyOf(version)));
+  const rows = await inBatches(unknown, (versions) =>
+    ask.history<Writer & { version: bigint }>(
+      () => sql`
+      SELECT r._since AS version, r.member AS charity, k.staff, r.at FROM troth_receipts r
+      LEFT JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key WHERE r._since IN (${versions})`,
+    ),
+  );
+  for (const row of rows) knownWriters.set(keyOf(row.version), row);
+  return (version: bigint) => knownWriters.get(keyOf(version));
+}
+
+async function firstBlockFrom(ask: Ask, ms: number) {
+  if (!knownBlocks.get(keyOf(ms))) {
+    const [block] = await ask<{ height: bigint; ms: bigint }>(
+      (asOf) =>
+        sql`SELECT height, time_ms AS ms FROM troth_headers ${asOf} WHERE time_ms >= ${ms} AND height > 0 ORDER BY height LIMIT 1`,
+    );
+    knownBlocks.set(keyOf(ms), block);
+  }
+  return knownBlocks.get(keyOf(ms));
+}
+
+/** Rows of the first state have none. */
+const hasReceipt = ({ version }: { version: bigint }) => version > 0n;
+
+async function inBatches<Row>(values: bigint[], ask: (list: Sql, batch: bigint[]) => Promise<Row[]>): Promise<Row[]> {
+  const [left, rows] = [[...new Set(values)], [] as Row[][]];
+  while (left.length) {
+    const batch = left.splice(0, BATCH_MAX);
+    rows.push(await ask(sql.list(batch), batch));
+  }
+  return rows.flat();
+}

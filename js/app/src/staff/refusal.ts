@@ -1,0 +1,25 @@
+// Why an entry was refused, in plain words, and whether sending it again can help.
+
+import type { Progress } from "./store";
+
+export interface Refusal {
+  /** Missing for a rule that the app does not know. The proven reason is shown in any case. */
+  words?: string;
+  /** `today` if the entry needs another date. Missing if it would only be refused again. */
+  resend?: "same" | "today";
+}
+
+const BY_CONSTRAINT = new Map<string | undefined, Refusal>([
+  ["solvent", { words: "The fund cannot pay out more than it has received.", resend: "same" }],
+  ["not_in_future", { words: "An entry cannot be dated in the future.", resend: "today" }],
+  ["period_is_open", { words: "The books for that month are closed.", resend: "today" }],
+  ["reversed_once", { words: "That entry has already been reversed." }],
+  ["reversal_names_entry", { words: "An amount must be above zero, unless it reverses an entry." }],
+  ["reversal_matches_entry", { words: "This reversal does not match any entry in the ledger." }],
+  ["entries_pkey", { words: "Another entry has the number that this phone drew. Record this one as a new entry." }],
+]);
+
+export function refusalOf({ constraint, code }: Progress & { status: "refused" }): Refusal {
+  if (code === "over_quota") return { words: "Your charity has used up its storage for now.", resend: "same" };
+  return BY_CONSTRAINT.get(constraint) ?? { resend: "same" };
+}

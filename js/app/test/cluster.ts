@@ -1,0 +1,48 @@
+// Real clusters for the tests.
+
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { freePorts, ROOT, startTroth, troth } from "../../testing/troth";
+import { appFiles, host } from "./host";
+import { asCsv } from "./sample";
+
+export type OwnNetwork = Awaited<ReturnType<typeof startNetwork>>;
+
+export async function startCluster(schemas: string[], tables: Record<string, object[]>, options: string[] = []) {
+  const dir = mkdtempSync(join(tmpdir(), "openhand-"));
+  const schema = schemas.flatMap((name) => ["--schema", join(ROOT, `examples/openhand/${name}.sql`)]);
+  const load = Object.entries(tables).flatMap(([table, rows]) => {
+    writeFileSync(join(dir, table), asCsv(rows));
+    return ["--load", `${table}=${join(dir, table)}`];
+  });
+  const shape = ["--servers", "4", "--port", `${await freePorts()}`, ...options];
+  const cluster = await startTroth(["cluster", "up", join(dir, "net"), ...shape, ...schema, ...load], /ready:/);
+  async function stop() {
+    await cluster.stop();
+    rmSync(dir, { recursive: true });
+  }
+  return { dir, stop };
+}
+
+/** The command-line client, on the cluster in `dir`. It writes with the key of `charity`. */
+export async function runSql(dir: string, statement: string, charity: number): Promise<string[]> {
+  const [network, key] = [join(dir, "net/network.json"), join(dir, `net/keys/charity-${charity}.key`)];
+  const options = ["--network", network, "--home", join(dir, "home"), "--key", key, "--format", "csv"];
+  return (await troth("sql", ...options, "--strict", "-c", statement)).trim().split(/\r?\n/).slice(1);
+}
+
+/** A cluster and a copy of the app for one file of tests, whose rows no other test can count. */
+export async function startNetwork(schemas: string[], tables: Record<string, object[]>) {
+  const { dir, stop } = await startCluster(schemas, tables);
+  const network = join(dir, "net/network.json");
+  const site = await host({ ...appFiles("/app/"), "/app/network.json": readFileSync(network) });
+  return {
+    url: `${site.url}/app/`,
+    sql: (statement: string, charity: number) => runSql(dir, statement, charity),
+    async stop() {
+      site.stop();
+      await stop();
+    },
+  };
+}
