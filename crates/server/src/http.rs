@@ -167,8 +167,10 @@ pub fn serve(
     let (validators, forwarder) = validator.unzip();
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
-    let watched = service.status.clone();
-    let listener = listener.with_throttle(LinkThrottle::new(move || watched.take_full_link()));
+    let (watched, states) = (service.status.clone(), service.states.clone());
+    // A server that is catching up with a quorum would make a crowd's handshakes only to send it away.
+    let must_shed = move || watched.take_full_link() || states.newest().is_err() && states.is_behind();
+    let listener = listener.with_throttle(LinkThrottle::new(must_shed));
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));

@@ -1,4 +1,4 @@
-//! Decides what share of new connections is reset while this server's link is full.
+//! Decides what share of new connections is reset while this server's link is full, or while it catches up after a start.
 //!
 //! A full link leaves the server's threads idle, and shows only in the round trips to its peers. A visit takes about 60
 //! packets, and a reset connection four. So this keeps the link's queue short, and the validators' own messages on time.
@@ -14,7 +14,7 @@ const INCREASE: f64 = 1.075;
 const ADMITTED_MIN: f64 = 0.001;
 
 pub struct LinkThrottle {
-    was_link_full: Box<dyn Fn() -> bool + Send + Sync>,
+    must_shed: Box<dyn Fn() -> bool + Send + Sync>,
     admitted: f64,
     /// Connections that it has accepted. Each counts for about a second.
     recent: f64,
@@ -22,9 +22,9 @@ pub struct LinkThrottle {
 }
 
 impl LinkThrottle {
-    /// `was_link_full` is about the time since it was last called.
-    pub fn new(was_link_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { was_link_full: Box::new(was_link_full), admitted: 1.0, recent: 0.0, stepped_at: Instant::now() }
+    /// `must_shed` is about the time since it was last called.
+    pub fn new(must_shed: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { must_shed: Box::new(must_shed), admitted: 1.0, recent: 0.0, stepped_at: Instant::now() }
     }
 
     /// Whether the link has room for a connection that has just arrived.
@@ -46,7 +46,7 @@ impl LinkThrottle {
         }
         self.stepped_at = now;
         self.recent *= (-elapsed.as_secs_f64()).exp();
-        let is_too_many = (self.was_link_full)() && self.recent > THROTTLE_CONNECTIONS_MIN;
+        let is_too_many = (self.must_shed)() && self.recent > THROTTLE_CONNECTIONS_MIN;
         self.admitted = (self.admitted * if is_too_many { DECREASE } else { INCREASE }).clamp(ADMITTED_MIN, 1.0);
     }
 }
@@ -70,7 +70,7 @@ mod tests {
         assert_eq!(run(&mut throttle, 100, 0.5), 0.5, "a few clients are not held back");
         assert!(run(&mut throttle, 20, 100.0) < 5.0);
         assert!((0.3..3.0).contains(&run(&mut throttle, 300, 100.0)));
-        throttle.was_link_full = Box::new(|| false);
+        throttle.must_shed = Box::new(|| false);
         assert_eq!(run(&mut throttle, 100, 100.0), 100.0);
     }
 }
