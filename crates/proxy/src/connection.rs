@@ -1,17 +1,20 @@
 //! One client's messages, in the simple protocol and the extended one.
 
+mod copying;
+
 use super::{
     Proxy,
     ledger::Ledger,
     memory::{Kept, Turn},
     opening, peer,
+    prepared::Body,
     problem::{Checked, Problem},
     session::{Portal, Progress, Session},
     settings::Settings,
     types::{self, Field, Row, binary},
     wire::Wire,
 };
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
     data::{DataRow, FieldDescription, NoData, ParameterDescription, RowDescription},
@@ -60,6 +63,8 @@ impl Connection<'_> {
                     self.ready()?;
                 }
                 Request::Flush(_) => self.wire.flush()?,
+                // What is left of a COPY that has failed.
+                Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => {}
                 _ if is_skipping => {}
                 Request::Query(query) => {
                     let result = self.simple(&query.query);
@@ -137,6 +142,7 @@ impl Connection<'_> {
                 .hint("use PREPARE, or pass values through a driver"));
         }
         let mut portal = Portal::new(Rc::new(statement), Vec::new());
+        self.copy_in(&mut portal)?;
         self.session.start(&mut portal, is_last).map_err(|problem| problem.after(before))?;
         portal.statement.fields.iter().for_each(|fields| self.describe(Some(fields), &[]));
         self.deliver(&mut portal, u64::MAX)
@@ -182,6 +188,7 @@ impl Connection<'_> {
             Request::Execute(execute) => {
                 let name = execute.name.unwrap_or_default();
                 let mut portal = self.session.take_portal(&name)?;
+                self.copy_in(&mut portal)?;
                 self.session.start(&mut portal, self.wire.is_at_sync())?;
                 self.deliver(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&n| n > 0).unwrap_or(u64::MAX))?;
                 self.session.return_portal(name, portal)?;
@@ -229,7 +236,13 @@ impl Connection<'_> {
     fn deliver(&mut self, portal: &mut Portal, rows_max: u64) -> Checked<()> {
         self.pass_on_notices();
         let mut count = 0;
-        if let (Progress::Rows(_, rows), Some(fields)) = (&mut portal.progress, &portal.statement.fields) {
+        if let (Progress::Rows(_, rows), Body::Copy { options, columns, .. }) =
+            (&mut portal.progress, &portal.statement.body)
+        {
+            let tag = format!("COPY {}", rows.left);
+            self.copy_out(rows, options, columns)?;
+            portal.progress = Progress::Done(tag);
+        } else if let (Progress::Rows(_, rows), Some(fields)) = (&mut portal.progress, &portal.statement.fields) {
             count = rows.left.min(rows_max);
             for row in rows.take(count as usize) {
                 self.session.ledger.check_cancelled()?;
@@ -275,15 +288,6 @@ fn is_binary(formats: &[i16], n: usize) -> bool {
 
 fn data_row(row: Row, fields: &[Field], formats: &[i16]) -> Checked<DataRow> {
     let mut data = BytesMut::new();
-    for (n, (text, field)) in row.into_iter().zip(fields).enumerate() {
-        let Some(text) = text else {
-            data.put_i32(-1);
-            continue;
-        };
-        let bytes = if is_binary(formats, n) { binary::write(field.oid, &text) } else { Some(text.into_bytes()) };
-        let bytes = bytes.ok_or_else(|| field.out_of_range())?;
-        data.put_i32(bytes.len() as i32);
-        data.put_slice(&bytes);
-    }
+    types::put_values(row, fields, |n| is_binary(formats, n), &mut data)?;
     Ok(DataRow::new(data, fields.len() as i16))
 }

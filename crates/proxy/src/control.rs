@@ -1,6 +1,9 @@
 //! Statements that steer a session. They are read by their words alone, since some hold SQL that only Troth reads.
 
-use super::problem::{Checked, Problem};
+use super::{
+    copy::CopyStatement,
+    problem::{Checked, Problem},
+};
 use sqlparser::{
     dialect::PostgreSqlDialect,
     tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
@@ -47,6 +50,7 @@ pub enum Control {
         name: String,
         arguments: String,
     },
+    Copy(Box<CopyStatement>),
 }
 
 /// A setting's name, and its value unless that is the default.
@@ -147,7 +151,7 @@ impl<'a> Words<'a> {
             ["create" | "alter" | "drop" | "truncate", ..] => {
                 return Err(Problem::new("0A000", "a network's tables are fixed at its founding"));
             }
-            ["copy", ..] => return Err(Problem::unsupported("COPY").hint("use psql --csv, or troth import")),
+            ["copy", ..] => Control::Copy(CopyStatement::read(self)?.into()),
             _ => return Ok(None),
         }))
     }

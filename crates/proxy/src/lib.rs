@@ -7,6 +7,7 @@
 
 mod connection;
 mod control;
+mod copy;
 mod ledger;
 mod lists;
 mod local;

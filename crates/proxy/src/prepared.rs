@@ -2,6 +2,7 @@
 
 use super::{
     control::{Control, Words},
+    copy,
     lists::{self, List},
     local::{self, Sight},
     memory::{Kept, Turn},
@@ -53,6 +54,13 @@ pub enum Body {
     Execute {
         name: String,
         arguments: String,
+    },
+    Copy {
+        options: copy::Options,
+        columns: Vec<Field>,
+        /// The query that gives the rows, or the INSERT that takes one of them as its parameters.
+        statement: Rc<Prepared>,
+        shows_schema: bool,
     },
 }
 
@@ -151,6 +159,7 @@ impl Prepared {
                 ["pg_", "information_schema", "regclass"].iter().any(|word| text.contains(word))
             }
             Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => statement.shows_schema(),
+            Body::Copy { shows_schema, .. } => *shows_schema,
             _ => false,
         }
     }
@@ -256,6 +265,7 @@ pub fn size(name: &str, statement: &Prepared) -> usize {
     let described = size_of_val(&statement.parameters[..]) + 128 * statement.fields.as_ref().map_or(0, Vec::len);
     let body = match &statement.body {
         Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => size("", statement),
+        Body::Copy { statement: inner, .. } => 2 * size("", inner) + TREE_BYTES_PER_BYTE * statement.text.len(),
         Body::Ledger { kinds, .. } => kinds.iter().map(size_of_kind).sum(),
         Body::Constants(_) | Body::Local(_) => TREE_BYTES_PER_BYTE * statement.text.len(),
         _ => 0,

@@ -68,6 +68,11 @@ impl Problem {
         Self { position: self.position.map(|position| position + text.chars().count()), ..self }
     }
 
+    /// For a problem in something other than the text that the client sent, where a position would mislead.
+    pub fn within(self, place: impl Display) -> Self {
+        Self { message: format!("in {place}: {}", self.message), position: None, ..self }
+    }
+
     /// A message may quote a stranger's text, in which a zero byte would end the field and begin another.
     pub fn fields(&self, severity: &str) -> Vec<(u8, String)> {
         let fields = [(b'S', severity), (b'V', severity), (b'C', self.code), (b'M', &self.message)];

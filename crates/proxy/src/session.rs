@@ -1,5 +1,6 @@
 //! What one client has open, and what each of its statements does.
 
+mod copying;
 mod preparing;
 mod steering;
 
@@ -210,6 +211,14 @@ impl<'a> Session<'a> {
         if self.transaction.has_failed { Err(Problem::new("25P02", failed)) } else { Ok(()) }
     }
 
+    pub fn check_may_write(&self, verb: &str) -> Checked<()> {
+        self.check_not_failed()?;
+        if self.settings.is_on("transaction_read_only") {
+            return Err(Problem::new("25006", format!("cannot execute {verb} in a read-only transaction")));
+        }
+        self.ledger.key().map(drop)
+    }
+
     /// Runs the portal unless it has run. If it `is_last` of a transaction without BEGIN, that commits before the client
     /// hears of either.
     pub fn start(&mut self, portal: &mut Portal, is_last: bool) -> Checked<()> {
@@ -262,6 +271,10 @@ impl<'a> Session<'a> {
                 self.ledger.warrant = NO_WARRANT.into();
                 Ok(Progress::Rows("SELECT", self.look(|sight| query.run(values, sight))?))
             }
+            Body::Copy { options, columns, statement, .. } => match values {
+                [Datum::Bytes(data)] => self.copy_in(statement, data, options, columns, is_last),
+                _ => self.run(statement, &[], is_last),
+            },
             Body::Control(control) => self.control(control, statement),
             Body::Prepare { name, statement } => {
                 self.statements.insert(name.clone(), statement.clone()).map(|()| done("PREPARE"))
@@ -326,10 +339,7 @@ impl<'a> Session<'a> {
             Some(Statement::Govern(Governance::Enact { .. })) => "ENACT",
             Some(Statement::Guard(_)) | None => "ASSERT",
         };
-        if self.settings.is_on("transaction_read_only") {
-            return Err(Problem::new("25006", format!("cannot execute {verb} in a read-only transaction")));
-        }
-        self.ledger.key()?;
+        self.check_may_write(verb)?;
         let count = if is_last && !self.transaction.has_written() {
             self.end().commit_alone(&mut self.ledger, statements)?
         } else {

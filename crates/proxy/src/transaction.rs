@@ -202,11 +202,19 @@ impl Transaction {
 
     fn check_size(&self) -> Checked<()> {
         if self.read_bytes + wire::encode(&self.intent.statements).len() > SignedTransaction::BYTES_MAX {
-            let too_large = "a transaction's writes, with the conditions that it read, take at most 512 KiB";
-            return Err(Problem::new("54000", too_large).hint("commit more often"));
+            return Err(too_large());
         }
         Ok(())
     }
+}
+
+/// The advice is in the message as well as the hint, since some tools show only the message.
+pub fn too_large() -> Problem {
+    let problem = "this transaction takes over 512 KiB, so none of it is sent; commit every 1,000 rows or so, or use troth import";
+    Problem::new("54000", problem).hint(
+        "The proxy never splits a transaction, and the conditions that it read count too. \
+         In pandas, call to_sql once for each part: chunksize keeps all the rows in one transaction.",
+    )
 }
 
 /// Leaves out the writes that cannot bear on a query, since it would have to read back the rows of each.

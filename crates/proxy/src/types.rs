@@ -4,6 +4,7 @@ pub mod array;
 pub mod binary;
 
 use super::problem::{Checked, Problem};
+use bytes::{BufMut, BytesMut};
 use troth_model::{Datum, Type};
 pub use troth_sql::postgres_text as text;
 use troth_sql::{Heading, Kind};
@@ -109,6 +110,21 @@ impl Field {
     pub fn out_of_range(&self) -> Problem {
         Problem::new("22003", format!("a value of `{}` is out of range", self.name))
     }
+}
+
+/// Writes each value after its length. `is_binary` is asked with the value's place.
+pub fn put_values(row: Row, fields: &[Field], is_binary: impl Fn(usize) -> bool, data: &mut BytesMut) -> Checked<()> {
+    for (n, (text, field)) in row.into_iter().zip(fields).enumerate() {
+        let Some(text) = text else {
+            data.put_i32(-1);
+            continue;
+        };
+        let bytes = if is_binary(n) { binary::write(field.oid, &text) } else { Some(text.into_bytes()) };
+        let bytes = bytes.ok_or_else(|| field.out_of_range())?;
+        data.put_i32(bytes.len() as i32);
+        data.put_slice(&bytes);
+    }
+    Ok(())
 }
 
 pub fn is_decimal(oid: Oid) -> bool {

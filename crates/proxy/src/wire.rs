@@ -18,11 +18,13 @@ pub struct Wire {
     socket: BufReader<TcpStream>,
     unsent: BytesMut,
     is_broken: bool,
+    /// Why no more can be received.
+    failure: Option<Problem>,
 }
 
 impl Wire {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket: BufReader::new(socket), unsent: BytesMut::new(), is_broken: false }
+        Self { socket: BufReader::new(socket), unsent: BytesMut::new(), is_broken: false, failure: None }
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -36,6 +38,16 @@ impl Wire {
 
     /// After an error, the connection is of no more use.
     pub fn receive(&mut self) -> Checked<Request> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        self.next_request().map_err(|problem| self.give_up(problem))
+    }
+
+    /// Has every later [`Self::receive`] fail with `problem`, which it returns.
+    pub fn give_up(&mut self, problem: Problem) -> Problem {
+        self.failure.insert(problem).clone()
+    }
+
+    fn next_request(&mut self) -> Checked<Request> {
         let mut frame = self.frame(1, MESSAGE_BYTES_MAX)?;
         // `pgwire` would replace what is not UTF-8, and a write would keep that for good.
         let texts = match frame[0] {

@@ -281,9 +281,14 @@ fn column_names(input: &mut Input) -> Parsed<Vec<Name>> {
     bracketed(list(column_name)).parse_next(input)
 }
 
-/// Everything lives in one schema, which PostgreSQL's tools call `public`.
+/// Everything lives in one schema, which PostgreSQL's tools call `public`. This takes its name and the point after it.
+fn schema(input: &mut Input) -> Parsed<()> {
+    let is_public = |token: &&Token| **token == "public" || token.text == "\"public\"";
+    (any.verify(is_public), ".").void().parse_next(input)
+}
+
 fn table_name(input: &mut Input) -> Parsed<Name> {
-    preceded(opt(("public", ".")), need(name, "a table's name")).parse_next(input)
+    preceded(opt(schema), need(name, "a table's name")).parse_next(input)
 }
 
 fn next<'t>(input: &Input<'t>) -> &'t Token<'t> {

@@ -3,6 +3,7 @@
 use super::Session;
 use crate::{
     control::{Control, Words},
+    copy::Source,
     local,
     memory::Turn,
     prepared::{Body, Prepared},
@@ -28,10 +29,15 @@ impl Session<'_> {
 
     fn check_readable_by_known_catalogue(&self, text: &str) -> Checked<()> {
         let _turn = Turn::to_read(text.len());
+        let mut text = text;
         let (body, types) = match words(text)?.control()? {
             None => (0, Vec::new()),
             Some(Control::Declare { body, .. }) => (body, Vec::new()),
             Some(Control::Prepare { body, types, .. }) => (body, types),
+            Some(Control::Copy(ref copy)) if let Source::Query(place) = &copy.source => {
+                text = &text[..place.end];
+                (place.start, Vec::new())
+            }
             Some(Control::Execute { arguments, .. }) => return read_arguments(&arguments).map(drop),
             Some(Control::Begin(assignments) | Control::Set { assignments, .. }) => {
                 let mut values = assignments.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
@@ -94,6 +100,7 @@ impl Session<'_> {
                 fields.clone_from(&self.statements.get(&name)?.fields);
                 Body::Execute { name, arguments }
             }
+            Control::Copy(copy) => self.prepare_copy(text, *copy)?,
             control => {
                 fields = match &control {
                     Control::Show(name) => Some(vec![Field { name: name.replace('\0', ""), oid: types::TEXT }]),
@@ -130,7 +137,7 @@ impl Session<'_> {
         names.iter().map(oid).collect()
     }
 
-    fn prepare_sql(&self, text: &str, words: Words, declared: &[Oid]) -> Checked<Prepared> {
+    pub(super) fn prepare_sql(&self, text: &str, words: Words, declared: &[Oid]) -> Checked<Prepared> {
         if text.is_empty() {
             return Ok(Prepared::new(text, Body::Empty));
         }

@@ -73,7 +73,7 @@ impl Session<'_> {
             }
             Control::Fetch { cursor, rows } => return self.fetch(cursor, *rows, statement),
             Control::Nothing(tag) => tag,
-            Control::Prepare { .. } | Control::Declare { .. } | Control::Execute { .. } => {
+            Control::Prepare { .. } | Control::Declare { .. } | Control::Execute { .. } | Control::Copy(_) => {
                 unreachable!("each has its own body")
             }
         };

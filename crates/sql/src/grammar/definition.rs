@@ -34,7 +34,7 @@ pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<
         }
     } else if opt::<_, _, Stop, _>(("drop", "index", opt("concurrently"))).parse_next(input)?.is_some() {
         let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
-        let names = list(preceded(opt(("public", ".")), need(name, "an index's name"))).parse_next(input)?;
+        let names = list(preceded(opt(super::schema), need(name, "an index's name"))).parse_next(input)?;
         statements.dropped_indexes.extend(names.into_iter().map(|name| DropIndex { name, if_exists }));
     } else {
         statements.definitions.push(definition(input)?);

@@ -314,7 +314,7 @@ fn named(input: &mut Input) -> Parsed<Form> {
         let (function, _) = (label, "(").parse_next(input)?;
         return call::call(input, function, false);
     }
-    let in_schema = preceded(("public", "."), terminated(name, peek("."))).map(|table| (table, true));
+    let in_schema = preceded(super::schema, terminated(name, peek("."))).map(|table| (table, true));
     let (first, in_schema) = alt((in_schema, name.map(|first| (first, false)))).parse_next(input)?;
     if eat(input, ".") {
         let name = need(label, "a column's name").parse_next(input)?;
@@ -327,7 +327,7 @@ fn named(input: &mut Input) -> Parsed<Form> {
 }
 
 pub fn type_name(input: &mut Input) -> Parsed<TypeName> {
-    let in_schema = opt::<_, _, Stop, _>(("public", ".")).parse_next(input)?.is_some();
+    let in_schema = opt(super::schema).parse_next(input)?.is_some();
     let is_bare = !in_schema && next(input).kind == Kind::Word;
     let Name { mut text, span } = need(name, "a type").parse_next(input)?;
     if (text == "character" || text == "char") && eat(input, "varying") {
