@@ -110,6 +110,15 @@ pub enum Invalid {
     Spoiled,
     #[error("this transaction is not ended in SQL; call `commit`, or drop it")]
     NotAStatement,
+    #[error(
+        "RETURNING cannot show `{0}` before the commit, when validators fill it in; \
+         run the write by itself, outside any transaction, or do not return that column"
+    )]
+    Unforeseeable(String),
+    #[error("this is not a write with RETURNING")]
+    NotReturning,
+    #[error("this transaction did not commit, so it returns no rows")]
+    NotCommitted,
 }
 
 /// What each server that was asked did last.

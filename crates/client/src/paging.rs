@@ -15,6 +15,7 @@
 //! says how long the whole answer may take.
 
 mod byte_budget;
+mod planned_write;
 mod progress;
 mod requests;
 mod time_budget;
@@ -66,6 +67,8 @@ pub struct PagedQuery {
     is_too_old: bool,
     /// See [`Self::following_schema`]. It is taken by the first reply.
     sql: Option<(String, Vec<Datum>)>,
+    /// Present if it is asked for a write.
+    write: Option<Box<planned_write::PlannedWrite>>,
 }
 
 /// See [`PagedQuery::spool_replies`].
@@ -146,6 +149,7 @@ impl PagedQuery {
             age_max: None,
             is_too_old: false,
             sql: None,
+            write: None,
         }
     }
 
@@ -172,7 +176,7 @@ impl PagedQuery {
     /// [`Self::columns`] is then final only once a page has come. Without this, the answer keeps the columns of its plan.
     #[must_use]
     pub fn following_schema(self, sql: &str, parameters: &[Datum]) -> Self {
-        Self { sql: Some((sql.into(), parameters.into())), ..self }
+        Self { sql: self.write.is_none().then(|| (sql.into(), parameters.into())), ..self }
     }
 
     /// From now on its pages come with their replies, as evidence for anyone who has the network's file.
@@ -199,7 +203,7 @@ impl PagedQuery {
     }
 
     pub fn columns(&self) -> &[Heading] {
-        self.shared.answer.columns()
+        self.write.as_ref().map_or(self.shared.answer.columns(), |write| &write.plan.headings)
     }
 
     pub fn progress(&self) -> Progress {
@@ -321,7 +325,7 @@ impl PagedQuery {
         while let Some(place) = self.attempt_to_evict() {
             self.shares.evict(self.attempts.swap_remove(place).0);
         }
-        Ok(())
+        if self.write.is_some() { self.advance_write() } else { Ok(()) }
     }
 
     fn attempt_to_evict(&self) -> Option<usize> {
@@ -346,7 +350,11 @@ impl PagedQuery {
 
     fn take_page(&mut self) -> Page {
         self.page_bytes = 0;
-        mem::take(&mut self.page)
+        let page = mem::take(&mut self.page);
+        if self.write.is_some() {
+            self.end_numbering();
+        }
+        page
     }
 
     /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up. It has no `handover` if it is complete.

@@ -48,10 +48,16 @@ impl Phone {
     /// Holds every row in memory. `$1` is the first of `parameters`.
     #[uniffi::method(default(parameters = []))]
     pub async fn query(self: Arc<Self>, sql: String, parameters: Vec<Cell>) -> Result<Answer> {
+        background::run(async move { self.answer(self.reading(&sql, parameters).await?).await }).await
+    }
+
+    /// The proven rows of a write's `RETURNING`. Give it the id of the committed transaction, and the write again.
+    #[uniffi::method(default(parameters = []))]
+    pub async fn returned(self: Arc<Self>, id: String, sql: String, parameters: Vec<Cell>) -> Result<Answer> {
+        let id = troth_model::TransactionId::parse(self.core.network(), &id).map_err(invalid)?;
         background::run(async move {
-            let mut reading = self.reading(&sql, parameters).await?;
-            let rows = value::rows(self.core.complete(&mut reading).await?);
-            Ok(Answer { columns: columns(&reading), rows, warrant: reading.finish().into() })
+            let write = self.core.parse(&sql, &value::parameters(&sql, parameters)?).await.map_err(invalid)?;
+            self.answer(self.core.returned(write, id).await?).await
         })
         .await
     }
@@ -80,6 +86,11 @@ impl Phone {
         let parameters = value::parameters(sql, parameters)?;
         let parsed = self.core.parse(sql, &parameters).await;
         Ok(Session::default().read_parsed(sql, &parameters, parsed, &self.core.catalogue())?)
+    }
+
+    async fn answer(&self, mut reading: PagedQuery) -> Result<Answer> {
+        let rows = value::rows(self.core.complete(&mut reading).await?);
+        Ok(Answer { columns: columns(&reading), rows, warrant: reading.finish().into() })
     }
 
     async fn reading(&self, sql: &str, parameters: Vec<Cell>) -> Result<PagedQuery> {

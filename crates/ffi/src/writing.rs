@@ -50,6 +50,7 @@ impl Phone {
         background::run(async move {
             match self.action(&sql, parameters).await? {
                 Action::Commit(intent) => self.signed(&key, intent).await,
+                Action::Write(plan) => self.signed(&key, self.core.resolve(&plan).await?).await,
                 _ => Err(invalid("this is not a write; use `query`, or `begin` a transaction")),
             }
         })

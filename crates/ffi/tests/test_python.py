@@ -63,6 +63,18 @@ class Reading(WithPhone):
         kinds = " ".join(f"{column.name}:{column.kind.name}" for column in answer.columns)
         self.assertEqual(kinds, "id:INTEGER n:INTEGER b:BOOLEAN t:TIME s:TEXT x:BYTES")
 
+    async def test_a_write_returns_rows_inside_a_transaction_and_after_its_commit(self) -> None:
+        insert = "INSERT INTO invoices (id, amount) VALUES (gen_random_uuid(), $1) RETURNING id"
+        outcome = await self.write(insert, 5)
+        ((invoice,),) = (await self.phone.returned(outcome.id, insert, [5])).rows
+        add = "INSERT INTO invoices VALUES ($1) ON CONFLICT (id) DO UPDATE SET amount = invoices.amount + 1"
+        await self.write(add, invoice)
+        transaction = self.phone.begin()
+        self.assertEqual(await transaction.run(add + " RETURNING amount", [invoice]), [[Decimal(7)]])
+        self.assertIsInstance(await transaction.commit(self.key), Outcome.COMMITTED)
+        self.assertEqual(await self.rows("SELECT amount FROM invoices WHERE id = $1", invoice), [[Decimal(7)]])
+        await self.refuses(self.phone.returned(outcome.id, add, [invoice]), "RETURNING")
+
     async def test_decimals_dates_uuids_and_microseconds_go_in_and_come_out(self) -> None:
         for number, year in enumerate([1969, 2026, 9998]):
             at = datetime(year, 12, 31, 23, 59, 59, 999_999, tzinfo=UTC)

@@ -251,7 +251,7 @@ impl Connection<'_> {
         }
         match &portal.progress {
             Progress::Rows(_, rows) if rows.left > 0 => self.wire.send(PortalSuspended::new()),
-            Progress::Rows(verb @ ("SELECT" | "FETCH"), _) => {
+            Progress::Rows(verb @ ("SELECT" | "FETCH" | "INSERT 0" | "UPDATE" | "DELETE"), _) => {
                 self.wire.send(CommandComplete::new(format!("{verb} {count}")))
             }
             Progress::Rows(verb, _) => self.wire.send(CommandComplete::new(verb.to_string())),

@@ -26,12 +26,14 @@ pub struct Ledger<'a> {
     has_committed: bool,
     /// They stay outstanding in the home until the client has been told, so that no crash can lose their endings.
     settled: Vec<TransactionId>,
+    /// How long to wait before the last transaction is tried again, if it aborted.
+    retry_after: Duration,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(proxy: &'a Proxy, may_sign: bool, is_cancelled: watch::Sender<bool>) -> Self {
-        let (notices, warrant, deadline, has_committed, settled) = Default::default();
-        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, has_committed, settled }
+        let (notices, warrant, deadline, has_committed, settled, retry_after) = Default::default();
+        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, has_committed, settled, retry_after }
     }
 
     pub fn catalogue(&self) -> Arc<Catalogue> {
@@ -80,6 +82,26 @@ impl<'a> Ledger<'a> {
         Ok(rows)
     }
 
+    /// Reads what the last commit wrote. If that fails, the error is the one that tells a client not to redo a write.
+    pub fn read_after_commit(&mut self, reading: Checked<PagedQuery>) -> Checked<Rows> {
+        let warrant = self.warrant.clone();
+        let rows = reading.and_then(|reading| self.read(reading, PagedQuery::finish));
+        self.warrant = warrant;
+        rows.map_err(|_| {
+            Problem::new(
+                "08007",
+                format!("the write committed, but its rows could not be counted or returned: {}", self.warrant),
+            )
+            .hint("do not redo it")
+        })
+    }
+
+    /// Waits before a transaction that has aborted is tried again. Its client will never be told of that abort.
+    pub fn back_off(&mut self) -> Checked<()> {
+        self.settled.pop().into_iter().for_each(|id| self.proxy.light_client.forget(id));
+        self.wait(async { tokio::time::sleep(self.retry_after).await })
+    }
+
     /// Succeeds only with the proof that it committed.
     pub fn commit(&mut self, intent: TransactionBody) -> Checked<Version> {
         let light_client = self.proxy.light_client.for_one_write();
@@ -92,7 +114,10 @@ impl<'a> Ledger<'a> {
         };
         // The home may have it all the same, and whoever settles what is outstanding there will then send it.
         light_client.keep(&signed).map_err(|error| unknown(&error.to_string()))?;
-        let (receipt, warrant) = match self.wait(light_client.send(&signed)) {
+        let outcome = self.wait(light_client.send(&signed));
+        self.retry_after =
+            outcome.iter().find_map(|outcome| light_client.wait_before_retry(outcome)).unwrap_or_default();
+        let (receipt, warrant) = match outcome {
             Err(_) => return Err(unknown("it was cancelled after it was sent")),
             Ok(Outcome::Unknown(error)) => return Err(unknown(&error.to_string())),
             Ok(Outcome::Expired(_)) => {

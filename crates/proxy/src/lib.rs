@@ -22,6 +22,7 @@ mod spool;
 mod sqlstate;
 mod transaction;
 mod types;
+mod unnest;
 mod wire;
 
 pub use peer::IS_KNOWN as CHECKS_PEER_USER;

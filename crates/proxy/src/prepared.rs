@@ -8,6 +8,7 @@ use super::{
     memory::{Kept, Turn},
     problem::{Checked, Problem},
     types::{self, Field, Oid},
+    unnest,
 };
 use std::{cell::LazyCell, collections::HashMap, rc::Rc};
 use troth_client::PagedQuery;
@@ -38,6 +39,7 @@ pub enum Body {
         /// As they were described. An OID would not do, since clients are told that a label is text.
         kinds: Vec<Kind>,
         lists: Vec<List>,
+        is_query: bool,
     },
     Constants(Constants),
     Local(local::Query),
@@ -78,6 +80,10 @@ impl Prepared {
 
     /// The ledger is tried first, so nothing can stand in for one of its tables.
     pub fn of_sql(text: &str, words: Words, declared: &[Oid], sight: &Sight) -> Checked<Self> {
+        if let Some(insert) = unnest::as_values(text, &words) {
+            let prepared = Self::of_ledger(&insert, &Words::new(&insert), declared, sight.catalogue);
+            return prepared.map(|(prepared, _)| prepared).map_err(|problem| problem.within("this INSERT"));
+        }
         let on_ledger = match Self::of_ledger(text, &words, declared, sight.catalogue) {
             Ok((prepared, true)) => return Ok(prepared),
             _ if troth_sql::swallows_boundary(text) => {
@@ -143,8 +149,9 @@ impl Prepared {
             None => types::of_kind(kind),
         });
         let needs_server = !matches!(&command, Command::Select(plan) if plan.sources.is_empty() && plan.compound.as_ref().is_some_and(|query| !query.uses_now));
+        let is_query = matches!(command, Command::Select(_) | Command::Explain(_));
         let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
-        Ok((Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists }) }, needs_server))
+        Ok((Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists, is_query }) }, needs_server))
     }
 
     /// Whether a change of the schema could alter its result, though it names nothing new.
@@ -174,18 +181,19 @@ impl Prepared {
         let _turn = Turn::to_read(self.text.len() + size_of_values(values));
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
         let mut kinds = Vec::new();
-        if let Body::Ledger { lists, kinds: described } = &self.body {
+        if let Body::Ledger { lists, kinds: described, .. } = &self.body {
             lists::spread(lists, &mut text, &mut values, &mut oids)?;
             kinds.clone_from(described);
         }
         for &oid in &oids[kinds.len()..] {
             kinds.push(kind(oid)?);
         }
+        let has_changed = |headings: &[_]| headings.len() != self.fields.as_ref().map_or(0, Vec::len);
+        // A table has gained a column since. These are PostgreSQL's words, by which drivers know to prepare again.
+        let outdated = || Err(Problem::new("0A000", "cached plan must not change result type"));
         match troth_sql::parse_described(&text, &values, &kinds, zone, catalogue) {
-            // A table has gained a column since. These are PostgreSQL's words, by which drivers know to prepare again.
-            Ok(Command::Select(plan)) if Some(plan.headings.len()) != self.fields.as_ref().map(Vec::len) => {
-                Err(Problem::new("0A000", "cached plan must not change result type"))
-            }
+            Ok(Command::Select(plan)) if has_changed(&plan.headings) => outdated(),
+            Ok(Command::PlannedWrite(plan)) if has_changed(&plan.headings) => outdated(),
             command => command.map_err(|error| Problem::in_sql(&text, error)),
         }
     }
@@ -253,6 +261,9 @@ fn kind(oid: Oid) -> Checked<Kind> {
 fn fields(command: Command, catalogue: &Catalogue) -> Option<Vec<Field>> {
     match command {
         Command::Select(plan) => Some(plan.headings.iter().map(Field::from).collect()),
+        Command::PlannedWrite(plan) if !plan.headings.is_empty() => {
+            Some(plan.headings.iter().map(Field::from).collect())
+        }
         Command::Explain(plan) => {
             Some(PagedQuery::explaining(plan, catalogue).columns().iter().map(Field::from).collect())
         }

@@ -108,6 +108,7 @@ impl From<Invalid> for Problem {
     fn from(invalid: Invalid) -> Self {
         match invalid {
             Invalid::Answer(error) => Error::Answer(error).into(),
+            Invalid::Unforeseeable(_) => Self::new("0A000", invalid),
             other => Self::new("25000", other),
         }
     }

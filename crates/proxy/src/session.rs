@@ -1,6 +1,7 @@
 //! What one client has open, and what each of its statements does.
 
 mod copying;
+mod planned_write;
 mod preparing;
 mod steering;
 
@@ -21,6 +22,7 @@ use troth_model::{Datum, Governance, Statement};
 use troth_sql::{Boundary, Command, Splitter};
 
 const PORTALS_MAX: usize = 64;
+const UNSENT: &str = "none yet: nothing is sent until the transaction commits";
 const NO_WARRANT: &str = "none: the last statement asked no server, or failed";
 
 pub struct Session<'a> {
@@ -233,7 +235,7 @@ impl<'a> Session<'a> {
         if let Progress::Waiting = portal.progress {
             let is_last = is_last && !self.transaction.is_block;
             // As in PostgreSQL, a query does not show what the transaction has written since it was bound.
-            if !matches!(*portal.statement, Prepared { body: Body::Ledger { .. }, fields: Some(_), .. }) {
+            if !matches!(portal.statement.body, Body::Ledger { is_query: true, .. }) {
                 portal.writes = self.transaction.writes();
             }
             let later = self.transaction.take_writes_after(portal.writes);
@@ -314,6 +316,7 @@ impl<'a> Session<'a> {
         let command = statement.command(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue())?;
         let verb = match command {
             Command::Write(statements) => return self.write(statements, is_last).map(Progress::Done),
+            Command::PlannedWrite(plan) => return self.planned_write(plan, is_last),
             Command::Select(_) => "SELECT",
             Command::Explain(_) => "EXPLAIN",
             Command::Begin { .. } | Command::Commit | Command::Rollback => {
@@ -344,7 +347,7 @@ impl<'a> Session<'a> {
             self.end().commit_alone(&mut self.ledger, statements)?
         } else {
             let count = self.transaction.write(&mut self.ledger, statements, self.settings.is_repeatable())?;
-            self.ledger.warrant = "none yet: nothing is sent until the transaction commits".into();
+            self.ledger.warrant = UNSENT.into();
             count
         };
         Ok(match verb {

@@ -15,7 +15,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
         ErrorKind::AmbiguousColumn => "42702",
         ErrorKind::DuplicateColumn => "42701",
         ErrorKind::DuplicateAlias => "42712",
-        ErrorKind::InvalidColumnReference => "42P10",
+        ErrorKind::InvalidColumnReference | ErrorKind::UnknownKey => "42P10",
         ErrorKind::Grouping => "42803",
         ErrorKind::TypeMismatch => "42804",
         ErrorKind::InvalidText => "22P02",

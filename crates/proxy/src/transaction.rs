@@ -10,12 +10,13 @@ use super::{
     problem::{Checked, Problem},
     spool::Rows,
 };
+use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
     Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Moment, Operator, Range, Reads, Reason,
-    SignedTransaction, Statement, TableId, Value, Versions, reason::Sample, system::receipts, wire,
+    SignedTransaction, Statement, TableId, Value, Version, Versions, reason::Sample, system::receipts, wire,
 };
-use troth_sql::{Command, Plan, Source};
+use troth_sql::{Command, Plan, Source, WritePlan};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;
@@ -40,14 +41,38 @@ pub struct Transaction {
     savepoints: Vec<(String, usize, usize, u64)>,
 }
 
+/// The outcome of a query, or of a write that reads first.
+struct Looked {
+    rows: Rows,
+    reads: Option<Reads>,
+    writes: Vec<Statement>,
+    rows_written: u64,
+}
+
 impl Transaction {
     /// `is_repeatable` holds it to the height of the first query.
     pub fn query(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<Rows> {
+        self.run(ledger, command, is_repeatable).map(|(rows, _)| rows)
+    }
+
+    /// Returns the rows of its `RETURNING`, and how many rows it writes.
+    pub fn write_planned(
+        &mut self,
+        ledger: &mut Ledger,
+        plan: Arc<WritePlan>,
+        is_repeatable: bool,
+    ) -> Checked<(Rows, u64)> {
+        let written = self.run(ledger, Command::PlannedWrite(plan), is_repeatable)?;
+        self.check_size().map(|()| written)
+    }
+
+    fn run(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<(Rows, u64)> {
         // After a savepoint the client can go on from an error, such as a division by zero, that told it about the rows.
         let tables = match &command {
             Command::Select(plan) | Command::Explain(plan) if self.has_savepoint() && plan.as_of == Moment::Now => {
                 Vec::from_iter(plan.sources.iter().map(|source| source.scan.table))
             }
+            Command::PlannedWrite(plan) if self.has_savepoint() => vec![plan.table_id],
             _ => Vec::new(),
         };
         let again = (!tables.is_empty() && self.intent.reads.is_none()).then(|| command.clone());
@@ -56,16 +81,17 @@ impl Transaction {
         // An error names no height. So an empty query fixes one, and the client gets the outcome of a second try.
         if let Some(command) = again.filter(|_| is_telling(&looked)) {
             let nothing = counting(ledger, receipts::TABLE, Versions::Live, Condition::Or(Vec::new()))?;
-            self.intent.reads = self.look(ledger, Command::Select(nothing), is_repeatable)?.1;
+            self.intent.reads = self.look(ledger, Command::Select(nothing), is_repeatable)?.reads;
             looked = self.look(ledger, command, is_repeatable);
         }
         if let Some(&Reads { height, .. }) = self.intent.reads.as_ref().filter(|_| is_telling(&looked)) {
             let whole = |table| Range { table, condition: Condition::TRUE, last: None };
             self.note(Reads { height, ranges: tables.into_iter().map(whole).collect() });
         }
-        let (rows, reads) = looked?;
+        let Looked { rows, reads, writes, rows_written } = looked?;
         reads.into_iter().for_each(|reads| self.note(reads));
-        Ok(rows)
+        self.intent.statements.extend(writes);
+        Ok((rows, rows_written))
     }
 
     fn note(&mut self, Reads { height, ranges }: Reads) {
@@ -78,15 +104,20 @@ impl Transaction {
         }
     }
 
-    fn look(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<(Rows, Option<Reads>)> {
+    fn look(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<Looked> {
         let is_repeatable = *self.is_repeatable.get_or_insert(is_repeatable);
         let (catalogue, mut draft) = (ledger.catalogue(), TransactionBuilder::default());
-        draft.run(Command::Write(writes_seen_by(&command, &self.intent.statements)), &catalogue)?;
+        let seen = writes_seen_by(&command, &self.intent.statements);
+        let (seen_count, mut rows_written) = (seen.len(), 0);
+        draft.run(Command::Write(seen), &catalogue)?;
         let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
         let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
-        let rows =
-            ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| draft.finish(reading))?;
-        Ok((rows, draft.close()?.reads))
+        let rows = ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
+            rows_written = reading.rows_written().unwrap_or(0);
+            draft.finish(reading)
+        })?;
+        let TransactionBody { reads, mut statements } = draft.close()?;
+        Ok(Looked { rows, reads, writes: statements.split_off(seen_count), rows_written })
     }
 
     /// Returns how many rows it writes, if the transaction commits. A write that cannot be counted is refused, because
@@ -103,7 +134,7 @@ impl Transaction {
                 let counted = if self.is_repeatable.unwrap_or(is_repeatable) || self.has_savepoint() {
                     self.query(ledger, Command::Select(plan), is_repeatable)
                 } else {
-                    self.look(ledger, Command::Select(plan), is_repeatable).map(|(rows, _)| rows)
+                    self.look(ledger, Command::Select(plan), is_repeatable).map(|looked| looked.rows)
                 };
                 let count = only_number(counted.map_err(|problem| match problem.code {
                     // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
@@ -137,27 +168,28 @@ impl Transaction {
         !self.savepoints.is_empty()
     }
 
+    pub fn has_read(&self) -> bool {
+        self.intent.reads.is_some()
+    }
+
     pub fn has_written(&self) -> bool {
         self.writes() > 0
     }
 
     /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.
-    /// If that fails it has committed all the same, and the error is the one that tells a client not to redo a write.
-    pub fn commit_alone(mut self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<u64> {
+    pub fn commit_alone(self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<u64> {
         let (table, inserted) = (replaced(&statements).map(|(table, _)| table), inserted(&statements));
-        self.intent.statements = statements;
-        self.check_size()?;
-        let version = ledger.commit(self.intent)?;
+        let version = self.commit_with(ledger, statements)?;
         let Some(table) = table else { return Ok(inserted) };
-
-        let warrant = ledger.warrant.clone();
         let plan = counting(ledger, table, Versions::All, Condition::equal(ColumnId::UNTIL, version.0.into()));
-        let count = plan.and_then(|plan| only_number(ledger.read(PagedQuery::new(plan), PagedQuery::finish)?));
-        ledger.warrant = warrant;
-        count.map_err(|_| {
-            Problem::new("08007", format!("the write committed, but its rows could not be counted: {}", ledger.warrant))
-                .hint("do not redo it")
-        })
+        only_number(ledger.read_after_commit(plan.map(PagedQuery::new))?)
+    }
+
+    /// Adds `statements` without counting their rows, and commits.
+    pub fn commit_with(mut self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<Version> {
+        self.intent.statements.extend(statements);
+        self.check_size()?;
+        ledger.commit(self.intent)
     }
 
     /// One that only read asks no server.
@@ -222,6 +254,9 @@ pub fn too_large() -> Problem {
 /// If no statement assigns to a column, every row keeps its value there. So a statement that demands one value of it
 /// touches no row that a query for another value can see.
 fn writes_seen_by(query: &Command, statements: &[Statement]) -> Vec<Statement> {
+    if let Command::PlannedWrite(plan) = query {
+        return writes_seen_by(&Command::Select(plan.read()), statements);
+    }
     let Command::Select(Plan { sources, .. }) = query else { return statements.to_vec() };
     let [Source { scan, .. }] = &sources[..] else { return statements.to_vec() };
     let mut wanted = equalities(&scan.condition);

@@ -23,6 +23,7 @@ mod text;
 mod value;
 mod view;
 mod write;
+mod write_plan;
 mod zone;
 
 use std::ops::Range;
@@ -36,6 +37,7 @@ use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 pub use group::place_of;
 pub use text::with_backslashes;
 pub use view::{columns_of_view, no_column_of_view};
+pub use write::{converted, misfit};
 
 pub fn command(
     dialect: Dialect,
@@ -60,9 +62,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
     Ok(match statement {
         Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
         Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
-        Statement::Insert(insert) => Command::Write(vec![binder.insert(insert, catalogue)?]),
-        Statement::Update(update) => Command::Write(vec![binder.update(update, catalogue)?]),
-        Statement::Delete(delete) => Command::Write(vec![binder.delete(delete, catalogue)?]),
+        Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
         Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
             if binder.unbound.is_some() =>

@@ -31,6 +31,8 @@ pub enum ErrorKind {
     UnknownColumn,
     /// An inserted row has more values than its table has columns.
     TooManyValues,
+    /// An ON CONFLICT names no key of its table.
+    UnknownKey,
     UnknownFunction,
     UnknownOperator,
     UnknownParameter,
@@ -86,7 +88,10 @@ impl ValueError {
 impl SqlError {
     /// Whether a newer catalogue might have what the statement lacks.
     pub fn may_be_outdated(&self) -> bool {
-        matches!(self.kind, ErrorKind::UnknownTable | ErrorKind::UnknownColumn | ErrorKind::TooManyValues)
+        matches!(
+            self.kind,
+            ErrorKind::UnknownTable | ErrorKind::UnknownColumn | ErrorKind::UnknownKey | ErrorKind::TooManyValues
+        )
     }
 }
 

@@ -78,8 +78,9 @@ pub fn is_proposal(text: &str) -> bool {
 
 /// Whether `text` has a `*` in a select list, so that its columns may depend on the catalogue.
 pub fn selects_all_columns(text: &str) -> bool {
-    let is_star =
-        |pair: &[Token]| pair[1] == "*" && ["select", "all", "distinct", ",", "."].iter().any(|word| pair[0] == *word);
+    let is_star = |pair: &[Token]| {
+        pair[1] == "*" && ["select", "returning", "all", "distinct", ",", "."].iter().any(|word| pair[0] == *word)
+    };
     let ends_list = |pair: &[Token]| pair[0] == "*" && (pair[1] == "from" || pair[1] == ",");
     text.contains('*')
         && token::tokens(text).is_ok_and(|tokens| tokens.windows(2).any(|pair| is_star(pair) || ends_list(pair)))
@@ -311,9 +312,8 @@ fn expected(input: &Input, what: &str) -> Mistake {
 }
 
 /// SQL that people reach for and Troth lacks, by the word at which the grammar stops.
-const LACKING: [(&str, &str); 4] = [
+const LACKING: [(&str, &str); 3] = [
     ("select", "put a subquery in brackets, and end each statement with `;`"),
     ("array", "there are no arrays: use IN for a list, or string_agg to gather values"),
     ("similar", "use LIKE, or ~ with a regular expression"),
-    ("returning", "read the rows back with SELECT"),
 ];

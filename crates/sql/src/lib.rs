@@ -33,6 +33,9 @@ pub mod spell;
 mod split;
 mod syntax;
 mod total;
+mod write_plan;
+
+use std::sync::Arc;
 
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
@@ -57,6 +60,7 @@ pub use relation::Compound;
 pub use schema::Schema;
 pub use split::Splitter;
 pub use total::Total;
+pub use write_plan::{ResolvedWrite, WritePlan};
 
 /// The version of the way in which a query becomes scans, which a saved answer records.
 ///
@@ -74,11 +78,21 @@ pub enum Command {
     Explain(Plan),
     /// One statement, except that an ASSERT makes a guard of each of its comparisons.
     Write(Vec<Statement>),
+    /// A write with `ON CONFLICT` or `RETURNING`.
+    PlannedWrite(Arc<WritePlan>),
     Begin {
         is_read_only: bool,
     },
     Commit,
     Rollback,
+}
+
+impl Command {
+    /// For a caller that has no use for a write's rows before it commits. See [`WritePlan::for_effect`].
+    #[must_use]
+    pub fn for_effect(self) -> Self {
+        if let Self::PlannedWrite(plan) = &self { plan.for_effect() } else { self }
+    }
 }
 
 /// The time zone of the session that a statement comes from.

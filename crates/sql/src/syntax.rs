@@ -195,8 +195,27 @@ pub struct Order {
 #[derive(Debug)]
 pub struct Insert {
     pub table: Name,
+    pub alias: Option<Name>,
     pub columns: Option<Vec<Name>>,
     pub rows: Vec<(Vec<Assigned>, Span)>,
+    pub on_conflict: Option<OnConflict>,
+    pub returning: Vec<Item>,
+}
+
+#[derive(Debug)]
+pub struct OnConflict {
+    pub target: ConflictTarget,
+    /// Empty for `DO NOTHING`.
+    pub set: Vec<(Name, Assigned)>,
+    pub filter: Option<Expr>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum ConflictTarget {
+    Any,
+    Columns(Vec<Name>),
+    Constraint(Name),
 }
 
 #[derive(Debug)]
@@ -204,6 +223,7 @@ pub struct Update {
     pub table: Name,
     pub set: Vec<(Name, Assigned)>,
     pub filter: Option<Expr>,
+    pub returning: Vec<Item>,
 }
 
 #[derive(Debug)]
@@ -216,6 +236,7 @@ pub enum Assigned {
 pub struct Delete {
     pub table: Name,
     pub filter: Option<Expr>,
+    pub returning: Vec<Item>,
 }
 
 #[derive(Debug)]

@@ -189,7 +189,7 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
         ("INSERT INTO funds (id, id) VALUES (1, 2)", "id", "named twice"),
         ("INSERT INTO funds VALUES (9223372036854775808, 0)", "9223372036854775808", "64 bits"),
         ("INSERT INTO funds VALUES (1, NULL)", "NULL", "may not be NULL"),
-        ("INSERT INTO funds VALUES (1, 2) ON CONFLICT DO NOTHING", "ON", "end of the statement"),
+        ("INSERT INTO funds VALUES (1, 2) ON CONFLICT DO UPDATE SET id = 1", "ON CONFLICT", "(columns)"),
         ("UPDATE funds SET _since = 1", "_since", "declares no column"),
         ("DELETE FROM troth_receipts", "troth_receipts", "only the network"),
     ] {

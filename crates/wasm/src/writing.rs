@@ -46,6 +46,20 @@ impl Core {
         Ok(object(&[("outcome", values::outcome(id, outcome))]))
     }
 
+    /// Starts on the rows that a write returns, once it has committed in the transaction `id`.
+    pub async fn returned(
+        &self,
+        id: &str,
+        sql: &str,
+        parameters: Vec<JsValue>,
+        cancelled: Promise,
+    ) -> Result<Reading, Thrown> {
+        let id = TransactionId::parse(self.light_client.network(), id).map_err(invalid)?;
+        let parameters = values::parameters(sql, parameters)?;
+        let write = unless(cancelled.clone(), self.light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
+        Ok(Reading::new(self, unless(cancelled, self.light_client.returned(write, id)).await??, None))
+    }
+
     /// The steps of a write share one timeout, which began then by the host's monotonic clock.
     fn for_write_since(&self, began_ms: f64) -> LightClientOn<Script> {
         self.light_client.for_write_since(Duration::from_micros((began_ms * 1000.0) as u64))
@@ -60,16 +74,19 @@ impl Core {
 #[wasm_bindgen]
 impl Draft {
     /// Takes a write, or starts on a query. After an error the transaction cannot commit.
+    /// If it is run `for_effect`, the caller has no use for its rows.
     pub async fn run(
         &self,
         sql: &str,
         parameters: Vec<JsValue>,
+        for_effect: bool,
         cancelled: Promise,
     ) -> Result<Option<Reading>, Thrown> {
         let light_client = &self.core.light_client;
         let run = async {
             let parameters = values::parameters(sql, parameters)?;
             let command = unless(cancelled, light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
+            let command = if for_effect { command.for_effect() } else { command };
             let reading = self.draft.borrow_mut().run(command, &light_client.catalogue()).map_err(invalid)?;
             Ok::<_, Thrown>(reading.map(|reading| reading.following_schema(sql, &parameters)))
         };

@@ -25,6 +25,10 @@ export interface Settings {
 export interface Statement extends ReturnType<typeof Sql.spell> {
   /** The handle of the transaction that it is part of. */
   draft?: number;
+  /** Whether the transaction has no use for its rows. */
+  forEffect?: boolean;
+  /** The id of the transaction in which it has committed, if it is a write whose rows are wanted. */
+  committedIn?: string;
   keepProof: boolean;
 }
 
@@ -92,11 +96,13 @@ export class LocalEngine {
 
   /** Gives a query's first step, or nothing for a transaction's write. */
   async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
-    const { text, parameters, draft, keepProof } = statement;
-    if (draft !== undefined) await this.#loadWrites(cancelled);
-    const reading = await (draft === undefined
-      ? this.#core.read(text, parameters, cancelled)
-      : this.#draft(draft).run(text, parameters, cancelled));
+    const { text, parameters, draft, forEffect = false, committedIn, keepProof } = statement;
+    if (draft !== undefined || committedIn !== undefined) await this.#loadWrites(cancelled);
+    const reading = await (draft !== undefined
+      ? this.#draft(draft).run(text, parameters, forEffect, cancelled)
+      : committedIn !== undefined
+        ? this.#core.returned(committedIn, text, parameters, cancelled)
+        : this.#core.read(text, parameters, cancelled));
     if (!reading) return undefined;
     const columns = reading.columns();
     this.#queries.set(handle, { reading, columns, keepProof });

@@ -1,5 +1,5 @@
 import { callUnless, newHandle, tell } from "./calling.js";
-import type { Engine, Step } from "./engine.js";
+import type { Engine, Statement, Step } from "./engine.js";
 import { toHex } from "./hex.js";
 import { unpack } from "./rows.js";
 import { Sql } from "./sql.js";
@@ -17,7 +17,7 @@ export interface QueryOptions extends PageOptions {
   keepProof?: boolean;
 }
 
-export async function whole<Row>(engine: Engine, statement: Sql, options: QueryOptions): Promise<Answer<Row>> {
+export async function whole<Row>(engine: Engine, statement: Sql, options: StepOptions): Promise<Answer<Row>> {
   const taken = await allSteps(engine, statement, options);
   const last = taken.at(-1);
   if (!last?.warrant) throw new Error("an answer ended without a warrant");
@@ -25,9 +25,9 @@ export async function whole<Row>(engine: Engine, statement: Sql, options: QueryO
   return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
 }
 
-/** A write gives no rows. */
-export async function inTransaction<Row>(engine: Engine, draft: number, statement: Sql, signal?: AbortSignal) {
-  return (await allSteps(engine, statement, { signal, draft })).flatMap(rowsOf<Row>);
+/** A write gives no rows unless it has `RETURNING`. */
+export async function inTransaction<Row>(engine: Engine, statement: Sql, options: StepOptions) {
+  return (await allSteps(engine, statement, options)).flatMap(rowsOf<Row>);
 }
 
 export async function* inPages<Row>(
@@ -44,7 +44,7 @@ export async function* inPages<Row>(
   }
 }
 
-type StepOptions = QueryOptions & { draft?: number };
+type StepOptions = QueryOptions & Pick<Statement, "draft" | "forEffect" | "committedIn">;
 
 async function allSteps(engine: Engine, statement: Sql, options: StepOptions): Promise<Step[]> {
   const taken = [];
@@ -56,8 +56,8 @@ async function allSteps(engine: Engine, statement: Sql, options: StepOptions): P
 const abandoned = new FinalizationRegistry<[Engine, number]>(([engine, handle]) => tell(engine.close(handle)));
 
 async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
-  const { signal, draft, keepProof = false, onProgress } = options;
-  const spelt = { ...Sql.spell(statement), draft, keepProof };
+  const { signal, draft, forEffect, committedIn, keepProof = false, onProgress } = options;
+  const spelt = { ...Sql.spell(statement), draft, forEffect, committedIn, keepProof };
   const handle = newHandle();
   let step: Step | undefined;
   abandoned.register(spelt, [engine, handle], spelt);

@@ -8,7 +8,7 @@ import type { AnyRow } from "./types.js";
 
 /** Its queries all show one height, together with its own writes. No server hears of those before it is whole. */
 export interface Transaction {
-  /** Gives the statement's rows: none, if it is a write. After an error the transaction cannot commit. */
+  /** Gives the rows of a query, or of a write's `RETURNING`. After an error the transaction cannot commit. */
   run<Row = AnyRow>(statement: Sql): Promise<Row[]>;
 }
 
@@ -20,7 +20,7 @@ export async function drafted<T>(
   engine: Engine,
   { publicKey, secret }: Key,
   body: (transaction: Transaction) => T | Promise<T>,
-  signal: AbortSignal | undefined,
+  options: { signal?: AbortSignal; forEffect?: boolean },
 ): Promise<{ value: T; bytes: Uint8Array; began: number; checkWhole: () => void }> {
   const draft = newHandle();
   // Statements run one after another. The first error ends them all.
@@ -34,7 +34,7 @@ export async function drafted<T>(
     run<Row>(statement: Sql) {
       unfinished++;
       if (!isOpen) return Promise.reject(new TrothError("invalid", "this transaction has ended"));
-      const rows = last.then(() => inTransaction<Row>(engine, draft, statement, signal));
+      const rows = last.then(() => inTransaction<Row>(engine, statement, { ...options, draft }));
       last = rows;
       const finish = () => unfinished--;
       rows.then(finish, finish);
@@ -50,7 +50,7 @@ export async function drafted<T>(
     checkWhole();
     await last;
     const began = performance.now();
-    const bytes = await callUnless(signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
+    const bytes = await callUnless(options.signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
     return { value, bytes, began, checkWhole };
   } finally {
     isOpen = false;

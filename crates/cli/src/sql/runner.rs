@@ -15,8 +15,10 @@ use tokio::{
 use troth_client::{
     Action, Error, Invalid, LightClient, Outcome, PagedQuery, Session, TransactionBody, Unsent, Warrant,
 };
-use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, TransactionId};
+use troth_model::{Catalogue, Datum, Ending, Hash, Height, SecretKey, TransactionId};
+use troth_sql::WritePlan;
 
+const NO_KEY: &str = "a write must be signed; give a member's key with --key FILE";
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
 const TAKEN_FOR_BEGIN: &str = "Taken for a BEGIN: nothing commits until this transaction is ended.";
 
@@ -27,6 +29,8 @@ pub struct Runner {
     pub archive: Option<Archive>,
     light_client: LightClient,
     session: Session,
+    /// The rows that the last write returns. They are read once its outcome has been reported.
+    returning: Option<PagedQuery>,
     runtime: Runtime,
     /// Present if Ctrl-C ends only the statement, and not the process.
     ctrl_c: RefCell<Option<Signal>>,
@@ -36,8 +40,8 @@ impl Runner {
     pub fn new(light_client: LightClient, format: Format) -> Result<Self> {
         // A worker notices connections closing while this thread waits for input.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let (key, parameters, archive, session, ctrl_c) = Default::default();
-        Ok(Self { format, key, parameters, archive, light_client, session, runtime, ctrl_c })
+        let (key, parameters, archive, session, returning, ctrl_c) = Default::default();
+        Ok(Self { format, key, parameters, archive, light_client, session, returning, runtime, ctrl_c })
     }
 
     /// From now on Ctrl-C cancels a statement. Any that came before this call is forgotten.
@@ -65,6 +69,14 @@ impl Runner {
     ///
     /// An error is this machine's, such as a full disk. All else is in the report.
     pub(super) fn run_next(&mut self, script: &mut Script) -> Result<Option<(Report, usize)>> {
+        if let Some(reading) = self.returning.take() {
+            let report = self.read("", reading)?;
+            if report.exit_code() != 0 {
+                show::note("The write has committed, so do not redo it. Only its rows cannot be shown.");
+                script.fail(false);
+            }
+            return Ok(Some((report, 0)));
+        }
         let next = script.next_statement(self.is_in_transaction()).context("cannot read the statements")?;
         let Some(statement) = next else { return Ok(None) };
         let report = match statement.damage {
@@ -94,6 +106,7 @@ impl Runner {
             Ok(Action::Nothing) => Ok(Report::Ok),
             Ok(Action::Read(reading)) => self.read(sql, *reading),
             Ok(Action::Commit(intent)) => Ok(self.commit(intent)),
+            Ok(Action::Write(plan)) => Ok(self.write(plan)),
             Err(Invalid::Sql(error)) => Ok(Report::bad_sql(sql, &error)),
             Err(invalid) => Ok(Report::invalid(invalid)),
         }
@@ -127,6 +140,10 @@ impl Runner {
             |reading: &PagedQuery| Sheet::new(format, reading.columns().iter().map(|column| &column.name));
         let mut sheet = None;
         let mut draft = match &self.archive {
+            Some(_) if reading.is_write() => {
+                show::note("These rows are not saved: only a query's can be.");
+                None
+            }
             Some(_) if reading.shows_own_writes() => {
                 show::note("This answer is not saved: it shows writes that have not committed.");
                 None
@@ -151,6 +168,7 @@ impl Runner {
             }
         }
         let sheet = sheet.unwrap_or_else(|| empty_sheet(&reading));
+        let has_columns = !reading.columns().is_empty();
         let warrant = self.session.finish(reading);
         if let Some(draft) = &mut draft {
             match self.wait(self.light_client.prove_date(&warrant, draft.first_catalogue)) {
@@ -164,7 +182,27 @@ impl Runner {
         if let (Some(archive), Some(draft)) = (&mut self.archive, draft) {
             archive.keep(draft)?;
         }
-        Ok(Report::Verified { sheet, warrant, saved: None })
+        Ok(if has_columns { Report::Verified { sheet, warrant, saved: None } } else { Report::Ok })
+    }
+
+    fn write(&mut self, plan: Arc<WritePlan>) -> Report {
+        if self.key.is_none() {
+            return Report::invalid(NO_KEY);
+        }
+        let report = match self.wait(self.light_client.resolve(&plan)) {
+            Some(Ok(intent)) => self.commit(intent),
+            Some(Err(Unsent::Unanswered(Error::Answer(error)))) => Report::invalid(error),
+            Some(Err(Unsent::Unanswered(error))) => error.into(),
+            Some(Err(invalid)) => Report::invalid(invalid),
+            None => Report::Cancelled,
+        };
+        if let Report::Included { receipt, .. } = &report
+            && receipt.ending == Ending::Committed
+            && !plan.headings.is_empty()
+        {
+            self.returning = Some(PagedQuery::returned_by(plan, receipt.version));
+        }
+        report
     }
 
     fn commit(&self, intent: TransactionBody) -> Report {
@@ -172,7 +210,7 @@ impl Runner {
             Some(key) => key,
             // Its reads were all true at one height. Only a receipt could say that they still are.
             None if intent.statements.is_empty() => return Report::Ok,
-            None => return Report::invalid("a write must be signed; give a member's key with --key FILE"),
+            None => return Report::invalid(NO_KEY),
         };
         let light_client = self.light_client.for_one_write();
         let (signed, offline) = match self.wait(light_client.sign(key, intent.clone())) {

@@ -1,13 +1,41 @@
 //! From an intent to a signed transaction, and from that to its proven outcome.
 
-use crate::{Client, Error, LightClientOn, Outcome, Platform, TooLarge, TransactionBody, Unsent};
+use crate::{
+    Client, Error, Invalid, LightClientOn, Outcome, PagedQuery, Platform, TooLarge, TransactionBody,
+    TransactionBuilder, Unsent,
+};
 use std::time::Duration;
 use troth_model::{
     Datum, Ending, Hash, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
 };
-use troth_sql::Command;
+use troth_sql::{Command, WritePlan};
 
 impl<D: Platform> LightClientOn<D> {
+    /// The transaction of one write with `ON CONFLICT` or `RETURNING`. This reads whatever the write depends on.
+    pub async fn resolve(&self, plan: &WritePlan) -> Result<TransactionBody, Unsent> {
+        let mut builder = TransactionBuilder::default();
+        if let Some(mut reading) = builder.run(plan.for_effect(), &self.catalogue())? {
+            self.complete(&mut reading).await?;
+            builder.finish(reading);
+        }
+        Ok(builder.close()?)
+    }
+
+    /// Starts on the rows that `write` returns, given the transaction in which it was the only write to its table.
+    pub async fn returned(&self, write: Command, id: TransactionId) -> Result<PagedQuery, Unsent> {
+        let plan = match write {
+            Command::PlannedWrite(plan) if !plan.headings.is_empty() => plan,
+            _ => return Err(Invalid::NotReturning.into()),
+        };
+        match self.outcome(id).await {
+            Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed => {
+                Ok(PagedQuery::returned_by(plan, receipt.version))
+            }
+            Outcome::Unknown(error) => Err(error.into()),
+            _ => Err(Invalid::NotCommitted.into()),
+        }
+    }
+
     /// The expiry counts from [`Self::time`]. By a fast wall clock it could let a liar keep the write for a day.
     pub async fn sign(&self, key: &SecretKey, intent: impl Into<TransactionBody>) -> Result<SignedTransaction, Unsent> {
         Ok(self.unsigned(key.public(), intent).await?.sign(self.network(), key))

@@ -27,15 +27,23 @@ impl TransactionBuilder {
         Self { is_read_only, ..Self::default() }
     }
 
-    /// Takes a write, or starts on a query. Hand the reading to [`Self::finish`], or the transaction cannot commit.
+    /// Takes a write, or starts on a query. A write with `ON CONFLICT` or `RETURNING` is run as a query is.
+    /// Hand the reading to [`Self::finish`], or the transaction cannot commit.
     pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<PagedQuery>, Invalid> {
         self.is_spoiled |= std::mem::take(&mut self.is_reading);
         let reading = match command {
-            Command::Write(_) if self.is_read_only => Err(Invalid::ReadOnly),
+            Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => Err(Invalid::ReadOnly),
             Command::Write(statements) => {
                 self.intent.statements.extend(statements);
                 return Ok(None);
             }
+            Command::PlannedWrite(plan) => match plan.unforeseeable_column() {
+                Some(column) => Err(Invalid::Unforeseeable(column.into())),
+                None => {
+                    self.is_reading = true;
+                    return Ok(Some(PagedQuery::resolving(plan, self.height(), &self.intent.statements, catalogue)?));
+                }
+            },
             Command::Select(plan) => Ok(PagedQuery::new(plan)),
             Command::Explain(plan) => Ok(PagedQuery::explaining(plan, catalogue)),
             Command::Begin { .. } => Err(Invalid::Nested),
@@ -46,12 +54,16 @@ impl TransactionBuilder {
         Ok(Some(reading?.in_transaction(self.height(), &self.intent.statements, catalogue)?))
     }
 
-    /// Notes what a complete reading depended on.
-    pub fn finish(&mut self, reading: PagedQuery) -> Warrant {
+    /// Notes what a complete reading depended on, and what it writes.
+    pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
+        let write = reading.take_write();
+        self.is_spoiled |= write.is_none();
+        let (statements, earlier_ranges) = write.unwrap_or_default();
+        self.intent.statements.extend(statements);
         if let Some(Reads { height, ranges }) = reading.reads() {
             let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
             self.is_spoiled |= reads.height != height;
-            for range in ranges {
+            for range in earlier_ranges.into_iter().chain(ranges) {
                 if !reads.ranges.contains(&range) {
                     reads.ranges.push(range);
                 }

@@ -4,8 +4,9 @@
 //! Otherwise the writes after it would commit one by one.
 
 use crate::{Invalid, PagedQuery, TransactionBody, TransactionBuilder, Warrant};
+use std::sync::Arc;
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Boundary, Command, SqlError};
+use troth_sql::{Boundary, Command, SqlError, WritePlan};
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
@@ -23,6 +24,9 @@ pub enum Action {
     Read(Box<PagedQuery>),
     /// Sign and submit this. If it has no statements, that only proves that its reads were still true.
     Commit(TransactionBody),
+    /// A write outside any transaction. Commit what [`crate::LightClientOn::resolve`] makes of it, and then read its rows
+    /// with [`PagedQuery::returned_by`].
+    Write(Arc<WritePlan>),
 }
 
 impl Session {
@@ -73,6 +77,7 @@ impl Session {
             (Command::Select(plan), None) => read(PagedQuery::new(plan)),
             (Command::Explain(plan), None) => read(PagedQuery::explaining(plan, catalogue)),
             (Command::Write(statements), None) => Action::Commit(statements.into()),
+            (Command::PlannedWrite(plan), None) => Action::Write(plan),
         })
     }
 

@@ -117,6 +117,10 @@ impl Runtime {
             ("obj_description", [oid, rest @ ..]) if rest.iter().all(|catalogue| *catalogue == "pg_class".into()) => {
                 objects.comment(oid.int()?, Some(0)).into()
             }
+            ("pg_get_viewdef", [view, ..]) => {
+                let oid = objects.find("regclass", view).map_or(Ok(None), |found| found.int())?;
+                objects.views.iter().find(|view| Some(view.oid) == oid).map(|view| view.query).into()
+            }
             ("col_description", [oid, number]) => objects.comment(oid.int()?, number.int()?).into(),
             _ if UNKNOWN.contains(&name) => Value::Null,
             ("format_type", [Value::Null, _]) => Value::Null,
@@ -374,6 +378,7 @@ fn result_of(name: &str) -> Option<Oid> {
         | "pg_size_pretty"
         | "pg_get_expr"
         | "pg_get_constraintdef"
+        | "pg_get_viewdef"
         | "pg_get_indexdef" => TEXT,
         "pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable" => BOOL,
         _ if is_always_true(name) => BOOL,

@@ -144,7 +144,7 @@ impl<'a> Scope<'a> {
         Ok(table)
     }
 
-    /// A function in FROM. Its one column has the name of its table.
+    /// A function in FROM, which may read the tables before it. If it has one column, that has the name of its table.
     fn series(
         &self,
         written: &ObjectName,
@@ -153,39 +153,44 @@ impl<'a> Scope<'a> {
         alias: &Option<TableAlias>,
         earlier: &[Source],
     ) -> Checked<Rc<Table>> {
-        let function = &qualified(written).1;
-        let (mut oid, mut relation) = (check::FOREIGN, Relation::Values(Vec::new()));
-        if self.is_sketch || function == "pg_options_to_table" {
-            let uses = &Uses::default();
-            let scope = Scope { sources: earlier, uses, outer: Some(self), ..*self };
-            // psql calls it on the options of foreign tables, of which there are none.
-            if let ("pg_options_to_table", [options], false) = (&**function, arguments, is_numbered) {
-                scope.expect(options, scope.check_plain(options)?, types::array::of(types::TEXT))?;
-                self.local.notes.put_off(Problem::unsupported(function));
-                let fields = ["option_name", "option_value"].map(|name| Field { name: name.into(), oid: types::TEXT });
-                let refusal = self.local.runtime.refusal(Problem::unsupported(function));
-                return Ok(Rc::new(Table::new(
-                    fields.into(),
-                    Relation::Values(vec![vec![refusal, self.formula(options)?]]),
-                )));
-            }
-            oid = scope.check_function(written, arguments)?;
-            // The function gives one column, which an unknown one may not. It is called once, and not for each row of the
-            // tables before it.
-            if function == "_pg_expandarray"
-                || (oid == check::FOREIGN && !functions::is_set(function))
-                || !uses.columns.borrow().is_empty()
-                || uses.aggregates.get() > 0
-                || uses.sets.get() > usize::from(functions::is_set(function))
-            {
-                return Err(Problem::unsupported(format!("this call of {function} in FROM")));
-            }
-        } else {
-            relation = self.local.rows_of(vec![(function.clone(), self.formulas(arguments.iter().copied())?)]);
+        let (function, uses) = (&qualified(written).1, &Uses::default());
+        let scope = Scope { sources: earlier, uses, outer: Some(self), ..*self };
+        // psql calls it on the options of foreign tables, of which there are none.
+        if let ("pg_options_to_table", [options], false) = (&**function, arguments, is_numbered) {
+            scope.expect(options, scope.check_plain(options)?, types::array::of(types::TEXT))?;
+            self.local.notes.put_off(Problem::unsupported(function));
+            let fields = ["option_name", "option_value"].map(|name| Field { name: name.into(), oid: types::TEXT });
+            let refusal = self.local.runtime.refusal(Problem::unsupported(function));
+            return Ok(Rc::new(Table::new(
+                fields.into(),
+                Relation::Values(vec![vec![refusal, self.formula(options)?]]),
+            )));
         }
-        let mut fields = vec![Field { name: alias.as_ref().map_or(function.into(), |alias| name(&alias.name)), oid }];
+
+        // Only here can `unnest` take several arrays. It gives a column for each.
+        let is_zipped = function == "unnest" && arguments.len() > 1 && qualified(written).0.is_none();
+        let calls = if is_zipped { arguments.chunks(1).collect() } else { vec![arguments] };
+        let column = alias.as_ref().filter(|_| !is_zipped).map_or(function.into(), |alias| name(&alias.name));
+        let (mut fields, mut lowered) = (Vec::new(), Vec::new());
+        for arguments in calls {
+            let mut oid = check::FOREIGN;
+            if self.is_sketch {
+                oid = scope.check_function(written, arguments)?;
+                // Each call gives one column, which that of an unknown function may not.
+                if function == "_pg_expandarray"
+                    || (oid == check::FOREIGN && !functions::is_set(function))
+                    || uses.aggregates.get() > 0
+                    || uses.sets.take() > usize::from(functions::is_set(function))
+                {
+                    return Err(Problem::unsupported(format!("this call of {function} in FROM")));
+                }
+            } else {
+                lowered.push((function.clone(), scope.formulas(arguments.iter().copied())?));
+            }
+            fields.push(Field { name: column.clone(), oid });
+        }
         fields.extend(is_numbered.then(|| Field { name: "ordinality".into(), oid: types::INT8 }));
-        Ok(Rc::new(Table::new(fields, relation)))
+        Ok(Rc::new(if self.is_sketch { Table::empty(fields) } else { Table::new(fields, self.local.rows_of(lowered)) }))
     }
 
     /// The sources, joined.

@@ -5,8 +5,7 @@ use crate::types;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{collections::HashSet, sync::LazyLock};
 use troth_model::{Annotations, Catalogue, Column, ColumnId, RuleKind, Table, Type};
-use troth_sql::Kind;
-use troth_sql::spell;
+use troth_sql::{Command, Heading, Kind, spell};
 
 pub const SCHEMAS: [(i64, &str); 3] = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
 pub const PG_CATALOG: i64 = 11;
@@ -35,11 +34,20 @@ static QUOTED: LazyLock<HashSet<&str>> = LazyLock::new(|| KEYWORDS.split(' ').co
 #[derive(Default)]
 pub struct Objects<'a> {
     pub tables: Vec<(i64, &'a Table)>,
+    pub views: Vec<View<'a>>,
     pub indexes: Vec<Index<'a>>,
     pub constraints: Vec<Constraint<'a>>,
     pub enumerations: Vec<(i64, &'a str, &'a [String])>,
     annotations: Option<&'a Annotations>,
     count: i64,
+}
+
+pub struct View<'a> {
+    pub oid: i64,
+    pub query: &'a str,
+    /// A table with its name and its columns. A type that no column can have is TEXT there.
+    pub shape: Table,
+    headings: Vec<Heading>,
 }
 
 pub struct Index<'a> {
@@ -82,7 +90,29 @@ impl<'a> Objects<'a> {
                 }
             }
         }
+        catalogue.annotations().views.iter().for_each(|view| objects.add_view(view, catalogue));
         objects
+    }
+
+    /// The tables, and then the views.
+    pub fn relations(&self) -> impl Iterator<Item = (i64, &Table)> {
+        let tables = self.tables.iter().map(|(oid, table)| (*oid, &**table));
+        tables.chain(self.views.iter().map(|view| (view.oid, &view.shape)))
+    }
+
+    /// One whose query this version cannot read is left out.
+    fn add_view(&mut self, view: &'a troth_model::View, catalogue: &Catalogue) {
+        let Ok(Command::Select(plan)) = troth_sql::parse(&view.query, &[], catalogue) else { return };
+        let column = |Heading { name, kind }: &Heading| {
+            let kind = if let Kind::Of(kind) = kind { kind.clone() } else { Type::Text { chars_max: None } };
+            Column { name: name.clone(), kind, nullable: true, default: troth_model::Value::Null }
+        };
+        let hidden = catalogue.tables()[0].columns[..ColumnId::HIDDEN].iter().cloned();
+        let columns = hidden.chain(plan.headings.iter().map(column)).collect();
+        let (primary_key, indexes, rules, unchecked_rules) = Default::default();
+        let (oid, shape) =
+            (self.next_oid(), Table { name: view.name.clone(), columns, primary_key, indexes, rules, unchecked_rules });
+        self.views.push(View { oid, query: &view.query, shape, headings: plan.headings });
     }
 
     /// Drivers remember the OIDs of types, so these depend on the name, and not on how many objects the schema has gained.
@@ -170,7 +200,7 @@ impl<'a> Objects<'a> {
 
     /// The comment on a table's column of this number, or with 0 on the table.
     pub fn comment(&self, oid: Option<i64>, number: Option<i64>) -> Option<String> {
-        let (_, table) = self.tables.iter().find(|(known, _)| Some(*known) == oid)?;
+        let (_, table) = self.relations().find(|(known, _)| Some(*known) == oid)?;
         let column = match usize::try_from(number?).ok()? {
             0 => None,
             number => Some(table.declared().get(number - 1)?.name.as_str()),
@@ -178,12 +208,15 @@ impl<'a> Objects<'a> {
         self.annotations?.comment(&table.name, column).map(String::from)
     }
 
-    /// A column's type, and its modifier.
-    pub fn type_of(&self, Column { kind, .. }: &Column) -> (i64, i64) {
+    /// The type and the modifier of the column that has this `number` in its `owner`.
+    pub fn type_of(&self, owner: i64, number: i64, Column { kind, .. }: &Column) -> (i64, i64) {
+        let in_view =
+            self.views.iter().find(|view| view.oid == owner).map(|view| &view.headings[number as usize - 1].kind);
         match kind {
             Type::Enum { name, .. } => {
                 (self.enumerations.iter().find(|known| known.1 == name).map_or(0, |known| known.0), -1)
             }
+            _ if let Some(kind) = in_view => (types::of_kind(kind).into(), -1),
             Type::Text { chars_max: Some(max) } => (types::VARCHAR.into(), i64::from(*max) + HEADER_BYTES),
             _ => {
                 let modifier = match *kind {
@@ -222,7 +255,7 @@ impl<'a> Objects<'a> {
     pub fn find(&self, class: &str, sought: &Value) -> Option<Value> {
         let mut known: Vec<(i64, String)> = match class {
             "regclass" => {
-                let tables = self.tables.iter().map(|(oid, table)| (*oid, quoted(&table.name)));
+                let tables = self.relations().map(|(oid, table)| (oid, quoted(&table.name)));
                 let own = (1..).zip(super::tables::names().map(String::from));
                 tables.chain(self.indexes.iter().map(|index| (index.oid, quoted(index.name)))).chain(own).collect()
             }
@@ -239,8 +272,8 @@ impl<'a> Objects<'a> {
             _ => SCHEMAS.map(|(oid, name)| (oid, name.into())).into(),
         };
         let text = sought.text()?;
-        let name =
-            text.trim_start_matches("pg_catalog.").trim_start_matches("public.").trim_start_matches("\"public\".");
+        let in_schema = |schema| Some(text.strip_prefix(schema)?.trim_start().strip_prefix('.')?.trim_start());
+        let name = ["pg_catalog", "public", "\"public\""].into_iter().find_map(in_schema).unwrap_or(&text);
         let oid = sought.int().ok().flatten().or(types::named(name).filter(|_| class == "regtype").map(i64::from));
         let name = if name.starts_with('"') { name.into() } else { name.to_lowercase() };
         known.retain(|(known, spelling)| {

@@ -2,7 +2,7 @@
 
 use super::{
     Local, check,
-    objects::{Constraint, Index, PG_CATALOG, PUBLIC, SCHEMAS, numbers},
+    objects::{Constraint, Index, PG_CATALOG, PUBLIC, SCHEMAS, View, numbers, quoted},
     value::{Table, Value},
 };
 use crate::{
@@ -91,9 +91,10 @@ impl Local<'_> {
         let (objects, database) = (self.runtime.objects(), self.settings.database.as_str());
         let (tables, indexes, constraints) =
             (objects.tables.iter(), objects.indexes.iter(), objects.constraints.iter());
-        let columns = tables.clone().flat_map(|&(oid, table)| {
+        let columns = objects.relations().flat_map(|(oid, table)| {
             table.declared().iter().zip(1i64..).map(move |(column, n)| (oid, table, column, n))
         });
+        let views = objects.views.iter();
         let yes = |truth| if truth { "YES" } else { "NO" };
         let standard = |Constraint { name, table: (_, table), .. }: &Constraint| {
             row![database, "public", *name, database, "public", &*table.name]
@@ -113,6 +114,9 @@ impl Local<'_> {
                     row![oid, &*table.name, "r", table.declared().len(), checks, true, true, 0i64]
                 });
                 tables
+                    .chain(views.map(|View { oid, shape, .. }| {
+                        row![*oid, &*shape.name, "v", shape.declared().len(), 0i64, false, false, 0i64]
+                    }))
                     .chain(
                         indexes
                             .map(|index| row![index.oid, index.name, "i", index.parts.len(), 0i64, false, false, TRIE]),
@@ -123,11 +127,18 @@ impl Local<'_> {
             "tables" => {
                 let is_writable =
                     |table: &troth_model::Table| table.rules.iter().all(|rule| rule.kind != RuleKind::System);
-                tables.map(|(_, table)| row![database, "public", &*table.name, yes(is_writable(table))]).collect()
+                let views = views.map(|view| row![database, "public", &*view.shape.name, "NO", "VIEW"]);
+                tables
+                    .map(|(_, table)| row![database, "public", &*table.name, yes(is_writable(table))])
+                    .chain(views)
+                    .collect()
             }
+            "pg_views" => views.map(|view| row![&*view.shape.name, OWNER, view.query]).collect(),
+            "views" => views.map(|view| row![database, "public", &*view.shape.name, view.query]).collect(),
             "pg_attribute" => {
                 let attribute = |owner: i64, name: &str, n: i64, column: Option<&Column>| {
-                    let (oid, modifier) = column.map_or((types::INT8.into(), -1), |column| objects.type_of(column));
+                    let (oid, modifier) =
+                        column.map_or((types::INT8.into(), -1), |column| objects.type_of(owner, n, column));
                     let size = i64::from(types::find(oid as u32).map_or(4, |known| known.size));
                     row![
                         owner,
@@ -137,7 +148,7 @@ impl Local<'_> {
                         modifier,
                         size,
                         column.is_some_and(|column| !column.nullable),
-                        column.and_then(default).is_some()
+                        column.is_some_and(|column| column.default != troth_model::Value::Null)
                     ]
                 };
                 let indexed = indexes.flat_map(|Index { oid, table: (_, table), parts, .. }| {
@@ -153,13 +164,16 @@ impl Local<'_> {
                     .chain(indexed)
                     .collect()
             }
-            "pg_attrdef" => columns.filter_map(|(oid, _, column, n)| Some(row![oid, n, default(column)?])).collect(),
+            "pg_attrdef" => {
+                columns.filter_map(|(oid, table, column, n)| Some(row![oid, n, default(table, column)?])).collect()
+            }
             "columns" => {
-                let described = columns.map(|(_, table, column, n)| {
-                    let (schema, name, spelling) = match (&column.kind, types::find(objects.type_of(column).0 as u32)) {
-                        (_, Some(known)) => ("pg_catalog", known.name.into(), known.spelling),
-                        (kind, None) => ("public", kind.to_string(), "USER-DEFINED"),
-                    };
+                let described = columns.map(|(oid, table, column, n)| {
+                    let (schema, name, spelling) =
+                        match (&column.kind, types::find(objects.type_of(oid, n, column).0 as u32)) {
+                            (_, Some(known)) => ("pg_catalog", known.name.into(), known.spelling),
+                            (kind, None) => ("public", kind.to_string(), "USER-DEFINED"),
+                        };
                     let length = match column.kind {
                         Type::Text { chars_max: Some(length) } | Type::Char { length } => Some(i64::from(length)),
                         _ => None,
@@ -169,8 +183,15 @@ impl Local<'_> {
                         _ => column.kind.integer_range().map(|range| i64::from(range.end().ilog2()) + 2),
                     };
                     let scale = i64::from(column.kind.scale());
-                    let place =
-                        row![database, "public", &*table.name, &*column.name, n, default(column), yes(column.nullable)];
+                    let place = row![
+                        database,
+                        "public",
+                        &*table.name,
+                        &*column.name,
+                        n,
+                        default(table, column),
+                        yes(column.nullable)
+                    ];
                     [
                         place,
                         row![
@@ -225,26 +246,32 @@ impl Local<'_> {
                 let own = own.flat_map(|(known, category, item)| {
                     let (oid, array) = (i64::from(known.oid), i64::from(known.array));
                     [
-                        row![
-                            oid,
-                            known.name,
-                            PG_CATALOG,
-                            i64::from(known.size),
-                            "b",
-                            category,
-                            i64::from(item),
-                            array,
-                            format!("{}in", known.name)
-                        ],
-                        row![array, format!("_{}", known.name), PG_CATALOG, -1i64, "b", "A", oid, 0i64, "array_in"],
+                        [
+                            row![
+                                oid,
+                                known.name,
+                                PG_CATALOG,
+                                i64::from(known.size),
+                                "b",
+                                category,
+                                i64::from(item),
+                                array,
+                                format!("{}in", known.name)
+                            ],
+                            binary_functions(oid, known.name),
+                        ]
+                        .concat(),
+                        [
+                            row![array, format!("_{}", known.name), PG_CATALOG, -1i64, "b", "A", oid, 0i64, "array_in"],
+                            binary_functions(0, "array"),
+                        ]
+                        .concat(),
                     ]
                 });
-                own.chain(
-                    objects
-                        .enumerations
-                        .iter()
-                        .map(|&(oid, name, _)| row![oid, name, PUBLIC, 4i64, "e", "E", 0i64, 0i64, "enum_in"]),
-                )
+                own.chain(objects.enumerations.iter().map(|&(oid, name, _)| {
+                    [row![oid, name, PUBLIC, 4i64, "e", "E", 0i64, 0i64, "enum_in"], binary_functions(1, "enum")]
+                        .concat()
+                }))
                 .collect()
             }
             "pg_enum" => {
@@ -258,6 +285,18 @@ impl Local<'_> {
     }
 }
 
-fn default(column: &Column) -> Option<String> {
-    spell::default(column).filter(|_| !column.is_identity())
+/// Tools know a generated id by the default that PostgreSQL gives to a SERIAL.
+fn default(table: &troth_model::Table, column: &Column) -> Option<String> {
+    let sequence = || quoted(&format!("{}_{}_seq", table.name, column.name)).replace('\'', "''");
+    if column.is_identity() { Some(format!("nextval('{}'::regclass)", sequence())) } else { spell::default(column) }
+}
+
+/// PostgreSQL's functions for a type's binary format. ADBC tells types apart by their names.
+fn binary_functions(oid: i64, name: &str) -> Vec<Value> {
+    const FIRST_OID: i64 = 1 << 29;
+    let is_parted =
+        ["array", "date", "enum", "interval", "numeric", "timestamp", "timestamptz", "uuid"].contains(&name);
+    let function =
+        |n, verb| Value::Object(FIRST_OID + 2 * oid + n, [name, verb].join(if is_parted { "_" } else { "" }));
+    vec![function(0, "recv"), function(1, "send")]
 }

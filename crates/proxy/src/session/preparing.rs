@@ -91,7 +91,9 @@ impl Session<'_> {
             }
             Control::Declare { name, is_held, body } => {
                 let query = inner(self, body, declared)?;
-                query.fields.as_ref().ok_or_else(|| Problem::new("42P11", "a cursor needs a query"))?;
+                if query.fields.is_none() || matches!(query.body, Body::Ledger { is_query: false, .. }) {
+                    return Err(Problem::new("42P11", "a cursor needs a query"));
+                }
                 parameters.clone_from(&query.parameters);
                 Body::Declare { name, is_held, query }
             }

@@ -9,7 +9,7 @@ use crate::syntax::{self, Expr, Form, Item, JoinKind, On, Order, Select, SystemT
 use crate::{Aggregation, Formula, Heading, Join, Kind, Operand, Plan, SortKey, Source, Window, pushdown};
 
 /// For the select list, GROUP BY and ORDER BY. PostgreSQL's limit is about the same.
-const LIST_MAX: usize = 1600;
+pub(super) const LIST_MAX: usize = 1600;
 
 impl<'a> Binder<'a> {
     pub(super) fn select(self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
@@ -203,7 +203,7 @@ impl<'a> Binder<'a> {
         Ok(distinct_on)
     }
 
-    fn item(&mut self, item: &Item, plan: &mut Plan) -> Checked<Span> {
+    pub(super) fn item(&mut self, item: &Item, plan: &mut Plan) -> Checked<Span> {
         let (value, alias) = match item {
             Item::Value { value, alias } => (value, alias),
             Item::Star { table, span } if self.nesting.is_some() => {

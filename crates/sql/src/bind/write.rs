@@ -6,7 +6,7 @@ use troth_model::{
     Table, TableId, Type, Value,
 };
 
-use super::value::column_value;
+use super::value::{Typed, column_value};
 use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::{as_cell, for_servers};
@@ -130,7 +130,7 @@ impl<'a> Binder<'a> {
         self.fitting(&constant, column, expr.span)
     }
 
-    fn assigned(&mut self, assigned: &Assigned, column: &Column) -> Checked<Expression> {
+    pub(super) fn assigned(&mut self, assigned: &Assigned, column: &Column) -> Checked<Expression> {
         let (Assigned::Default(span) | Assigned::Value(Expr { span, .. })) = assigned;
         let typed = match assigned {
             _ if column.is_identity() => return Err(chosen_identity(column, *span)),
@@ -144,33 +144,54 @@ impl<'a> Binder<'a> {
             Assigned::Default(_) => self.generated("gen_random_uuid", *span)?,
             Assigned::Value(expr) => self.convertible(expr, &Kind::of(&column.kind))?,
         };
-        let formula = match typed {
-            (Formula::Constant(constant), _) => return self.fitting(&constant, column, *span).map(Expression::Value),
-            (time, kind) if column.kind == Type::Date && kind != Kind::Date => {
-                Formula::StartOf(Period::Day, time.into())
-            }
-            (formula, _) => formula,
-        };
+        let formula = for_column(typed, column);
+        if let Formula::Constant(constant) = &formula {
+            return self.fitting(constant, column, *span).map(Expression::Value);
+        }
         let lowered = as_cell(formula, &column.kind).and_then(|cell| self.lowering().expression(&cell));
         lowered.ok_or_else(|| beyond_servers(*span))
     }
 
-    fn fitting(&self, constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
+    pub(super) fn fitting(
+        &self,
+        constant: &Operand,
+        Column { name, kind, nullable, .. }: &Column,
+        span: Span,
+    ) -> Checked<Value> {
         if constant.is_null() && !nullable && self.unbound.is_none() {
             return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value").of(ErrorKind::NotNull));
         }
-        let value = match (constant, kind) {
-            (Operand::Bytes(text), Type::Char { .. }) => kind.parse_literal(&String::from_utf8_lossy(text)),
-            _ => constant.decimal().map_or(constant.to_value(), |number| kind.fit(number)),
-        };
-        value.filter(|value| kind.admits(value.cell())).ok_or_else(|| {
-            let (error, mend) = match kind {
-                Type::Text { .. } | Type::Char { .. } => (ErrorKind::TextTooLong, "shorten it"),
-                _ if kind.is_time() => (ErrorKind::TimeOutOfRange, "write a time between the years 1 and 9998"),
-                _ => (ErrorKind::NumberOutOfRange, &*format!("write {}", kind.spelling())),
+        converted(constant, kind).filter(|value| kind.admits(value.cell())).ok_or_else(|| {
+            let mend = match misfit(kind) {
+                ErrorKind::TextTooLong => "shorten it",
+                ErrorKind::TimeOutOfRange => "write a time between the years 1 and 9998",
+                _ => &*format!("write {}", kind.spelling()),
             };
-            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend).of(error)
+            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend).of(misfit(kind))
         })
+    }
+}
+
+/// Drops the time of day from a value that is assigned to a DATE.
+pub(super) fn for_column((formula, kind): Typed, column: &Column) -> Formula {
+    let has_time = column.kind == Type::Date && kind != Kind::Date && !matches!(formula, Formula::Constant(_));
+    if has_time { Formula::StartOf(Period::Day, formula.into()) } else { formula }
+}
+
+/// The value as a column of this type would store it. The column may yet not admit it.
+pub fn converted(value: &Operand, kind: &Type) -> Option<Value> {
+    match (value, kind) {
+        (Operand::Bytes(text), Type::Char { .. }) => kind.parse_literal(&String::from_utf8_lossy(text)),
+        _ => value.decimal().map_or(value.to_value(), |number| kind.fit(number)),
+    }
+}
+
+/// The error for a value that a column of this type cannot hold.
+pub fn misfit(kind: &Type) -> ErrorKind {
+    match kind {
+        Type::Text { .. } | Type::Char { .. } => ErrorKind::TextTooLong,
+        _ if kind.is_time() => ErrorKind::TimeOutOfRange,
+        _ => ErrorKind::NumberOutOfRange,
     }
 }
 

@@ -268,6 +268,13 @@ pub fn atom(input: &mut Input) -> Parsed<Form> {
         }
     };
     input.next_token();
+    // DuckDB asks for this after each text. It is the only collation that Troth has.
+    if matches!(literal, Form::Text(_))
+        && input.input.get(1).is_some_and(|name| name.text == "\"C\"")
+        && eat(input, "collate")
+    {
+        input.next_token();
+    }
     Ok(literal)
 }
 

@@ -2,7 +2,7 @@
 
 use super::TestChain;
 use std::time::Duration;
-use troth_client::{Accepted, Action, Invalid, Session, TransactionBody, Warrant};
+use troth_client::{Accepted, Action, Invalid, PagedQuery, Session, TransactionBody, TransactionBuilder, Warrant};
 use troth_model::{Datum, Height};
 
 /// What one statement came to.
@@ -23,7 +23,21 @@ impl TestChain {
             Action::Nothing => return Ok(Ran::Nothing),
             Action::Commit(intent) => return Ok(Ran::Commit(intent)),
             Action::Read(reading) => *reading,
+            Action::Write(plan) => {
+                let mut builder = TransactionBuilder::default();
+                if let Some(mut reading) = builder.run(plan.for_effect(), self.catalogue())? {
+                    self.complete(&mut reading)?;
+                    builder.finish(reading);
+                }
+                return builder.close().map(Ran::Commit);
+            }
         };
+        let rows = self.complete(&mut reading)?;
+        Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
+    }
+
+    /// Answers all that `reading` asks, and returns its rows.
+    pub fn complete(&self, reading: &mut PagedQuery) -> Result<Vec<Vec<Datum>>, Invalid> {
         let mut rows = Vec::new();
         while !reading.is_complete() {
             let value = self.ask(reading.next_query(0)?);
@@ -50,6 +64,6 @@ impl TestChain {
             };
             rows.append(&mut reading.accept(reply)?.rows);
         }
-        Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
+        Ok(rows)
     }
 }

@@ -6,9 +6,14 @@ mod oracle;
 
 use crate::setting;
 use oracle::{Answer, Counts, Engine, Failure, Outcome, Server, Statement, oid};
-use std::{iter, sync::Mutex, thread};
-use troth_model::{Datum, Ending, Type};
-use troth_sql::{Command, Constants, Heading, Kind, Plan, Schema, SqlError};
+use std::{
+    iter,
+    sync::{Arc, Mutex},
+    thread,
+};
+use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
+use troth_model::{Datum, Ending, Type, Version};
+use troth_sql::{Command, Constants, Heading, Kind, Plan, Schema, SqlError, WritePlan};
 use troth_testkit::TestChain;
 use troth_verify::AnswerBudget;
 
@@ -19,8 +24,17 @@ const CASES_AT_ONCE: usize = 4;
 
 #[test]
 fn answers_and_errors_agree_with_postgresql() {
+    compare(STATEMENTS_IN_CI, WRITES_PERCENT, false);
+}
+
+#[test]
+fn on_conflict_and_returning_agree_with_postgresql() {
+    compare(5000, 100, true);
+}
+
+fn compare(statements: u64, writes_percent: usize, plans_writes: bool) {
     let first = setting("TROTH_SEED", 0);
-    let cases = setting("TROTH_STATEMENTS", STATEMENTS_IN_CI).div_ceil(STATEMENTS_IN_A_CASE);
+    let cases = setting("TROTH_STATEMENTS", statements).div_ceil(STATEMENTS_IN_A_CASE);
     let seeds = Mutex::new(first..first + cases);
     let counts = Mutex::new(Counts::default());
     let server = Server::start();
@@ -29,7 +43,8 @@ fn answers_and_errors_agree_with_postgresql() {
         for seed in iter::from_fn(|| seeds.lock().unwrap().next()) {
             let mut case = oracle::Case::new(seed, &mut postgres, &counts);
             let schema = case.create_tables(|text| Schema::new().read(text).map_err(Failure::of));
-            case.run(&mut TestChain::new(&schema), STATEMENTS_IN_A_CASE, WRITES_PERCENT);
+            case.plan_writes(plans_writes);
+            case.run(&mut TestChain::new(&schema), STATEMENTS_IN_A_CASE, writes_percent);
         }
     };
     thread::scope(|scope| (0..CASES_AT_ONCE).for_each(|_| drop(scope.spawn(work))));
@@ -82,16 +97,36 @@ impl Engine for TestChain {
             .map_err(refusal)?
         {
             Command::Select(plan) => select(self, plan),
-            Command::Write(statements) => {
-                let signed = self.sign(&TestChain::key(0), statements);
-                assert_eq!(self.commit(std::slice::from_ref(&signed)), [], "{text}");
-                match self.receipt(signed.id()).expect("it was included").ending {
-                    Ending::Committed => Ok(Answer::default()),
-                    Ending::Aborted(reason) | Ending::Rejected(reason) => Err(Failure::of(reason)),
-                }
-            }
+            Command::Write(statements) => commit(self, statements.into(), text).map(|_| Answer::default()),
+            Command::PlannedWrite(plan) => planned_write(self, plan, text),
             _ => Err(Failure::of("it is neither a query nor a write")),
         }
+    }
+}
+
+/// The rows that are foreseen before the commit must be those that the table's history shows after it.
+fn planned_write(chain: &mut TestChain, plan: Arc<WritePlan>, text: &str) -> Outcome {
+    let mut builder = TransactionBuilder::default();
+    let reading = builder.run(Command::PlannedWrite(plan.clone()), chain.catalogue()).map_err(Failure::of)?;
+    let mut reading = reading.expect("such a write reads first");
+    let foreseen = chain.complete(&mut reading).map_err(Failure::of)?;
+    builder.finish(reading);
+    let version = commit(chain, builder.close().unwrap(), text)?;
+    let stored = chain.complete(&mut PagedQuery::returned_by(plan.clone(), version)).unwrap();
+    let [mut foreseen, mut stored] = [foreseen, stored].map(|rows| answer(&plan.headings, &rows));
+    foreseen.rows.sort();
+    stored.rows.sort();
+    assert_eq!(foreseen, stored, "{text}");
+    Ok(stored)
+}
+
+fn commit(chain: &mut TestChain, body: TransactionBody, text: &str) -> Result<Version, Failure> {
+    let signed = chain.sign(&TestChain::key(0), body);
+    assert_eq!(chain.commit(std::slice::from_ref(&signed)), [], "{text}");
+    let receipt = chain.receipt(signed.id()).expect("it was included");
+    match receipt.ending {
+        Ending::Committed => Ok(receipt.version),
+        Ending::Aborted(reason) | Ending::Rejected(reason) => Err(Failure::of(reason)),
     }
 }
 

@@ -12,6 +12,7 @@ mod hostile_keys;
 mod language;
 mod meaning;
 mod pages;
+mod planned_writes;
 mod revoked;
 mod safeguards;
 mod text;

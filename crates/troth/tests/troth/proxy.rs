@@ -2,6 +2,7 @@
 
 mod against_postgres;
 mod by_hand;
+mod copy;
 mod damaged_scripts;
 mod interpreter;
 
@@ -98,11 +99,7 @@ impl Proxy {
     }
 
     fn story(&self, story: &str) -> Command {
-        let has_psycopg = |python: &&str| {
-            Command::new(python).args(["-c", "import psycopg"]).output().is_ok_and(|output| output.status.success())
-        };
-        let python = ["/usr/bin/python3", "python3"].into_iter().find(has_psycopg).expect("psycopg 3 is installed");
-        let mut command = Command::new(python);
+        let mut command = python();
         command.args(["-c", include_str!("proxy/with_psycopg.py"), &self.url(), story]);
         command
     }
@@ -112,6 +109,15 @@ impl Drop for Proxy {
     fn drop(&mut self) {
         let _ = (self.process.kill(), self.process.wait());
     }
+}
+
+/// One that has psycopg.
+fn python() -> Command {
+    let has_psycopg = |python: &&str| {
+        Command::new(python).args(["-c", "import psycopg"]).output().is_ok_and(|output| output.status.success())
+    };
+    let python = ["/usr/bin/python3", "python3"].into_iter().find(has_psycopg).expect("psycopg 3 is installed");
+    Command::new(python)
 }
 
 fn said(command: &mut Command) -> Said {
@@ -425,6 +431,47 @@ fn a_write_whose_rows_cannot_be_counted_is_refused() {
     site.write("schema.sql", "CREATE TABLE pairs (a INT, s TEXT, n INT, PRIMARY KEY (a, s))");
     site.up(&["--servers", "4", "--schema", "schema.sql"]);
     Proxy::start(&site, &KEY).psycopg("uncountable").ok();
+}
+
+const NOTES: &str = "
+    CREATE TABLE notes (id BIGSERIAL PRIMARY KEY, words TEXT, shelf INT, n INT, at TIMESTAMPTZ, UNIQUE (shelf, words));
+    CREATE VIEW shelves AS SELECT shelf, avg(n) AS mean FROM notes GROUP BY shelf;";
+
+#[test]
+fn writes_return_rows_and_racing_upserts_lose_nothing() {
+    story_on(NOTES, "upserts");
+}
+
+#[test]
+fn the_catalogues_show_what_data_tools_ask() {
+    let site = site_on(NOTES);
+    let proxy = Proxy::start(&site, &[]);
+    let cases = [
+        (
+            "SELECT key, option, n FROM pg_index i, unnest(i.indkey, i.indoption) WITH ORDINALITY k(key, option, n) \
+             WHERE indrelid = 'notes'::regclass AND NOT indisprimary ORDER BY n",
+            "3|0|1\n2|0|2\n",
+        ),
+        (
+            "SELECT typreceive, typsend FROM pg_type WHERE typreceive != 0 AND typname IN ('int8', 'date') ORDER BY oid",
+            "int8recv|int8send\ndate_recv|date_send\n",
+        ),
+        (
+            "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'notes'::regclass",
+            "nextval('notes_id_seq'::regclass)\n",
+        ),
+        (
+            "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid \
+             WHERE relkind = 'v' ORDER BY attnum",
+            "shelf|integer\nmean|numeric\n",
+        ),
+        ("SELECT table_name FROM information_schema.tables WHERE table_type = 'VIEW'", "shelves\n"),
+    ];
+    for (sql, rows) in cases {
+        assert_eq!(proxy.psql(sql).ok(), rows, "{sql}");
+    }
+    assert!(proxy.psql(r"\d+ shelves").ok().contains("mean|numeric"));
+    assert!(proxy.psql("SELECT pg_get_viewdef('shelves')").ok().contains("GROUP BY shelf"));
 }
 
 /// These are the guards that the proxy would send.

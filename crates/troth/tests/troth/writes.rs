@@ -36,6 +36,17 @@ fn a_write_whose_sync_fails_in_the_home_is_not_called_unsent() {
 }
 
 #[test]
+fn a_write_shows_its_outcome_and_then_the_rows_that_it_returns() {
+    let site = Site::openhand(4);
+    let insert = payment(1, 1, 7, 10).replace(';', "");
+    let add = format!("{insert} ON CONFLICT (id) DO UPDATE SET amount = entries.amount + excluded.amount");
+    let output = site.sql(&format!("{add}; BEGIN; {add}; {add} RETURNING amount; COMMIT; {add} RETURNING amount;"));
+    assert_eq!(output.statuses().join(" "), "committed ok ok verified committed committed verified");
+    let lines = output.lines();
+    assert_eq!([&lines[3]["rows"], &lines[6]["rows"]], [&json!([[30]]), &json!([[40]])]);
+}
+
+#[test]
 fn rows_are_updated_and_deleted() {
     let site = Site::openhand(4);
     let script = [

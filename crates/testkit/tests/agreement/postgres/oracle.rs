@@ -72,6 +72,12 @@ impl<'a> Case<'a> {
         Self { seed, generator: Generator::new(seed, keywords.collect()), postgres, counts }
     }
 
+    /// Gives its writes `ON CONFLICT` and `RETURNING`, or not.
+    #[allow(dead_code, reason = "the tests of the proxy do not use it")]
+    pub fn plan_writes(&mut self, plans_writes: bool) {
+        self.generator.plans_writes = plans_writes;
+    }
+
     /// Returns a schema that PostgreSQL now has, and that Troth will `read`.
     pub fn create_tables(&mut self, read: impl Fn(&str) -> Result<(), Failure>) -> String {
         loop {
@@ -110,7 +116,8 @@ impl<'a> Case<'a> {
         self.postgres.ask("BEGIN");
         let theirs = self.postgres.run(statement);
         self.postgres.ask(if ours.is_ok() { "COMMIT" } else { "ROLLBACK" });
-        let has_written = ours.as_ref().is_ok_and(|answer| answer.columns.is_empty());
+        let has_written =
+            ours.as_ref().is_ok_and(|answer| answer.columns.is_empty() || matches!(shape, Shape::Write { .. }));
         let mut verdict = match (ours, theirs) {
             (Err(_), Err(failure)) => Verdict::BothRefused(failure),
             (Err(failure), Ok(_)) => Verdict::OnlyTrothRefused(failure),

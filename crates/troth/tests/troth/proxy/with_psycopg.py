@@ -282,6 +282,47 @@ def counts_with_null():
     same([connection.execute(sql, [None]).statusmessage for _ in range(2)], ["UPDATE 1", "UPDATE 1"])
 
 
+def upserts() -> None:
+    add = "INSERT INTO notes (words, shelf, n) VALUES (%s, 1, 1) ON CONFLICT (words, shelf) DO "
+    counts = []
+
+    def count() -> None:
+        racer = connect(autocommit=True)
+        for _ in range(3):
+            counts.extend(racer.execute(add + "UPDATE SET n = notes.n + 1 RETURNING n", ["a"]).fetchone())
+
+    racers = [threading.Thread(target=count) for _ in range(3)]
+    for racer in racers:
+        racer.start()
+    for racer in racers:
+        racer.join()
+    same(sorted(counts), list(range(1, 10)))
+
+    connection = connect(autocommit=True)
+    same(connection.execute(add + "NOTHING", ["a"]).statusmessage, "INSERT 0 0")
+    stamp = "UPDATE notes SET at = now() RETURNING id, at"
+    same(connection.execute(stamp).fetchall(), connection.execute("SELECT id, at FROM notes").fetchall())
+    with connection.transaction():
+        insert = "INSERT INTO notes (words) VALUES (%s) RETURNING id"
+        with connection.transaction(force_rollback=True):
+            connection.execute(insert, ["undone"])
+            fails("0A000", connection.execute, stamp)
+        cursor = connection.execute(insert, ["b"], binary=True)
+        same((cursor.fetchall(), cursor.statusmessage), ([(2,)], "INSERT 0 1"))
+    cursor = connection.execute("DELETE FROM notes WHERE id > 1 RETURNING id, words")
+    same((cursor.fetchall(), cursor.statusmessage), ([(2, "b")], "DELETE 1"))
+    fails("22012", connection.execute, "DELETE FROM notes RETURNING 1 / (n - 9)")
+    fails("42P11", connection.execute, "DECLARE c CURSOR WITH HOLD FOR DELETE FROM notes RETURNING id")
+    same(connection.execute("SELECT n FROM notes").fetchall(), [(9,)])
+    arrays = """UNNEST(('{"it''s",a,NULL}')::text[], ('{1,1}'::int2[])::integer[])"""
+    bulk = f"INSERT INTO notes (words, shelf) SELECT * FROM {arrays} ON CONFLICT DO NOTHING RETURNING id, words, shelf"
+    with connection.transaction():
+        same(connection.execute(bulk).fetchall(), [(3, "it's", 1), (4, None, None)])
+    same(connection.execute("""SELECT id FROM notes WHERE words > 'b' COLLATE "C" """).fetchall(), [(3,)])
+    connection.execute("BEGIN READ ONLY")
+    fails("25006", connection.execute, "DELETE FROM notes RETURNING id")
+
+
 def uncountable():
     connection, rows = connect(), ", ".join(f"({a}, 'a', 0)" for a in range(700))
     connection.execute(f"INSERT INTO pairs VALUES {rows}")

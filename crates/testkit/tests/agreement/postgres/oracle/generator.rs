@@ -8,6 +8,8 @@ mod expression;
 mod function;
 #[path = "generator/literal.rs"]
 mod literal;
+#[path = "generator/planned_write.rs"]
+mod planned_write;
 #[path = "generator/spelling.rs"]
 mod spelling;
 
@@ -63,6 +65,8 @@ pub enum Shape {
 }
 
 pub struct Generator {
+    /// Whether its writes have `ON CONFLICT` and `RETURNING`.
+    pub plans_writes: bool,
     dice: Dice,
     /// All of PostgreSQL's.
     keywords: Vec<String>,
@@ -72,7 +76,7 @@ pub struct Generator {
 
 impl Generator {
     pub fn new(seed: u64, keywords: Vec<String>) -> Self {
-        Self { dice: Dice::new(seed), keywords, parameters: RefCell::default() }
+        Self { plans_writes: false, dice: Dice::new(seed), keywords, parameters: RefCell::default() }
     }
 
     pub fn schema(&self) -> Vec<String> {
@@ -123,7 +127,7 @@ impl Generator {
     pub fn statement(&self, writes_percent: usize) -> (Statement, Shape) {
         self.parameters.replace(self.dice.maybe(30, Vec::new));
         let (text, shape) = if self.dice.percent(writes_percent) {
-            self.write()
+            if self.plans_writes { self.planned_write() } else { self.write() }
         } else if self.dice.percent(20) {
             self.compound()
         } else {

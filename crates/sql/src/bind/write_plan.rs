@@ -1,0 +1,178 @@
+//! `ON CONFLICT` and `RETURNING`, which turn a write into a [`WritePlan`].
+
+use troth_model::{Catalogue, Column, ColumnId, Expression, RuleKind, Statement, Table, Value};
+
+use super::{Binder, find_columns, find_stored_table};
+use crate::error::{Checked, ErrorKind, Span, one_of};
+use crate::syntax::{self, Assigned, ConflictTarget, Item, Name};
+use crate::write_plan::{Assignment, DoUpdate, OnConflict};
+use crate::{Command, Formula, Kind, Plan, WritePlan, pushdown};
+
+impl<'a> Binder<'a> {
+    /// An INSERT, an UPDATE or a DELETE. It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    pub(super) fn write(mut self, written: &'a syntax::Statement, catalogue: &'a Catalogue) -> Checked<Command> {
+        // A parameter takes the first type that it meets, and PostgreSQL reads WHERE and RETURNING before SET.
+        if let (syntax::Statement::Update(update), Some(_)) = (written, self.unbound)
+            && !update.returning.is_empty()
+        {
+            let (mut first, (_, table)) = (self.blank(), find_stored_table(catalogue, &update.table)?);
+            first.see(&table.name, table);
+            first.filter(update.filter.as_ref())?;
+            first.returning(&update.returning)?;
+        }
+        let (statement, name, alias, conflict, returning) = match written {
+            syntax::Statement::Insert(it) => {
+                (self.blank().insert(it, catalogue)?, &it.table, &it.alias, &it.on_conflict, &it.returning)
+            }
+            syntax::Statement::Update(it) => {
+                (self.blank().update(it, catalogue)?, &it.table, &None, &None, &it.returning)
+            }
+            syntax::Statement::Delete(it) => {
+                (self.blank().delete(it, catalogue)?, &it.table, &None, &None, &it.returning)
+            }
+            _ => unreachable!("no other statement writes rows"),
+        };
+        if conflict.is_none() && returning.is_empty() {
+            return Ok(Command::Write(vec![statement]));
+        }
+        let ((table_id, table), called) = (find_stored_table(catalogue, name)?, alias.as_ref().unwrap_or(name));
+        let on_conflict = match (conflict, &statement) {
+            (Some(conflict), Statement::Insert { rows, .. }) => Some(self.on_conflict(conflict, called, table, rows)?),
+            _ => None,
+        };
+        self.see(&called.text, table);
+        let Plan { headings, outputs, .. } = self.returning(returning)?;
+        let plan = WritePlan { table_id, table: table.clone(), statement, on_conflict, headings, outputs };
+        if !pushdown::fits_in_request(&plan.read()) {
+            let problem = "this write names too many rows to read them first";
+            return Err(name.span.mistake(problem, "send it as several statements").of(ErrorKind::TooComplex));
+        }
+        Ok(Command::PlannedWrite(plan.into()))
+    }
+
+    fn returning(&mut self, items: &[Item]) -> Checked<Plan> {
+        let mut plan = Plan::EMPTY;
+        for item in items {
+            if let Item::Value { value, .. } = item
+                && self.is_untyped_parameter(value)
+            {
+                self.deferred(value, &Kind::TEXT)?;
+            }
+            let span = self.item(item, &mut plan)?;
+            if !plan.windows.is_empty() {
+                return Err(span.mistake("RETURNING cannot have a window", "use a query").of(ErrorKind::Grouping));
+            } else if plan.outputs.len() > super::select::LIST_MAX {
+                return Err(span.mistake("this list is too long", "shorten it").of(ErrorKind::TooComplex));
+            }
+        }
+        Ok(plan)
+    }
+
+    fn on_conflict(
+        &self,
+        written: &syntax::OnConflict,
+        called: &'a Name,
+        table: &'a Table,
+        rows: &[Vec<Value>],
+    ) -> Checked<OnConflict> {
+        let (arbiters, span) = (arbiters(&written.target, table, written.span)?, written.span);
+        let placeholders = |id: &ColumnId| {
+            let (column, place) = (&table.columns[id.index()], id.index() - ColumnId::HIDDEN);
+            rows.iter().filter(|values| column.is_placeholder(values[place].cell())).count()
+        };
+        let declared = (ColumnId::HIDDEN as u8..table.columns.len() as u8).map(ColumnId);
+        let generated = Vec::from_iter(declared.filter(|id| placeholders(id) > 0));
+        if arbiters.iter().flatten().any(|id| generated.contains(id) && table.columns[id.index()].kind.is_time()) {
+            return Err(span.unsupported("this conflict depends on the time of the commit", "give the time as a value"));
+        }
+        if written.set.is_empty() {
+            return Ok(OnConflict { arbiters, generated, update: None });
+        } else if called.text == "excluded" {
+            return Err(super::select::duplicate_alias(called));
+        }
+
+        let (mut for_client, mut for_validators) = (self.blank(), Binder { knows_time: true, ..self.blank() });
+        for_validators.see(&called.text, table);
+        for_client.see(&called.text, table);
+        let excluded = for_client.see("excluded", table).start;
+        let known = |formula: Formula| {
+            let is_unknown = |slot| generated.iter().chain([&ColumnId::SINCE]).any(|id| excluded + id.index() == slot);
+            let problem = "this reads a value of `excluded` that validators have yet to generate";
+            let is_known = formula.reads_only(&|slot| !is_unknown(slot));
+            if is_known {
+                Ok(formula)
+            } else {
+                Err(span.unsupported(problem, "insert a value there, or set it to now()"))
+            }
+        };
+        let mut set = Vec::new();
+        let columns = find_columns(table, written.set.iter().map(|(name, _)| name))?;
+        for (id, (_, assigned)) in columns.into_iter().zip(&written.set) {
+            let column = &table.columns[id.index()];
+            let takes_generated_time = |formula: &Formula| {
+                *formula.unscaled().0 == Formula::Slot(excluded + id.index())
+                    && column.kind.is_time()
+                    && column.has_generated_default()
+                    && placeholders(&id) == rows.len()
+            };
+            let assignment = match for_client.assigned_by_client(assigned, column) {
+                None => Assignment::ByValidators(for_validators.assigned(assigned, column)?),
+                Some(Ok(formula)) if takes_generated_time(&formula) => {
+                    Assignment::ByValidators(for_validators.assigned(&Assigned::Default(span), column)?)
+                }
+                Some(Ok(Formula::Constant(constant))) if !constant.is_null() => {
+                    Assignment::ByValidators(Expression::Value(self.fitting(&constant, column, span)?))
+                }
+                Some(Err(mistake)) if mistake.kind() == ErrorKind::UnknownFunction => {
+                    Assignment::ByValidators(for_validators.assigned(assigned, column).map_err(|_| mistake)?)
+                }
+                Some(formula) => Assignment::ByClient(known(formula?)?),
+            };
+            set.push((id, assignment));
+        }
+        let filter = known(for_client.optional(written.filter.as_ref())?)?;
+        Ok(OnConflict { arbiters, generated, update: Some(DoUpdate { set, filter }) })
+    }
+
+    /// `None` for what is left to an UPDATE's own rules.
+    fn assigned_by_client(&mut self, assigned: &Assigned, column: &Column) -> Option<Checked<Formula>> {
+        match assigned {
+            Assigned::Value(expr) if !column.is_identity() => {
+                let typed = self.convertible(expr, &Kind::of(&column.kind));
+                Some(typed.map(|typed| super::write::for_column(typed, column)))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn arbiters(target: &ConflictTarget, table: &Table, span: Span) -> Checked<Vec<Vec<ColumnId>>> {
+    let mut keys = vec![(table.indexes[0].name.as_str(), &table.primary_key)];
+    for rule in &table.rules {
+        match (&rule.kind, target) {
+            (RuleKind::Unique(columns), _) => keys.push((&rule.name, columns)),
+            (RuleKind::UniqueIgnoringCase { .. }, ConflictTarget::Any) => {
+                let problem = format!("ON CONFLICT cannot use `{}`, which ignores letter case", rule.name);
+                return Err(span.mistake(problem, "name the columns of another key").of(ErrorKind::Unsupported));
+            }
+            _ => {}
+        }
+    }
+    let found = match target {
+        ConflictTarget::Any => {
+            let mut all = Vec::from_iter(keys.into_iter().map(|(_, columns)| columns.clone()));
+            all.dedup();
+            return Ok(all);
+        }
+        ConflictTarget::Constraint(name) => keys.iter().find(|(known, _)| *known == name.text),
+        ConflictTarget::Columns(names) => {
+            let named = find_columns(table, names)?;
+            keys.iter().find(|(_, key)| key.len() == named.len() && named.iter().all(|column| key.contains(column)))
+        }
+    };
+    found.map(|(_, columns)| vec![columns.to_vec()]).ok_or_else(|| {
+        let problem = "no primary key or UNIQUE constraint matches this ON CONFLICT";
+        span.mistake(problem, one_of(keys.iter().map(|(name, _)| *name))).of(ErrorKind::UnknownKey)
+    })
+}

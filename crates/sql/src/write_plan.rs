@@ -1,0 +1,217 @@
+//! A write with `ON CONFLICT` or `RETURNING`. Validators know neither clause, so the client works both out from proven rows.
+//!
+//! It first reads the rows that the write depends on, as part of its transaction. From those, [`WritePlan::resolve`] makes plain
+//! statements and the rows to return. If another write changes what was read, the transaction aborts.
+//!
+//! Only validators know a row's version, the block's time and a generated UUID. A write that returns those must commit first,
+//! and its rows are then read from the table's history: see [`WritePlan::read_of_written`].
+
+mod conflict;
+mod identity;
+mod written;
+
+use troth_model::{
+    Column, ColumnId, Condition, Datum, Expression, Order, Rows, Statement, Table, TableId, Value, Versions, row,
+};
+
+use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Source, ValueError};
+
+pub(crate) use conflict::{Assignment, DoUpdate, OnConflict};
+
+/// The hidden columns, and then the declared ones.
+type Row = Vec<Value>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WritePlan {
+    pub table_id: TableId,
+    pub(crate) table: Table,
+    /// The INSERT, UPDATE or DELETE without either clause.
+    pub statement: Statement,
+    pub(crate) on_conflict: Option<OnConflict>,
+    /// Empty without `RETURNING`.
+    pub headings: Vec<Heading>,
+    /// One for each heading.
+    pub(crate) outputs: Vec<Formula>,
+}
+
+/// What a write comes to, given the rows that it has read.
+#[derive(Debug, Default)]
+pub struct ResolvedWrite {
+    pub statements: Vec<Statement>,
+    pub returned: Vec<Vec<Datum>>,
+    /// How many rows it inserts, updates or deletes.
+    pub count: u64,
+}
+
+impl WritePlan {
+    /// The query whose rows [`Self::resolve`] takes.
+    pub fn read(&self) -> Plan {
+        match (&self.statement, &self.on_conflict) {
+            (Statement::Insert { rows, .. }, Some(conflict)) => self.reading(conflict.candidates(rows), Versions::Live),
+            (Statement::Update { condition, .. } | Statement::Delete { condition, .. }, _) => {
+                self.reading(condition.clone(), Versions::Live)
+            }
+            _ => Plan { limit: Some(0), ..self.reading(Condition::Or(Vec::new()), Versions::Live) },
+        }
+    }
+
+    /// Whether [`Self::read`] must show the transaction's earlier writes.
+    pub fn reads_own_writes(&self) -> bool {
+        self.on_conflict.is_some() || !matches!(self.statement, Statement::Insert { .. })
+    }
+
+    /// `found` is the answer to [`Self::read`]. `last_id` counts only if there is a [`Self::read_of_greatest_id`].
+    pub fn resolve(&self, found: Vec<Vec<Datum>>, last_id: i128) -> Result<ResolvedWrite, ValueError> {
+        let found = as_rows(found);
+        let mut statements = vec![self.statement.clone()];
+        let mut rows = match (&self.statement, &self.on_conflict) {
+            (Statement::Insert { rows, .. }, Some(conflict)) => {
+                statements.clear();
+                conflict.resolve(self, rows, found, &mut statements)?
+            }
+            (Statement::Insert { rows, .. }, None) => rows.iter().map(|values| with_hidden(values)).collect(),
+            (Statement::Update { set, .. }, _) => {
+                found.iter().map(|old| self.updated(old, set)).collect::<Result<_, _>>()?
+            }
+            _ => found,
+        };
+        statements.extend(self.number(&mut rows, last_id)?);
+        Ok(ResolvedWrite { statements, returned: self.returned(&rows)?, count: rows.len() as u64 })
+    }
+
+    /// A column that `RETURNING` reads, and whose value is known only once the write has committed.
+    pub fn unforeseeable_column(&self) -> Option<&str> {
+        let mut unknown = self.generated_columns().filter(|&column| Some(column) != self.foreseen_identity());
+        unknown.find(|&column| self.returns(column)).map(|column| self.table.columns[column.index()].name.as_str())
+    }
+
+    /// The write for a caller that reads its rows after the commit, or not at all. It reads nothing beforehand if it need not.
+    ///
+    /// Returned expressions that can be computed beforehand are kept, since an error in one must stop the write.
+    pub fn for_effect(&self) -> Command {
+        let generated = Vec::from_iter(self.generated_columns().map(ColumnId::index));
+        let may_fail = |(_, output): &(Heading, Formula)| {
+            !matches!(output.unscaled().0, Formula::Slot(_) | Formula::Constant(_))
+                && output.reads_only(&|slot| !generated.contains(&slot))
+        };
+        let (headings, outputs): (Vec<_>, Vec<_>) =
+            self.headings.iter().cloned().zip(self.outputs.iter().cloned()).filter(may_fail).unzip();
+        if outputs.is_empty() && self.on_conflict.is_none() {
+            return Command::Write(vec![self.statement.clone()]);
+        }
+        Command::PlannedWrite(Self { headings, outputs, ..self.clone() }.into())
+    }
+
+    /// Those that validators fill in, for any of the rows.
+    fn generated_columns(&self) -> impl Iterator<Item = ColumnId> {
+        let is_generated = |&id: &ColumnId| match &self.statement {
+            Statement::Delete { .. } => false,
+            _ if id == ColumnId::SINCE => true,
+            Statement::Update { set, .. } => set.iter().any(|(to, value)| *to == id && value.mentions(ColumnId::NOW)),
+            Statement::Insert { rows, .. } if let Some(place) = id.index().checked_sub(ColumnId::HIDDEN) => {
+                rows.iter().any(|values| self.table.columns[id.index()].is_placeholder(values[place].cell()))
+                    || self.on_conflict.as_ref().is_some_and(|conflict| conflict.sets_to_now(id))
+            }
+            _ => false,
+        };
+        (0..self.table.columns.len() as u8).map(ColumnId).filter(is_generated)
+    }
+
+    fn returns(&self, column: ColumnId) -> bool {
+        self.outputs.iter().any(|output| reads(output, column))
+    }
+
+    fn reads_old_versions(&self) -> bool {
+        let since = ColumnId::SINCE;
+        match &self.statement {
+            Statement::Update { set, condition, .. } => {
+                condition.mentions(since) || set.iter().any(|(_, value)| value.mentions(since))
+            }
+            Statement::Delete { condition, .. } => condition.mentions(since) || self.returns(since),
+            _ => self.on_conflict.as_ref().is_some_and(|conflict| conflict.reads(since)),
+        }
+    }
+
+    /// A query for whole rows, which shows each cell as it is stored.
+    fn reading(&self, condition: Condition, versions: Versions) -> Plan {
+        let mut source = Source::new(self.table_id, &self.table, 0);
+        source.scan.rows = Some(Rows { order: Order::total([], &self.table, versions), limit: None });
+        (source.scan.condition, source.scan.versions) = (condition, versions);
+        source.reads_versions = self.reads_old_versions();
+        let heading = |column: &Column| Heading { name: column.name.clone(), kind: Kind::INTEGER };
+        Plan {
+            outputs: source.slots.clone().map(Formula::Slot).collect(),
+            headings: self.table.columns.iter().map(heading).collect(),
+            sources: vec![source],
+            ..Plan::EMPTY
+        }
+    }
+
+    /// A value that depends on the block's time is left NULL.
+    fn updated(&self, old: &Row, set: &[(ColumnId, Expression)]) -> Result<Row, ValueError> {
+        let (cells, mut new) = (row::cells(old), old.clone());
+        for (column, expression) in set {
+            new[column.index()] = Value::Null;
+            if !expression.mentions(ColumnId::NOW) {
+                let value = expression.evaluate(&cells)?.cell()?.to_value();
+                new[column.index()] = admitted(Some(value), &self.table.columns[column.index()])?;
+            }
+        }
+        Ok(new)
+    }
+
+    fn returned(&self, rows: &[Row]) -> Result<Vec<Vec<Datum>>, ValueError> {
+        let mut bytes = 0;
+        let mut show = |output: &Formula, heading: &Heading, row: &Row| {
+            let value = output.evaluate(row)?;
+            bytes += crate::Operand::bytes_of([&value]);
+            if bytes > Self::ROWS_BYTES_MAX {
+                Err(Self::TOO_MANY_ROWS)
+            } else {
+                Ok(heading.kind.show_checked(value)?)
+            }
+        };
+        let shown = rows.iter().filter(|_| !self.outputs.is_empty()).map(|row| {
+            self.outputs.iter().zip(&self.headings).map(|(output, heading)| show(output, heading, row)).collect()
+        });
+        shown.collect()
+    }
+
+    /// The memory for the rows that a write reads, and again for those that it returns.
+    pub const ROWS_BYTES_MAX: usize = 64 << 20;
+    pub const TOO_MANY_ROWS: ValueError = ValueError::Invalid(
+        ErrorKind::TooComplex,
+        "the rows of this write take over 64 MiB of memory; write fewer rows in each transaction",
+    );
+}
+
+fn reads(formula: &Formula, column: ColumnId) -> bool {
+    !formula.reads_only(&|slot| slot != column.index())
+}
+
+fn with_hidden(declared: &[Value]) -> Row {
+    [&[const { Value::Null }; ColumnId::HIDDEN], declared].concat()
+}
+
+/// The reverse of how [`WritePlan::reading`] shows rows.
+fn as_rows(shown: Vec<Vec<Datum>>) -> Vec<Row> {
+    let value = |datum| match datum {
+        Datum::Integer(n) => Value::Int(n as i64),
+        Datum::Bytes(bytes) => Value::Bytes(bytes),
+        _ => Value::Null,
+    };
+    shown.into_iter().map(|row| row.into_iter().map(value).collect()).collect()
+}
+
+/// `None` stands for a value that could not be converted to the column's type.
+fn admitted(value: Option<Value>, column: &Column) -> Result<Value, ValueError> {
+    match value {
+        Some(Value::Null) if !column.nullable => {
+            Err(ValueError::Invalid(ErrorKind::NotNull, "this sets a column to NULL that may not be NULL"))
+        }
+        Some(value) if column.kind.admits(value.cell()) => Ok(value),
+        _ => {
+            Err(ValueError::Invalid(crate::bind::misfit(&column.kind), "a value of this write does not fit its column"))
+        }
+    }
+}

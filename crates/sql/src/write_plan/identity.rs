@@ -1,0 +1,60 @@
+//! The ids of an INSERT, foreseen before it commits. Object-relational mappers need them in the middle of a transaction.
+//!
+//! Validators count on from the greatest id that the column has held. The transaction reads that id, and so aborts if another
+//! takes the next one first. An id can also be taken without a trace, by a row that is inserted and deleted in one transaction.
+//! So guards check the ids that were really given.
+
+use troth_model::{
+    Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Order, Rows, Sort, Statement, Value, Versions,
+};
+
+use super::{Row, WritePlan, admitted};
+use crate::{Plan, ValueError};
+
+impl WritePlan {
+    /// The first identity column that an INSERT returns.
+    pub(super) fn foreseen_identity(&self) -> Option<ColumnId> {
+        let mut columns = (0..self.table.columns.len() as u8).map(ColumnId);
+        let returned = columns.find(|&id| self.table.columns[id.index()].is_identity() && self.returns(id));
+        returned.filter(|_| matches!(self.statement, Statement::Insert { .. }))
+    }
+
+    /// A query for the greatest id of any row, live or old. `None` unless the write returns new ids.
+    pub fn read_of_greatest_id(&self) -> Option<Plan> {
+        let column = self.foreseen_identity()?;
+        let mut plan = Plan { limit: Some(1), read_in_order: true, ..self.reading(Condition::TRUE, Versions::All) };
+        let order = Order::total([Sort { column, descending: true, nulls_first: true }], &self.table, Versions::All);
+        plan.sources[0].scan.rows = Some(Rows { order, limit: Some(1) });
+        (plan.outputs, plan.headings) =
+            (vec![plan.outputs.swap_remove(column.index())], vec![plan.headings.swap_remove(column.index())]);
+        Some(plan)
+    }
+
+    /// How many rows `statements` insert in the table that this writes to.
+    pub fn rows_inserted_by(&self, statements: &[Statement]) -> u64 {
+        let inserted = |statement: &Statement| match statement {
+            Statement::Insert { table, rows } if *table == self.table_id => rows.len() as u64,
+            _ => 0,
+        };
+        statements.iter().map(inserted).sum()
+    }
+
+    /// Numbers the new ones among `rows` as validators will, and returns the guards that must follow their INSERT.
+    pub(super) fn number(&self, rows: &mut [Row], last_id: i128) -> Result<Vec<Statement>, ValueError> {
+        let Some(column) = self.foreseen_identity() else { return Ok(Vec::new()) };
+        let new = rows.iter_mut().map(|row| &mut row[column.index()]).filter(|id| **id == Value::PLACEHOLDER);
+        let mut last = None;
+        for (id, number) in new.zip(last_id + 1..) {
+            *id = admitted(number.try_into().ok().map(Value::Int), &self.table.columns[column.index()])?;
+            last = Some(id.clone());
+        }
+        let Some(last) = last else { return Ok(Vec::new()) };
+        let guard = |comparison, count| {
+            let figure = Figure { condition: Condition::Compare(column, comparison, last.clone()), measure: None };
+            let (left, right) = (Expression::Column(ColumnId(0)), Expression::Value(Value::Int(count)));
+            let claim = Claim { left, comparison: Comparison::Equal, right };
+            Statement::Guard(Guard { figures: vec![(self.table_id, figure)], claim })
+        };
+        Ok(vec![guard(Comparison::Equal, 1), guard(Comparison::Greater, 0)])
+    }
+}

@@ -1,0 +1,57 @@
+//! `RETURNING` after the commit. A table's history marks each row with the transactions that wrote and replaced it.
+
+use std::collections::BTreeMap;
+
+use troth_model::{ColumnId, Condition, Datum, Statement, Value, Version, Versions};
+
+use super::{Row, WritePlan, as_rows, with_hidden};
+use crate::{Plan, ValueError};
+
+impl WritePlan {
+    /// The query whose rows [`Self::returned_by_commit`] takes. The write must have been the only one to its table in the
+    /// transaction that committed as `version`.
+    pub fn read_of_written(&self, version: Version) -> Plan {
+        let mark = if let Statement::Delete { .. } = self.statement { ColumnId::UNTIL } else { ColumnId::SINCE };
+        self.reading(Condition::equal(mark, version.0.into()), Versions::All)
+    }
+
+    pub fn returned_by_commit(&self, found: Vec<Vec<Datum>>) -> Result<Vec<Vec<Datum>>, ValueError> {
+        let mut rows = as_rows(found);
+        // The statement saw each while it was live.
+        rows.iter_mut().for_each(|row| row[ColumnId::UNTIL.index()] = Value::Null);
+        if let Statement::Insert { rows: proposed, .. } = &self.statement {
+            rows = self.in_order_of(proposed, rows);
+        }
+        self.returned(&rows)
+    }
+
+    /// Programs match returned rows to inserted ones by their place. A row is recognised by the values that were given for it,
+    /// or else by the key on which it conflicted. Among rows that are alike, ids rise.
+    fn in_order_of(&self, proposed: &[Vec<Value>], mut rows: Vec<Row>) -> Vec<Row> {
+        let proposed = Vec::from_iter(proposed.iter().map(|values| with_hidden(values)));
+        let given = |row: &Row| -> Vec<usize> {
+            (ColumnId::HIDDEN..row.len()).filter(|&n| !self.table.columns[n].is_placeholder(row[n].cell())).collect()
+        };
+        let arbiters = self.on_conflict.iter().flat_map(|conflict| &conflict.arbiters);
+        // Each way to recognise rows is a list of columns, with the places of the proposed rows that it applies to.
+        let mut ways = BTreeMap::<_, Vec<_>>::new();
+        proposed.iter().enumerate().for_each(|(place, row)| ways.entry(given(row)).or_default().push(place));
+        let mut ways = Vec::from_iter(ways);
+        ways.sort_by_key(|(columns, _)| usize::MAX - columns.len());
+        ways.extend(arbiters.map(|key| (key.iter().map(|id| id.index()).collect(), (0..proposed.len()).collect())));
+
+        let identity = self.table.columns.iter().position(|column| column.is_identity()).unwrap_or(0);
+        let mut placed = vec![None; proposed.len()];
+        for (columns, places) in ways {
+            let key = |row: &Row| Vec::from_iter(columns.iter().map(|&n| row[n].clone()));
+            let mut alike = BTreeMap::<_, Vec<_>>::new();
+            rows.sort_by(|a, b| b[identity].cmp(&a[identity]));
+            rows.into_iter().for_each(|row| alike.entry(key(&row)).or_default().push(row));
+            for place in places {
+                placed[place] = placed[place].take().or_else(|| alike.get_mut(&key(&proposed[place]))?.pop());
+            }
+            rows = alike.into_values().flatten().collect();
+        }
+        placed.into_iter().flatten().chain(rows).collect()
+    }
+}
