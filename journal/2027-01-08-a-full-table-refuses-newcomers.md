@@ -54,3 +54,16 @@ These are single runs with `--rate 3500 --cores 0.36 --seconds 10`, on the same 
 
 So these changes do not end an overload of the processor. In all three runs of `double`, headers were over 4 s old, and the servers ended below their quota. The cause was not found.
 One server with 7,000 queries a second could not be judged, since its load shared four cores with it and ran 8 s late.
+
+## The chain's share
+
+On separate machines, queries then no longer collapsed. But the survivors used their whole quota and writes timed out, and each returned server made 2,900 handshakes a second and never caught up.
+A server that is catching up now admits only a trickle. `kill` passed once with that, but its servers catch up within seconds, so the gain is not measured.
+
+We also tried holding the serving threads to between a quarter and a half of the quota, while the kernel throttles the server and headers are over 1.5 s old.
+These runs of `double` show no gain, since the machine's speed varied by more than the builds did.
+
+| `--rate` | Without that limit | With it |
+|--:|---|---|
+| 3,500 | Passed | Stayed collapsed while the machine was slow; passed |
+| 5,000 | Passed twice, at over 9,100 answers a second | Passed, at over 7,400; passed |
