@@ -134,13 +134,17 @@ pub struct Source {
 impl Source {
     /// Its name, if it is a table or a view whose columns keep theirs.
     pub fn table(&self) -> Option<&Name> {
-        if let (Origin::Table(name), []) = (&self.origin, &self.columns[..]) { Some(name) } else { None }
+        if let (Origin::Table { name, .. }, []) = (&self.origin, &self.columns[..]) { Some(name) } else { None }
     }
 }
 
 #[derive(Debug)]
 pub enum Origin {
-    Table(Name),
+    Table {
+        name: Name,
+        /// Whether `public.` comes before it, so that it is no query of WITH.
+        is_qualified: bool,
+    },
     Query {
         select: Box<Select>,
         is_lateral: bool,

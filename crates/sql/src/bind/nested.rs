@@ -2,6 +2,7 @@
 
 mod common;
 mod from;
+mod mentions;
 mod scope;
 mod set;
 mod subquery;
@@ -28,6 +29,7 @@ const QUERY_WORK: usize = 16;
 pub struct Nesting<'a> {
     catalogue: &'a Catalogue,
     as_of: Moment,
+    mentions: mentions::Mentions,
     uses_now: bool,
     /// Each table that is read, once.
     sources: Vec<Source>,
@@ -63,11 +65,12 @@ impl Nesting<'_> {
 impl<'a> Binder<'a> {
     #[inline(never)]
     pub(super) fn compound(mut self, select: &Select, catalogue: &'a Catalogue) -> Checked<Plan> {
-        let (sources, common, common_names, scope, windows, subquery_headings) = Default::default();
+        let (mentions, sources, common, common_names, scope, windows, subquery_headings) = Default::default();
         let as_of = Moment::Now;
         self.nesting = Some(Box::new(Nesting {
             catalogue,
             as_of,
+            mentions,
             uses_now: false,
             sources,
             common,
@@ -77,6 +80,7 @@ impl<'a> Binder<'a> {
             subquery_headings,
         }));
         let Bound { relation: root, headings, .. } = self.query(select)?;
+        self.nesting().mentions.check()?;
         let Nesting { as_of, uses_now, sources, common, .. } = *self.nesting.take().expect("it was set above");
         if let Relation::Select(block) = &root
             && let Some(plan) = block.flattened(catalogue)

@@ -145,7 +145,7 @@ impl Evaluation {
                 join.run(left, &vec![0; left.rows.len()], &rows, &slots, self.room())
             }
             Origin::Derived { relation, arguments, slots } if kind != JoinKind::Full => {
-                let (inner, slots) = (left.contexts(arguments, self.room())?, Vec::from_iter(slots.clone()));
+                let (inner, slots) = (left.contexts(arguments, &[], self.room())?, Vec::from_iter(slots.clone()));
                 let conditions = Table::new(slots.clone()).all_localised(&right.filter);
                 let columns = Some(slots.iter().map(|slot| needed.contains(slot)).collect());
                 let demand = Demand { columns, conditions, ..Demand::default() };

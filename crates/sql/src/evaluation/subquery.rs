@@ -22,7 +22,7 @@ impl Evaluation {
             (Some(Callee::Argument(n)), [only]) => *formula = Formula::Constant(only.values[*n].clone()),
             (Some(Callee::Argument(n)), _) => *formula = Formula::Slot(FIRST_ARGUMENT + n),
             (Some(Callee::Subquery(subquery)), _) if are_constants(&formula.parts()[subquery.test.width()..]) => {
-                self.look_up(formula, &Table::unit())?;
+                self.look_up(formula, &Table::unit(), &[])?;
             }
             _ => {}
         }
@@ -38,13 +38,23 @@ impl Evaluation {
         Ok(())
     }
 
-    /// Answers the subqueries of `formula` for all the rows of `table`.
+    /// Answers the subqueries of `formula` for the rows of `table` that come to them.
     pub(super) fn resolve(&mut self, formula: &mut Formula, table: &Table) -> Run<()> {
-        formula.parts_mut().iter_mut().try_for_each(|part| self.resolve(part, table))?;
-        self.look_up(formula, table)
+        self.resolve_guarded(formula, table, &mut Vec::new())
     }
 
-    fn look_up(&mut self, formula: &mut Formula, table: &Table) -> Run<()> {
+    /// Only the rows that meet all the `guards` come to `formula`. For the others, a subquery might fail.
+    fn resolve_guarded(&mut self, formula: &mut Formula, table: &Table, guards: &mut Vec<Formula>) -> Run<()> {
+        let outer_guards = guards.len();
+        for n in 0..formula.parts().len() {
+            guards.extend(guard_of(formula, n));
+            self.resolve_guarded(&mut formula.parts_mut()[n], table, guards)?;
+            guards.truncate(outer_guards);
+        }
+        self.look_up(formula, table, guards)
+    }
+
+    fn look_up(&mut self, formula: &mut Formula, table: &Table, guards: &[Formula]) -> Run<()> {
         let Formula::Call(callee, parts) = formula else { return Ok(()) };
         let Callee::Subquery(subquery) = &**callee else { return Ok(()) };
         let demand = match subquery.test {
@@ -55,7 +65,7 @@ impl Evaluation {
             Test::Any(..) => Demand { ignores_copies: true, ..Demand::default() },
         };
         let found = self.once(&mut |this| {
-            let contexts = table.contexts(&parts[subquery.test.width()..], this.room())?;
+            let contexts = table.contexts(&parts[subquery.test.width()..], guards, this.room())?;
             let found = this.relation(&subquery.relation, &contexts.table, &demand)?;
             let lookup = Lookup::new(
                 subquery.test,
@@ -71,4 +81,17 @@ impl Evaluation {
         }
         Ok(())
     }
+}
+
+/// If `formula` is a CASE whose part `n` has a subquery, the condition under which a row comes to that part.
+fn guard_of(formula: &Formula, n: usize) -> Option<Formula> {
+    let Formula::Case(parts) = formula else { return None };
+    if !parts[n].has_subquery() {
+        return None;
+    }
+    let (earlier_branches, own_condition) = parts[..n].as_chunks::<2>();
+    let passed = earlier_branches.iter().flat_map(|[condition, _]| [condition.clone(), Formula::NULL]);
+    let guard = Formula::Case(passed.chain([Formula::And(own_condition.into())]).collect());
+    // Windows are worked out only after subqueries.
+    (!guard.is_pending()).then_some(guard)
 }

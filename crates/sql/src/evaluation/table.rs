@@ -83,11 +83,12 @@ impl Table {
         Ok(table)
     }
 
-    pub fn contexts(&self, arguments: &[Formula], room: usize) -> Run<Contexts> {
-        let arguments = self.all_localised(arguments);
+    /// It passes over the rows that do not meet all the `guards`.
+    pub fn contexts(&self, arguments: &[Formula], guards: &[Formula], room: usize) -> Run<Contexts> {
+        let (arguments, guard) = (self.all_localised(arguments), Formula::And(self.all_localised(guards)));
         let mut table = Table::new((FIRST_ARGUMENT..).take(arguments.len()).collect());
         let (mut places, mut of_rows) = (BTreeMap::new(), Vec::new());
-        for row in &self.rows {
+        for row in self.rows.iter().filter(|row| guard.holds(&row.values) == Ok(true)) {
             let (values, next) = (evaluate_all(&arguments, &row.values)?, table.rows.len());
             if *of_rows.push_mut(*places.entry(exact_key(values.clone())).or_insert(next)) == next {
                 table.add(next, values, room / 2)?;

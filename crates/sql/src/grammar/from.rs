@@ -16,7 +16,9 @@ const KINDS: [(&str, JoinKind); 4] =
 pub fn source(input: &mut Input) -> Parsed<Source> {
     let start = next(input).span;
     let is_table = !is_at(input, &["(", "lateral"]) && input.input.get(1).is_none_or(|after| *after != "(");
-    let origin = if is_table { Origin::Table(table_name(input)?) } else { other_than_table(input)? };
+    let is_qualified = input.input.get(1).is_some_and(|after| *after == ".");
+    let origin =
+        if is_table { Origin::Table { name: table_name(input)?, is_qualified } } else { other_than_table(input)? };
     let span = since(start, input);
     let (time, alias) = (opt(system_time), alias).parse_next(input)?;
     let columns = if alias.is_some() && *next(input) == "(" { renamed_columns(input)? } else { Vec::new() };

@@ -171,6 +171,50 @@ fn every_plan_sees_a_transactions_writes_and_counts_as_read() {
 }
 
 #[test]
+fn a_query_of_with_does_not_hide_a_table_that_is_named_with_its_schema() {
+    let mut test_chain = ledger(1);
+    expect(&mut test_chain, "WITH funds AS (SELECT 9 AS id) SELECT max(id) FROM public.funds", "4");
+    expect(&mut test_chain, "WITH funds AS (SELECT 9 AS id) SELECT max(id) FROM funds", "9");
+}
+
+#[test]
+fn a_case_guards_a_correlated_subquery() {
+    let mut test_chain = ledger(6);
+    let share = "(SELECT count(*) / f.id FROM entries WHERE fund = f.id)";
+    for case in [
+        format!("CASE WHEN id <> 0 THEN {share} ELSE -1 END"),
+        format!("CASE id WHEN 0 THEN -1 ELSE {share} END"),
+        format!("CASE WHEN id = 0 THEN -1 WHEN {share} > 0 THEN CASE WHEN id < 9 THEN {share} END ELSE 0 END"),
+        "CASE WHEN rank() OVER (ORDER BY id) = 1 THEN -1 ELSE (SELECT count(*) / nullif(f.id, 0) FROM entries WHERE fund = f.id) END".into(),
+    ] {
+        expect(&mut test_chain, &format!("SELECT {case} FROM funds f ORDER BY id"), "-1; 6; 3; 2; 0");
+    }
+}
+
+#[test]
+fn a_query_that_seems_to_compare_two_moments_is_refused() {
+    let mut test_chain = ledger(1);
+    let then = format!("AS OF HEIGHT {}", test_chain.header().height.0);
+    commit(&mut test_chain, 0, "INSERT INTO funds VALUES (5, true); INSERT INTO entries VALUES (100, 5, 1, 0)");
+    for sql in [
+        format!("SELECT * FROM funds EXCEPT SELECT * FROM funds {then}"),
+        format!("SELECT * FROM balances {then} EXCEPT SELECT * FROM balances"),
+        format!("SELECT id FROM funds WHERE id NOT IN (SELECT id FROM funds {then})"),
+        format!("WITH past AS (SELECT * FROM funds {then}) SELECT * FROM funds LEFT JOIN past USING (id)"),
+    ] {
+        let error = parse(&sql, &[], test_chain.catalogue()).unwrap_err();
+        assert!(error.to_string().contains("one moment"), "{sql}: {error}");
+    }
+    for sql in [
+        format!("SELECT id FROM funds {then} WHERE id = (SELECT max(id) FROM funds)"),
+        format!("SELECT id FROM funds {then} EXCEPT SELECT fund FROM entries"),
+        format!("SELECT count(*) FROM entries {then} UNION SELECT count(*) FROM balances {then}"),
+    ] {
+        expect(&mut test_chain, &sql, "4");
+    }
+}
+
+#[test]
 fn explain_lists_the_tables_of_every_plan() {
     let rows = ledger(2).select(&format!("EXPLAIN {TWO_COUNTS}")).rows;
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row[0].to_string())), ["funds", "entries"]);

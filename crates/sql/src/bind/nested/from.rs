@@ -137,9 +137,13 @@ impl Binder<'_> {
 
         let (mut own_name, mut is_in_schema) = (None, false);
         let bound = match &written.origin {
-            syntax::Origin::Table(name) => {
+            syntax::Origin::Table { name, is_qualified } => {
                 own_name = Some(name);
-                let common = self.common_table(name)?;
+                let common = if *is_qualified { None } else { self.common_table(name)? };
+                if common.is_none() {
+                    let is_outermost = self.depth == 1;
+                    self.nesting().mentions.note(name, written.time.as_ref(), is_outermost);
+                }
                 is_in_schema = common.is_none() && written.alias.is_none();
                 match (common, catalogue.annotations().view(&name.text)) {
                     (Some(common), _) => common,
@@ -216,7 +220,9 @@ impl Binder<'_> {
         let select = view::parse(&view.query)?;
         self.charge(view.query.len() / 16, Span::default())?;
         let common_names = mem::take(&mut self.nesting().common_names);
+        let mentions = mem::take(&mut self.nesting().mentions);
         let mut bound = self.uncorrelated(&mut |this| this.query(&select))?;
+        self.nesting().mentions = mentions;
         self.nesting().common_names = common_names;
         bound
             .headings
