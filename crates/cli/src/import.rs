@@ -47,7 +47,7 @@ const READ_DIFFERENTLY: &str = "an earlier run read this file differently; give 
 #[command(
     after_help = "The whole file is checked first. If a line cannot be read, it is listed on stdout and nothing is sent.\n\
     A line that the servers reject, such as one with a key that is taken, is listed and passed over. Put the mended lines \
-    in a new file. Any bad line makes the exit code 1.\n\
+    in a new file, or mend the whole file if its ids are made. Any bad line makes the exit code 1.\n\
     Lines that a FOR EACH equation binds, such as the legs of a double entry, are stored together or not at all, \
     wherever they lie in the file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
     A finished import sends nothing when it is run again, and fails if its rows have since been deleted or changed.\n\n\
@@ -263,7 +263,8 @@ impl Import<'_> {
         if progress.has_begun() {
             bail!(
                 "{problem}. Nothing more was imported. An earlier run has sent part of this file, so finish it with \
-                 --skip-bad-lines, and put the mended lines in a new file"
+                 --skip-bad-lines, and put the mended lines in a new file. If its ids are made, mend and import the \
+                 whole file instead"
             );
         }
         bail!("{problem}. Nothing was imported. To import the other lines all the same, give --skip-bad-lines")

@@ -17,6 +17,7 @@ mod record;
 #[cfg(test)]
 mod tests;
 mod time;
+mod totals;
 mod workbook;
 
 pub use mapping::Mapping;
@@ -26,7 +27,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use ids::Ids;
 use input::Input;
 use layout::Layout;
-use options::Totals;
 use record::Record;
 use std::{io::Read, path::Path};
 use troth_model::{Catalogue, ColumnId, RuleKind, Table, TableId, Value, system};
@@ -44,6 +44,7 @@ pub struct Rows<'a> {
     /// For each declared column, the sum of the numbers in the rows so far.
     sums: Vec<i128>,
     rows_read: u64,
+    are_all_dated: bool,
     lines_left_out: u64,
 }
 
@@ -81,7 +82,20 @@ impl<'a> Rows<'a> {
         let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
         let sums = vec![0; row.len()];
         let record = Record::default();
-        Ok(Self { input, layout, ids, table, options, record, row, flaw: None, sums, rows_read: 0, lines_left_out: 0 })
+        Ok(Self {
+            input,
+            layout,
+            ids,
+            table,
+            options,
+            record,
+            row,
+            flaw: None,
+            sums,
+            rows_read: 0,
+            are_all_dated: true,
+            lines_left_out: 0,
+        })
     }
 
     /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
@@ -89,13 +103,7 @@ impl<'a> Rows<'a> {
         while self.input.read(&mut self.record)? {
             let mut is_wanted = self.read_row();
             if !matches!(is_wanted, Ok(false)) && self.is_totals(is_wanted.is_ok()) {
-                is_wanted = match self.options.totals {
-                    Some(Totals::Skip) => Ok(false),
-                    _ => Err(anyhow!(
-                        "this looks like a row of totals; give --totals skip to leave such rows out, or --totals keep \
-                         if it is data"
-                    )),
-                };
+                is_wanted = self.skip_totals(is_wanted.is_ok()).map(|()| false);
             }
             match is_wanted {
                 Ok(false) => {
@@ -188,31 +196,8 @@ impl<'a> Rows<'a> {
             *sum += i128::from(value.cell().int().unwrap_or(0));
         }
         self.rows_read += 1;
+        self.are_all_dated &= self.is_dated();
         self.flaw = None;
         Ok(())
-    }
-
-    /// A row of totals has a label such as "Total", or else is unreadable and holds the sum of a column.
-    fn is_totals(&mut self, is_readable: bool) -> bool {
-        if self.options.totals.map_or(self.options.verbatim, |totals| totals == Totals::Keep) {
-            return false;
-        }
-        let record = &self.record;
-        if let Some(label) = record.totals_label() {
-            // A sound line with a key of its own is data, even if its memo is "Total".
-            let is_own_key = |field: &field::Field| {
-                self.table.primary_key.iter().any(|&column| place(column) == field.place)
-                    && !field.is_constant()
-                    && field.sources.iter().all(|&source| source != label && !record.bytes(source).is_empty())
-            };
-            return !is_readable || !self.layout.fields.iter().any(is_own_key);
-        }
-        if is_readable || self.rows_read < 2 || !record.bytes(0).is_empty() || record.worded_fields().next().is_some() {
-            return false;
-        }
-        let mut numbers = self.layout.fields.iter_mut().filter(|field| field.column.kind.is_number());
-        numbers.any(|field| {
-            matches!(field.read(record), Ok(Value::Int(n)) if n != 0 && i128::from(n) == self.sums[field.place])
-        })
     }
 }

@@ -136,7 +136,13 @@ impl<'a> Input<'a> {
     fn check_titles(&self) -> Result<()> {
         let filled = |record: &Record| record.filled_fields().count();
         let fewest = self.first_rows.iter().take(1).chain([&self.header]).map(filled).min();
-        let is_like_a_row = |title: &&Record| filled(title) >= fewest.unwrap_or(0).max(2);
+        // A row may have empty fields. A title begins with a word, and seldom has its figures where the rows have theirs.
+        let is_sparse_row = |title: &Record| {
+            let is_alike = |row: &Record| title.filled_fields().all(|n| title.is_figure(n) == row.is_figure(n));
+            title.is_figure(0) || 2 * filled(title) > filled(&self.header) && self.first_rows.iter().any(is_alike)
+        };
+        let is_like_a_row =
+            |title: &&Record| filled(title) >= 2 && (filled(title) >= fewest.unwrap_or(0) || is_sparse_row(title));
         match self.titles.iter().find(is_like_a_row) {
             None => Ok(()),
             Some(title) => bail!(

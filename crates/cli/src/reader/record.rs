@@ -78,6 +78,12 @@ impl Record {
         self.flaw.is_none() && self.filled_fields().next().is_none()
     }
 
+    /// Whether the field begins as a number or a date does, with a digit before any letter.
+    pub fn is_figure(&self, field: usize) -> bool {
+        let text = String::from_utf8_lossy(self.bytes(field));
+        text.chars().find(|character| character.is_alphanumeric()).is_some_and(char::is_numeric)
+    }
+
     /// The fields with more letters than an amount, a time or the code of a currency has.
     pub fn worded_fields(&self) -> impl Iterator<Item = usize> {
         (0..self.len()).filter(|&field| {

@@ -125,6 +125,30 @@ fn a_row_of_totals_is_named_and_can_be_skipped() {
 }
 
 #[test]
+fn rows_with_empty_fields_are_not_taken_for_a_title() {
+    let columns = "id INT PRIMARY KEY, n INT, memo TEXT";
+    for file in ["id,n\n1,5\nid,n,memo\n2,6,x\n", "1,5,\n2,6,\nid,n,memo\n", "Ana,1,\nBo,2,\nmemo,id,n\nZoe,3,7\n"] {
+        expect(read(columns, "", file), &["!--header-line 3"]);
+    }
+    expect(read(columns, "", "Account,12345678\n2026\nid,n,memo\n1,5,x\n"), &["1|5|x"]);
+}
+
+#[test]
+fn a_payment_to_a_firm_named_total_is_not_skipped_and_an_undated_sum_is_not_stored() {
+    let columns = "id BIGINT PRIMARY KEY DEFAULT 0, day DATE, memo TEXT, n INT";
+    let file = |last: &str| format!("day,memo,n\n2026-03-04,Gift,5\n2026-03-04,Gift,6\n{last}\n");
+    let gifts = ["0|2026-03-04|Gift|5", "0|2026-03-04|Gift|6"];
+    for payment in ["2026-03-05,TOTAL ENERGIES 4471,-60", "2026-03-05,Total,-6"] {
+        expect(read(columns, "totals = 'skip'", file(payment)), &[gifts[0], gifts[1], "!may be data"]);
+    }
+    for totals in ["2026-03-31,Total,11", ",Total for March,11", ",合計,11", ",,11"] {
+        expect(read(columns, "", file(totals)), &[gifts[0], gifts[1], "!--totals skip"]);
+        expect(read(columns, "totals = 'skip'", file(totals)), &gifts);
+    }
+    expect(read(columns, "", file(",Gift,12")), &[gifts[0], gifts[1], "0||Gift|12"]);
+}
+
+#[test]
 fn a_number_is_read_only_if_it_has_one_meaning() {
     let money = "NUMERIC(12, 2)";
     let cases = "1,250.00 => 1250.00; -1.250,5 => -1250.50; 25,00 € => 25.00; (£25) => -25.00; $-1 => -1.00; \
