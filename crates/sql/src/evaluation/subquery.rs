@@ -45,6 +45,8 @@ impl Evaluation {
 
     /// Only the rows that meet all the `guards` come to `formula`. For the others, a subquery might fail.
     fn resolve_guarded(&mut self, formula: &mut Formula, table: &Table, guards: &mut Vec<Formula>) -> Run<()> {
+        // A window also reads the rows that do not come to it.
+        let guards = if let Some(Callee::Window(_)) = formula.callee() { &mut Vec::new() } else { guards };
         let outer_guards = guards.len();
         for n in 0..formula.parts().len() {
             guards.extend(guard_of(formula, n));

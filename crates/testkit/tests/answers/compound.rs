@@ -189,6 +189,9 @@ fn a_case_guards_a_correlated_subquery() {
     ] {
         expect(&mut test_chain, &format!("SELECT {case} FROM funds f ORDER BY id"), "-1; 6; 3; 2; 0");
     }
+    let running = "sum((SELECT count(*) FROM entries WHERE fund = f.id)) OVER (ORDER BY id)";
+    let sql = format!("SELECT CASE WHEN id = 2 THEN {running} ELSE 0 END FROM funds f ORDER BY id");
+    expect(&mut test_chain, &sql, "0; 0; 18; 0; 0");
 }
 
 #[test]
