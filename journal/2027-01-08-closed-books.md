@@ -15,6 +15,16 @@ A `CHECK` on the block's time closes each month by itself, and needed no change 
 | A rule over sums, by the id of the original entry | Every ordinary entry would have to repeat its own id, which breaks every writer |
 | A foreign key over the entry's id and amount, a `CHECK` and a `UNIQUE` | Chosen. It is plain SQL, and ordinary entries do not change. It costs one more index |
 
+## Funds
+
+We first left `funds` open. An independent review then swapped two funds' ids in one `UPDATE`, which the foreign key allows, so closed months showed under another name. A rename did the same.
+
+| Option | Outcome |
+|---|---|
+| Revoke every update of `funds` | Budgets could no longer change |
+| Move budgets to a table of their own | It breaks every program that reads or writes a budget |
+| `REVOKE UPDATE (id, charity, name)` | Chosen. As in PostgreSQL, it judges the columns that a statement sets, so it compares no rows. Each column is its own rule, so a rejection names the column |
+
 ## What else had to change
 
 The client used to refuse a revoked write by itself, so its writer had no proof that validators would. It now sends the write, and gets a proven rejection.

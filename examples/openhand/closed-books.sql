@@ -5,6 +5,9 @@
 -- An entry is never changed or removed.
 REVOKE UPDATE, DELETE ON entries FROM PUBLIC;
 
+-- A fund keeps its number, charity and name, so its entries never show under another. Its budget can change.
+REVOKE UPDATE (id, charity, name) ON funds FROM PUBLIC;
+
 -- now() is the date of the block, and the numbers are seconds. East of Greenwich, today can be the block's tomorrow.
 ALTER TABLE entries ADD CONSTRAINT not_in_future CHECK (at <= now() + 86400);
 

@@ -68,9 +68,11 @@ impl Price {
         // A filter is tested once for errors, and once for what the row adds to its figure.
         let of_filter = |figure: &Figure| Self::of(&figure.condition) + Self::of(&figure.condition);
         let of_rule = |kind: &RuleKind| match kind {
-            RuleKind::System | RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::OwnedBy(_) => {
-                Self::comparisons(1, 0)
-            }
+            RuleKind::System
+            | RuleKind::NoUpdate
+            | RuleKind::NoDelete
+            | RuleKind::NoUpdateOf(_)
+            | RuleKind::OwnedBy(_) => Self::comparisons(1, 0),
             // The row is copied to make room for the block's time.
             RuleKind::Check(condition) if condition.mentions(ColumnId::NOW) => {
                 Self::of(condition) + Self::comparisons(32, 0)

@@ -431,6 +431,7 @@ pub enum Rule {
     ForeignKey { columns: Vec<Name>, table: Name, references: Option<Vec<Name>> },
     OwnedBy(Name),
     NoUpdate,
+    NoUpdateOf(Name),
     NoDelete,
 }
 

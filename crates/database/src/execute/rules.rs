@@ -2,8 +2,8 @@
 
 use super::{Failure, folded, generate, tables::Tables};
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Derived, Reason, Rule, RuleKind, Table, TableId, Timestamp, Type, Undefined,
-    Value,
+    Cell, Column, ColumnId, Condition, Derived, Expression, Reason, Rule, RuleKind, Table, TableId, Timestamp, Type,
+    Undefined, Value,
     reason::{Columns, Constraint, Name},
     row,
 };
@@ -15,9 +15,24 @@ pub fn is_writable(table: &Table) -> Result<(), Reason> {
     }
 }
 
-/// Fails if the table has the rule `forbidding`, whether or not there is a row to replace.
-pub fn may_replace(table: &Table, forbidding: &RuleKind) -> Result<(), Failure> {
-    match table.rules.iter().find(|rule| rule.kind == *forbidding) {
+pub fn may_update(table: &Table, set: &[(ColumnId, Expression)]) -> Result<(), Failure> {
+    // A hand-made `set` can be long, so it is read once, and not once for each rule.
+    let mut is_set = [false; 1 << u8::BITS];
+    set.iter().for_each(|(column, _)| is_set[column.index()] = true);
+    is_not_revoked(table, |rule| match rule {
+        RuleKind::NoUpdate => true,
+        RuleKind::NoUpdateOf(column) => is_set[column.index()],
+        _ => false,
+    })
+}
+
+pub fn may_delete(table: &Table) -> Result<(), Failure> {
+    is_not_revoked(table, |rule| *rule == RuleKind::NoDelete)
+}
+
+/// Fails if one of the table's rules forbids the statement, whether or not there is a row to replace.
+fn is_not_revoked(table: &Table, forbids: impl Fn(&RuleKind) -> bool) -> Result<(), Failure> {
+    match table.rules.iter().find(|rule| forbids(&rule.kind)) {
         Some(rule) => Err(Failure::Rejected(Reason::WriteRevoked { rule: Constraint::new(table, &rule.name) })),
         None => Ok(()),
     }

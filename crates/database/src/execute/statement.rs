@@ -4,8 +4,8 @@ use super::{Failure, Signer, claims, conflict, generate, governance, keys, rules
 use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, RuleKind, Rules, Scalar,
-    SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Value,
+    Cell, Column, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, Rules, Scalar, SignedTransaction,
+    Statement, Table, TableId, Timestamp, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -70,7 +70,7 @@ impl<'a> Run<'_, 'a> {
             }
             Statement::Update { table: id, set, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
-                rules::may_replace(table, &RuleKind::NoUpdate)?;
+                rules::may_update(table, set)?;
                 let price: Price = set.iter().map(|(_, value)| Price::of_expression(value)).sum();
                 self.tables.work.charge(old.iter().map(|bytes| price.per_row(bytes.len())).sum())?;
                 let now = self.tables.now().filter(|_| set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)));
@@ -80,7 +80,7 @@ impl<'a> Run<'_, 'a> {
             }
             Statement::Delete { table: id, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
-                rules::may_replace(table, &RuleKind::NoDelete)?;
+                rules::may_delete(table)?;
                 self.replace(*id, &old, &[])
             }
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),

@@ -101,6 +101,7 @@ fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
         RuleKind::System
         | RuleKind::NoUpdate
         | RuleKind::NoDelete
+        | RuleKind::NoUpdateOf(_)
         | RuleKind::OwnedBy(_)
         | RuleKind::Check(_)
         | RuleKind::TextCheck { .. } => None,

@@ -10,7 +10,7 @@ impl RuleKind {
     pub fn is_enforceable<'a>(&self, table: &Table, parent_of: impl Fn(TableId) -> Option<&'a Table>) -> bool {
         match self {
             Self::System | Self::NoUpdate | Self::NoDelete => true,
-            Self::OwnedBy(column) => table.declares(*column),
+            Self::OwnedBy(column) | Self::NoUpdateOf(column) => table.declares(*column),
             Self::Check(condition) => !reads_version(condition),
             Self::TextCheck { derived, condition } => {
                 let is_sound = |(n, Derived { function, argument }): (usize, &Derived)| {

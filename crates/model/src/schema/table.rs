@@ -102,6 +102,8 @@ pub enum RuleKind {
     NoUpdate,
     /// No member may delete a row.
     NoDelete,
+    /// No UPDATE may set this column, even to the value that it has.
+    NoUpdateOf(ColumnId),
 }
 
 impl Column {
@@ -281,7 +283,7 @@ impl RuleKind {
 
     /// Whether the rule says only who may write what, so that no stored row can break it.
     pub fn limits_only_writers(&self) -> bool {
-        matches!(self, Self::System | Self::OwnedBy(_) | Self::NoUpdate | Self::NoDelete)
+        matches!(self, Self::System | Self::OwnedBy(_) | Self::NoUpdate | Self::NoDelete | Self::NoUpdateOf(_))
     }
 }
 

@@ -81,11 +81,14 @@ fn action(input: &mut Input) -> Parsed<Constraint> {
     alt((new_type, added)).parse_next(input)
 }
 
-/// `REVOKE UPDATE, DELETE ON t FROM PUBLIC`. Nothing can TRUNCATE a table anyway.
+/// `REVOKE UPDATE, DELETE ON t FROM PUBLIC`, or `UPDATE (a, b)` for some columns. Nothing can TRUNCATE a table anyway.
 fn revoke(input: &mut Input) -> Parsed<AlterTable> {
     let start = next(input).span;
-    let privilege =
-        alt(("update".map(|_| Some(Rule::NoUpdate)), "delete".map(|_| Some(Rule::NoDelete)), "truncate".map(|_| None)));
+    let update = preceded("update", opt(column_names)).map(|columns| match columns {
+        Some(columns) => columns.into_iter().map(Rule::NoUpdateOf).collect(),
+        None => vec![Rule::NoUpdate],
+    });
+    let privilege = alt((update, "delete".map(|_| vec![Rule::NoDelete]), "truncate".map(|_| Vec::new())));
     let rules = preceded("revoke", list(need(privilege, "UPDATE or DELETE"))).parse_next(input)?;
     let name = preceded((symbol("ON"), opt("table")), table_name).parse_next(input)?;
     (symbol("FROM"), symbol("PUBLIC")).parse_next(input)?;

@@ -87,11 +87,15 @@ impl Schema {
                 let parent = if parent.text == table.name { (id, &*table) } else { find_table(&self.tables, parent)? };
                 (vec![foreign_key(table, &columns, parent, references.as_deref(), *span)?], columns, "fkey")
             }
-            Rule::NoUpdate | Rule::NoDelete if !self.rules.has_revoked_writes => {
+            Rule::NoUpdate | Rule::NoUpdateOf(_) | Rule::NoDelete if !self.rules.has_revoked_writes => {
                 let problem = format!("writes cannot be revoked under version {} of the rules", self.rules.version);
                 return Err(span.mistake(problem, "leave this statement out").of(ErrorKind::Unsupported));
             }
             Rule::NoUpdate => (vec![RuleKind::NoUpdate], Vec::new(), "no_update"),
+            Rule::NoUpdateOf(name) => {
+                let column = find_column(table, name)?;
+                (vec![RuleKind::NoUpdateOf(column)], vec![column], "no_update")
+            }
             Rule::NoDelete => (vec![RuleKind::NoDelete], Vec::new(), "no_delete"),
             Rule::OwnedBy(name) => {
                 let column = find_column(table, name)?;

@@ -41,6 +41,27 @@ fn the_past_cannot_be_rewritten() {
 }
 
 #[test]
+fn a_fund_keeps_its_name_and_its_budget_can_change() {
+    let mut chain = books();
+    commit(&mut chain, 7, "INSERT INTO funds VALUES (207, 7, 'Wells', 1), (307, 7, 'Gala', 2), (407, 7, 'Typo', 3)");
+    commit(&mut chain, 7, "INSERT INTO entries VALUES (207, 7, 207, 'payment', 5, '2030-06-01')");
+    for (sql, rule) in [
+        ("UPDATE funds SET id = 514 - id WHERE id IN (207, 307)", Some("funds_id_no_update")),
+        ("UPDATE funds SET budget = 5, name = 'Gala' WHERE id = 207", Some("funds_name_no_update")),
+        ("UPDATE funds SET charity = 8 WHERE id = 207", Some("funds_charity_no_update")),
+        (
+            "DELETE FROM funds WHERE id = 207; INSERT INTO funds VALUES (207, 7, 'Gala', 1)",
+            Some("entries_fund_charity_fkey"),
+        ),
+        ("UPDATE funds SET budget = budget + 10 WHERE id = 207", None),
+        ("DELETE FROM funds WHERE id = 407", None),
+    ] {
+        assert_eq!(broken(&mut chain, sql).as_deref(), rule, "{sql}");
+    }
+    expect(&mut chain, "SELECT name, budget FROM funds WHERE id = 207", "Wells 11");
+}
+
+#[test]
 fn a_month_closes_90_days_after_its_end_and_the_future_is_a_day_away() {
     let mut chain = books();
     let cases = [

@@ -226,6 +226,18 @@ fn an_unchecked_foreign_key_protects_its_parents_and_rules_for_writers_need_no_j
 }
 
 #[test]
+fn a_proposal_revokes_the_updates_of_a_column_and_another_allows_them_again() {
+    let mut network = Network::new();
+    assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1)"), COMMITTED);
+    network.pass("REVOKE UPDATE (id) ON notes FROM PUBLIC");
+    assert_eq!(network.pending_jobs(), 0);
+    assert_eq!(network.run(1, "UPDATE notes SET id = 2"), "write_revoked");
+    assert_eq!(network.run(1, "UPDATE notes SET memo = 'x'"), COMMITTED);
+    network.pass("ALTER TABLE notes DROP CONSTRAINT notes_id_no_update");
+    assert_eq!(network.run(1, "UPDATE notes SET id = 2"), COMMITTED);
+}
+
+#[test]
 fn a_drop_cancels_a_half_built_index_and_frees_its_name_even_within_one_block() {
     let mut network = Network::with_notes();
     network.pass("CREATE UNIQUE INDEX by_memo ON notes (memo)");
@@ -354,6 +366,8 @@ fn an_index_or_a_rule_that_sql_could_not_have_added_is_rejected() {
         SchemaEdit::AddRule { table, rule: rule(RuleKind::Unique(vec![ColumnId(4)])) },
         SchemaEdit::AddRule { table, rule: rule(RuleKind::Check(Condition::IsNull(ColumnId::UNTIL))) },
         SchemaEdit::AddRule { table: TableId(2), rule: rule(RuleKind::NoDelete) },
+        SchemaEdit::AddRule { table, rule: rule(RuleKind::NoUpdateOf(ColumnId::SINCE)) },
+        SchemaEdit::AddRule { table, rule: rule(RuleKind::NoUpdateOf(ColumnId(255))) },
         SchemaEdit::DropRules { table: TableId(2), name: "troth_keys_system".into() },
     ] {
         change.edits = vec![edit];

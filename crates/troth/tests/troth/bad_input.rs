@@ -165,11 +165,15 @@ fn the_default_schema_has_the_safeguards_and_closed_books() {
         crate::harness::Output::of(&mut site.troth_as_typed(&["cluster", "init", "net", "--server", &server]));
     assert!(founded.code == 0 && !founded.stderr.contains("Warning"), "{}", founded.stderr);
     site.serve(0);
-    site.sql("INSERT INTO funds (id, charity) VALUES (1, 1)").expect("committed");
+    site.sql("INSERT INTO funds (id, charity) VALUES (1, 1), (101, 1)").expect("committed");
+    site.sql("UPDATE funds SET budget = 500 WHERE id = 1").expect("committed");
+    site.sql("INSERT INTO funds VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET budget = 600").expect("committed");
     site.sql("INSERT INTO entries VALUES (101, 1, 1, 'payment', 9900000, now())").expect("committed");
     for (sql, rule) in [
         ("DELETE FROM entries WHERE id = 101", "entries_no_delete"),
         ("UPDATE entries SET amount = 99000", "entries_no_update"),
+        ("UPDATE funds SET id = 102 - id", "funds_id_no_update"),
+        ("INSERT INTO funds VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET name = 'Gala'", "funds_name_no_update"),
         ("INSERT INTO entries VALUES (201, 1, 1, 'payment', 5, '2020-03-14')", "period_is_open"),
         ("INSERT INTO entries VALUES (202, 1, 1, 'payment', 5, now())", "own_entry_id"),
     ] {

@@ -127,3 +127,15 @@ fn a_state_sync_whose_anchor_lies_between_two_changes_builds_the_state_of_that_h
     let said = site.read("said-3");
     assert_eq!(said.matches("fetching a snapshot").count(), 1, "{said}");
 }
+
+#[test]
+fn a_proposal_shows_each_column_whose_updates_it_revokes() {
+    let site = Site::openhand(1);
+    let id =
+        propose(&site, "ALTER TABLE funds ADD COLUMN goal BIGINT; REVOKE UPDATE (name, goal) ON funds FROM PUBLIC");
+    let shown = proposal(&site, &format!("show {id}")).stdout;
+    for column in ["name", "goal"] {
+        let words = format!("funds_{column}_no_update: no member may update the column {column}.");
+        assert!(shown.contains(&words), "{words} is not in {shown}");
+    }
+}
