@@ -69,6 +69,9 @@ pub struct Args {
     /// Send nothing. Show the first rows as they would be stored, and the totals
     #[arg(long)]
     dry_run: bool,
+    // With this, a few unreadable lines do not hold up a large file. It is off because such lines often mean that the
+    // whole file is misread, and rows are permanent. Turn it on once a dry run has shown that the others are right.
+    // See journal/2027-01-08-an-import-checks-and-gathers-first.md.
     /// Import the other lines even if some cannot be read
     #[arg(long)]
     skip_bad_lines: bool,

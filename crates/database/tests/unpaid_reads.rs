@@ -73,7 +73,7 @@ fn nothing_is_read_ahead_for_transactions_that_plainly_will_not_run() {
     assert!(of_a_stranger < 100 && without_allowance < 100, "{of_a_stranger} and {without_allowance}");
 }
 
-/// J4 in `journal/bugs/`. Each transaction fails at its first statement, and then names rows that lie up to 2,000 levels deep.
+/// Each transaction fails at its first statement, and then names rows that lie up to 2,000 levels deep.
 #[test]
 fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
     const DEPTH: usize = 2000;
@@ -121,7 +121,7 @@ fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
     }
 }
 
-/// J4 again. A descent takes the bits beyond a key's end for zeros, so a key of one byte can lead down such a path too.
+/// A descent takes the bits beyond a key's end for zeros, so a key of one byte can lead down such a path too.
 #[test]
 fn reading_ahead_gives_up_on_a_deep_path() {
     let member = SecretKey::from_seed([1; 32]);

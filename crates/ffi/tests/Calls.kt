@@ -92,7 +92,7 @@ fun main(args: Array<String>): Unit = runBlocking {
     launch(CancelOnWaking, CoroutineStart.UNDISPATCHED) { told = phone.submit(signed) }.join()
     check(told is Outcome.Committed || signed.id in phone.outstanding()) { "a cancellation lost an outcome" }
 
-    // A17. It is cancelled after the call has returned, but before its value has reached the caller.
+    // It is cancelled after the call has returned, but before its value has reached the caller.
     val late = phone.sign(key, "INSERT INTO samples (id) VALUES (-5)")
     launch {
         val caller = coroutineContext.job

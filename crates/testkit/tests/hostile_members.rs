@@ -1,4 +1,4 @@
-//! H6: a member's own key is stolen, and the other members replace it.
+//! A member's own key is stolen, and the other members replace it.
 
 use std::ops::Range;
 use troth_database::Inadmissible;

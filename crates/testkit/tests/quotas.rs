@@ -47,7 +47,7 @@ fn try_block(test_chain: &TestChain, block: &[SignedTransaction], allowance: &Al
     (executed.in_vain.junk_bytes, executed.state.used_quota(1).unwrap())
 }
 
-/// H2. The founders' servers have room for 32 MB of this member's rows. Its quota is less by one update, since a write that
+/// The founders' servers have room for 32 MB of this member's rows. Its quota is less by one update, since a write that
 /// finds any room runs whole. Each update leaves 3 MB in the history for ever, and all of them take five seconds of the chain's time.
 #[test]
 fn a_member_cannot_store_more_than_the_servers_have_room_for() {

@@ -12,6 +12,8 @@ pub struct Options {
     /// The zone of times that have no offset, such as Europe/London [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = time_zone, help_heading = HEADING)]
     pub time_zone: Option<TimeZone>,
+    // With this, a file can hold any time as a number. It is off because a spreadsheet's date, such as 46085, would become
+    // a time in 1970. Turn it on if a program wrote the file. See journal/2027-01-08-an-import-checks-and-gathers-first.md.
     /// Take every whole number in a column of times as seconds since 1970
     ///
     /// Otherwise a number is refused unless it has ten digits, no leading zero, and no reading as YYYYMMDDHH.
@@ -38,6 +40,8 @@ pub struct Options {
     /// What to do with a line that looks like a row of totals [default: refuse it]
     #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
     pub totals: Option<Totals>,
+    // With this, a file is read as PostgreSQL's COPY reads it. It is off because banks' and spreadsheets' files have titles,
+    // totals and padding. Turn it on for a database's export. See journal/2027-01-08-importing-the-files-that-people-have.md.
     /// Take the first line as the header and every other as a row, keep the spaces around text, and read only plain numbers
     #[arg(long, help_heading = HEADING)]
     pub verbatim: bool,

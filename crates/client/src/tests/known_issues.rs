@@ -1,4 +1,4 @@
-//! L1 in `journal/bugs/`: clients must not turn a delay into more load, which would prolong the delay. Each call to a
+//! Clients must not turn a delay into more load, which would prolong the delay. Each call to a
 //! further server is a handshake.
 
 use super::stage::*;
@@ -71,7 +71,6 @@ fn a_query_that_no_server_answers_takes_no_more_packets_than_one_that_is_answere
     assert!(calls <= 7, "an unanswered query costs more than an answered one: {calls} calls");
 }
 
-/// J6 was one write that took 23 s. This looks for such a wait in the client's own schedule.
 #[test]
 fn three_faulty_servers_in_a_row_hold_a_write_for_under_half_of_its_timeout() {
     let stage = Stage::new();

@@ -1,4 +1,4 @@
-//! How long servers that take a write and drop it can keep it from an honest one. See J6 in `journal/bugs/`.
+//! How long servers that take a write and drop it can keep it from an honest one.
 
 use super::stage::*;
 use crate::{Client, Limits};

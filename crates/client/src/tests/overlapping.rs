@@ -65,7 +65,7 @@ fn slow_requests_are_not_starved_and_no_answer_is_older_than_one_before_it() {
     }
 }
 
-/// C12. Each request has a client of its own, as if in another process, and takes each step at the home.
+/// Each request has a client of its own, as if in another process, and takes each step at the home.
 #[test]
 fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
     let (stage, slow) = (Stage::new(), Duration::from_millis(600));
@@ -139,7 +139,7 @@ impl Process {
     }
 }
 
-/// C12 among machines that share a home. The slow request loses one more call than if their clocks agreed.
+/// The same among machines that share a home. The slow request loses one more call than if their clocks agreed.
 #[test]
 fn nor_is_it_starved_if_their_wall_clocks_differ() {
     let (stage, slow) = (Stage::new(), Duration::from_millis(600));

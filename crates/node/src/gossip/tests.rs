@@ -165,7 +165,7 @@ fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
     assert_eq!(received([good]), Some(Vec::new()));
 }
 
-/// Y5 in `journal/bugs/`. A peer's budget for useless gossip rests on this.
+/// A peer's budget for useless gossip rests on this.
 #[test]
 fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow() {
     let mempool = mempool_of((0..80).map(|number| (number, large(number as u64))));

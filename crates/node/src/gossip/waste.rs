@@ -132,7 +132,7 @@ mod tests {
         assert_eq!(ends_after(&[&genuine], LANE / 5, false), None);
     }
 
-    /// Y5 in `journal/bugs/`. Each of two members fills both of its lanes with what is of no use by the time that it arrives.
+    /// Each of two members fills both of its lanes with what is of no use by the time that it arrives.
     #[test]
     fn two_members_cannot_get_an_honest_peers_gossip_ignored() {
         assert_eq!(ends_after(&[&large()], 4 * LANE, true), None, "an honest peer is ignored");

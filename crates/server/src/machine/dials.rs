@@ -199,7 +199,7 @@ fn a_call_that_ran_out_of_time_is_followed_by_a_pause() {
     assert!(begin(Instant::now() + PAUSE_AFTER_SILENCE).is_ok());
 }
 
-/// K30. The peer may be unable to call, and may take calls only during its own short pauses.
+/// The peer may be unable to call, and may take calls only during its own short pauses.
 #[test]
 fn a_distant_server_that_was_refused_calls_again_by_the_peers_next_pause() {
     let (dials, host) = (Dials::default(), IpAddr::from([10, 0, 0, 1]));
@@ -210,7 +210,7 @@ fn a_distant_server_that_was_refused_calls_again_by_the_peers_next_pause() {
     assert!(begin(Instant::now() + CONNECT_TIME_MAX + PAUSE_AFTER_SILENCE).is_ok(), "it still waits to be called");
 }
 
-/// K30, a known issue. A relay accepts the connection and then says nothing, so only the peer's own calls can make the link.
+/// A known issue. A relay accepts the connection and then says nothing, so only the peer's own calls can make the link.
 #[test]
 #[should_panic(expected = "the pause can fall between two calls")]
 fn the_pause_after_a_silent_relay_spans_a_distant_peers_next_call() {

@@ -131,7 +131,7 @@ fn with_caches(test_chain: &TestChain) -> TestClient {
     TestClient::new(test_chain, 1, Limits { cached: true, ..Limits::default() })
 }
 
-/// A known issue, and a cost of the fix of K9. A reading now stands in for a nonce only for as long as the limit on age.
+/// A known issue. A reading stands in for a nonce only for as long as the limit on age.
 #[test]
 #[should_panic(expected = "left: [true]\n right: [false]")]
 fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
@@ -287,7 +287,7 @@ fn an_expiry_counts_from_the_networks_time_even_while_it_makes_no_blocks() {
     assert!(time == light_client.time && (5 * SECOND..=60 * SECOND).contains(&expiry.since(time)));
 }
 
-/// P9. On slow disks a header is already old when it is certified.
+/// On slow disks a header is already old when it is certified.
 #[test]
 fn a_receipt_is_taken_under_an_old_header_and_its_absence_is_not() {
     let mut test_chain = chain(5);

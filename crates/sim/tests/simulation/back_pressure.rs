@@ -95,7 +95,7 @@ fn nor_does_such_a_leader_with_forty_members() {
     });
 }
 
-/// L2 in `journal/bugs/`. This machine executes 3,000 rows a second, so the peak alone would leave it behind.
+/// This machine executes 3,000 rows a second, so the peak alone would leave it behind.
 #[test]
 #[should_panic(expected = "the chain waits for the slow server")]
 fn a_crash_does_not_stop_writes_beside_a_machine_below_the_least() {

@@ -36,7 +36,7 @@ fn logged(simulation: &Simulation) -> usize {
     simulation.log_files(0, "-blocks-values").iter().sum()
 }
 
-/// H9. A member's cheap transactions make a leader underrate its costly ones. Those use up its share of the block, and
+/// A member's cheap transactions make a leader underrate its costly ones. Those use up its share of the block, and
 /// the large ones of its staff, which come behind them, are logged without being run. They then wait for another block.
 #[test]
 fn a_member_cannot_have_more_logged_than_twice_what_it_sends() {
@@ -119,7 +119,7 @@ fn what_a_revoked_key_has_signed_leaves_the_mempool_unlogged() {
     });
 }
 
-/// H6. The thief's transactions wait behind its costly ones, in the queue of the member's own key.
+/// The thief's transactions wait behind its costly ones, in the queue of the member's own key.
 #[test]
 fn what_a_replaced_key_has_signed_leaves_the_mempool_unlogged() {
     Simulation::run_with_quota(90, 4, Quota::UNREACHABLE, async |simulation| {

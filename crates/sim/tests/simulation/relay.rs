@@ -325,7 +325,7 @@ fn nor_does_one_that_leaves_voters_no_room_for_its_gossip() {
     });
 }
 
-/// H1 in `journal/bugs/`. Voters keep the gossip for which they have no room, so they need not ask.
+/// Voters keep the gossip for which they have no room, so they need not ask.
 #[test]
 fn a_member_that_makes_voters_ask_for_its_transactions_does_not_slow_the_chain() {
     Simulation::run(31, 7, async |simulation| {
@@ -347,7 +347,7 @@ fn nor_does_one_whose_signatures_differ_slow_it() {
     });
 }
 
-/// H1 in `journal/bugs/`. The member gives its transactions only to a faulty server, which passes each on to one peer.
+/// The member gives its transactions only to a faulty server, which passes each on to one peer.
 /// That peer cannot know that nobody else has it. Rounds are lost until f + 1 leaders have been late, and then in each trial.
 #[test]
 #[should_panic(expected = "the member has slowed the chain")]

@@ -83,7 +83,7 @@ fn the_chain_moves_on_slow_links_and_regains_its_pace() {
     }
 }
 
-/// K24. For each server, rounds are then long and short in turn.
+/// For each server, rounds are then long and short in turn.
 fn write_between_two_sites(servers: usize) {
     for latency in [500, 600, 800, 1200].map(Duration::from_millis) {
         Simulation::run(86, servers, async |simulation| {
@@ -172,7 +172,7 @@ fn is_level(simulation: &Simulation) -> bool {
     simulation.service(3).status.executed_view() + 8 > simulation.service(0).status.executed_view()
 }
 
-/// K22. Its requests timed out while their replies were on the way, and the repeats kept its link full.
+/// Regression: its requests timed out while their replies were on the way, and the repeats kept its link full.
 #[test]
 fn a_server_on_a_modest_link_catches_up_after_an_absence() {
     let has_made_up_for_it = |simulation: &Simulation| {
@@ -182,14 +182,14 @@ fn a_server_on_a_modest_link_catches_up_after_an_absence() {
     assert!(recovers_on_a_downlink_of(900_000, is_level));
 }
 
-/// K22. Once it votes again, it is sent each new block more than twice.
+/// Once it votes again, it is sent each new block more than twice.
 #[test]
 #[should_panic(expected = "it stays behind")]
 fn a_server_whose_link_carries_three_times_the_writes_draws_level() {
     assert!(recovers_on_a_downlink_of(650_000, is_level), "it stays behind");
 }
 
-/// K22. No reply can come within `fetch_timeout_ms`, and the others' rounds are quick.
+/// No reply can come within `fetch_timeout_ms`, and the others' rounds are quick.
 #[test]
 fn a_restarted_server_catches_up_over_round_trips_of_over_two_seconds() {
     for servers in [4, 12] {
@@ -257,7 +257,7 @@ fn writes_finish_in_time_when_three_disks_of_twelve_turn_slow() {
     assert!(slowest_write_after_disks_turn_slow(&[3, 7, 8], Duration::from_millis(1500)) < 30 * SECOND);
 }
 
-/// P15. Every quorum then has a slow disk. A write took 50 s while only the median lengthened the timeouts.
+/// Every quorum then has a slow disk. A write took 50 s while only the median lengthened the timeouts.
 #[test]
 fn writes_finish_in_time_when_four_disks_of_twelve_turn_slow() {
     let slowest = slowest_write_after_disks_turn_slow(&[3, 7, 8, 9], Duration::from_millis(1500));
@@ -270,7 +270,7 @@ fn writes_finish_in_time_when_four_disks_of_twelve_turn_slower_still() {
     assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
 }
 
-/// What is left of P15. Real servers also sync their state and their record of votes, and fail at 1 s.
+/// A known issue. Real servers also sync their state and their record of votes, and fail at 1 s.
 #[test]
 #[should_panic(expected = "which is over a client's timeout")]
 fn writes_finish_in_time_when_four_disks_of_twelve_take_seconds_to_sync() {
@@ -298,7 +298,7 @@ fn there_are_strict_readings_at_round_trips_of_under_two_seconds() {
     assert_eq!(readings_refused_with_one_of_four_away(Duration::from_millis(1900)), 0);
 }
 
-/// K28. A server waited only 2 s for its peers' stamps, however far away they were.
+/// Regression: a server waited only 2 s for its peers' stamps, however far away they were.
 #[test]
 fn there_are_strict_readings_at_round_trips_of_two_seconds() {
     let refused = readings_refused_with_one_of_four_away(2 * SECOND);
@@ -347,14 +347,14 @@ fn age_of_strict_answers(round_trip: Duration) -> Duration {
     })
 }
 
-/// K28. Peers were probed too seldom for stamps to cover the header that a strict read waits for.
+/// Regression: peers were probed too seldom for stamps to cover the header that a strict read waits for.
 #[test]
 fn strict_answers_are_recent_at_round_trips_of_under_two_seconds() {
     let age = age_of_strict_answers(Duration::from_millis(1700));
     assert!(age <= 10 * SECOND, "an answer counted as {age:?} old");
 }
 
-/// K28, a known issue. No reply to a probe is recent by the time that it comes, so no stamp covers that header.
+/// A known issue. No reply to a probe is recent by the time that it comes, so no stamp covers that header.
 #[test]
 #[should_panic(expected = "an answer counted as")]
 fn strict_answers_are_recent_at_round_trips_of_two_seconds() {

@@ -27,7 +27,7 @@ const WRITES: [&str; 5] = [
     "UPDATE entries SET fund = 9, memo = 'moved' WHERE id IN (-1, 12); UPDATE funds SET name = 'water' WHERE id = 7",
 ];
 
-/// The query of the brief. It finds the entries 2, 3 and 4.
+/// A donor's usual audit. It finds the entries 2, 3 and 4.
 pub const AUDIT: &str =
     "SELECT * FROM entries WHERE fund = 7 AND amount > 1000 AND at >= '2026-03-01' AND at < '2026-04-01'";
 

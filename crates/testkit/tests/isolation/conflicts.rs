@@ -119,7 +119,7 @@ fn the_second_key_ends_a_page_among_rows_that_tie() {
     after(reader, "committed", &["DELETE FROM parts WHERE id = 1"]);
 }
 
-/// Q20, a known issue. Servers cannot divide decimals, so the transaction reports the whole table as read.
+/// A known issue. Servers cannot divide decimals, so the transaction reports the whole table as read.
 #[test]
 #[should_panic(expected = "reader: COMMIT")]
 fn a_row_that_only_decimals_rule_out_is_no_conflict() {
@@ -145,7 +145,7 @@ fn a_row_between_32_keys_of_two_columns_is_no_conflict() {
     join_at_keys_of_two_columns(32);
 }
 
-/// Q27, a known issue. The transaction reports each column's values apart, and so every pair of them, as read.
+/// A known issue. The transaction reports each column's values apart, and so every pair of them, as read.
 #[test]
 #[should_panic(expected = "reader: COMMIT")]
 fn a_row_between_33_keys_of_two_columns_is_no_conflict() {

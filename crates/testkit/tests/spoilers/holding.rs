@@ -305,7 +305,7 @@ fn long_count(servers: usize, silent_from: Duration) -> (Result<(), Error>, Dura
     (ending.map(drop), stage.elapsed())
 }
 
-/// C13 in `journal/bugs/`. No server is faulty, so promise 10 wants an answer, and the check of promise 11 wants an end within
+/// No server is faulty, so promise 10 wants an answer, and the check of promise 11 wants an end within
 /// 5 s of the timeout. The link cannot carry the proof by then, so every client fails one of the two assertions.
 #[test]
 #[should_panic(expected = "it outlasted its timeout")]

@@ -291,7 +291,7 @@ fn wait_for_votes(site: &Site, server: usize, views: u64) {
     until("it has voted in later views", || last_view() >= wanted);
 }
 
-/// K27. A server can be stopped after it has saved a finalization, and before that block has come. Here its journal is
+/// A server can be stopped after it has saved a finalization, and before that block has come. Here its journal is
 /// from later than the rest of its backup, which has the same effect. The block log's cursor is in the same file, so
 /// hanging saves hold that still.
 #[test]

@@ -122,7 +122,7 @@ fn after_all_clocks_were_a_year_fast_the_network_goes_on_ahead_and_no_saved_answ
     assert!(verify(&site, "later", "1").expect("refused").to_string().contains("it shows the state of"));
 }
 
-/// A known issue, and a cost of the fix of K9. Servers that were all down at once cannot tell the age of an earlier header.
+/// A known issue. Servers that were all down at once cannot tell the age of an earlier header.
 #[test]
 #[should_panic(expected = "its age is unknown")]
 fn an_answer_that_was_saved_before_all_servers_restarted_still_has_an_age() {

@@ -36,7 +36,7 @@ fn carry(mut from: TcpStream, mut to: TcpStream, delay: Duration, linked: impl F
     });
 }
 
-/// K16. Each refused the other's call, because its own was under way.
+/// Regression: each refused the other's call, because its own was under way.
 #[test]
 fn servers_that_are_over_a_second_apart_all_connect() {
     let mut site = Site::openhand(4);
@@ -125,7 +125,7 @@ fn a_server_whose_port_drops_packets_reaches_its_peers() {
     reach_the_peers_without_being_called(&mut site, 0);
 }
 
-/// K26. A server's peers were always dialling it, and so refused its calls. One got through now and then by luck, so the test
+/// Regression: a server's peers were always dialling it, and so refused its calls. One got through now and then by luck, so the test
 /// counts theirs: each lasts the 5 s of a handshake, and a pause of 3 s must follow. A slow machine only lowers the count.
 #[test]
 fn peers_leave_time_for_the_calls_of_a_server_that_never_answers_theirs() {

@@ -163,7 +163,6 @@ fn rebuilt_height(output: &Output) -> u64 {
     after.split(|c: char| !c.is_ascii_digit()).next().unwrap().parse().unwrap()
 }
 
-/// Y15 and Y16.
 #[test]
 fn a_server_whose_last_writes_are_only_in_its_log_stops_and_they_can_be_rebuilt() {
     let (mut site, paid) = with_an_absent_log();
@@ -308,7 +307,7 @@ fn a_state_sync_within_one_history_keeps_nothing() {
     }
 }
 
-/// Y16. A server that replays saves its state with the newest certificate that it has heard of.
+/// A server that replays saves its state with the newest certificate that it has heard of.
 #[test]
 fn a_certificate_of_another_history_does_not_stop_a_rebuild_but_one_of_another_state_does() {
     let (site, header) = with_a_payment_only_in_the_log();
@@ -516,7 +515,7 @@ fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
     assert!(lag_ms < 3_600_000, "it says that it is {lag_ms} ms behind");
 }
 
-/// Q33. The first repetition finds the fork, and the second finds its evidence in the home.
+/// The first repetition finds the fork, and the second finds its evidence in the home.
 #[test]
 fn an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork() {
     let mut site = with_backups();

@@ -196,7 +196,7 @@ fn a_file_that_is_rewritten_and_put_back_is_stored_as_it_was() {
     assert!(output.stderr.contains("1 row imported; 30,000 bad lines"), "{}", output.stderr);
 }
 
-/// Q26. The bad line holds the first payment back, so the second used to commit before it, and take its money.
+/// Regression: the bad line holds the first payment back, so the second used to commit before it, and take its money.
 #[test]
 fn a_later_payment_does_not_take_the_money_of_an_earlier_one() {
     let mut site = Site::new();
@@ -218,7 +218,7 @@ fn a_later_payment_does_not_take_the_money_of_an_earlier_one() {
     assert_eq!(site.rows("SELECT id FROM entries WHERE kind = 'payment'"), json!([[2]]));
 }
 
-/// Q32. The file has a column of each kind, and more keys than one lookup takes.
+/// The file has a column of each kind, and more keys than one lookup takes.
 #[test]
 fn a_finished_import_succeeds_again_only_while_the_table_holds_its_rows() {
     let mut site = Site::new();
@@ -246,7 +246,7 @@ fn a_finished_import_succeeds_again_only_while_the_table_holds_its_rows() {
     assert_eq!((import().code, site.rows("SELECT count(*) FROM entries")), (0, json!([[600]])));
 }
 
-/// Q35. Entry 700 does not balance. The rule on accounts is declared first, and its groups change within each entry.
+/// Entry 700 does not balance. The rule on accounts is declared first, and its groups change within each entry.
 #[test]
 fn the_adjacent_lines_of_a_double_entry_are_sent_together() {
     let mut site = Site::new();

@@ -205,7 +205,7 @@ fn a_full_disk_stops_the_server_with_one_error_and_it_resumes() {
     assert!(!site.read("said-0").contains("snapshot"), "{}", site.read("said-0"));
 }
 
-/// P12. The engine panicked when it came to delete such a file itself.
+/// Regression: the engine panicked when it came to delete such a file itself.
 #[test]
 fn a_running_server_bears_the_loss_of_old_files_of_proposals() {
     let mut site = site();
@@ -222,7 +222,7 @@ fn a_running_server_bears_the_loss_of_old_files_of_proposals() {
     assert_server_0_is_whole_and_votes(&site);
 }
 
-/// P13. After each state sync the log begins with an empty block, and those have one size, so the checksum holds.
+/// After each state sync the log begins with an empty block, and those have one size, so the checksum holds.
 #[test]
 fn a_file_of_blocks_from_an_earlier_log_is_taken_for_damage() {
     let mut site = site();

@@ -395,7 +395,7 @@ fn a_mirror_that_is_fed_old_blocks_says_that_it_is_behind() {
     assert_serves(&site, 4, 1);
 }
 
-/// Y13. It gave up on a reading after 2 s, so it was ready and answered no query.
+/// Regression: it gave up on a reading after 2 s, so it was ready and answered no query.
 #[test]
 fn a_mirror_whose_readings_take_seconds_answers() {
     let mut site = site();

@@ -93,7 +93,7 @@ fn site_with_a_mirror_behind() -> (Site, usize) {
     (site, 8 * 12 * TEXT_BYTES)
 }
 
-/// Y7. Every upstream came to send the same run at once, and none ended in time.
+/// Regression: every upstream came to send the same run at once, and none ended in time.
 #[test]
 fn a_mirror_on_a_slow_link_catches_up_without_flooding_it() {
     let ((mut site, missed_bytes), link) = (site_with_a_mirror_behind(), Downlink::new());
@@ -117,7 +117,7 @@ fn liars_that_fill_a_slow_link_with_junk_do_not_keep_a_mirror_behind() {
     link.assert_carries_at_most(80 << 20, &site, || status(&site, 4)["ready"] == true);
 }
 
-/// Y7. Eight pieces shared the link, so each was too old when it had arrived.
+/// Regression: eight pieces shared the link, so each was too old when it had arrived.
 #[test]
 fn a_new_mirror_on_a_slow_link_gets_its_snapshot() {
     let (mut site, link) = (Site::new(), Downlink::new());

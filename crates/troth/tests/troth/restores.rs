@@ -290,7 +290,7 @@ fn copies_of_new_folders_start_by_themselves_only_while_the_chain_has_not_begun(
     assert!((1..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
 }
 
-/// K33. Server 0 has nothing left of the chain but its record, and that is in doubt.
+/// Server 0 has nothing left of the chain but its record, and that is in doubt.
 #[test]
 fn nor_do_they_start_beside_a_doubtful_record_of_a_vote() {
     let mut site = Site::new();

@@ -37,7 +37,6 @@ fn assert_leaves(site: &Site, entries: &[&str], budget: i64) {
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[budget]]), "{entries:?}: {shown}");
 }
 
-/// Q31.
 #[test]
 fn sql_that_is_pasted_after_a_command_is_run() {
     let site = Site::openhand(4);
@@ -49,7 +48,6 @@ fn sql_that_is_pasted_after_a_command_is_run() {
     assert_leaves(&site, &["UPDATE funds SET name = '", "\\x\n', budget = 5 WHERE id = 7;"], 5);
 }
 
-/// Q31.
 #[test]
 fn a_refused_command_counts_as_a_failed_statement() {
     let site = Site::openhand(4);

@@ -134,7 +134,7 @@ fn a_bad_pair_is_logged_and_the_old_certificate_stays_until_a_good_one_comes() {
     until("the status warns", || site.run(&["status", "--network", "renewed.json"]).stdout.contains(warning));
 }
 
-/// Y6. It mends itself by starting over within its process.
+/// It mends itself by starting over within its process.
 #[test]
 fn a_server_mends_itself_after_a_bad_renewal_and_after_its_peers_have_changed_their_urls() {
     let mut site = Site::new();
@@ -157,7 +157,7 @@ fn a_server_mends_itself_after_a_bad_renewal_and_after_its_peers_have_changed_th
     assert!(site.read("said-0").contains("fetching from peers"));
 }
 
-/// Y6. It reads that file again when it starts over.
+/// It reads that file again when it starts over.
 #[test]
 fn a_server_mends_itself_although_a_url_has_been_mistyped_since_its_start() {
     let mut site = Site::new();

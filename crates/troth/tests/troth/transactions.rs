@@ -86,7 +86,6 @@ fn a_transaction_that_only_reads_needs_no_key_and_its_answers_can_be_saved() {
     assert_eq!(site.pipe(&[], unforeseen).statuses(), ["ok", "ok", "invalid", "invalid"]);
 }
 
-/// Q34.
 #[test]
 fn a_query_that_lacks_its_semicolon_does_not_take_the_next_statement_for_an_alias() {
     let site = Site::openhand(4);
@@ -189,7 +188,7 @@ fn no_fund_pays_out_more_than_it_received_and_no_charity_uses_another_s() {
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [2]]));
 }
 
-/// H6, by the commands of `docs/sql.md`.
+/// Replaces a member's own key by the commands of `docs/sql.md`.
 #[test]
 fn a_stolen_key_of_a_member_is_replaced_with_the_consent_of_the_others() {
     let site = Site::openhand(4);

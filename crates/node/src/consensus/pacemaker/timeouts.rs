@@ -192,7 +192,7 @@ mod tests {
         assert_eq!(percentages[29..], [100; 19]);
     }
 
-    /// P15. The median alone would leave them at 100 for two more rounds.
+    /// The median alone would leave them at 100 for two more rounds.
     #[test]
     fn two_rounds_that_far_outlast_their_timeouts_lengthen_the_next() {
         let percentages = percentages(|view, _| if view > 10 { 4000 } else { 250 });

@@ -65,7 +65,7 @@ fn a_server_that_does_not_dial_accepts_every_call() {
     assert_eq!(calls_refused(NEVER_AGAIN, &[]), 0);
 }
 
-/// K28. Each dial that fails renews the engine's cooldown, in which it refuses the peer's call too.
+/// Each dial that fails renews the engine's cooldown, in which it refuses the peer's call too.
 #[test]
 fn a_server_that_gives_way_accepts_every_call() {
     assert!(calls_refused(DIAL_FREQUENCY, &[]) > 0, "dials that fail at once no longer keep calls out");
@@ -93,7 +93,7 @@ async fn the_start_and_the_end_of_a_pause_are_reported() {
     assert_eq!(timeout(PAUSE_MAX / 2, reports.recv()).await, Ok(Some(vec![])));
 }
 
-/// K30. A peer that cannot be called had its own calls refused for half of the time.
+/// Regression: a peer that cannot be called had its own calls refused for half of the time.
 #[tokio::test]
 async fn a_peer_that_gave_no_connection_is_not_dialled_until_its_port_answers() {
     let socket = TcpSocket::new_v4().unwrap();

@@ -98,7 +98,7 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
         (vec![query(&format!("{}; {}", insert(20), insert(7)))], "C(INSERT 0 1) E(23505) Z(I)"),
         (vec![run(&insert(20)), message(b'H', &[])], "1 2 C(INSERT 0 1)"),
         (vec![run(&insert(21)), message(b'H', &[]), sync()], "1 2 C(INSERT 0 1) Z(I)"),
-        // Q21. A Flush or a Close before the Sync still leaves it the only write, which commits with no guard.
+        // A Flush or a Close before the Sync still leaves it the only write, which commits with no guard.
         (vec![run(&insert(7)), message(b'H', &[]), message(b'C', &[b"P\0"]), sync()], "1 2 E(23505) Z(I)"),
         (vec![query("SELECT id FROM funds WHERE id >= 20")], "T D C(SELECT 1) Z(I)"),
         // A value that does not fit is found before the first row is sent, and before the write commits.
@@ -143,7 +143,6 @@ fn assert_endings(stories: &[(Vec<Vec<u8>>, &str)]) {
     assert_eq!(Vec::from_iter(told.filter(|(told, ending)| !told.ends_with(ending))), []);
 }
 
-/// Q23.
 #[test]
 fn a_rollback_closes_the_cursors_that_were_opened_in_what_it_undoes() {
     let (plain, held) = ("DECLARE c CURSOR FOR SELECT 1", "DECLARE c CURSOR WITH HOLD FOR SELECT 1");
@@ -166,7 +165,6 @@ fn a_rollback_closes_the_cursors_that_were_opened_in_what_it_undoes() {
     ]);
 }
 
-/// Q24.
 #[test]
 fn a_portal_runs_once_and_as_it_was_bound() {
     let insert = |id| format!("INSERT INTO t VALUES ({id})");
@@ -189,7 +187,7 @@ fn a_portal_runs_once_and_as_it_was_bound() {
     ]);
 }
 
-/// Q28. JDBC's `getSQLKeywords` sends such a list.
+/// JDBC's `getSQLKeywords` sends such a list.
 #[test]
 fn a_begin_inside_the_text_of_a_refused_query_opens_no_transaction() {
     let refused = "SELECT nothing('{before,begin}'::text[])";
@@ -203,14 +201,13 @@ fn a_begin_inside_the_text_of_a_refused_query_opens_no_transaction() {
     assert!(story(&Proxy::start(&site, &KEY), &messages).ends_with("E(25P02) Z(E)"));
 }
 
-/// Q29.
 #[test]
 fn a_catalogue_query_can_cast_to_char() {
     let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND relkind = 'r'::CHAR";
     assert_endings(&[(vec![query(sql)], "D C(SELECT 1) Z(I)")]);
 }
 
-/// Q29. SQLAlchemy's reflection through asyncpg casts its parameters so. Their type has the OID 1042.
+/// SQLAlchemy's reflection through asyncpg casts its parameters so. Their type has the OID 1042.
 #[test]
 fn so_can_it_cast_a_parameter() {
     let site = site_on(NUMBERS);
@@ -225,7 +222,7 @@ fn so_can_it_cast_a_parameter() {
     assert_eq!(story(&proxy, &[parse("", &format!("{sql} AND relname = $1::text")), sync()]), "E(0A000) Z(I)");
 }
 
-/// Q30. A driver makes a list of the value only if it is told its type, which has the OID 22.
+/// A driver makes a list of the value only if it is told its type, which has the OID 22.
 #[test]
 fn an_int2vector_is_described_as_one() {
     let site = site_on(NUMBERS);
@@ -236,7 +233,6 @@ fn an_int2vector_is_described_as_one() {
     assert_eq!(u32::from_be_bytes(reply[at..at + 4].try_into().unwrap()), 22);
 }
 
-/// Q12.
 #[test]
 fn a_boolean_is_cast_to_a_name_as_it_is_shown() {
     let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND true::name = 't' AND true::text = 'true'";

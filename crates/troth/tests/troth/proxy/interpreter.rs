@@ -131,7 +131,7 @@ fn the_interpreter_agrees_with_postgresql_or_refuses() {
     assert!(!proxy.stop().contains("panicked"));
 }
 
-/// Q29 and Q30. None of these may be refused.
+/// None of these may be refused.
 #[test]
 fn letters_and_vectors_mean_what_they_mean_in_postgresql() {
     let schema = "CREATE TABLE t (a BIGINT, b BIGINT, PRIMARY KEY (b, a))";
