@@ -1,6 +1,6 @@
 # The client: whom to ask, what to accept, and when to show it
 
-The verifier says whether one reply is true. The client has to turn that into the brief's promises: nothing older than
+The verifier says whether one reply is true. The client has to turn that into Troth's promises: nothing older than
 what it has seen, and an answer as long as one honest server is reachable. The same code must run in a terminal, in a
 browser, and thousands of times over in a load generator. So its core is a state machine that does no I/O
 (`crates/client`), and its tests script twelve servers with real signatures and a simulated clock.
