@@ -13,6 +13,8 @@ mod queries;
 mod rows;
 mod transactions;
 mod validator;
+#[path = "../common/versions.rs"]
+mod versions;
 
 use generator::Generator;
 use network::Network;

@@ -5,13 +5,7 @@ use crate::{
     network::Network,
 };
 use std::collections::BTreeMap;
-use troth_database::Budget;
-use troth_model::{
-    Condition, Ending, Era, Moment, Order, Query, Receipt, Rows, Scan, TableId, Value, Versions,
-    proof::{Node, PieceHead, ProofReader},
-    row, state, system,
-    wire::Reader,
-};
+use troth_model::{Ending, Receipt, TableId, Value, row, system};
 
 /// A row's values by the names of their columns.
 type Row = BTreeMap<String, Value>;
@@ -66,34 +60,8 @@ fn versions(network: &Network, id: TableId) -> Vec<Row> {
     encoded_versions(network, id).iter().map(named).collect()
 }
 
-/// Every version of every row, taken from a proof that seals nothing.
 pub fn encoded_versions(network: &Network, id: TableId) -> Vec<Vec<u8>> {
-    let leader = &network.leader.state;
-    let table = leader.catalogue().table(id).unwrap();
-    let all = Some(Rows { order: Order(Vec::new()), limit: None });
-    let scan = Scan { versions: Versions::All, rows: all, ..Scan::new(id, Condition::TRUE) };
-    let query = Query { as_of: Moment::Now, scans: vec![scan] };
-    let mut proof = Vec::new();
-    leader.prove_query(Budget { nodes: 1 << 30, bytes: 1 << 40 }, &query, &network.reply_head(), &mut proof).unwrap();
-
-    let mut reader = Reader(&proof);
-    let index = &table.indexes[usize::from(PieceHead::read(&mut reader).unwrap().index)];
-    let mut rows = Vec::new();
-    for era in [Era::Live, Era::History] {
-        let mut nodes = ProofReader::new(table, index.layout(era), &mut reader);
-        let mut unread = 1;
-        while unread > 0 {
-            unread -= 1;
-            match nodes.read(&mut row::Cells::new()).unwrap() {
-                Node::Branch => unread += 2,
-                Node::Row(bytes) => rows.push(bytes.to_vec()),
-                Node::Empty => {}
-                Node::Sealed(_) => panic!("the proof of a whole table seals some rows"),
-            }
-        }
-        reader.take(32 * state::path_length(leader.catalogue().trie_count())).unwrap();
-    }
-    rows
+    crate::versions::versions(&network.leader.state, &network.header, id)
 }
 
 fn int(value: &Value) -> Option<i64> {
