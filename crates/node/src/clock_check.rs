@@ -87,10 +87,10 @@ impl ClockCheck {
         samples.agreed_time(now)
     }
 
-    /// Whether the agreed time is so far before the newest final block that this server can vote for no later one.
-    pub fn is_behind_chain(&self, clock: &impl WallClock) -> bool {
+    /// Whether there is an agreed time, and it is late enough for this server to vote for a block after the newest final one.
+    pub fn can_date_block(&self, clock: &impl WallClock) -> bool {
         let (samples, now) = self.read(clock);
-        samples.agreed_time(now).is_some_and(|time| samples.blocks.newest().since(time) > CLOCK_SKEW_MAX)
+        samples.agreed_time(now).is_some_and(|time| samples.blocks.newest().since(time) <= CLOCK_SKEW_MAX)
     }
 
     /// The date of the moment when `clock.current()` returned `moment`, even if the wall clock was or is wrong.

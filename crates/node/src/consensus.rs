@@ -294,19 +294,25 @@ impl ConsensusContext {
             let votes =
                 (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
             let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
-            let repeating = pacemaker::rebroadcast::repeat_while_stalled(
-                runtime.child("finality"),
-                log.clone(),
-                certificates.0.clone(),
-            );
+            let timeouts = Timeouts::new(runtime.child("timeouts"), seat.clone());
+            let pacing =
+                pacemaker::run(runtime.child("pacemaker"), timeouts.clone(), log.clone(), certificates.0.clone());
             let seconding = Seconding::new(&seat, whole_peers, silent_through, seconds);
             let seconding = seconding.run(runtime.child("seconding"), to_seconders, certificates.0.clone());
-            let engine =
-                seat.start_engine(&runtime, &log, application, vote_tracker, blocker, votes, [certificates, missing]);
+            let engine = seat.start_engine(
+                &runtime,
+                &log,
+                application,
+                timeouts,
+                vote_tracker,
+                blocker,
+                votes,
+                [certificates, missing],
+            );
             tokio::select! {
                 biased;
                 _ = engine => {}
-                () = repeating => {}
+                () = pacing => {}
                 () = seconding, if silent_through >= highest_view.max(1) => {}
             }
         });
@@ -350,6 +356,7 @@ impl ConsensusContext {
         runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
         application: Application,
+        timeouts: Timeouts,
         vote_tracker: VoteTracker,
         blocker: impl Blocker<PublicKey = PeerKey>,
         votes: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
@@ -359,7 +366,6 @@ impl ConsensusContext {
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
-        let timeouts = Timeouts::new(runtime.child("timeouts"), self.clone());
         let (to_log, watch) = log::certificates::Certificates::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
         let (to_peers, send) = double_sign::journalled::JournalledSender::new(certificates.0, log.wal());

@@ -90,7 +90,7 @@ impl Application {
         Some(is_valid)
     }
 
-    /// Waits while fewer than a quorum are in reach, when no block could become final anyway.
+    /// Waits while fewer than a quorum are in reach, even through relays. This server counts as faulty meanwhile.
     async fn agreed_time(&self, clock: &impl WallClock) -> Timestamp {
         loop {
             match self.clock_check.agreed_time(clock) {

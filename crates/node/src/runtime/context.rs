@@ -8,6 +8,7 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
+use futures::future::Either;
 use rand::{CryptoRng, TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
@@ -227,7 +228,22 @@ impl<E: Engine, M: Machine> Clock for Context<E, M> {
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
-        self.engine.sleep(self.dilation.as_ref().map_or(duration, |dilation| dilation.lengthen(duration)))
+        const DILATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+        let Some(dilation) = self.dilation.clone().filter(|dilation| dilation.percent() > Dilation::NONE) else {
+            return Either::Left(self.engine.sleep(duration));
+        };
+        // A timer that was set during a dilation must not stay long once that has ended.
+        let (clock, machine) = (self.engine.child("timer"), self.machine.clone());
+        let began = self.current();
+        Either::Right(async move {
+            loop {
+                let slept = dilation.shown(|| machine.monotonic_time()).duration_since(began).unwrap_or_default();
+                if slept >= duration {
+                    return;
+                }
+                clock.sleep(dilation.lengthen(duration - slept).min(DILATION_CHECK_INTERVAL)).await;
+            }
+        })
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E, M> {

@@ -36,12 +36,6 @@ impl Dilation {
         setting.follower.iter().for_each(|follower| follower.set(percent, now));
     }
 
-    /// Moves the clock ahead, so that a `timeout` which has just begun takes no longer than it would without dilation.
-    pub fn exempt(&self, timeout: Duration) {
-        let setting = &mut *self.0.lock();
-        setting.shown += timeout - timeout * Self::NONE / setting.applied_percent();
-    }
-
     /// A second clock, which gets each [`Self::set`] of this one, and which [`Self::set_least`] can slow further.
     pub fn follower(&self) -> Self {
         self.0.lock().follower.get_or_insert_default().clone()

@@ -50,3 +50,36 @@ fn leaders_that_die_as_a_slow_spell_ends_are_not_waited_for_any_longer() {
         });
     }
 }
+
+/// Four servers' disks are so slow for `time` that the timeouts grow to about a minute.
+async fn grow_timeouts_for(time: Duration, simulation: &Simulation) {
+    (0..4).for_each(|server| simulation.change_sync_time(server, 8 * SECOND));
+    simulation.wait(time).await;
+    (0..4).for_each(|server| simulation.change_sync_time(server, Duration::ZERO));
+}
+
+/// The engine repeats a lost vote only after a timeout.
+#[test]
+fn votes_that_an_outage_has_lost_are_repeated_soon_however_long_the_timeouts_were() {
+    Simulation::run(97, 4, async |simulation| {
+        simulation.wait(6 * SECOND).await;
+        simulation.crash(&[1], 0.0).await;
+        grow_timeouts_for(200 * SECOND, simulation).await;
+        simulation.cut_off(3).await;
+        simulation.wait(30 * SECOND).await;
+        simulation.reconnect(3).await;
+        assert_full_pace_after(5 * SECOND, simulation).await;
+    });
+}
+
+#[test]
+fn a_leader_that_dies_in_its_own_round_is_not_waited_for_any_longer() {
+    for seconds in [180, 200, 220, 240] {
+        Simulation::run(97, 4, async |simulation| {
+            simulation.wait(6 * SECOND).await;
+            grow_timeouts_for(seconds * SECOND, simulation).await;
+            simulation.crash(&[1], 0.0).await;
+            assert_full_pace_after(10 * SECOND, simulation).await;
+        });
+    }
+}

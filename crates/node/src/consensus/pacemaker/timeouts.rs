@@ -12,8 +12,8 @@
 //! Between distant sites rounds are long and short in turn, which can hide the long ones from the median. So a round is also
 //! allowed twice the round trip that f + 1 peers have shown.
 //!
-//! Only slowness is met with more time. A round lengthens nothing while the clocks are behind the newest final block,
-//! and a leader that cannot be reached is waited for no longer than usual.
+//! Only slowness is met with more time. A round is *futile* once its leader is out of reach, or this server cannot date a
+//! block, as when a quorum is out of reach. The rest of such a round has the usual timeouts, and it lengthens no later one.
 //!
 //! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
 
@@ -46,7 +46,7 @@ pub const PERCENT_MAX: u32 = 60_000;
 pub struct Timeouts {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     round_trip: Arc<dyn Fn() -> Duration + Send + Sync>,
-    is_behind_chain: Arc<dyn Fn() -> bool + Send + Sync>,
+    can_date_block: Arc<dyn Fn() -> bool + Send + Sync>,
     seat: Arc<ConsensusContext>,
     rounds: Arc<Mutex<Rounds>>,
 }
@@ -54,11 +54,15 @@ pub struct Timeouts {
 struct Rounds {
     /// The shortest that a round's timeout gets.
     timeout: Duration,
+    /// By how much that is stretched, unless the round is futile.
+    percent: u32,
     /// The newest round that has ended, and when it did.
     view: u64,
     ended: SystemTime,
     lengths: VecDeque<Duration>,
     round_trip: Duration,
+    /// Of the round after `view`.
+    is_futile: bool,
 }
 
 impl Timeouts {
@@ -70,40 +74,42 @@ impl Timeouts {
             let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
             move || clock_check.honest_round_trip(&*clock)
         };
-        let is_behind_chain = {
+        let can_date_block = {
             let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
-            move || clock_check.is_behind_chain(&*clock)
+            move || clock_check.can_date_block(&*clock)
         };
         Self {
             clock: Arc::new(move || clock.current()),
             round_trip: Arc::new(round_trip),
-            is_behind_chain: Arc::new(is_behind_chain),
+            can_date_block: Arc::new(can_date_block),
             seat: Arc::new(seat),
             rounds: Arc::new(rounds.into()),
         }
     }
 
+    /// Call this regularly, since a round can become futile at any moment.
+    pub fn check_round(&self) {
+        self.apply(&mut self.rounds.lock());
+    }
+
+    fn apply(&self, rounds: &mut Rounds) {
+        let ConsensusContext { dilation, routes, chain, .. } = &*self.seat;
+        rounds.is_futile |= routes.is_absent(chain.leader_number(rounds.view + 1)) || !(self.can_date_block)();
+        dilation.set(if rounds.is_futile { Dilation::NONE } else { rounds.percent }, &*self.clock);
+    }
+
     fn note_end(&self, view: u64) {
-        let ConsensusContext { dilation, routes, chain, timing, .. } = &*self.seat;
-        let mut rounds = self.rounds.lock();
+        let rounds = &mut *self.rounds.lock();
         if view <= rounds.view {
             return;
         }
         rounds.round_trip = (self.round_trip)();
-        let now = (self.clock)();
-        if (self.is_behind_chain)() {
-            // No timeout could have saved this round, so it counts as having taken no time.
-            rounds.ended = now;
-        }
-        let old = dilation.percent();
-        let new = rounds.note_end(view, now, old);
-        dilation.set(new, &*self.clock);
-        if routes.is_absent(chain.leader_number(view + 1)) {
-            dilation.exempt(millis(timing.leader_timeout_ms));
-        }
-        let [old, new] = [old, new].map(|percent| (percent / Dilation::NONE).ilog2());
+        let old = rounds.percent;
+        rounds.note_end(view, (self.clock)());
+        self.apply(rounds);
+        let [old, new] = [old, rounds.percent].map(|percent| (percent / Dilation::NONE).ilog2());
         if new > old {
-            let timeout = dilation.lengthen(rounds.timeout);
+            let timeout = rounds.timeout * rounds.percent / Dilation::NONE;
             tracing::warn!(?timeout, "rounds are slow, so timeouts grow: check the disks, links and processors");
         }
     }
@@ -113,15 +119,23 @@ impl Rounds {
     fn new(timeout: Duration, faults: usize, now: SystemTime) -> Self {
         // Between two distant servers every second round seems to take no time, and must not set the next one's timeout.
         let rounds = (2 * faults + 1).max(2);
-        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; rounds].into(), round_trip: Duration::ZERO }
+        Self {
+            timeout,
+            percent: Dilation::NONE,
+            view: 0,
+            ended: now,
+            lengths: vec![Duration::ZERO; rounds].into(),
+            round_trip: Duration::ZERO,
+            is_futile: false,
+        }
     }
 
-    /// Returns the percentage by which to stretch the timeouts, which have been stretched by `percent` so far.
-    fn note_end(&mut self, view: u64, now: SystemTime, percent: u32) -> u32 {
-        let length_max = self.timeout * percent / Dilation::NONE * TIMEOUTS_PER_ROUND_MAX;
+    fn note_end(&mut self, view: u64, now: SystemTime) {
+        let length_max = self.timeout * self.percent / Dilation::NONE * TIMEOUTS_PER_ROUND_MAX;
+        let length = now.duration_since(self.ended).unwrap_or_default().min(length_max);
         self.lengths.pop_front();
-        self.lengths.push_back(now.duration_since(self.ended).unwrap_or_default().min(length_max));
-        (self.view, self.ended) = (view, now);
+        self.lengths.push_back(if self.is_futile { Duration::ZERO } else { length });
+        (self.view, self.ended, self.is_futile) = (view, now, false);
 
         let mut lengths = Vec::from(self.lengths.clone());
         lengths.sort_unstable();
@@ -134,7 +148,7 @@ impl Rounds {
             by_median
         };
         let wanted = timeout.max(self.round_trip * ROUND_TRIPS_PER_TIMEOUT) * Dilation::NONE;
-        (wanted.div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX)
+        self.percent = (wanted.div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX);
     }
 }
 
@@ -164,12 +178,12 @@ mod tests {
 
     /// The percentage after each of 48 rounds among 12 servers. `length_ms` is given the view and the percentage.
     fn percentages(length_ms: impl Fn(u64, u32) -> u32) -> Vec<u32> {
-        let (mut now, mut percent) = (SystemTime::UNIX_EPOCH, Dilation::NONE);
+        let mut now = SystemTime::UNIX_EPOCH;
         let mut rounds = Rounds::new(millis(1000), 3, now);
         Vec::from_iter((1..=48).map(|view| {
-            now += millis(length_ms(view, percent));
-            percent = rounds.note_end(view, now, percent);
-            percent
+            now += millis(length_ms(view, rounds.percent));
+            rounds.note_end(view, now);
+            rounds.percent
         }))
     }
 
@@ -235,7 +249,7 @@ mod tests {
         let mut timeouts = Timeouts {
             clock: Arc::new(move || *clock.lock()),
             round_trip: Arc::new(Duration::default),
-            is_behind_chain: Arc::new(|| false),
+            can_date_block: Arc::new(|| true),
             seat,
             rounds,
         };
