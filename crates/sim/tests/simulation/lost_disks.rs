@@ -423,9 +423,8 @@ fn two_servers_without_data_recover_soon_after_the_first_block() {
     recover_from_a_stop_in(12);
 }
 
-/// A known issue. No peer has a finalization to give those two, so they never answer.
+/// No peer has a finalization to give those two, so they must answer with another certificate.
 #[test]
-#[should_panic(expected = "the chain still waits")]
 fn two_servers_without_data_recover_before_the_first_block() {
     recover_from_a_stop_in(3);
 }

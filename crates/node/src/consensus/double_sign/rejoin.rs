@@ -136,7 +136,7 @@ impl Rejoin {
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
-        let mut recalled = rejoin_check.finalized().cloned();
+        let (mut recalled, mut proof_of_chain) = (rejoin_check.finalized().cloned(), None);
         let knows_of_a_chain = rejoin_check.knows_of_a_chain(runtime.named_vote());
         let (mut asking, mut next_question) = (Some((rejoin_check, decide)), runtime.current());
         let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
@@ -198,7 +198,8 @@ impl Rejoin {
                     last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
                     if knows_of_a_chain && last_votes.0.is_none() && last_votes.1.is_none() {
                         // It has lost its certificates, and to show none would say that the network is new.
-                        continue;
+                        let Some(certificate) = proof_of_chain.clone() else { continue };
+                        last_votes.0 = Some(certificate);
                     }
                     // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
                     if held == self.takeovers.saved(number) {
@@ -219,6 +220,7 @@ impl Rejoin {
                     rejoin_check.hear(number, *last_votes, is_voting, &mut runtime);
                     self.lease.hear_answer(number, certified_view);
                     recalled = rejoin_check.finalized().cloned();
+                    proof_of_chain = rejoin_check.proof_of_chain().cloned();
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
                     let has_room = self.orderer.logged_view() >= followed_view || runtime.current() >= follow_anyway_at;

@@ -36,7 +36,7 @@ use troth_client::Restore;
 use super::{
     seconding::WholePeers,
     takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
-    vote_tracker::{Finalization, LastVotes, Signed, Vote, VoteTracker},
+    vote_tracker::{Certificate, Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
 use crate::{
     Runtime, Step, VoteRecord,
@@ -81,6 +81,7 @@ pub struct RejoinCheck {
     /// When a peer last showed a higher view, or answered for the first time.
     last_news: SystemTime,
     finalized: Option<Finalization>,
+    proof_of_chain: Option<Certificate>,
     /// The newest signature of its own that it has been shown.
     own: Step,
     takeover_key: TakeoverKey,
@@ -158,6 +159,7 @@ impl RejoinCheck {
             highest_view: 0,
             last_news: now,
             finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
+            proof_of_chain: None,
             own: Step::default(),
             takeover_key: seat.takeover_key,
             shown: BTreeMap::new(),
@@ -209,6 +211,11 @@ impl RejoinCheck {
     pub fn knows_of_a_chain(&self, named: Option<Step>) -> bool {
         let last = if let VoteRecord::Last(vote) = self.disk.record { Some(vote) } else { named };
         last.is_some_and(|vote| vote.view > EMPTY_VIEWS)
+    }
+
+    /// The first valid certificate that a peer has shown. It proves that the network is not new.
+    pub fn proof_of_chain(&self) -> Option<&Certificate> {
+        self.proof_of_chain.as_ref()
     }
 
     /// The newest block known to be final.
@@ -337,6 +344,7 @@ impl RejoinCheck {
             let own = if certificate.signers().contains(&self.me) { step.max(self.own) } else { self.own };
             if (step.view > self.highest_view || own > self.own) && certificate.verify(random, scheme, &Sequential) {
                 (self.highest_view, self.own) = (self.highest_view.max(step.view), own);
+                self.proof_of_chain.get_or_insert_with(|| certificate.clone());
             }
         }
         let is_genuine = |vote: &Vote| match vote {
