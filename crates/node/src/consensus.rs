@@ -3,6 +3,8 @@
 
 mod application;
 mod double_sign;
+#[cfg(test)]
+mod engine_tests;
 mod log;
 mod pacemaker;
 
