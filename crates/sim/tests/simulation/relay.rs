@@ -105,6 +105,8 @@ fn large_blocks_get_around_a_missing_link() {
         let took = simulation.now().since(began);
         assert!(took < Duration::from_secs(48), "24 MB took {took:?}");
         let last = commit(simulation, 1, 3).await;
+        // Server 0 hears of that certificate through a relay.
+        simulation.wait(Duration::from_millis(250)).await;
         assert_kept(simulation, 0..3, &[last]).await;
     });
 }
