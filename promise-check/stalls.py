@@ -50,6 +50,37 @@ def grown_timeouts(run: "Run") -> None:
         run.cluster.start(dead)
 
 
+def paused_quorum(run: "Run") -> None:
+    """Three servers are dead, and a fourth is paused: three times for 3 s, and then for 30 s after a spell of slow disks."""
+    run.start()
+    paused, *dead = run.rng.sample(SERVERS, 4)
+
+    def pause(seconds: int) -> None:
+        run.cluster.pause([paused])
+        run.wait(seconds)
+        run.cluster.resume([paused])
+
+    def check_pace() -> None:
+        run.wait(10)
+        blocks = blocks_within(run, 10)
+        run.record.probe(12, "the chain is at its full pace 10 s after a pause", blocks >= 30, blocks)
+
+    with run.fault(f"{dead} are dead, and {paused} is paused", SERVERS, restarts=True):
+        run.cluster.kill(dead)
+        run.wait(5)
+        blocks_within(run, 10)
+        for _ in range(3):
+            run.wait(0.5)
+            pause(3)
+        check_pace()
+        run.set_sync_time(SERVERS, 1000)
+        run.wait(40)
+        run.set_sync_time(SERVERS, 0)
+        pause(30)
+        check_pace()
+        run.cluster.start(dead)
+
+
 def one_slow_disk(run: "Run") -> None:
     """One server's syncs take about 500 ms for five minutes, and then three other servers are killed."""
     run.start()
@@ -75,6 +106,6 @@ def entry_point(run: "Run") -> None:
 
 
 # `scenario` has no annotations, so as a decorator it would erase those of these functions.
-for function in (lost_route, grown_timeouts, entry_point):
+for function in (lost_route, grown_timeouts, paused_quorum, entry_point):
     scenario("further")(function)
 scenario("further", liars=0, long=0, rows_per_s=100, readers=4, writers=5)(one_slow_disk)
