@@ -1,7 +1,7 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
-use std::{fmt, time::Duration};
-use troth_model::{Datum, Height, OtherVersion, PublicKey, Reason, Reply};
+use std::{fmt, sync::Arc, time::Duration};
+use troth_model::{Catalogue, Datum, Height, OtherVersion, PublicKey, Reason, Reply};
 use troth_sql::{Heading, SqlError};
 use troth_verify::{AnswerError, Fork, Rejection, ScanResults, Verified};
 
@@ -57,7 +57,7 @@ pub struct Stall {
     pub age: Duration,
     /// The verified answer as of that height, unless it would have taken more than one reply.
     pub answer: Option<StaleAnswer>,
-    pub(crate) results: Option<Verified<ScanResults>>,
+    pub(crate) results: Option<(Verified<ScanResults>, Arc<Catalogue>)>,
 }
 
 impl Stall {

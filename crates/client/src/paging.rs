@@ -172,7 +172,8 @@ impl PagedQuery {
         self
     }
 
-    /// Has the query planned again from its text if the first reply shows that one of its tables has gained a column.
+    /// Has the query planned again from its text if the first reply shows that one of its tables has gained a column,
+    /// or an enumeration that it reads as text a label.
     /// [`Self::columns`] is then final only once a page has come. Without this, the answer keeps the columns of its plan.
     #[must_use]
     pub fn following_schema(self, sql: &str, parameters: &[Datum]) -> Self {
@@ -243,7 +244,7 @@ impl PagedQuery {
     /// Adds a reply that was awaited `during` that time.
     fn add(&mut self, mut reply: Accepted<Verified<ScanResults>>, during: Range<Duration>) -> Result<(), AnswerError> {
         if let Some((sql, parameters)) = self.sql.take()
-            && self.shared.answer.lacks_columns_of(&reply.catalogue)
+            && self.shared.answer.is_outdated_by(&reply.catalogue)
         {
             let Ok(Command::Select(plan) | Command::Explain(plan)) =
                 troth_sql::parse(&sql, &parameters, &reply.catalogue)
@@ -266,6 +267,7 @@ impl PagedQuery {
         // Even a reply with no cursor needs an attempt. It may be too large only because its server did not cut it.
         let attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
         let mut attempt = Arc::unwrap_or_clone(attempt);
+        attempt.answer.follow_labels(&reply.catalogue)?;
         let time = reply.warrant.header.header().time;
         reply.warrant.age += time.since(*attempt.dated.get_or_insert(time));
         let (height, age) = (reply.value.as_of, reply.warrant.age);
@@ -325,7 +327,7 @@ impl PagedQuery {
         while let Some(place) = self.attempt_to_evict() {
             self.shares.evict(self.attempts.swap_remove(place).0);
         }
-        if self.write.is_some() { self.advance_write() } else { Ok(()) }
+        if self.write.is_some() { self.advance_write(&reply.catalogue) } else { Ok(()) }
     }
 
     fn attempt_to_evict(&self) -> Option<usize> {

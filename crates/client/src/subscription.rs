@@ -9,8 +9,9 @@ use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
-use troth_model::{Datum, Height, Moment, Version};
-use troth_sql::{ChangePlan, Command, Heading, Unwatchable};
+use troth_model::{Catalogue, Datum, Height, Moment, Version};
+use troth_sql::{ChangePlan, Command, Heading, Plan, Unwatchable};
+use troth_verify::AnswerError;
 
 /// From the start of one poll to the start of the next.
 const POLL_INTERVAL: Duration = Duration::from_millis(750);
@@ -33,6 +34,8 @@ pub struct Change {
 /// Call [`LightClientOn::poll`] to fetch changes, and [`Self::take`] to get them.
 #[derive(Clone, Debug)]
 pub struct Subscription {
+    sql: String,
+    parameters: Vec<Datum>,
     plan: ChangePlan,
     /// Every change up to this height has been taken, or is in `ready`.
     proven: Height,
@@ -63,10 +66,25 @@ impl<D: Platform> LightClientOn<D> {
         let proven = match after {
             // A height that the chain has not reached, such as another network's, would hide all changes up to it.
             Some(after) => self.reached_header(after).await.map(|_| after)?,
-            None => self.select(plan.between(Height(u64::MAX), Moment::Now)).await?.warrant.as_of,
+            // It finds no row, so it can meet no new label.
+            None => {
+                let nothing = Plan { labels_as_text: Vec::new(), ..plan.between(Height(u64::MAX), Moment::Now) };
+                self.select(nothing).await?.warrant.as_of
+            }
         };
         let (ready, now) = (VecDeque::new(), self.platform.now().steady);
-        Ok(Subscription { plan, proven, ready, backlog: None, next_poll: now, moves_period_end: now, moves: 0 })
+        let (sql, parameters) = (sql.into(), parameters.into());
+        Ok(Subscription {
+            sql,
+            parameters,
+            plan,
+            proven,
+            ready,
+            backlog: None,
+            next_poll: now,
+            moves_period_end: now,
+            moves: 0,
+        })
     }
 
     /// Waits until the next poll is due, and makes it. It returns at once if a change is ready to be taken.
@@ -77,6 +95,17 @@ impl<D: Platform> LightClientOn<D> {
         }
         self.platform.sleep_until(subscription.next_poll).await;
         subscription.next_poll = self.platform.now().steady + POLL_INTERVAL;
+        loop {
+            match self.fetch_changes(subscription).await {
+                Err(Error::Answer(AnswerError::LabelAdded)) if subscription.plan.lacks_labels_of(&self.catalogue()) => {
+                    subscription.replan(&self.catalogue())?;
+                }
+                fetched => return fetched,
+            }
+        }
+    }
+
+    async fn fetch_changes(&self, subscription: &mut Subscription) -> Result<(), Error> {
         loop {
             let (after, until) = (subscription.proven, subscription.range_end());
             let mut reading = PagedQuery::new(subscription.plan.between(after, until));
@@ -131,6 +160,16 @@ impl Subscription {
     /// Every change up to this height has been taken, and none above it. Watch after it to resume.
     pub fn height(&self) -> Height {
         self.ready.front().map_or(self.proven, |next| Height(next.height.0 - 1))
+    }
+
+    /// Fails if the query would get other columns.
+    fn replan(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        let Ok(Command::Select(plan)) = troth_sql::parse(&self.sql, &self.parameters, catalogue) else {
+            return Err(AnswerError::SchemaChanged);
+        };
+        let plan = ChangePlan::new(plan, catalogue).ok().filter(|plan| plan.headings().len() == self.columns().len());
+        self.plan = plan.ok_or(AnswerError::LabelAdded)?;
+        Ok(())
     }
 
     fn range_end(&self) -> Moment {

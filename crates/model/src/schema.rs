@@ -8,6 +8,7 @@ pub mod enforceable;
 mod generated;
 pub mod job;
 pub mod key;
+mod labels;
 pub mod paging;
 pub mod system;
 pub mod table;

@@ -18,7 +18,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
         ErrorKind::InvalidColumnReference | ErrorKind::UnknownKey => "42P10",
         ErrorKind::Grouping => "42803",
         ErrorKind::TypeMismatch => "42804",
-        ErrorKind::InvalidText => "22P02",
+        ErrorKind::InvalidText | ErrorKind::UnknownLabel => "22P02",
         ErrorKind::NulInText => "22021",
         ErrorKind::InvalidEscape => "22025",
         ErrorKind::InvalidArgument => "22023",

@@ -12,6 +12,7 @@ mod generated;
 mod governance;
 mod group;
 mod heading;
+mod labels;
 mod literal;
 mod moment;
 mod nested;
@@ -26,9 +27,10 @@ mod write;
 mod write_plan;
 mod zone;
 
+use std::cell::RefCell;
 use std::ops::Range;
 
-use troth_model::{Catalogue, Column, ColumnId, Datum, Rules, Table, TableId};
+use troth_model::{Catalogue, Column, ColumnId, Datum, Rules, Table, TableId, Type};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
@@ -58,10 +60,20 @@ pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Ca
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
-    let mut binder = Binder { all_tables: catalogue.tables(), rules: catalogue.rules(), ..binder };
+    let noted = RefCell::default();
+    let mut binder = Binder {
+        all_tables: catalogue.tables(),
+        rules: catalogue.rules(),
+        labels_as_text: Some(&noted),
+        is_write: !matches!(statement, Statement::Select(_) | Statement::Explain(_)),
+        ..binder
+    };
     Ok(match statement {
-        Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
-        Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
+        Statement::Select(select) | Statement::Explain(select) => {
+            let mut plan = binder.select(select, catalogue)?;
+            plan.labels_as_text = noted.take();
+            if let Statement::Select(_) = statement { Command::Select(plan) } else { Command::Explain(plan) }
+        }
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
         Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
@@ -101,6 +113,9 @@ pub struct Binder<'a> {
     rules: &'static Rules,
     /// Whether servers will evaluate it with the block's time at hand.
     knows_time: bool,
+    is_write: bool,
+    /// Collects [`crate::Plan::labels_as_text`].
+    labels_as_text: Option<&'a RefCell<Vec<Type>>>,
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
@@ -144,6 +159,8 @@ impl<'a> Binder<'a> {
             dialect: Dialect::default(),
             rules: Rules::NEWEST,
             knows_time: false,
+            is_write: false,
+            labels_as_text: None,
             unbound: None,
             tables: Vec::new(),
             width: 0,
@@ -172,6 +189,8 @@ impl<'a> Binder<'a> {
             zone: self.zone,
             dialect: self.dialect,
             rules: self.rules,
+            is_write: self.is_write,
+            labels_as_text: self.labels_as_text,
             unbound: self.unbound,
             parameters: self.parameters,
             reach: self.reach,

@@ -29,6 +29,10 @@ impl ChangePlan {
         Ok(Self(plan))
     }
 
+    pub fn lacks_labels_of(&self, catalogue: &Catalogue) -> bool {
+        self.0.lacks_labels_of(catalogue)
+    }
+
     /// Those of the query itself.
     pub fn headings(&self) -> &[Heading] {
         &self.0.headings[..self.0.headings.len() - ColumnId::HIDDEN]
@@ -63,6 +67,7 @@ fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
         offset,
         limit,
         compound,
+        labels_as_text: _,
     } = plan;
     if compound.is_some() {
         return Err(Unwatchable("has a subquery, a join, a window, a set operation or now()"));

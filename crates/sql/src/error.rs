@@ -46,6 +46,8 @@ pub enum ErrorKind {
     TypeMismatch,
     /// Quoted text does not spell a value of the type that is needed.
     InvalidText,
+    /// The same, for an enumeration.
+    UnknownLabel,
     NulInText,
     InvalidEscape,
     InvalidArgument,
@@ -90,7 +92,11 @@ impl SqlError {
     pub fn may_be_outdated(&self) -> bool {
         matches!(
             self.kind,
-            ErrorKind::UnknownTable | ErrorKind::UnknownColumn | ErrorKind::UnknownKey | ErrorKind::TooManyValues
+            ErrorKind::UnknownTable
+                | ErrorKind::UnknownColumn
+                | ErrorKind::UnknownKey
+                | ErrorKind::UnknownLabel
+                | ErrorKind::TooManyValues
         )
     }
 }

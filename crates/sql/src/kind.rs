@@ -3,7 +3,7 @@
 use std::fmt;
 
 use troth_model::time::{self, WrittenTime};
-use troth_model::{Cell, Datum, Decimal, Type, Undefined};
+use troth_model::{Cell, Datum, Decimal, Table, Type, Undefined};
 
 use crate::builtin::convert;
 use crate::{Interval, Operand};
@@ -45,6 +45,15 @@ impl Kind {
             Type::PreciseTime { has_zone: true, .. } => Kind::TIME,
             Type::PreciseTime { has_zone: false, .. } => Kind::Of(Type::TimeWithoutZone),
             other => Kind::Of(other.clone()),
+        }
+    }
+
+    /// Takes on the labels that its enumeration has gained in `tables`.
+    pub fn follow_labels(&mut self, tables: &[Table]) {
+        if let Kind::Of(kind) = self
+            && let Some(grown) = kind.grown_in(tables)
+        {
+            *kind = grown.clone();
         }
     }
 

@@ -88,6 +88,15 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether a new label of an enumeration would void it. See [`Plan::labels_as_text`].
+    pub fn reads_labels_as_text(&self) -> bool {
+        match self {
+            Self::Select(plan) | Self::Explain(plan) => !plan.labels_as_text.is_empty(),
+            Self::PlannedWrite(plan) => !plan.labels_as_text.is_empty(),
+            _ => false,
+        }
+    }
+
     /// For a caller that has no use for a write's rows before it commits. See [`WritePlan::for_effect`].
     #[must_use]
     pub fn for_effect(self) -> Self {

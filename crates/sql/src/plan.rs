@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use troth_model::{ColumnId, Condition, Moment, Scan, Table, TableId};
+use troth_model::{Catalogue, ColumnId, Condition, Moment, Scan, Table, TableId, Type};
 
 use crate::{Compound, Formula, Kind, Operand};
 
@@ -34,6 +34,8 @@ pub struct Plan {
     pub limit: Option<u64>,
     /// If it is present, it is the query. Only `as_of` and `headings` count then, and `sources` lists any tables that it reads.
     pub compound: Option<Arc<Compound>>,
+    /// The enumerations whose labels it treats as text, in a LIKE or a cast. It is void once one of them has gained a label.
+    pub labels_as_text: Vec<Type>,
 }
 
 /// One table of the FROM clause.
@@ -143,7 +145,13 @@ impl Plan {
         offset: 0,
         limit: None,
         compound: None,
+        labels_as_text: Vec::new(),
     };
+
+    /// Whether the query must be planned again before it reads rows that `catalogue` describes.
+    pub fn lacks_labels_of(&self, catalogue: &Catalogue) -> bool {
+        self.labels_as_text.iter().any(|kind| kind.grown_in(catalogue.tables()).is_some())
+    }
 
     /// The outputs and the sort keys.
     pub(crate) fn results(&self) -> impl Iterator<Item = &Formula> {

@@ -52,6 +52,7 @@ pub enum Governance {
 #[derive(Debug, Default)]
 pub struct SchemaStatements {
     pub definitions: Vec<Definition>,
+    pub added_labels: Vec<AddLabel>,
     pub added_columns: Vec<AddColumn>,
     pub dropped_indexes: Vec<DropIndex>,
     pub dropped_constraints: Vec<DropConstraint>,
@@ -64,6 +65,15 @@ pub struct DropConstraint {
     pub table: Name,
     pub name: Name,
     pub if_exists: bool,
+}
+
+#[derive(Debug)]
+pub struct AddLabel {
+    pub enumeration: Name,
+    pub if_not_exists: bool,
+    pub label: Name,
+    pub before: Option<Name>,
+    pub after: Option<Name>,
 }
 
 #[derive(Debug)]

@@ -11,7 +11,7 @@ mod identity;
 mod written;
 
 use troth_model::{
-    Column, ColumnId, Condition, Datum, Expression, Order, Rows, Statement, Table, TableId, Value, Versions, row,
+    Column, ColumnId, Condition, Datum, Expression, Order, Rows, Statement, Table, TableId, Type, Value, Versions, row,
 };
 
 use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Source, ValueError};
@@ -32,6 +32,8 @@ pub struct WritePlan {
     pub headings: Vec<Heading>,
     /// One for each heading.
     pub(crate) outputs: Vec<Formula>,
+    /// See [`Plan::labels_as_text`].
+    pub labels_as_text: Vec<Type>,
 }
 
 /// What a write comes to, given the rows that it has read.
@@ -44,6 +46,16 @@ pub struct ResolvedWrite {
 }
 
 impl WritePlan {
+    /// Takes on the labels that its enumerations have gained in `tables`.
+    pub fn follow_labels(&mut self, tables: &[Table]) {
+        self.headings.iter_mut().for_each(|heading| heading.kind.follow_labels(tables));
+        for column in &mut self.table.columns {
+            if let Some(grown) = column.kind.grown_in(tables) {
+                column.kind = grown.clone();
+            }
+        }
+    }
+
     /// The query whose rows [`Self::resolve`] takes.
     pub fn read(&self) -> Plan {
         match (&self.statement, &self.on_conflict) {
@@ -143,6 +155,7 @@ impl WritePlan {
             outputs: source.slots.clone().map(Formula::Slot).collect(),
             headings: self.table.columns.iter().map(heading).collect(),
             sources: vec![source],
+            labels_as_text: self.labels_as_text.clone(),
             ..Plan::EMPTY
         }
     }

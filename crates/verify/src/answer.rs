@@ -92,6 +92,8 @@ pub enum AnswerError {
     Unforeseen(#[from] Unforeseen),
     #[error("a column has been added that makes this query invalid; run it again to see why")]
     SchemaChanged,
+    #[error("an enumeration that this query reads as text has gained a label; plan or run the query again")]
+    LabelAdded,
     /// The caller's mistake. It leaves the answer as it was.
     #[error("these findings answer another query than the one that was asked")]
     NotAsked,
@@ -166,12 +168,25 @@ impl Answer {
         self
     }
 
-    /// Whether a table of the query has gained a column in `catalogue` since the query was planned.
-    pub fn lacks_columns_of(&self, catalogue: &Catalogue) -> bool {
+    /// Whether `catalogue` has a column or a label that might give the query another plan.
+    pub fn is_outdated_by(&self, catalogue: &Catalogue) -> bool {
         let has_grown = |source: &Source| {
             catalogue.table(source.scan.table).is_some_and(|table| table.columns.len() > source.slots.len())
         };
-        self.whole_plan().sources.iter().any(has_grown)
+        self.whole_plan().sources.iter().any(has_grown) || self.whole_plan().lacks_labels_of(catalogue)
+    }
+
+    /// Call it with each reply's catalogue, before [`Self::accept`]. The first reply's has every label that the answer can meet,
+    /// since all later replies show the same height.
+    pub fn follow_labels(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        if self.as_of().is_some() {
+            return Ok(());
+        } else if self.whole_plan().lacks_labels_of(catalogue) {
+            return Err(AnswerError::LabelAdded);
+        }
+        self.plan.headings.iter_mut().for_each(|heading| heading.kind.follow_labels(catalogue.tables()));
+        self.steps.iter_mut().for_each(|steps| steps.follow_labels(catalogue));
+        Ok(())
     }
 
     /// Starts again with `plan`, which the same SQL gives by a newer `catalogue`. No reply may have been accepted yet.

@@ -57,7 +57,7 @@ fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
 
 fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
     // Another proposal may have given the numbers of the new tables to other tables since.
-    let mut tables = catalogue.tables().to_vec();
+    let mut tables = change.tables_with_labels(catalogue).unwrap_or_else(|_| catalogue.tables().to_vec());
     for edit in &change.edits {
         match edit {
             SchemaEdit::CreateTable { id, table } => drop(tables.splice(usize::from(id.0).., [table.clone()])),
@@ -74,6 +74,9 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
                 quoted_name(&table(id).name),
                 column(added)
             )]
+        }
+        SchemaEdit::AddLabel { enumeration, label } => {
+            vec![format!("Add the label {label:?} to the enumeration {}, for good.", quoted_name(enumeration))]
         }
         SchemaEdit::DropIndex { table: id, index } => {
             let index = &table(id).indexes[usize::from(*index)];

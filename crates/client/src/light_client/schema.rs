@@ -15,8 +15,10 @@ impl<D: Platform> LightClientOn<D> {
     /// Like [`troth_sql::parse`], but it fetches the newest catalogue if the result might depend on that.
     pub async fn parse(&self, sql: &str, parameters: &[Datum]) -> Result<Command, SqlError> {
         let parsed = troth_sql::parse(sql, parameters, &self.catalogue());
-        let returns_all = matches!(parsed, Ok(Command::PlannedWrite(_))) && sql.contains('*');
-        if !parsed.as_ref().is_err_and(SqlError::may_be_outdated) && !returns_all && !troth_sql::is_proposal(sql) {
+        // Unlike a query, a write is not planned again.
+        let shows_schema =
+            matches!(&parsed, Ok(Command::PlannedWrite(plan)) if sql.contains('*') || !plan.labels_as_text.is_empty());
+        if !parsed.as_ref().is_err_and(SqlError::may_be_outdated) && !shows_schema && !troth_sql::is_proposal(sql) {
             return parsed;
         }
         self.refresh_catalogue().await;

@@ -102,7 +102,7 @@ impl PagedQuery {
 
     /// Call it after each reply. It stays a function so that crates/wasm/deferred.txt can name it.
     #[inline(never)]
-    pub(super) fn advance_write(&mut self) -> Result<(), AnswerError> {
+    pub(super) fn advance_write(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
         let is_complete = self.is_complete();
         let Some(write) = &mut self.write else { return Ok(()) };
         write.found.append(&mut self.page.rows);
@@ -113,6 +113,7 @@ impl PagedQuery {
             return Ok(());
         }
         let found = mem::take(&mut write.found);
+        Arc::make_mut(&mut write.plan).follow_labels(catalogue.tables());
         self.page.rows = if let Stage::Unresolved { last_id } = write.stage {
             let ResolvedWrite { statements, returned, count } = write.plan.resolve(found, last_id)?;
             write.stage = Stage::Resolved { statements, count };

@@ -14,7 +14,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Moment, Query};
+use troth_model::{Catalogue, Moment, Query};
 use troth_verify::{AnswerBudget, ScanResults, Verified};
 
 /// Identifies a request from [`PagedQuery::next_task`].
@@ -172,7 +172,8 @@ impl PagedQuery {
             // A second opinion that begins afresh has met the stall, but the answer's height was fixed in time.
             Error::Stalled(_) if self.replies() > request.replies_before => Ok(Vec::new()),
             Error::Stalled(mut stall) => {
-                stall.answer = stall.results.take().and_then(|results| self.stale_answer(results));
+                stall.answer =
+                    stall.results.take().and_then(|(results, catalogue)| self.stale_answer(results, &catalogue));
                 Err(Error::Stalled(stall))
             }
             error => Err(error),
@@ -180,8 +181,9 @@ impl PagedQuery {
     }
 
     /// The whole answer, if `results` alone make it.
-    fn stale_answer(&self, results: Verified<ScanResults>) -> Option<StaleAnswer> {
+    fn stale_answer(&self, results: Verified<ScanResults>, catalogue: &Catalogue) -> Option<StaleAnswer> {
         let mut answer = self.shared.dated.is_none().then(|| self.shared.answer.clone())?;
+        answer.follow_labels(catalogue).ok()?;
         answer.accept(results).ok()?;
         answer
             .next_query()

@@ -23,6 +23,6 @@ impl Client {
         let header = self.certifier.certify(reply.header, reply.certificate).ok()?;
         let catalogue = terms.catalogue_of(&header, reply.catalogue).ok()?;
         let results = troth_verify::verify(query, &header, &catalogue, reply.proofs).ok()?;
-        Some(Stall { height, age, answer: None, results: Some(results) })
+        Some(Stall { height, age, answer: None, results: Some((results, catalogue)) })
     }
 }

@@ -7,7 +7,7 @@
 use super::declarable::{can_gain_index, can_gain_rule, is_declarable, is_declarable_column};
 use crate::{
     Catalogue, Column, Hash, Index, IndexState, Reason, Rule, RuleKind, Table, TableId, Type, Value, reason::Name,
-    system,
+    system, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
@@ -54,6 +54,11 @@ pub enum SchemaEdit {
         table: TableId,
         name: String,
     },
+    /// The label comes last, since rows hold labels by their places. This takes effect before all other edits.
+    AddLabel {
+        enumeration: String,
+        label: String,
+    },
 }
 
 /// A table is encoded without the conditions of its indexes, so those follow it.
@@ -86,7 +91,7 @@ impl SchemaChange {
         if self.base != catalogue.schema_hash() {
             return Err(Reason::SchemaHasChanged);
         }
-        let mut tables = catalogue.tables().to_vec();
+        let mut tables = self.tables_with_labels(catalogue)?;
         let mut added_rules = BTreeSet::new();
         for (number, edit) in (1..).zip(&self.edits) {
             let invalid = || Reason::InvalidSchemaEdit { number };
@@ -131,6 +136,7 @@ impl SchemaChange {
                     catalogue.table(*id).filter(has_rule).filter(|_| added_rules.is_empty()).ok_or_else(invalid)?;
                     declared(&mut tables, *id).ok_or_else(invalid)?.drop_rules(name);
                 }
+                SchemaEdit::AddLabel { .. } => {}
             }
         }
         // Tables may refer to each other, so they are checked once all are there.
@@ -153,6 +159,33 @@ impl SchemaChange {
             return Err(Reason::SchemaTooLarge);
         }
         catalogue.evolve(catalogue.rules(), tables).map_err(|_| Reason::SchemaTooLarge)
+    }
+
+    /// The catalogue's tables, with the added labels in every column of their enumerations.
+    pub fn tables_with_labels(&self, catalogue: &Catalogue) -> Result<Vec<Table>, Reason> {
+        let mut all_added = BTreeMap::<_, Vec<_>>::new();
+        for (number, edit) in (1..).zip(&self.edits) {
+            let SchemaEdit::AddLabel { enumeration, label } = edit else { continue };
+            let added = all_added.entry(enumeration).or_default();
+            let is_new =
+                Type::enumeration_in(catalogue.tables(), enumeration).is_some_and(|old| !old.labels().contains(label));
+            let is_system = Type::enumeration_in(&system::tables(), enumeration).is_some();
+            if !is_new || is_system || added.contains(label) || label.contains('\0') {
+                return Err(Reason::InvalidSchemaEdit { number });
+            }
+            added.push(label.clone());
+        }
+        let (mut tables, mut room) = (catalogue.tables().to_vec(), Catalogue::BYTES_MAX);
+        for column in tables.iter_mut().flat_map(|table| &mut table.columns) {
+            if let Type::Enum { name, labels } = &mut column.kind
+                && let Some(added) = all_added.get(name)
+            {
+                // Each column has its own copy, so a short proposal could otherwise fill the memory.
+                room = room.checked_sub(wire::encode(added).len()).ok_or(Reason::SchemaTooLarge)?;
+                *labels = labels.iter().chain(added).cloned().collect();
+            }
+        }
+        Ok(tables)
     }
 }
 

@@ -210,7 +210,7 @@ impl Table {
     /// Whether the tries that were made for the `old` table mean the same under this one.
     pub fn extends(&self, old: &Self) -> bool {
         let is_same_column = |(new, old): (&Column, &Column)| {
-            new.name == old.name && new.kind == old.kind && new.nullable == old.nullable
+            new.name == old.name && new.kind.extends(&old.kind) && new.nullable == old.nullable
         };
         self.name == old.name
             && self.primary_key == old.primary_key

@@ -53,11 +53,18 @@ impl Session<'_> {
     ) -> Checked<Progress> {
         self.ledger.warrant = NO_WARRANT.into();
         self.transaction.has_run = true;
-        let (zone, catalogue) = (insert.zone_in(self.settings.zone()), self.ledger.catalogue());
+        let (zone, mut catalogue) = (insert.zone_in(self.settings.zone()), self.ledger.catalogue());
         let (mut target, mut all_rows, mut bytes) = (None, Vec::new(), 0);
         copy::decode(data, options, columns, |row| {
             let values = row.into_iter().zip(&insert.parameters).map(|(text, &oid)| types::parameter(oid, text));
-            let command = insert.command(&values.collect::<Checked<Vec<_>>>()?, zone, &catalogue)?;
+            let values = values.collect::<Checked<Vec<_>>>()?;
+            let command = match insert.command(&values, zone, &catalogue) {
+                Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue() => {
+                    catalogue = self.ledger.catalogue();
+                    insert.command(&values, zone, &catalogue)
+                }
+                command => command,
+            }?;
             let Command::Write(mut statements) = command else { unreachable!("an INSERT is a write") };
             let Some(Statement::Insert { table, rows }) = statements.pop() else { unreachable!("it is an INSERT") };
             bytes += wire::encode(&rows[0]).len();

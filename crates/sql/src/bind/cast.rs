@@ -89,6 +89,7 @@ impl Binder<'_> {
             _ if target.is_text() || target.is_char() => (self.printed((formula, kind), span)?, &Kind::TEXT),
             _ if kind.is_text() => {
                 self.refuse_outside_utc(*target == Kind::TIME, span)?;
+                self.note_labels_as_text(target);
                 (Callee::Cast(Kind::TEXT, target.clone()).of(vec![formula]), target)
             }
             (Kind::Float, _) if target.is_number() => {
@@ -103,6 +104,7 @@ impl Binder<'_> {
     /// A value as the text that PostgreSQL prints for it.
     pub(super) fn printed(&self, (formula, kind): Typed, span: Span) -> Checked<Formula> {
         self.refuse_outside_utc(kind == Kind::TIME, span)?;
+        self.note_labels_as_text(&kind);
         Ok(if kind.is_text() { formula } else { Callee::Cast(kind, Kind::TEXT).of(vec![formula]) })
     }
 

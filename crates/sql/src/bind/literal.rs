@@ -28,8 +28,9 @@ pub fn literal(datum: &Datum, hint: &Kind, span: Span) -> Checked<Typed> {
 pub fn quoted(text: &str, kind: &Kind, span: Span) -> Checked<Typed> {
     span.check_no_nul(text)?;
     let constant = kind.read(text).ok_or_else(|| {
-        span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling()))
-            .of(ErrorKind::InvalidText)
+        span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling())).of(
+            if matches!(kind, Kind::Of(Type::Enum { .. })) { ErrorKind::UnknownLabel } else { ErrorKind::InvalidText },
+        )
     })?;
     let kind = match kind {
         Kind::WholeNumeric if constant.scale() > 0 => Kind::Numeric,

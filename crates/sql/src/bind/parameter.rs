@@ -67,10 +67,12 @@ fn as_parameter(kind: &Kind) -> Kind {
 
 impl Binder<'_> {
     pub(super) fn parameter(&self, number: usize, hint: &Kind, span: Span) -> Checked<Typed> {
-        let (datum, settled) = match self.unbound {
+        let (datum, mut settled) = match self.unbound {
             Some(unbound) => (&Datum::Null, Some(unbound.meets(number, hint, span)?)),
             None => (self.given(number, span)?, self.kinds.get(number - 1).cloned()),
         };
+        // The statement may have been described by an older catalogue.
+        settled.iter_mut().for_each(|kind| kind.follow_labels(self.all_tables));
         match settled {
             // An extension: drivers are told that labels are text, so text must pass for a label.
             Some(kind) if kind.is_text() && matches!(hint, Kind::Of(Type::Enum { .. })) => literal(datum, hint, span),

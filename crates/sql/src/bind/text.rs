@@ -90,16 +90,13 @@ impl Binder<'_> {
         if let Formula::Constant(Operand::Bytes(bytes)) = &text {
             self.charge(bytes.len().saturating_mul(pattern.len()) / 1024, value.span)?;
         }
+        self.note_labels_as_text(&kind);
         match kind {
             Kind::Of(Type::Enum { labels, .. }) => {
                 self.charge(labels.len(), value.span)?;
                 let matching =
                     (0..).zip(labels.iter()).filter(|(_, label)| like::matches(&pattern, fold(label).as_bytes()));
-                // No label is numbered -1: it only keeps the list from being empty.
-                Ok(Formula::In(
-                    Box::new(text),
-                    [-1].into_iter().chain(matching.map(|(n, _)| n)).map(Operand::Int).collect(),
-                ))
+                Ok(self.label_among(text, matching.map(|(place, _)| place), labels.len()))
             }
             _ => Ok(Formula::Like(Box::new(lowered(text)), pattern)),
         }

@@ -43,7 +43,9 @@ impl<'a> Binder<'a> {
         };
         self.see(&called.text, table);
         let Plan { headings, outputs, .. } = self.returning(returning)?;
-        let plan = WritePlan { table_id, table: table.clone(), statement, on_conflict, headings, outputs };
+        let labels_as_text = self.labels_as_text.map(|noted| noted.take()).unwrap_or_default();
+        let plan =
+            WritePlan { table_id, table: table.clone(), statement, on_conflict, headings, outputs, labels_as_text };
         if !pushdown::fits_in_request(&plan.read()) {
             let problem = "this write names too many rows to read them first";
             return Err(name.span.mistake(problem, "send it as several statements").of(ErrorKind::TooComplex));

@@ -11,8 +11,8 @@ use super::{
     symbol, table_name,
 };
 use crate::syntax::{
-    AddColumn, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, DropConstraint,
-    DropIndex, Expr, Name, Rule, SchemaStatements,
+    AddColumn, AddLabel, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition,
+    DropConstraint, DropIndex, Expr, Name, Rule, SchemaStatements,
 };
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
@@ -36,10 +36,27 @@ pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<
         let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
         let names = list(preceded(opt(super::schema), need(name, "an index's name"))).parse_next(input)?;
         statements.dropped_indexes.extend(names.into_iter().map(|name| DropIndex { name, if_exists }));
+    } else if opt::<_, _, Stop, _>(("alter", "type")).parse_next(input)?.is_some() {
+        statements.added_labels.push(added_label(input)?);
     } else {
         statements.definitions.push(definition(input)?);
     }
     Ok(())
+}
+
+/// What follows ALTER TYPE.
+fn added_label(input: &mut Input) -> Parsed<AddLabel> {
+    let add_value = need(("add", "value"), "ADD VALUE: no label can be dropped or renamed");
+    let (enumeration, _, if_not_exists, label) =
+        (table_name, add_value, if_not_exists, quoted_label).parse_next(input)?;
+    let (before, after) =
+        (opt(preceded("before", quoted_label)), opt(preceded("after", quoted_label))).parse_next(input)?;
+    Ok(AddLabel { enumeration, if_not_exists, label, before, after })
+}
+
+fn quoted_label(input: &mut Input) -> Parsed<Name> {
+    let label = need(of_kind(Kind::Text), "a label in single quotes").parse_next(input)?;
+    Ok(Name { text: label.unquoted(), span: label.span })
 }
 
 /// One action of an ALTER TABLE in a proposal.
@@ -118,9 +135,7 @@ fn new_type(input: &mut Input) -> Parsed<Constraint> {
 
 fn enumeration(input: &mut Input) -> Parsed<Definition> {
     let name = preceded("type", table_name).parse_next(input)?;
-    let label = need(of_kind(Kind::Text), "a label in single quotes")
-        .map(|label| Name { text: label.unquoted(), span: label.span });
-    let labels = need(bracketed(list(label)), "the labels, in brackets");
+    let labels = need(bracketed(list(quoted_label)), "the labels, in brackets");
     Ok(Definition::Enumeration { name, labels: preceded((symbol("AS"), symbol("ENUM")), labels).parse_next(input)? })
 }
 

@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, CREATE TABLE, ALTER TABLE, CREATE INDEX or DROP INDEX";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -48,7 +48,7 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
     let about_schema = alt((
-        ("alter", "table"),
+        ("alter", alt(("table", "type"))),
         ("drop", "index"),
         ("revoke", alt(("update", "delete"))),
         ("create", alt(("table", "unique", "index", "type"))),

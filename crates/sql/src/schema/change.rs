@@ -1,14 +1,16 @@
 //! A proposal's statements about the schema, as typed edits of a running network's catalogue.
 
 use troth_model::{
-    Catalogue, Column, Condition, IndexState, RuleKind, SchemaChange, SchemaEdit, Table, TableId, Type,
-    keyless_reference,
+    Catalogue, Column, Condition, IndexState, Proposal, Reason, RuleKind, SchemaChange, SchemaEdit, Table, TableId,
+    Type, keyless_reference, system,
 };
 
 use super::{Schema, fresh_name, is_named, refuse_system_name, table, taken};
 use crate::bind::{find_column, find_table};
 use crate::error::{Checked, ErrorKind, Span};
-use crate::syntax::{AddColumn, Constraint, Definition, DropConstraint, DropIndex, Form, Name, Rule, SchemaStatements};
+use crate::syntax::{
+    AddColumn, AddLabel, Constraint, Definition, DropConstraint, DropIndex, Form, Name, Rule, SchemaStatements,
+};
 
 /// `span` is that of the whole proposal.
 pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Span) -> Checked<SchemaChange> {
@@ -25,6 +27,15 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
 
     // SQL makes no difference between the rules that are checked and those that are not yet.
     schema.tables.iter_mut().for_each(|table| table.rules.append(&mut table.unchecked_rules));
+
+    let mut edits = Vec::new();
+    for label in &written.added_labels {
+        if edits.len() > Proposal::CHANGES_MAX {
+            let reason = Reason::WrongChangeCount { limit: Proposal::CHANGES_MAX as u32 };
+            return Err(span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument));
+        }
+        edits.extend(schema.add_label(label)?);
+    }
 
     // What is dropped goes first, so that its name can be used again.
     let mut drops = Vec::new();
@@ -45,7 +56,7 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
     // A proposal's grammar has no views, which alone need the text.
     others.into_iter().try_for_each(|definition| schema.define(definition, ""))?;
     let created = (0..).map(TableId).zip(&schema.tables).skip(old.len());
-    let mut edits = Vec::from_iter(created.map(|(id, table)| SchemaEdit::CreateTable { id, table: table.clone() }));
+    edits.extend(created.map(|(id, table)| SchemaEdit::CreateTable { id, table: table.clone() }));
     for column in &written.added_columns {
         edits.extend(schema.add_column(column, catalogue.find(&column.table.text).is_some())?);
     }
@@ -78,6 +89,30 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
 }
 
 impl Schema {
+    fn add_label(&mut self, written: &AddLabel) -> Checked<Option<SchemaEdit>> {
+        let AddLabel { enumeration: name, if_not_exists, label, before, after } = written;
+        if Type::enumeration_in(&system::tables(), &name.text).is_some() {
+            return Err(name.span.mistake("this type is the network's own", "it cannot change"));
+        }
+        let Some(old) = Type::enumeration_in(&self.tables, &name.text).cloned() else {
+            let problem = format!("no column has an enumeration `{}`", name.text);
+            return Err(name.span.mistake(problem, "a new type gets all its labels from CREATE TYPE"));
+        };
+        if old.labels().contains(&label.text) {
+            return if *if_not_exists { Ok(None) } else { Err(taken("label", label)) };
+        }
+        if let Some(neighbour) = before.as_ref().or(after.as_ref().filter(|one| old.labels().last() != Some(&one.text)))
+        {
+            let problem = "a new label can only come last, since rows hold labels by their places";
+            return Err(neighbour.span.mistake(problem, "leave out BEFORE or AFTER").of(ErrorKind::Unsupported));
+        }
+        let labels = old.labels().iter().chain([&label.text]).cloned().collect();
+        let new = Type::Enum { name: name.text.clone(), labels };
+        let of_columns = self.tables.iter_mut().flat_map(|table| &mut table.columns).map(|column| &mut column.kind);
+        of_columns.chain(&mut self.enumerations).filter(|kind| **kind == old).for_each(|kind| *kind = new.clone());
+        Ok(Some(SchemaEdit::AddLabel { enumeration: name.text.clone(), label: label.text.clone() }))
+    }
+
     fn add_column(&mut self, written: &AddColumn, is_old_table: bool) -> Checked<Option<SchemaEdit>> {
         refuse_system_name(&written.table)?;
         let (id, table) = find_table(&self.tables, &written.table)?;

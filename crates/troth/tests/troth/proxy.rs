@@ -763,6 +763,12 @@ fn a_running_proxy_follows_each_change_of_the_schema() {
     for (change, sql, expected) in [
         ("ALTER TABLE funds ADD a INT", "SELECT * FROM funds WHERE id = 7", "7|1|Wells|0|"),
         ("ALTER TABLE funds ADD b INT", "INSERT INTO funds VALUES (9, 1, 'x', 0, 1, 2)", "INSERT 0 1"),
+        (
+            "ALTER TYPE entry_kind ADD VALUE 'fee'",
+            "PREPARE p AS SELECT count(*) FROM entries WHERE kind = $1; EXECUTE p('fee')",
+            "PREPARE\n0",
+        ),
+        ("ALTER TYPE entry_kind ADD VALUE 'x'", "SELECT name::entry_kind FROM funds WHERE id = 9", "x"),
         ("ALTER TABLE funds ADD c INT", "SELECT b, c FROM funds WHERE id = 9", "2|"),
         ("CREATE TABLE one (id INT PRIMARY KEY)", "SELECT count(*) FROM one", "0"),
         ("CREATE TABLE two (id INT PRIMARY KEY)", "SELECT count(*) FROM pg_class WHERE relname = 'two'", "1"),

@@ -8,13 +8,13 @@ const SCHEMA: &str = "CREATE TABLE t (id BIGINT PRIMARY KEY, fund BIGINT, amount
 const QUERY: &str = "SELECT id, amount FROM t WHERE fund = 7 AND abs(amount) > 10";
 
 /// A `troth watch` that prints to the file `name`. Dropping it kills it.
-struct Watcher {
+pub struct Watcher {
     process: Child,
     name: &'static str,
 }
 
 impl Watcher {
-    fn start(site: &Site, name: &'static str, options: &[&str], sql: &str) -> Self {
+    pub fn start(site: &Site, name: &'static str, options: &[&str], sql: &str) -> Self {
         let mut command = site.troth(&["watch", "--format", "json", "--timeout", "55", "-c", sql]);
         command.args(options).args(["--home", &format!("{name}.home")]);
         let file = |name: &str| File::create(site.path(name)).unwrap();
@@ -25,7 +25,7 @@ impl Watcher {
     }
 
     /// Its lines, once it has printed that of `height`. The rows of each are sorted.
-    fn record(&self, site: &Site, height: &Value) -> Vec<Value> {
+    pub fn record(&self, site: &Site, height: &Value) -> Vec<Value> {
         let last = format!("{{\"height\":{height},");
         let mut text = String::new();
         until("it has heard of the last write", || {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use troth_model::{Condition, Datum, Height, Moment, Range, Statement, Timestamp, wire};
+use troth_model::{Catalogue, Condition, Datum, Height, Moment, Range, Statement, Timestamp, wire};
 use troth_sql::{Compound, Evaluation, EvaluationError, Operand, Plan, Step};
 
 use super::{Answer, AnswerBudget, AnswerError, Explanation, output};
@@ -50,6 +50,12 @@ impl Steps {
     /// Whether the plan that is being read is one of the query's own.
     pub fn reads_a_table(&self) -> bool {
         matches!(self.phase, Phase::Input | Phase::Last)
+    }
+
+    #[inline(never)]
+    pub fn follow_labels(&mut self, catalogue: &Catalogue) {
+        let headings = &mut Arc::make_mut(&mut self.query).headings;
+        headings.iter_mut().for_each(|heading| heading.kind.follow_labels(catalogue.tables()));
     }
 
     pub fn bytes(&self) -> usize {
