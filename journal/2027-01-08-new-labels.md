@@ -22,6 +22,8 @@ These were argued and not measured.
 | And a plan with `LIKE` or a cast? | The binder lists the enumerations that it read as text. Such a plan is made again, or else refused | Asking for the catalogue first would add a round trip to each. Only the proxy and writes with `RETURNING` do that |
 | And a signed write with `LIKE`? | Its condition divides by zero at any later label, so it is rejected only if it meets one | Refreshing before signing leaves a race, and fails offline. A new kind of condition would have given a better message, but is one more rule to keep for ever |
 
+An independent review found that a transaction which had read `kind LIKE 'p%'` reported the old list as its range, so a row with a newer label did not abort it. Such a transaction now counts the enacted proposals as read too.
+
 Partial indexes needed nothing, because an implication never uses a column's possible values.
 
 ## A default for a new column was not built

@@ -6,6 +6,8 @@ use crate::{
     watch::Watcher,
 };
 use serde_json::json;
+use troth_model::Ending;
+use troth_sql::Command;
 
 #[test]
 fn old_homes_subscribers_and_saved_answers_show_a_new_label() {
@@ -52,4 +54,23 @@ fn old_homes_subscribers_and_saved_answers_show_a_new_label() {
             [json!({"height": height, "added": [[2, "refund"]], "removed": []})]
         );
     }
+}
+
+#[test]
+fn writes_that_rest_on_the_old_labels_as_text_do_not_commit() {
+    let site = Site::openhand(1);
+    let (client, runtime) = (site.light_client(), tokio::runtime::Runtime::new().unwrap());
+    let mut transaction = client.begin();
+    for sql in ["SELECT count(*) FROM entries WHERE kind LIKE 're%'", "UPDATE funds SET budget = 1 WHERE id = 7"] {
+        runtime.block_on(transaction.run(sql, &[])).unwrap();
+    }
+    let returning = troth_sql::parse("DELETE FROM entries RETURNING kind::text", &[], &client.catalogue());
+    let Ok(Command::PlannedWrite(plan)) = returning else { panic!("{returning:?}") };
+
+    pass(&site, "ALTER TYPE entry_kind ADD VALUE 'refund'");
+    site.sql(&payment(2, 1, 7, 3).replace("'payment'", "'refund'")).expect("committed");
+    let outcome = runtime.block_on(transaction.commit(&site.key())).unwrap();
+    assert!(matches!(outcome.ending(), Some(Ending::Aborted(_))), "{outcome:?}");
+    let error = runtime.block_on(client.resolve(&plan)).unwrap_err();
+    assert!(error.to_string().contains("has gained a label"), "{error}");
 }
