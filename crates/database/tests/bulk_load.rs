@@ -19,8 +19,10 @@ fn child(id: i64, parent: i64, name: i64) -> [Value; 4] {
 
 /// `odd_row` comes in the middle of the load.
 fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, StateBuilderError> {
-    let (_, state) =
-        Database::open(loaded(memory_bytes, odd_row)?, MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes })?;
+    let (_, state) = Database::open(
+        loaded(memory_bytes, odd_row)?,
+        MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes, lent_bytes: 0 },
+    )?;
     Ok(state.root())
 }
 
@@ -69,7 +71,8 @@ fn a_state_whose_crowns_would_not_fit_is_loaded_with_its_pages_on_the_disk() {
 #[test]
 fn a_store_opens_in_a_third_of_the_memory_that_it_was_saved_with() {
     let store = loaded(u64::MAX, None).unwrap();
-    let open = |server_bytes| Database::open(store.clone(), MemoryBudget { cache_bytes: 0, server_bytes });
+    let open =
+        |server_bytes| Database::open(store.clone(), MemoryBudget { cache_bytes: 0, server_bytes, lent_bytes: 0 });
     let (ample, root) =
         open(u64::MAX).map(|(database, state)| (database.usage().memory_bytes(), state.root())).unwrap();
     assert!(matches!(open(ample - 1), Err(StoreError::TooLittleMemory { needed_bytes, .. }) if needed_bytes == ample));

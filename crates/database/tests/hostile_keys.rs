@@ -15,7 +15,7 @@ const SCHEMAS: [(&str, u8); 2] = [
     (include_str!("../../cli/src/cluster/default_schema_of_rules_1.sql"), 3),
     (include_str!("../../../examples/openhand/schema.sql"), 9),
 ];
-const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: u64::MAX };
+const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: u64::MAX, lent_bytes: 0 };
 /// A memo of this length gives its row half the weight of a segment.
 const LONG_MEMO_BYTES: usize = 32_700;
 /// A large row counts as one ordinary row for every so many bytes.

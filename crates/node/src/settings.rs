@@ -85,6 +85,9 @@ pub struct Limits {
     /// What this server may use of its machine, less its reserve for the worst blocks and peers. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
+    /// The part of the reserve that tails may use until the process needs it.
+    #[serde(skip)]
+    pub lent_bytes: u64,
     /// While the process really holds more than this, saves move tails to the disk. A simulation has no such limit.
     #[serde(skip)]
     pub process_bytes: Option<u64>,
@@ -122,6 +125,7 @@ impl Default for Limits {
             member_work: 600_000,
             work_per_s: 2_100_000,
             memory_bytes: 2 << 30,
+            lent_bytes: 0,
             process_bytes: None,
             peer_queue_bytes: 16 << 20,
             cache_bytes: CacheBytes::Auto,
@@ -176,7 +180,7 @@ impl Limits {
 
     /// What the database may use.
     pub fn memory_budget(&self) -> MemoryBudget {
-        MemoryBudget { cache_bytes: self.cache_size(), server_bytes: self.memory_bytes }
+        MemoryBudget { cache_bytes: self.cache_size(), server_bytes: self.memory_bytes, lent_bytes: self.lent_bytes }
     }
 
     pub fn check(&self) -> Result<(), BadSetting> {

@@ -70,8 +70,10 @@ pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Resul
     if memory_bytes < SCARCE_BYTES {
         give_back_at_once();
     }
-    let process_bytes = Some(all_bytes - (reserve_bytes + HEADROOM_BYTES_MIN).max(all_bytes / SLACK_PARTS));
-    Ok(Limits { process_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers), validators) })
+    let lent_bytes = lent_bytes(memory_bytes, validators);
+    let process_bytes =
+        Some(all_bytes - (reserve_bytes - lent_bytes + HEADROOM_BYTES_MIN).max(all_bytes / SLACK_PARTS));
+    Ok(Limits { process_bytes, lent_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers), validators) })
 }
 
 /// These do not shrink with the server: every legal block must be executed, and each queue must have room for one.
@@ -81,6 +83,12 @@ fn reserve_bytes(validators: usize) -> u64 {
 
 fn validators_reserve_bytes(validators: usize) -> u64 {
     validators as u64 * VALIDATOR_RESERVE_BYTES + faulty(validators) * FAULTY_RESERVE_BYTES
+}
+
+/// The reserve for validators is nearly always idle, and tails that stay in it save two thirds of the disk's writes.
+/// A small server has too little slack to wait for such a loan to be paid back.
+fn lent_bytes(memory_bytes: u64, validators: usize) -> u64 {
+    if memory_bytes < SCARCE_BYTES { 0 } else { validators_reserve_bytes(validators).min(memory_bytes / 5) }
 }
 
 /// Even in a network that tolerates none, one peer may be slow.
@@ -115,7 +123,7 @@ fn cores_max(memory_bytes: u64) -> usize {
 }
 
 fn budget(memory_bytes: u64) -> MemoryBudget {
-    MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes }
+    MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes, lent_bytes: 0 }
 }
 
 /// What all proofs may hold at once. Each serving thread tries queries within a read budget, as do those that wait for the disk,

@@ -43,6 +43,8 @@ pub struct MemoryBudget {
     pub cache_bytes: u64,
     /// The memory that the server divides into shares. The crowns, tails and patches are kept within a third of it.
     pub server_bytes: u64,
+    /// What they may take beyond that third, out of the server's reserve.
+    pub lent_bytes: u64,
 }
 
 /// The look-ups are counted since the store was opened.
@@ -91,12 +93,12 @@ impl MemoryBudget {
 
     /// A budget that limits nothing but the cache.
     pub fn of_cache(cache_bytes: u64) -> Self {
-        Self { cache_bytes, server_bytes: u64::MAX }
+        Self { cache_bytes, server_bytes: u64::MAX, lent_bytes: 0 }
     }
 
     /// What the crowns, filters, tails and patches may take.
     pub fn index_bytes(self) -> u64 {
-        self.server_bytes / Self::SERVER_BYTES_PER_INDEX_BYTE
+        self.server_bytes / Self::SERVER_BYTES_PER_INDEX_BYTE + self.lent_bytes
     }
 
     /// What the images, tails and patches that are not yet saved may take.

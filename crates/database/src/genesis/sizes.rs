@@ -24,7 +24,7 @@ impl Sizes {
             block_bytes: share(8 << 10, 128 << 10),
             chunk_bytes: share(192, 8 << 20),
             unsynced_bytes: share(8, 512 << 20),
-            budget: MemoryBudget { cache_bytes: share(16, 64 << 20) as u64, server_bytes: memory_bytes },
+            budget: MemoryBudget { cache_bytes: share(16, 64 << 20) as u64, server_bytes: memory_bytes, lent_bytes: 0 },
         }
     }
 }

@@ -79,7 +79,7 @@ fn replay(file: &str, server: Server) {
     let threads = rayon::ThreadPoolBuilder::new().num_threads(server.threads).build().unwrap();
     let store = Arc::new(MemoryStore::default());
     let server_bytes = if server.pages_crowns { PAGING_SERVER_BYTES } else { u64::MAX };
-    let budget = MemoryBudget { cache_bytes: server.cache_bytes, server_bytes };
+    let budget = MemoryBudget { cache_bytes: server.cache_bytes, server_bytes, lent_bytes: 0 };
     let mut replica = Replica::create(&recording.first_state, store.clone(), budget);
     assert_eq!(replica.header.network, recording.network, "{file}: the same rows make a different first state");
 

@@ -42,7 +42,7 @@ fn work_and_roots_do_not_depend_on_a_validators_history_when_keys_make_combs() {
             } else {
                 let least_to_start = (usage.fixed_bytes + usage.resident_bytes) * 7 / 8;
                 let index_bytes = least_to_start.max(usage.fixed_bytes + SPARE_INDEX_BYTES);
-                network.voter.restart(MemoryBudget { cache_bytes: 0, server_bytes: 3 * index_bytes });
+                network.voter.restart(MemoryBudget { cache_bytes: 0, server_bytes: 3 * index_bytes, lent_bytes: 0 });
             }
         }
         let receipts = rows::receipts(&network);

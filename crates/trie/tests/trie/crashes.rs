@@ -10,7 +10,7 @@ use std::{mem, sync::Arc, thread};
 use troth_trie::{Fault, Journal, MemoryBudget, MemoryStore, Storage, StoreError, TrieMut};
 
 /// It has room for the crown of a hundred rows, but not for their image.
-const WRITES_EARLY: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 30_000 };
+const WRITES_EARLY: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 30_000, lent_bytes: 0 };
 
 #[test]
 fn a_recovery_finds_the_last_confirmed_save_or_the_one_that_was_under_way() {

@@ -38,7 +38,7 @@ fn an_archive_that_grows_takes_no_more_memory_even_if_there_is_room() {
 #[test]
 fn a_crown_that_outgrows_the_budget_is_paged_and_one_block_may_change_all_of_it() {
     const ROWS: i64 = 1500;
-    let mut world = World::new(MemoryBudget { cache_bytes: 0, server_bytes: 300_000 });
+    let mut world = World::new(MemoryBudget { cache_bytes: 0, server_bytes: 300_000, lent_bytes: 0 });
     for first in (0..ROWS).step_by(50) {
         world.block(Vec::from_iter((first..first + 50).map(|n| heavy(&world, 0, n * 7919 % ROWS * 2, 1 + n))));
         world.save().unwrap();

@@ -57,7 +57,7 @@ fn an_update_reads_its_segment_once_even_if_the_tail_is_parked() {
 
 #[test]
 fn tails_stay_within_the_memory_budget_and_a_start_must_have_room_for_the_last_save() {
-    let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000 };
+    let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000, lent_bytes: 0 };
     let mut unlimited = World::new(MemoryBudget::of_cache(0));
     let mut limited = World::new(budget);
     for world in [&mut unlimited, &mut limited] {
@@ -67,7 +67,9 @@ fn tails_stay_within_the_memory_budget_and_a_start_must_have_room_for_the_last_s
     assert!(index_bytes(&limited) <= 100_000 && index_bytes(&unlimited) > 120_000, "{}", index_bytes(&unlimited));
     limited.read_all(&limited.state).unwrap();
 
-    let begin = |server_bytes| Recovery::begin(limited.store.clone(), MemoryBudget { cache_bytes: 0, server_bytes });
+    let begin = |server_bytes| {
+        Recovery::begin(limited.store.clone(), MemoryBudget { cache_bytes: 0, server_bytes, lent_bytes: 0 })
+    };
     let Err(StoreError::TooLittleMemory { needed_bytes, .. }) = begin(30_000) else { panic!("it must refuse") };
     assert!(begin(needed_bytes).is_ok() && begin(needed_bytes - 1).is_err());
 }

@@ -29,13 +29,13 @@ pub struct State {
 }
 
 /// With this budget, a world parks nearly every tail and patch at each save.
-pub const TIGHT: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 900_000 };
+pub const TIGHT: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 900_000, lent_bytes: 0 };
 const TIGHT_RESIDENT_BYTES: u64 = 3000;
 
 /// With this one, a page of a crown has three entries, and each save moves all or many of them to the disk.
-pub const PAGING: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 1_000_000 };
+pub const PAGING: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 1_000_000, lent_bytes: 0 };
 /// The same with a cache, and with room for most blocks to keep their pages until the save.
-const PAGING_CACHED: MemoryBudget = MemoryBudget { cache_bytes: 1 << 20, server_bytes: 4_000_000 };
+const PAGING_CACHED: MemoryBudget = MemoryBudget { cache_bytes: 1 << 20, server_bytes: 4_000_000, lent_bytes: 0 };
 
 /// The least memory for a seed.
 pub fn tight(seed: u64) -> MemoryBudget {

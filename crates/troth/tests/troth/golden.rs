@@ -86,7 +86,7 @@ fn v1_store_survives_a_power_cut_at_any_point_of_its_first_save() {
         ((repair.height(), repair.versions().unwrap()), usage)
     };
     let (state, usage) = check(released.after_power_loss(0));
-    let tight = MemoryBudget { cache_bytes: 0, server_bytes: usage.memory_bytes() };
+    let tight = MemoryBudget { cache_bytes: 0, server_bytes: usage.memory_bytes(), lent_bytes: 0 };
 
     for fault in [Fault::Halt, Fault::Full, Fault::FailedSync] {
         for successes in 0.. {
