@@ -3,7 +3,11 @@
 //! Saving lags some seconds behind, so that a segment which every block changes reaches the disk once. Nothing is at risk
 //! meanwhile: the block log is durable first, and a restart executes its newest blocks again.
 
-use crate::{Allowance, Executed, State, Transition, execute, saved};
+use crate::{
+    Allowance, Executed, State, Transition, execute,
+    loan::{Loan, Meter},
+    saved,
+};
 use std::sync::{Arc, Mutex, MutexGuard};
 use troth_model::{Header, Height, Rules, SignedTransaction, Timestamp};
 use troth_trie::{MemoryBudget, Store, StoreError, Usage};
@@ -15,6 +19,8 @@ struct Inner {
     anchor: Option<(Header, Vec<u8>)>,
     certificate: Vec<u8>,
     progress: Mutex<Progress>,
+    /// Set if the budget has one.
+    loan: Option<Loan>,
     /// Locked for the whole of a save.
     writer: Mutex<saved::Writer>,
 }
@@ -47,9 +53,13 @@ impl Database {
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<(Self, State), StoreError> {
         let saved::Saved { writer, state, header, certificate } = saved::open(store, budget)?;
         let anchor = writer.anchor.clone();
+        let loan = (budget.lent_bytes > 0).then(|| Loan::new(state.0.storage.clone()));
         let progress =
             Progress { finalized: state.clone(), header, made_bytes: 0, saved_bytes: 0, usage: writer.journal.usage() };
-        Ok((Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), writer: writer.into() })), state))
+        Ok((
+            Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), loan, writer: writer.into() })),
+            state,
+        ))
     }
 
     /// The header and finalization that the store began from, if it began from a state sync and not from genesis.
@@ -108,7 +118,31 @@ impl Database {
         candidates: &[SignedTransaction],
         allowance: &Allowance,
     ) -> Result<Executed, StoreError> {
-        execute::block(parent, parent_header, time, candidates, allowance, transition)
+        let meter = self.0.loan.as_ref().map_or_else(Meter::default, |loan| {
+            let (database, height) = (self.clone(), parent.height().next());
+            loan.meter(height, move || database.recall_loan(time))
+        });
+        execute::block(parent, parent_header, time, candidates, allowance, transition, meter)
+    }
+
+    /// How much of the server's reserve the tails may use now.
+    pub fn lent_bytes(&self) -> u64 {
+        self.0.loan.as_ref().map_or(0, Loan::bytes)
+    }
+
+    /// `give_back` is called after each eviction of a recall. It hands freed memory to the system, and returns how many more
+    /// bytes must be evicted. Only the first that is set counts.
+    pub fn on_recall(&self, give_back: impl Fn() -> u64 + Send + Sync + 'static) {
+        if let Some(loan) = &self.0.loan {
+            loan.give_back.get_or_init(|| Box::new(give_back));
+        }
+    }
+
+    fn recall_loan(&self, time: Timestamp) {
+        let Some(loan) = self.0.loan.as_ref().filter(|loan| loan.recall(time)) else { return };
+        let mut writer = self.0.writer.lock().expect("no holder panics");
+        let _ = loan.repay(&mut writer); // The next save fails in the same way, and stops the server.
+        self.progress().usage = writer.journal.usage();
     }
 
     /// Records that `state` is final. Its parent was the last to be. The header is saved with it, since no log has that.
@@ -174,6 +208,9 @@ impl Database {
         let Checkpoint { state, header, made_bytes } = checkpoint;
         assert!(made_bytes >= self.progress().saved_bytes, "states are saved in order");
         writer.save(&state, header.as_ref(), certificate)?;
+        if let Some((loan, header)) = self.0.loan.as_ref().zip(header) {
+            loan.note_saved(state.height(), header.time);
+        }
         let mut progress = self.progress();
         progress.saved_bytes = made_bytes;
         progress.usage = writer.journal.usage();

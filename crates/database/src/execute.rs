@@ -32,7 +32,7 @@ pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 
-use crate::State;
+use crate::{State, loan::Meter};
 use admit::CANDIDATES_PER_THREAD_MIN;
 use claims::Balances;
 use junk::InVain;
@@ -90,6 +90,7 @@ pub fn block(
     candidates: &[SignedTransaction],
     allowance: &Allowance,
     transition: Option<Transition>,
+    meter: Meter,
 ) -> Result<Executed, StoreError> {
     let evolved = transition.map(|transition| transition.evolve(parent, parent_header)).transpose()?.flatten();
     let parent = evolved.as_ref().unwrap_or(parent);
@@ -100,8 +101,7 @@ pub fn block(
         bytes <= DECODED_AHEAD_BYTES_MAX
     };
     let first = &candidates[..candidates.iter().take_while(fits).count()];
-    let decoded: Vec<_> =
-        first.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN).map(SignedTransaction::transaction).collect();
+    let decoded = meter.decode_all(first.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN));
     let signers = parent.admits_each(candidates, time)?;
     let may_start = work::may_start(parent.rules(), allowance, candidates, &signers);
     // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
@@ -120,6 +120,7 @@ pub fn block(
     };
     tables.network = parent_header.network;
     tables.time = time;
+    tables.meter = meter;
     tables.epoch = parent_header.epoch + u64::from(matches!(transition, Some(Transition::Open(_))));
     tables.balances = balances;
     tables.build = parent.partial_build()?;
@@ -190,7 +191,7 @@ fn run_in_turn(
             continue;
         };
 
-        let transaction = &decoded.unwrap_or_else(|| candidate.transaction());
+        let transaction = &decoded.unwrap_or_else(|| tables.meter.decode(candidate));
         tables.apply_if_much_waits()?;
         tables.begin(version, rules.transaction_work_max);
         let ran = match refusal.or_else(|| ledger.beyond_scope(transaction)) {

@@ -23,6 +23,9 @@ pub struct Writer {
     /// The hash of the catalogue in the journal's metadata.
     catalogue: Hash,
     pub anchor: Option<Anchor>,
+    /// These two are of the last save.
+    schema: Arc<Schema>,
+    note: Vec<u8>,
 }
 
 /// Saves the first state of an empty store.
@@ -43,7 +46,13 @@ impl Writer {
     /// For an empty store, which holds no state until the first save.
     pub fn create(state: &State, anchor: Option<Anchor>) -> Result<Self, StoreError> {
         let journal = Journal::create(state.0.storage.clone(), metadata(state, anchor.as_ref()))?;
-        Ok(Self { journal, catalogue: state.catalogue().hash(), anchor })
+        Ok(Self {
+            journal,
+            catalogue: state.catalogue().hash(),
+            anchor,
+            schema: state.0.schema.clone(),
+            note: Vec::new(),
+        })
     }
 
     /// It takes effect with the next save, which is of a state with this one's catalogue.
@@ -59,7 +68,13 @@ impl Writer {
         }
         let mut note = wire::encode(&(state.height(), state.root(), header));
         note.extend(certificate);
-        self.journal.save(&state.0.schema.shapes, &state.0.roots, &note)
+        (self.schema, self.note) = (state.0.schema.clone(), note);
+        self.journal.save(&self.schema.shapes, &state.0.roots, &self.note)
+    }
+
+    /// Evicts without a newer state, which might have no certificate yet. See [`Journal::shrink`].
+    pub fn shrink(&mut self, resident_bytes: u64) -> Result<(), StoreError> {
+        self.journal.shrink(&self.schema.shapes, &self.note, resident_bytes)
     }
 }
 
@@ -81,9 +96,10 @@ pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreE
 fn read(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreError> {
     let recovery = Recovery::begin(store, budget)?;
     let (catalogue, anchor): (Vec<u8>, _) = wire::decode(&recovery.metadata()?, usize::MAX, "store's metadata")?;
-    let mut note = wire::Reader(recovery.note());
-    let (height, root, header): (Height, Hash, _) = note.get("saved root")?;
-    let certificate = note.0.to_vec();
+    let note = recovery.note().to_vec();
+    let mut reader = wire::Reader(&note);
+    let (height, root, header): (Height, Hash, _) = reader.get("saved root")?;
+    let certificate = reader.0.to_vec();
     let schema = Schema::new(Catalogue::decode(&catalogue)?)?;
     let storage = recovery.storage();
     let (journal, roots) = recovery.finish(&schema.shapes)?;
@@ -91,6 +107,6 @@ fn read(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreError
     if state.root() != root {
         return Err(StoreError::Damaged("its segments do not add up to the root that was saved".into()));
     }
-    let writer = Writer { journal, catalogue: state.catalogue().hash(), anchor };
+    let writer = Writer { journal, catalogue: state.catalogue().hash(), anchor, schema: state.0.schema.clone(), note };
     Ok(Saved { writer, state, header, certificate })
 }

@@ -96,7 +96,7 @@ impl Server {
     ) -> Result<Self, Error> {
         timing.check()?;
         limits.check()?;
-        let (database, saved) = Database::open(store, limits.memory_budget())?;
+        let (database, saved) = execution::open_database(store, &limits)?;
         check_network(founding, &database, &saved)?;
         let mempool = Mempool::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(

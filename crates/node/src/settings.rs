@@ -85,10 +85,10 @@ pub struct Limits {
     /// What this server may use of its machine, less its reserve for the worst blocks and peers. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
-    /// The part of the reserve that tails may use until the process needs it.
+    /// The part of the reserve that tails may use until a heavy block needs it.
     #[serde(skip)]
     pub lent_bytes: u64,
-    /// While the process really holds more than this, saves move tails to the disk. A simulation has no such limit.
+    /// While the process really holds more than this and the loan, saves move tails to the disk. A simulation has no limit.
     #[serde(skip)]
     pub process_bytes: Option<u64>,
     /// What one peer may queue here on each channel. Twice as much may wait to be sent to it, and for its state sync.

@@ -16,6 +16,8 @@ const DIVIDED_BYTES_MIN: u64 = 512_000_000;
 /// The worst block while it is executed, the crown nodes that the two blocks before it replaced, and the blocks that wait,
 /// for the executor or in the log.
 const BLOCKS_RESERVE_BYTES: u64 = 426_000_000;
+/// The part of that which light blocks do not need. Tails use it until a heavy block comes.
+const LOAN_BYTES: u64 = 270_000_000;
 /// The replies that a validator which lags has from its peers, and its copies of the requests.
 const FORWARDING_RESERVE_BYTES: u64 = 34_000_000;
 /// Each validator's last two proposals, and its gossip that the mempool could not take.
@@ -70,9 +72,8 @@ pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Resul
     if memory_bytes < SCARCE_BYTES {
         give_back_at_once();
     }
-    let lent_bytes = lent_bytes(memory_bytes, validators);
-    let process_bytes =
-        Some(all_bytes - (reserve_bytes - lent_bytes + HEADROOM_BYTES_MIN).max(all_bytes / SLACK_PARTS));
+    let lent_bytes = lent_bytes(memory_bytes);
+    let process_bytes = Some(all_bytes - (reserve_bytes + HEADROOM_BYTES_MIN).max(all_bytes / SLACK_PARTS));
     Ok(Limits { process_bytes, lent_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers), validators) })
 }
 
@@ -85,10 +86,10 @@ fn validators_reserve_bytes(validators: usize) -> u64 {
     validators as u64 * VALIDATOR_RESERVE_BYTES + faulty(validators) * FAULTY_RESERVE_BYTES
 }
 
-/// The reserve for validators is nearly always idle, and tails that stay in it save two thirds of the disk's writes.
-/// A small server has too little slack to wait for such a loan to be paid back.
-fn lent_bytes(memory_bytes: u64, validators: usize) -> u64 {
-    if memory_bytes < SCARCE_BYTES { 0 } else { validators_reserve_bytes(validators).min(memory_bytes / 5) }
+/// The reserve is nearly always idle, and tails that stay in it save most of the disk's writes. A small server's share for
+/// what is unsaved has no room for the nodes of ordinary blocks.
+fn lent_bytes(memory_bytes: u64) -> u64 {
+    if memory_bytes < SCARCE_BYTES { 0 } else { LOAN_BYTES }
 }
 
 /// Even in a network that tolerates none, one peer may be slow.
@@ -314,6 +315,17 @@ mod tests {
                 assert_the_worst_case_fits(memory, validators);
             }
         }
+    }
+
+    /// The other figures are the worst block's, from docs/storage.md.
+    #[test]
+    fn no_more_is_lent_than_light_blocks_leave_of_the_reserve() {
+        use troth_database::{LightBlock, work};
+        let decoding = 37_000_000 - LightBlock::DECODED_BYTES;
+        let rows = 57_000_000 - 57_000_000 * LightBlock::TRANSACTION_WORK / work::TRANSACTION_MAX;
+        let nodes = 3 * 70_000_000 - LightBlock::NODE_BYTES;
+        assert!((1..=decoding + rows + nodes).contains(&lent_bytes(2_925_000_000 - reserve_bytes(12))));
+        assert_eq!(lent_bytes(DIVIDED_BYTES_MIN), 0);
     }
 
     #[test]

@@ -221,7 +221,7 @@ impl Following<'_> {
         let (trust, epochs) = (roster.trust(), &service.states.epochs);
         phones.block_on(state_sync::wait_until_released(&dir.join(STATE)));
         let store = DiskStore::open(&dir.join(STATE))?.cached_within(limits.memory_bytes);
-        let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
+        let (database, saved) = troth_node::execution::open_database(Arc::new(store), &limits)?;
         check_network(trust.founding(), &database, &saved)?;
         ownership::label(dir, trust.founding(), &[DATA])?;
         super::capacity::warn(dir, &database, &saved, &limits)?;

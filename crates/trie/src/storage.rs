@@ -19,7 +19,10 @@ use crate::{
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use std::{
     hash::{BuildHasher, RandomState},
-    sync::{Arc, LazyLock, Mutex, Weak, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, LazyLock, Mutex, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 use troth_model::{Hash, Malformed, TrieId, seal, wire};
 
@@ -31,6 +34,8 @@ const USUAL_PART_BYTES: u64 = 8 << 10;
 pub struct Storage {
     pub(crate) file: File,
     pub(crate) budget: MemoryBudget,
+    /// The budget's loan, or 0 while that is recalled.
+    lent_bytes: AtomicU64,
     pub(crate) unsaved: Unsaved,
     /// The superblock that recovery found, until the first write has made sure of it.
     pub(crate) recovered: Mutex<Option<Recovered>>,
@@ -43,7 +48,7 @@ pub struct MemoryBudget {
     pub cache_bytes: u64,
     /// The memory that the server divides into shares. The crowns, tails and patches are kept within a third of it.
     pub server_bytes: u64,
-    /// What they may take beyond that third, out of the server's reserve.
+    /// What they may take beyond that third, out of the server's reserve, until a heavy block needs it.
     pub lent_bytes: u64,
 }
 
@@ -127,11 +132,30 @@ impl Storage {
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByMemory, Default::default(), Default::default());
-        Arc::new(Self { file: File::new(store), budget, unsaved: Unsaved::default(), recovered: None.into(), cache })
+        Arc::new(Self {
+            file: File::new(store),
+            budget,
+            lent_bytes: budget.lent_bytes.into(),
+            unsaved: Unsaved::default(),
+            recovered: None.into(),
+            cache,
+        })
     }
 
+    /// The budget with the loan as it stands now.
     pub fn budget(&self) -> MemoryBudget {
-        self.budget
+        MemoryBudget { lent_bytes: self.lent_bytes.load(Relaxed), ..self.budget }
+    }
+
+    /// Recalls or renews the budget's loan, from the next save on.
+    pub fn set_lent(&self, is_lent: bool) {
+        self.lent_bytes.store(if is_lent { self.budget.lent_bytes } else { 0 }, Relaxed);
+    }
+
+    /// Sets how much of the share for what is unsaved is not for images, tails and patches. Returns whether they still fit.
+    pub fn withhold_unsaved(&self, bytes: u64) -> bool {
+        self.unsaved.withheld_bytes.store(bytes, Relaxed);
+        self.unsaved.held_bytes() + bytes <= self.budget.unsaved_bytes()
     }
 
     pub fn cache_stats(&self) -> CacheStats {

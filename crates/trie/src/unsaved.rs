@@ -20,6 +20,8 @@ pub struct Unsaved {
     held_bytes: Arc<AtomicU64>,
     /// All that was ever counted, even if it was written at once.
     pub made_bytes: AtomicU64,
+    /// See [`crate::Storage::withhold_unsaved`].
+    pub withheld_bytes: AtomicU64,
 }
 
 /// Bytes that count as unsaved until this is dropped.
@@ -58,7 +60,11 @@ impl Access<'_> {
     }
 
     pub fn is_unsaved_full(self) -> bool {
-        self.storage.unsaved.held_bytes() > self.storage.budget.unsaved_bytes()
+        self.storage.unsaved.held_bytes() > self.unsaved_bytes_max()
+    }
+
+    fn unsaved_bytes_max(self) -> u64 {
+        self.storage.budget.unsaved_bytes().saturating_sub(self.storage.unsaved.withheld_bytes.load(Relaxed))
     }
 
     /// Counts the tail and the patch of a segment that was just made, and writes what there is no room for.
@@ -67,13 +73,13 @@ impl Access<'_> {
     pub fn admit(self, segment: &Segment) -> Result<(), StoreError> {
         let Self { storage, .. } = self;
         let charge = storage.unsaved.charge(segment.with_contents(Contents::resident_bytes));
-        let (held_bytes, bytes_max) = (storage.unsaved.held_bytes(), storage.budget.unsaved_bytes());
+        let (held_bytes, bytes_max) = (storage.unsaved.held_bytes(), self.unsaved_bytes_max());
         if held_bytes > bytes_max {
             segment.evict_early(self)?;
         } else {
             segment.set_charge(Some(charge));
         }
-        if held_bytes > bytes_max / 2 {
+        if held_bytes > (storage.budget.unsaved_bytes() / 2).min(bytes_max / 4 * 3) {
             segment.images().try_for_each(|image| image.write_early(storage))?;
         }
         Ok(())

@@ -65,6 +65,7 @@ pub fn advance(tables: &mut Tables) -> Result<(), Failure> {
 
     // A step bounds its own work. If it could be rejected, one costly row would hold up every job for ever.
     tables.work.lift_limit();
+    tables.meter.note_work(tables.parent.rules().job_step_work);
     let stepped = match job.kind {
         JobKind::Index => fill_index(tables, &mut job),
         JobKind::Constraint => check_constraint(tables, &mut job),

@@ -146,7 +146,7 @@ mod tests {
         // How many of the block's transactions get no receipt, and how many empty ones would be as long as its junk.
         let mut execute = |time: u64, block: &[SignedTransaction], allowance: &Allowance| {
             let time = Timestamp(time);
-            let executed = execute::block(&state, &header, time, block, allowance, None).unwrap();
+            let executed = execute::block(&state, &header, time, block, allowance, None, Default::default()).unwrap();
             let junk = executed.in_vain.junk_bytes / signed(&member, 0, Vec::new()).bytes().len();
             header = Header { height: header.height.next(), time, ..header.clone() };
             state = executed.state;

@@ -5,7 +5,7 @@
 //! `journal/2027-01-05-work-units-bound-time.md` has what it found.
 
 use super::{Failure, Inadmissible, Signer};
-use crate::price::Price;
+use crate::{loan::Meter, price::Price};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use troth_model::{Reason, Rules, SignedTransaction};
@@ -85,6 +85,7 @@ impl<'a> Spending<'a> {
 pub(crate) struct Work {
     done: u64,
     most: u64,
+    meter: Meter,
 }
 
 impl Work {
@@ -111,7 +112,11 @@ impl Work {
     }
 
     pub fn up_to(most: u64) -> Self {
-        Self { done: 0, most }
+        Self::metered(most, Meter::default())
+    }
+
+    pub fn metered(most: u64, meter: Meter) -> Self {
+        Self { done: 0, most, meter }
     }
 
     /// What follows still counts against the block. The caller must bound it.
@@ -125,6 +130,7 @@ impl Work {
 
     /// Fails now if this much more work would, so that no memory is taken for what cannot be finished.
     pub fn require(&mut self, work: u64) -> Result<(), Failure> {
+        self.meter.note_work(self.done.saturating_add(work));
         if work > self.most - self.done { self.charge(work) } else { Ok(()) }
     }
 
@@ -135,6 +141,7 @@ impl Work {
         if asked > self.most {
             return Err(Failure::Rejected(Reason::TooMuchWork { limit: self.most }));
         }
+        self.meter.note_work(asked);
         Ok(())
     }
 }

@@ -5,14 +5,15 @@ use parking_lot::Mutex;
 use std::{
     ffi::c_long,
     fs,
+    sync::Arc,
     time::{Duration, Instant},
 };
-use troth_database::Database;
-use troth_trie::Usage;
+use troth_database::{Database, State};
+use troth_trie::{Store, StoreError, Usage};
 
 use crate::{
     Limits,
-    metrics::{CROWN_BYTES, EXCESS_MEMORY_BYTES, TAIL_BYTES},
+    metrics::{CROWN_BYTES, EXCESS_MEMORY_BYTES, LENT_BYTES, TAIL_BYTES},
 };
 
 /// While memory is short, each save evicts one part in so many. That share of the memory stays for the busiest tails.
@@ -28,10 +29,26 @@ const MB: u64 = 1_000_000;
 static USUAL_PURGE_DELAY: Mutex<Option<c_long>> = Mutex::new(None);
 static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
+/// Opens a database whose loan counts as repaid only once the process really leaves the whole reserve free.
+pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database, State), StoreError> {
+    let (database, saved) = Database::open(store, limits.memory_budget())?;
+    let repaid = Limits { lent_bytes: 0, ..*limits };
+    database.on_recall(move || {
+        mimalloc::collect(true);
+        let excess_bytes = excess_bytes(&repaid);
+        hurry_allocator(excess_bytes);
+        let owed_bytes = excess_bytes.saturating_sub(2 * TOLERATED_EXCESS_BYTES);
+        tracing::info!(owed_mb = owed_bytes / MB, "moved tails to the disk to make room for a heavy block");
+        EVICTED_BYTES_PER_EXCESS_BYTE * owed_bytes
+    });
+    Ok((database, saved))
+}
+
 /// Call it before each save. Tails are the cheapest part to give up, so the crowns follow only when few tails are left.
 pub fn make_headroom(database: &Database, limits: &Limits) {
     let usage = database.usage();
-    let excess_bytes = limits.process_bytes.and_then(|most| anonymous_bytes()?.checked_sub(most)).unwrap_or(0);
+    let limits = &Limits { lent_bytes: database.lent_bytes(), ..*limits };
+    let excess_bytes = excess_bytes(limits);
     if limits.process_bytes.is_some() {
         hurry_allocator(excess_bytes);
         report(usage, excess_bytes, limits);
@@ -43,6 +60,11 @@ pub fn make_headroom(database: &Database, limits: &Limits) {
     let limit = |bytes: u64, shrinks| if shrinks { (bytes - bytes / EVICTED_PARTS).max(least_bytes) } else { u64::MAX };
     database.limit_resident_bytes(limit(usage.resident_bytes, is_short));
     database.limit_crown_bytes(limit(usage.fixed_bytes, is_short && usage.resident_bytes <= least_bytes));
+}
+
+fn excess_bytes(limits: &Limits) -> u64 {
+    let over = |most| anonymous_bytes()?.checked_sub(most)?.checked_sub(limits.lent_bytes);
+    limits.process_bytes.and_then(over).unwrap_or(0)
 }
 
 /// The allocator of the `troth` binary otherwise keeps freed memory for a while, which under load came to about 200 MB.
@@ -64,6 +86,7 @@ fn hurry_allocator(excess_bytes: u64) {
 fn report(usage: Usage, excess_bytes: u64, limits: &Limits) {
     CROWN_BYTES.set(usage.fixed_bytes as i64);
     TAIL_BYTES.set(usage.resident_bytes as i64);
+    LENT_BYTES.set(limits.lent_bytes as i64);
     EXCESS_MEMORY_BYTES.set(excess_bytes as i64);
     let mut warned_at = WARNED_AT.lock();
     if let Some(shortage) = shortage(usage, excess_bytes, limits)

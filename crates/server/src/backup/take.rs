@@ -32,7 +32,7 @@ use crate::{
 use troth_node::Anchor;
 
 /// The tries then fit in the memory of the smallest server, so a mirror can start from a copy of the state.
-const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 16 << 20, server_bytes: 1_500_000_000 };
+const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 16 << 20, server_bytes: 1_500_000_000, lent_bytes: 0 };
 /// How long the servers may supply nothing.
 const PATIENCE: Duration = Duration::from_secs(60);
 const NEW_BLOCK_WAIT: Duration = Duration::from_secs(10);

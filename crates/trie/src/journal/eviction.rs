@@ -63,6 +63,14 @@ impl Journal {
         self.eviction.crown_bytes_max = Some(bytes);
     }
 
+    /// Saves the last save's tries again, with at most `resident_bytes` of tails and patches left in memory.
+    pub fn shrink(&mut self, shapes: &[Shape], note: &[u8], resident_bytes: u64) -> Result<(), StoreError> {
+        let usual = self.eviction.resident_bytes_max.replace(resident_bytes);
+        let saved = self.save(shapes, &self.saved.clone(), note);
+        self.eviction.resident_bytes_max = usual;
+        saved
+    }
+
     pub(super) fn evict(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
         self.eviction.saves_since_start = self.eviction.saves_since_start.saturating_add(1);
         if self.sequence.is_multiple_of(ARCHIVE_SWEEP_SAVES) {
@@ -81,7 +89,7 @@ impl Journal {
     }
 
     pub(super) fn is_memory_full(&self) -> bool {
-        self.usage.memory_bytes() > self.storage.budget.index_bytes() / 64 * 63
+        self.usage.memory_bytes() > self.storage.budget().index_bytes() / 64 * 63
     }
 
     /// Whether the segment's tail is on the disk, and has been for a while.
@@ -91,7 +99,7 @@ impl Journal {
     }
 
     fn excess(&self) -> Option<Excess> {
-        let is_over = self.usage.memory_bytes() > self.storage.budget.index_bytes();
+        let is_over = self.usage.memory_bytes() > self.storage.budget().index_bytes();
         let of_tails = is_over || self.eviction.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most);
         let of_pages = is_over || self.eviction.crown_bytes_max.is_some_and(|most| self.usage.fixed_bytes > most);
         (of_tails || of_pages).then_some(Excess { of_tails, of_pages })
