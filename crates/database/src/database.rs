@@ -138,6 +138,7 @@ impl Database {
         }
     }
 
+    /// This may block a thread of a pool, which is safe because no save gives work to any pool.
     fn recall_loan(&self, time: Timestamp) {
         let Some(loan) = self.0.loan.as_ref().filter(|loan| loan.recall(time)) else { return };
         let mut writer = self.0.writer.lock().expect("no holder panics");

@@ -50,7 +50,7 @@ impl Meter {
         Self(Some(Arc::new(Watch { storage, earlier_node_bytes, node_bytes, recall, recalled: Once::new() })))
     }
 
-    /// A recall waits for a save, which may need the pool's threads. So they give up, and begin again after it.
+    /// A recall takes seconds, and must not hold up all of the pool's threads. So they give up, and begin again after it.
     pub fn decode_all<'a>(
         &self,
         signed: impl ParallelIterator<Item = &'a SignedTransaction> + Clone,

@@ -38,7 +38,7 @@ pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database
         let excess_bytes = excess_bytes(&repaid);
         hurry_allocator(excess_bytes);
         let owed_bytes = excess_bytes.saturating_sub(2 * TOLERATED_EXCESS_BYTES);
-        tracing::info!(owed_mb = owed_bytes / MB, "moved tails to the disk to make room for a heavy block");
+        tracing::info!(owed_mb = owed_bytes / MB, "a heavy block has recalled the memory that was lent to the tails");
         EVICTED_BYTES_PER_EXCESS_BYTE * owed_bytes
     });
     Ok((database, saved))

@@ -66,9 +66,10 @@ impl Usage {
 
     /// A start must read all that the last save had in memory. Nothing else takes memory yet, so it may use the whole budget.
     pub(super) fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
-        if self.memory_bytes() <= budget.server_bytes {
+        let available_bytes = budget.server_bytes.saturating_add(budget.lent_bytes);
+        if self.memory_bytes() <= available_bytes {
             return Ok(());
         }
-        Err(StoreError::TooLittleMemory { needed_bytes: self.memory_bytes(), available_bytes: budget.server_bytes })
+        Err(StoreError::TooLittleMemory { needed_bytes: self.memory_bytes(), available_bytes })
     }
 }
