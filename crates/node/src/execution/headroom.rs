@@ -1,6 +1,6 @@
 //! Holds the memory that the process really uses to its limit, and says so when it cannot.
 
-use mimalloc::sys::mi_option_purge_delay;
+use mimalloc::sys::{mi_option_allow_thp, mi_option_purge_delay};
 use parking_lot::Mutex;
 use std::{
     ffi::c_long,
@@ -34,7 +34,7 @@ pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database
     let (database, saved) = Database::open(store, limits.memory_budget())?;
     let repaid = Limits { lent_bytes: 0, ..*limits };
     database.on_recall(move || {
-        mimalloc::collect(true);
+        give_back_all();
         let excess_bytes = excess_bytes(&repaid);
         hurry_allocator(excess_bytes);
         let owed_bytes = excess_bytes.saturating_sub(2 * TOLERATED_EXCESS_BYTES);
@@ -70,6 +70,15 @@ fn excess_bytes(limits: &Limits) -> u64 {
 /// The allocator of the `troth` binary otherwise keeps freed memory for a while, which under load came to about 200 MB.
 pub fn give_back_at_once() {
     mimalloc::option_set(mi_option_purge_delay, 0);
+}
+
+/// The allocator otherwise gives back only whole huge pages, and evicted tails leave few of those empty.
+fn give_back_all() {
+    const MAY_SPLIT_HUGE_PAGES: c_long = 1;
+    let usual = mimalloc::option_get(mi_option_allow_thp);
+    mimalloc::option_set(mi_option_allow_thp, usual.min(MAY_SPLIT_HUGE_PAGES));
+    mimalloc::collect(true);
+    mimalloc::option_set(mi_option_allow_thp, usual);
 }
 
 /// Giving memory back at once takes a busy server a tenth more CPU, so it lasts only as long as the excess does.
