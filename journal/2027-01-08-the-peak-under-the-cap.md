@@ -36,7 +36,28 @@ None of these builds refused newcomers when the table of connections was full, w
 ## A loan from the reserve
 
 The reserve for validators is 384 MB among twelve, and is nearly always idle. Lending it to the tails cut the writes from 64 to 20 MB a second, and a save from 0.54 to 0.20 s (runs 4 and 5).
-But the worst blocks and the full queues of three faulty validators would then not fit at the same moment, and evicted tails go back to the system too slowly to make room. So it is not among the fixes above.
+But the worst blocks and the full queues of three faulty validators would then not fit at the same moment, and evicted tails go back to the system too slowly to make room.
+
+On twelve machines the reference run failed without that loan, and held with it, at 530 MB of tails in a process of 2,170 MB. So we replaced it by [one that can be recalled](../docs/storage.md#the-loan).
+The first is the commit "Lend the reserve for validators to the tails".
+
+- **Only the reserve for blocks is lent,** since nothing warns of a flood. That gives 270 MB, and leaves the tails about 510 (*computed*). We had aimed for 300, but the rest is for blocks that wait or are being checked.
+- **A heavy block pauses, and is not abandoned.** No error passes through execution, so none can reach a receipt.
+- **A block's work cannot tell heavy from light.** One of 6,800 ordinary writes does all the work that a block may. So execution counts decoded bytes, each transaction's work, and new crown nodes.
+- **A recall saves the last saved state again.** A newer one may have no certificate until this very block has been executed.
+
+One validator with 18M rows under a cap of 1,800 MB was offered 5,000 rows a second for 175 s on a busy machine. It fell behind in the first minute, caught up in blocks of up to 6,800 writes, and never recalled the loan.
+One wide `UPDATE` then did. None of 911 answers was wrong.
+
+A new process then opened that store, with 232 MB of tails, and executed a heavy block. Each figure is from one run.
+
+| Tails evicted, MB | Pause, s | Given back in whole huge pages, MB | With huge pages split, MB |
+|--:|--:|--:|--:|
+| 133 | 0.8 to 0.9 | 0 | 72 |
+| 219 | 4.2 to 4.8 | 84 | 154 |
+
+So a recall splits huge pages, and goes by the size of the process and not by what it has evicted. A server of the reference run can owe 110 to 190 MB, and has about 480 MB of tails to evict (*computed*).
+A process that has run for days may give back less, and parking many patches would make the pause far longer. Neither was measured.
 
 ## The roofline
 
