@@ -151,7 +151,12 @@ fn assert_is_upgraded(site: &Site) {
 #[test]
 fn v1_state_sync_that_was_interrupted_is_finished() {
     let (mut site, expected) = unpack("v1/folders/syncing.tar.xz");
-    start_validators(&mut site, &expected);
+    move_to_own_ports(&site, &expected);
+    succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..]].concat());
+    // A validator gives up its plan if its peers take seconds longer to start than it does.
+    (0..3).for_each(|server| site.serve_aloud(server));
+    (0..3).for_each(|server| until_ready(&site, server));
+    site.serve_aloud(3);
     site.mirror(MIRROR, &[]);
     assert_has_every_row(&site, 3, &expected);
     let log = said(&site, 3);
