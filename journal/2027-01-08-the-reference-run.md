@@ -7,7 +7,8 @@ On one machine, overload now ends by itself. That link has no delay, and each se
 
 A third run asks whether memory or the processor is the limit, by giving the second run's build three times the memory.
 A fourth asks whether the six indexes for audits are what the cap cannot bear.
-The later runs ask whether cheaper saves and a table that refuses newcomers, which each help on one machine, carry the peak on slower disks and links.
+The later runs ask whether cheaper saves and a table that refuses newcomers, which each help on one machine, carry the peak on slower disks and links,
+whether a loan of memory that can be recalled is enough, and whether validators that return catch up.
 
 ## The answer
 
