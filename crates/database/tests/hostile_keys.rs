@@ -113,6 +113,8 @@ fn fixed_bytes_per_row(schema_sql: &str, name: &str, group: &[Entry]) -> f64 {
 /// This is one test, since it reads the allocator's total.
 #[test]
 fn no_choice_of_keys_takes_much_more_memory_than_ordinary_rows_may() {
+    // A pool's other threads would allocate for themselves whenever they first ran, and that would count as the rows'.
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global().unwrap();
     let long = vec![(0, LONG_MEMO_BYTES), (1, LONG_MEMO_BYTES)];
     let full = short(0..512);
     let thick_teeth = |rows: i64| short((10..50).flat_map(|bit| (0..rows).map(move |low| 1 << bit | low)));
