@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -62,6 +63,18 @@ static int fails(int64_t *error, int file) {
     if (!__atomic_load_n(error, __ATOMIC_RELAXED) || !is_in("/data/log/", file)) return 0;
     if (__atomic_fetch_sub(&faults->calls_spared, 1, __ATOMIC_RELAXED) > 0) return 0;
     return errno = __atomic_exchange_n(error, 0, __ATOMIC_RELAXED);
+}
+
+// The store first tries each read by a system call that passes the C library by. This makes that one fail too.
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = va_arg(rest, mode_t);
+    va_end(rest);
+    if (__atomic_load_n(&faults->state_is_unreadable, __ATOMIC_RELAXED) && strstr(path, "/data/state/segments")) {
+        flags = (flags & ~O_ACCMODE) | O_WRONLY;
+    }
+    return REAL(open64)(path, flags, mode);
 }
 
 ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
