@@ -1,5 +1,6 @@
 //! The verified queries by which a state sync is planned, and a repair is made.
 
+use futures::{StreamExt, stream};
 use std::{
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
@@ -13,6 +14,8 @@ use crate::Error;
 
 /// See [`more_patient`]. A reply that takes longer has a header that is too old in any case.
 const PATIENCE_MAX: Duration = Duration::from_secs(10);
+/// Each table's survey takes a round trip, and the system alone has over a dozen tables.
+const SURVEYS_AT_ONCE: usize = 3;
 
 /// The catalogue that the proven header at `height` commits to. It counts its queries in `answered`.
 pub async fn catalogue_at(peers: &Servers, height: Height, answered: &AtomicU64) -> Result<Catalogue, Error> {
@@ -48,8 +51,12 @@ pub async fn size_at(
     answered: &AtomicU64,
 ) -> Result<(u64, u64), Error> {
     let (mut rows, mut entries) = (0, 0);
-    for (id, table) in (0..).map(TableId).zip(catalogue.tables()) {
-        let found = ask(light_client, Moment::Height(height), survey(id)).await?;
+    let tables = (0..).map(TableId).take(catalogue.tables().len()).collect::<Vec<_>>();
+    let mut surveys = stream::iter(tables)
+        .map(|id| async move { (id, ask(light_client, Moment::Height(height), survey(id)).await) })
+        .buffer_unordered(SURVEYS_AT_ONCE);
+    while let Some((id, found)) = surveys.next().await {
+        let (table, found) = (&catalogue.tables()[usize::from(id.0)], found?);
         answered.fetch_add(1, Ordering::Relaxed);
         let versions = found.pieces[0].groups.values().map(|all| all.rows).sum::<u64>();
         rows += versions;
