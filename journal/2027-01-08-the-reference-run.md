@@ -8,11 +8,11 @@ On one machine, overload now ends by itself. That link has no delay, and each se
 A third run asks whether memory or the processor is the limit, by giving the second run's build three times the memory.
 A fourth asks whether the six indexes for audits are what the cap cannot bear.
 The later runs ask whether cheaper saves and a table that refuses newcomers, which each help on one machine, carry the peak on slower disks and links,
-whether a loan of memory that can be recalled is enough, and whether validators that return catch up.
+whether a loan of memory that can be recalled is enough, and whether validators that return catch up. The last three measure the released code, with more load machines so that a slow one matters less.
 
-## The answer
+## The first four runs
 
-**The reference run still fails, and memory is now the cause.** Under its cap of 2,925 MB the network collapsed in both runs with all nine indexes, and stayed collapsed when the three servers returned.
+**These failed, and memory was the cause.** Under its cap of 2,925 MB the network collapsed in both runs with all nine indexes, and stayed collapsed when the three servers returned.
 With only the three older indexes it lasted 150 s longer, and collapsed at about the time of their return.
 With 8,775 MB, the survivors carried the peak on 2.6 of their 4 cores, although one load machine fell behind.
 
@@ -52,8 +52,31 @@ The second set of rows for run 3 leaves that machine's results out, but the serv
 - **Run 4 shows that fewer indexes only put the collapse off.** Saves and the device's traffic grew in the same way after about 420 s, and the three servers returned after 410 s. This run cannot tell those two causes apart.
   The failures with three dead came in that phase's last seconds, on one load machine.
 
-## What to try next
+## With cheaper saves, and then a loan
 
-1. Find out why spilling a tail costs a save so much. The store alone carried the peak with 40% of its tails, so the system's cache, which shares the cap, is a suspect.
-2. Then weigh each new index again. If the peak cannot bear them all, move the dearest to `more-indexes.sql`.
-3. Keep a visitor's connection when the table is full, and refuse the newcomer, so that a full table does not cost every query a handshake.
+These runs had [the three fixes of memory](2027-01-08-the-peak-under-the-cap.md) and [a table that refuses newcomers](2027-01-08-a-full-table-refuses-newcomers.md), under the cap of 2,925 MB.
+Runs 5 and 6 shared their machines, whose hosts took one or two of their eight cores away. From run 6 on the load was lean, and verified a tenth of the proofs.
+
+| Run | Phase | Queries a second | Rows a second | Failed | p99 in ms: open; connecting | Write p99 |
+|---|---|--:|--:|--:|--:|--:|
+| 5. No loan | healthy | 49,927 | 4,993 | 11,611 | | |
+| | three dead | **46,851** | **4,047** | 706,191 | | |
+| | back | **47,858** | **2,867** | 847,322 | | |
+| 6. Cheaper rows, and a loan of 384 MB that could not be recalled; 19 of 20 load machines | healthy | 47,481 | | 0 | 224; 468 | 1,102 |
+| | three dead | 47,472 | | 0 | 330; 569 | 2,554 |
+| | back | 47,450 | | 0 | 393; 1,335 | 2,929 |
+| 8. A loan of 270 MB that can be recalled; all 19 load machines | healthy | 49,993 | 4,999 | 401 | 3,211; 4,137 | 791 |
+| | three dead | 49,742 | 4,973 | 57,243 | 4,235; never | 6,541 |
+| | back | 50,003 | 5,002 | 202 | 1,058; 2,857 | 1,891 |
+| 8, without its three late load machines | healthy | 42,098 | 4,211 | 0 | 150; 323 | 754 |
+| | three dead | 42,109 | 4,208 | 0 | 241; 498 | 1,390 |
+| | back | 42,108 | 4,213 | 0 | 237; 518 | 1,789 |
+
+An empty cell was not kept, and the results of run 7 were lost before they were fetched. None of the 2,985 answers that were compared was wrong.
+
+- **In run 5 the survivors ran out of processor time.** They took 3.9 cores: 1.8 for serving, 0.7 for cold reads, 1.1 for execution and saves, and 0.4 for hashing. Writes starved, and 519,000 were refused as overloaded. Two load machines were late.
+- **In run 6 they took 3.0 to 3.6 cores.** All 220,994 failures were on one late load machine. With it, the servers answered 49,980, 49,679 and 49,223 queries a second.
+- **In both, the three that returned never caught up.** They executed about 8,300 rows a second, while each held 14,000 visitors' connections.
+- **In run 8 they caught up in about 135 s,** on quicker hosts and with fewer handshakes. We cannot tell those two causes apart. Most survivors took 2.6 to 3.3 cores. One on a slow host reached its quota, refused 200 connections a second, and kept up with the chain.
+- **The late load machines of run 8** began 1% of their requests over 0.4, 5 and 11 s late, and the others at most 26 ms. All but 763 of the failures were requests that one of them could not send, for want of a socket.
+- **The tails filled their share after about 420 s,** loan included. A save then went from 0.12 to 0.24 s, and the writes to the disk from 17 to 35 MB a second. Both then stayed level for the last 150 s. A run of ten minutes cannot show that they stay so.
