@@ -1,15 +1,16 @@
 """A network changes its members, its schema, its servers and its rules, under load and among liars."""
 
-import itertools
 import json
 import re
 import subprocess
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import wire
 import workload
 from cluster import MIRRORS, PORT, SERVERS, Machine, address, sh
-from common import Halted, now, read_records
-from scenarios import scenario
+from common import Halted, now
+from scenarios import LIGHT, scenario
 
 if TYPE_CHECKING:
     from run import Run
@@ -28,6 +29,7 @@ class Members:
         self.run, self.taps = run, run.taps()
         self.client = run.client("audit", charity=5, flags=self.taps)
         self.network = ["--network", str(run.out / "network.json"), "--home", str(run.root / "homes/members")]
+        self.own_keys = [self.key(charity) for charity in range(workload.CHARITIES)]
 
     def key(self, charity: int) -> str:
         return str(self.run.cluster.net / f"keys/charity-{charity}.key")
@@ -36,30 +38,41 @@ class Members:
         if not self.run.record.probe(64, rule, holds, about):
             raise Halted
 
-    def send(self, sql: str, status: str = "committed") -> dict[str, Any]:
+    def send(self, sql: str) -> dict[str, Any]:
         reply: dict[str, Any] = self.client.ask(sql)[0]
-        self.require("a proposal is enacted by over two thirds, and not by one fewer", reply["status"] == status, [sql[:80], reply])
+        self.require("a member's statement commits", reply["status"] == "committed", [sql[:80], reply])
         return reply
 
-    def approved(self, changes: str) -> str:
+    def propose(self, changes: str) -> str:
         proposal: str = self.send(f"PROPOSE 'A change' AS $$ {changes} $$")["proposal"]
-        troth, file = self.run.troth, self.run.root / f"proposal-{proposal}"
-        shown = [*self.network[:2], "--home", self.client.home, "--save", file]
-        sh(troth, "proposal", "show", proposal, *shown)
-        sign = [troth, "proposal", "sign", proposal, *self.network, "--from", file, "--key"]
-        *most, last = (f"'{sh(*sign, self.key(charity)).strip()}'" for charity in range(self.needed()))
-        self.send(f"APPROVE '{proposal}' SIGNED BY {', '.join(most)}")
-        self.send(f"ENACT '{proposal}'", "rejected")
-        self.send(f"APPROVE '{proposal}' SIGNED BY {last}")
+        shown = [*self.network[:2], "--home", self.client.home, "--save", self.run.root / f"proposal-{proposal}"]
+        sh(self.run.troth, "proposal", "show", proposal, *shown)
         return proposal
 
-    def needed(self) -> int:
-        return 2 * int(self.run.rows("SELECT count(*) FROM troth_members")[0][0]) // 3 + 1
+    def approve(self, proposal: str, keys: list[str]) -> None:
+        sign = [self.run.troth, "proposal", "sign", proposal, *self.network, "--from", self.run.root / f"proposal-{proposal}"]
+        signatures = ", ".join(f"'{sh(*sign, '--key', key).strip()}'" for key in keys)
+        self.run.record(k="approval", proposal=proposal, keys=keys, t=now())
+        self.send(f"APPROVE '{proposal}' SIGNED BY {signatures}")
+
+    def try_to_enact(self, proposal: str, note: str | None = None) -> str:
+        """The record says whose approvals could count, and is judged afterwards."""
+        reply = self.client.ask(f"ENACT '{proposal}'")[0]
+        self.run.record(k="enact", proposal=proposal, st=reply["status"], code=reply.get("code"), own_keys=self.own_keys, note=note, t=now())
+        return str(reply["status"])
+
+    def approved(self, changes: str) -> str:
+        proposal = self.propose(changes)
+        *most, last = self.own_keys[: 2 * len(self.own_keys) // 3 + 1]
+        self.approve(proposal, most)
+        self.require("a proposal is not enacted by one member too few", self.try_to_enact(proposal) == "rejected", changes)
+        self.approve(proposal, [last])
+        return proposal
 
     def enact(self, proposal: str) -> float:
         """Returns when it was sent."""
         sent: float = now()
-        self.send(f"ENACT '{proposal}'")
+        self.require("a proposal is enacted by over two thirds", self.try_to_enact(proposal) == "committed", proposal)
         return sent
 
     def start_jobs(self) -> "subprocess.Popen[str]":
@@ -71,10 +84,29 @@ def new_key(run: "Run", path: object) -> str:
     return str(re.findall("[0-9a-f]{64}", sh(run.troth, "key", "new", path))[0])
 
 
+def public_key(path: str) -> str:
+    return str(wire.public(bytes.fromhex(Path(path).read_text().strip())).hex())
+
+
+def approval_in_another_network(run: "Run", changes: str, key: str) -> str:
+    """Founds a second network, proposes the same changes there, and approves them with this key."""
+    folder = run.root / "other"
+    options = ["--network", folder / "network.json", "--home", folder / "home"]
+    with subprocess.Popen([run.troth, "cluster", "up", folder, "--servers=1", "--port=8000"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as other:
+        try:
+            next(line for line in other.stdout or [] if line.startswith("ready"))
+            statement = f"PROPOSE 'A change' AS $$ {changes} $$"
+            reply = sh(run.troth, "sql", *options, "--key", folder / "keys/charity-5.key", "--format=json", "-c", statement)
+            return str(sh(run.troth, "proposal", "sign", json.loads(reply)["proposal"], *options, "--key", key).strip())
+        finally:
+            other.terminate()
+
+
 def admit_a_charity(run: "Run", members: Members) -> None:
     run.say("a charity is admitted")
     key = new_key(run, members.key(NEW_CHARITY))
     members.enact(members.approved(f"ADD MEMBER {NEW_CHARITY} KEY '{key}' QUOTA 100 MB PLUS 10 MB PER DAY"))
+    members.own_keys.insert(0, members.key(NEW_CHARITY))  # so that its approvals are needed
     statements = [
         f"INSERT INTO funds (id, charity, name, budget) VALUES ({NEW_FUND}, {NEW_CHARITY}, 'Rivers', 5)",
         workload.insert([(2**39, NEW_CHARITY, *workload.entry(run.rng, 0, NEW_FUND)[2:])]),
@@ -91,7 +123,8 @@ def change_the_schema(run: "Run", members: Members) -> None:
     changes = """ALTER TABLE entries ADD COLUMN added BIGINT, ADD CHECK (amount > 0);
         CREATE INDEX entries_by_donor ON entries (party, id) INCLUDE (amount, at, charity);
         CREATE INDEX large_gifts ON entries (fund, amount) WHERE kind = 'donation'"""
-    members.enact(members.approved(changes))
+    run.record(k="also", p=67, t=members.enact(members.approved(changes)))
+    run.record.probe(67, "no query uses an unfinished index", "entries_by_donor" not in (used := index_for_donors(run)), used)
     with run.fault("indexes are built, while one server loses power and one its disk", harmed := run.pick(2), restarts=True):
         jobs = members.start_jobs()
         while jobs.poll() is None and not run.rows("SELECT sum(rows_done) FROM troth_jobs")[0][0]:
@@ -102,6 +135,21 @@ def change_the_schema(run: "Run", members: Members) -> None:
         said = jobs.communicate(timeout=600)[0]
         members.require("`troth job run` finishes every job", jobs.returncode == 0, said[-500:])
     members.enact(members.approved("DROP INDEX entries_by_party"))
+    run.record.probe(67, "a finished index takes over from a dropped one", "entries_by_donor" in (used := index_for_donors(run)), used)
+
+
+def index_for_donors(run: "Run") -> str:
+    return str(run.rows("EXPLAIN SELECT id, amount FROM entries WHERE party = 77 AND id > 5 ORDER BY id"))
+
+
+def use_the_new_schema(run: "Run") -> None:
+    """These writes are not replayed, so they come after the last audit."""
+    where = f"WHERE id = {2**39}"
+    client = run.client("audit", NEW_CHARITY)
+    codes = [client.ask(f"UPDATE entries SET {change} {where}")[0].get("code") for change in ("added = 7", "amount = 0")]
+    client.stop()
+    rows = run.rows(f"SELECT added FROM entries {where}")
+    run.record.probe(67, "a new column can be written, and a new constraint is enforced", (codes, rows) == ([None, "check_violation"], [[7]]), [codes, rows])
 
 
 def replace_servers(run: "Run", members: Members, leavers: list[int]) -> float:
@@ -123,6 +171,9 @@ def replace_servers(run: "Run", members: Members, leavers: list[int]) -> float:
     with run.fault("these are replaced, and go on as mirrors", leavers, awaited=list(cluster.machines)):
         sent = members.enact(proposal)
         run.wait(10)
+    wanted = {key.hex() for i, key in enumerate(cluster.network.committee) if i not in leavers} | set(keys.values())
+    committee = re.findall("[0-9a-f]{64}", run.rows("SELECT committee FROM troth_epochs ORDER BY number DESC LIMIT 1")[0][0])
+    members.require("the next epoch has the newcomers, and not the leavers", set(committee) == wanted, committee)
     members.require("a leaver deletes its key", not any((cluster[i].folder / "key").exists() for i in leavers), leavers)
     return sent
 
@@ -143,14 +194,6 @@ def move_a_server(run: "Run", members: Members, mover: int) -> None:
     members.require("a server that has moved announces its address", found, mover)
 
 
-def longest_pause(run: "Run", start: float) -> float:
-    """The longest time without a confirmed write, from an ENACT until the next epoch must have begun."""
-    end = start + 2 * PAUSE_BESIDE_FAULTS_S
-    confirmed = [r["t1"] for r in read_records(run.out) if r["k"] == "w" and r["st"] == "committed"]
-    moments = sorted([start, end, *(moment for moment in confirmed if start < moment < end)])
-    return float(max(later - earlier for earlier, later in itertools.pairwise(moments)))
-
-
 def evolution(run: "Run") -> None:
     """A charity joins, indexes are built, three servers are replaced, one moves and the rules are set, while a phone sleeps."""
     cluster = run.cluster
@@ -161,6 +204,9 @@ def evolution(run: "Run") -> None:
 
     admit_a_charity(run, members)
     change_the_schema(run, members)
+    later_phone = run.client("normal")
+    later_phone.query(PHONES_QUERY)
+    later_phone.stop()
     mover, *leavers = run.rng.sample([i for i in SERVERS if i != run.honest and i not in run.liars], 4)
     boundaries = [(replace_servers(run, members, leavers), PAUSE_S)]
     move_a_server(run, members, mover)
@@ -173,18 +219,54 @@ def evolution(run: "Run") -> None:
             run.wait(10)
         cluster.resume(run.liars)
 
-    woken, awake = (phone.query(PHONES_QUERY).get("wire_bytes", 0) for _ in range(2))
-    phone.stop()
-    # The schema has changed too, so the phone is sent the catalogue, which the changes have lengthened by under 1 KB.
+    # The first phone is also sent the catalogue, which the changes have lengthened by under 1 KB.
     catalogue = len(json.loads((run.out / "network.json").read_text())["catalogue"]) // 2 + 1000
-    run.say(f"the phone's first answer took {woken} bytes, and its second {awake}; the catalogue takes under {catalogue}")
-    is_cheap = 0 < woken - awake <= BYTES_PER_EPOCH * len(boundaries) + catalogue
-    run.record.probe(65, "a phone that slept pays at most 2 KB for each epoch, and one catalogue", is_cheap, [woken, awake])
+    for sleeper, extra in [(phone, catalogue), (later_phone, 0)]:
+        first, second = (sleeper.query(PHONES_QUERY).get("wire_bytes", 0) for _ in range(2))
+        sleeper.stop()
+        run.say(f"a phone's first answer took {first} bytes, and its second {second}")
+        run.record(k="woken", first=first, second=second, allowed=BYTES_PER_EPOCH * len(boundaries) + extra)
+    for epoch, (sent, limit) in enumerate(boundaries, 1):
+        run.record(k="boundary", epoch=epoch, sent=sent, limit=limit)
     run.finish()
     run.read_all([i for i in cluster.machines if i not in SERVERS + MIRRORS])
-    for sent, limit in boundaries:
-        run.say(f"writes paused for {(pause := longest_pause(run, sent)):.1f} s at a boundary")
-        run.record.probe(64, f"writes pause for at most {limit} s at a boundary", pause <= limit, pause)
+    use_the_new_schema(run)
 
 
-scenario("further")(evolution)
+def approvals(run: "Run") -> None:
+    """A proposal is approved twice by one member, by a key that is then replaced, by a member that is then dropped, and in another network."""
+    run.start()
+    members = Members(run)
+    run.rng.shuffle(members.own_keys)
+    stolen, dropped, *sound = [key for key in members.own_keys if key != members.key(5)]
+    change = "ALTER MEMBER 5 QUOTA 70 GB PLUS 1 GB PER DAY"
+    proposal = members.propose(change)
+    members.approve(proposal, [stolen, dropped, *sound[:24]])
+    members.approve(proposal, sound[:1])
+    members.try_to_enact(proposal, "one member has approved twice")
+
+    foreign = approval_in_another_network(run, change, sound[24])
+    reply = members.client.ask(f"APPROVE '{proposal}' SIGNED BY '{foreign}'")[0]
+    run.record.probe(66, "another network's approval is rejected", reply.get("code") == "invalid_approval", reply)
+    members.try_to_enact(proposal, "the last approval is another network's")
+
+    members.approve(proposal, [sound[24]])
+    old, new = public_key(stolen), new_key(run, replacement := str(run.root / "replacement.key"))
+    consent = [*members.network[:2], "--old", old, "--new", new]
+    consents = ", ".join(f"'{sh(run.troth, 'key', 'consent', key, *consent).strip()}'" for key in sound[:27])
+    members.send(f"REPLACE KEY '{old}' WITH '{new}' SIGNED BY {consents}")
+    members.own_keys[members.own_keys.index(stolen)] = replacement
+    members.try_to_enact(proposal, "one key has been replaced")
+
+    members.approve(proposal, [replacement])
+    members.enact(members.approved(f"DROP MEMBER {Path(dropped).stem.split('-')[1]}"))
+    members.own_keys.remove(dropped)
+    members.try_to_enact(proposal, "one member has been dropped")
+    members.approve(proposal, [sound[25]])
+    members.enact(proposal)
+    quota = run.rows("SELECT quota_bytes FROM troth_quotas WHERE member = 5")
+    members.require("an enacted quota holds", quota == [[70 * 10**9]], quota)
+
+
+scenario("features")(evolution)
+scenario("features", **LIGHT | {"writers": 0, "rows_per_s": 0})(approvals)  # any member may be the one that is dropped

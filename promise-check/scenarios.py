@@ -9,7 +9,7 @@ from liar import Front
 VISITS_PER_S, BUSY = 40, 0.75  # of near-capacity
 BAN_S, LEASE_PEERS = 60, 7  # how long a server bans a peer that it has caught lying, and how many peers must grant it a round
 LIGHT = dict(long=0, rows_per_s=200, readers=4, writers=10)  # the load beside a scenario that brings requests of its own
-ALL, GROUPS, EVERYONE = {}, {"general": [], "known": [], "further": []}, SERVERS + MIRRORS
+ALL, GROUPS, EVERYONE = {}, {"general": [], "known": [], "further": [], "features": []}, SERVERS + MIRRORS
 
 
 def scenario(group=None, **mix):

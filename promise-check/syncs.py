@@ -1,6 +1,6 @@
 """Scenarios in which a machine must catch up from peers that give it too little, or that no longer have the blocks."""
 import itertools, json, struct, time
-import wire
+import conditions, wire
 from cluster import HUB, SERVERS, url
 from common import call
 from liar import Front
@@ -14,7 +14,11 @@ def front(answer):
 
 
 def piece_request(path, body):
-    return path.startswith("/v1/query") and body and wire.split_piece_request(body)
+    """(what precedes the condition, what follows it), or None unless it asks for rows of all versions at a given height, as a state sync does."""
+    if not path.startswith("/v1/query") or not body or body[query := wire.query_start(body)] != 1 or body[query + 15] != 1:
+        return None
+    rest = body[conditions.read(body, query + 16)[1]:]
+    return None if rest[:9] == bytes(9) else (body[:query + 16], rest)
 
 
 def smallest_chunk(body):
