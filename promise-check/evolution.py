@@ -97,7 +97,9 @@ def approval_in_another_network(run: "Run", changes: str, key: str) -> str:
             next(line for line in other.stdout or [] if line.startswith("ready"))
             statement = f"PROPOSE 'A change' AS $$ {changes} $$"
             reply = sh(run.troth, "sql", *options, "--key", folder / "keys/charity-5.key", "--format=json", "-c", statement)
-            return str(sh(run.troth, "proposal", "sign", json.loads(reply)["proposal"], *options, "--key", key).strip())
+            proposal = json.loads(reply)["proposal"]
+            sh(run.troth, "proposal", "show", proposal, *options, "--save", folder / "proposal")
+            return str(sh(run.troth, "proposal", "sign", proposal, *options, "--from", folder / "proposal", "--key", key).strip())
         finally:
             other.terminate()
 

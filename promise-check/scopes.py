@@ -58,9 +58,11 @@ def key_scopes(run: "Run") -> None:
     def work(name: str, number: int) -> None:
         rng = random.Random(f"{run.seed}/{name}/{number}")
         client = client_of(name, "hog", 5) if name == "leaver" else client_of(name, "normal")  # a revoked key gets no receipt
-        while not done.wait(rng.expovariate(5)):
+        codes: list[str | None] = []
+        # After 4 MB of such rejections, the member's expired keys get no more receipts either. See docs/sql.md.
+        while codes.count("key_over_quota") < 20 and not done.wait(rng.expovariate(5)):
             needs, statements = zip(*(attempt(rng, 1000 * (name == "importer")) for _ in range(rng.choice([1, 1, 2]))), strict=True)
-            client.commit(["BEGIN", *statements, "COMMIT"], sql=statements, key=name, needs=needs)
+            codes.append(client.commit(["BEGIN", *statements, "COMMIT"], sql=statements, key=name, needs=needs).get("code"))
         client.stop()
 
     def harm() -> None:

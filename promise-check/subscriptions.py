@@ -15,7 +15,7 @@ from common import call, digest, now
 from conditions import AND, COMPARE, ID, LESS, SINCE, UNTIL, Condition, compare
 from liar import Liar
 from scenarios import cut_power, kill, restore, scenario, shuffled
-from workload import DONORS
+from workload import DONORS, YEAR, insert
 
 if TYPE_CHECKING:
     from run import Run
@@ -115,6 +115,18 @@ class Subscriber:
         return 0
 
 
+def change_every_result(run: "Run") -> int:
+    """A cursor moves only with a change. Returns a height that every cursor must now reach."""
+    heights = []
+    for charity, fund in [(0, 40), (1, 1)]:
+        row = (2**39 + charity, charity, fund, "payment", 1, YEAR, DONORS + 1, 0, 7, "the last")
+        statements = [insert([row]), f"UPDATE funds SET budget = budget + 1 WHERE id = {fund}"]
+        client = run.client("normal", charity)
+        heights.append(int(client.commit(["BEGIN", *statements, "COMMIT"], sql=statements)["height"]))
+        client.stop()
+    return heights[0]
+
+
 def subscriptions(run: "Run") -> None:
     """Subscribers are killed and resume, among liars that drop, repeat and hold back. Then the servers are harmed too."""
     run.start()
@@ -134,18 +146,19 @@ def subscriptions(run: "Run") -> None:
         run.record(k="timed", t0=began, t1=now())
         run.wait(3)
     shuffled(run, (kill, 4), (restore, 1, 1), (cut_power, 12))
-    run.finish()
+    run.end_load()
+    last = change_every_result(run)
     for number in range(len(everyone), len(everyone) + len(QUERIES)):  # these have been away since the founding
         everyone.append(Subscriber(run, number, twelve, is_timed=False, is_steady=True))
         everyone[-1].start("--after=0")
-    last, end = run.rows("SELECT max(height) FROM troth_headers")[0][0] + 1, now() + CATCH_UP_S
+    end = now() + CATCH_UP_S
     while (behind := [subscriber.number for subscriber in everyone if subscriber.height() < last]) and now() < end:
         run.wait(0.5)
     run.record.probe(77, "every subscriber reaches the present", not behind, behind)
     for subscriber in everyone:
         subscriber.kill()
     run.record(k="watched until", h=last)
-    run.audit(is_final=True)  # a liar may have released a write since the last one
+    run.finish()
 
 
 scenario("features", liar=Concealer, readers=4, long=0, rows_per_s=500)(subscriptions)
