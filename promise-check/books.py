@@ -44,13 +44,13 @@ class Books(Workload):
 
         if rng.random() < 0.3:
             row = read(f"SELECT * FROM entries WHERE id = {old}")[0]
-            row[0], row[4], row[5], row[10], row[11] = new_id(), -row[4], today, old, row[4]
+            row[0], row[4], row[5], row[10:] = new_id(), -row[4], today, [old, row[4], row[5]]
             if is_false := rng.random() < 0.5:
                 other_kind = "payment" if row[3] == "donation" else "donation"
-                wrong = {2: (row[2] + 100) % 500, 3: other_kind, 5: first_open_second() - 1} | {i: row[i] + 1 for i in (4, 6, 7, 8, 10, 11)}
+                wrong = {2: (row[2] + 100) % 500, 3: other_kind, 5: max(row[12], first_open_second()) - 1} | {i: row[i] + 1 for i in (4, 6, 7, 8, 10, 11, 12)}
                 place = rng.choice(list(wrong))
                 row[place] = wrong[place]
-            return "a false reversal" if is_false else "a reversal", [INSERT.replace("memo", "memo, reverses, reversed_amount") + repr(tuple(row))]
+            return "a false reversal" if is_false else "a reversal", [INSERT.replace("memo", "memo, reverses, reversed_amount, reversed_at") + repr(tuple(row))]
         attempts = {
             "an entry": [dated(rng.randint(first_open_second(), today))],
             "an entry in the first open second": [dated(first_open_second())],

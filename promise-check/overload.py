@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from run import Run
 
 CROWD, CROWD_ROWS = 6000, 600  # so many visitors each ask for so many rows, again and again
-SERVERS_CORES = 3
+SERVERS_CORES, CROWD_PROCESSES = 2, 4
 PROVEN_AFTER_S = 13  # the newest header must be 10 s old, and the peers have a second to answer
 
 
@@ -31,7 +31,7 @@ def phase(run: "Run", name: str, group: str = "normal") -> Iterator[None]:
 
 
 def crowd(run: "Run", part: int, stop: Flag) -> None:
-    """Half of the visitors. Each has an address of its own, keeps its connection, and tries another server a second after a refusal."""
+    """One process's share of the visitors. Each has an address of its own, keeps its connection, and tries another server a second after a refusal."""
     body = run.cluster.network.request(conditions.ENTRIES, conditions.compare(conditions.ID, conditions.LESS, CROWD_ROWS).encode())
     request = b"POST /v1/query HTTP/1.1\r\nhost: troth\r\ncontent-length: %d\r\n\r\n" % len(body) + body
     rng, counts = random.Random(f"{run.seed}/crowd/{part}"), {"served": 0, "refused": 0}
@@ -56,16 +56,16 @@ def crowd(run: "Run", part: int, stop: Flag) -> None:
             counts["refused"] += 1
 
     async def until_stopped() -> None:
-        visitors = [asyncio.create_task(visitor(number)) for number in range(part, CROWD, 2)]
+        visitors = [asyncio.create_task(visitor(number)) for number in range(part, CROWD, CROWD_PROCESSES)]
         while not stop.wait() and not any(task.done() for task in visitors):
             await asyncio.sleep(0.2)
 
     asyncio.run(until_stopped())
-    run.say(f"half of the crowd was served {counts['served']} times, and refused {counts['refused']} times")
+    run.say(f"a part of the crowd was served {counts['served']} times, and refused {counts['refused']} times")
 
 
 def overload(run: "Run") -> None:
-    """All machines share three cores. Twice a crowd asks more than they can serve, the second time while three are dead."""
+    """All machines share two cores. Twice a crowd asks more than they can serve, the second time while three are dead."""
     cluster = run.cluster
     cluster.cores = cluster.cores[-SERVERS_CORES:]
     sh("ip", "addr", "add", "10.9.0.0/16", "dev", "lo")
@@ -75,14 +75,14 @@ def overload(run: "Run") -> None:
     for dead in map(run.pick, (0, 3)):
         stop, began = Flag(), now()
         run.say(what := f"a crowd of {CROWD} arrives" + f", and {dead} are killed" * bool(dead))
-        halves = [run.fork(crowd, run, part, stop) for part in range(2)]
+        processes = [run.fork(crowd, run, part, stop) for part in range(CROWD_PROCESSES)]
         with phase(run, "overloaded"):
             run.wait(5)
             cluster.kill(dead)
             run.wait(30)
         stop.set()
-        for half in halves:
-            half.join()
+        for process in processes:
+            process.join()
         # Requests are excused until 10 s after the crowd has left, with the grace that every fault has.
         run.record(k="fault", what=what, machines=[], bearable=False, t0=began, t1=now(), t2=now() + 5, back=True)
         with run.fault("the crowd has left", dead, restarts=bool(dead), promises=(12, 58)):
