@@ -48,3 +48,41 @@ SELECT k.key, k.staff, q.used_bytes FROM troth_keys k JOIN troth_quotas q ON q.m
 SELECT id FROM numbers WHERE id % 5000 = 0
 SELECT id FROM numbers ORDER BY id DESC LIMIT 3 OFFSET 29000
 BEGIN; SELECT count(*) FROM funds; SELECT count(*) FROM people; COMMIT
+SELECT id, amount FROM entries WHERE kind = 'payment' AND category = 2 AND month(at) = '2026-02-01' ORDER BY at LIMIT 3
+SELECT count(*), sum(amount) FROM entries WHERE amount IN (16384, 32768) AND at > '2026-03-01'
+SELECT id FROM entries WHERE party = 9 AND at < '2026-02-01' OR id = 1400
+SELECT sum(CASE WHEN amount > 100 THEN amount ELSE 0 END), count(*) FILTER (WHERE amount < 8) FROM entries WHERE fund = 1
+SELECT CASE WHEN amount < 16 THEN 'small' WHEN amount < 1024 THEN 'middling' ELSE 'large' END, count(*) FROM entries GROUP BY 1
+SELECT * FROM gifts
+SELECT id FROM gifts WHERE amount > 2.505 AND booked_on >= '2020-01-01' AND made_at > '2020-01-01 00:00:00.5' AND currency = 'GBP '
+SELECT id FROM gifts WHERE token = '123e4567-e89b-12d3-a456-426614174000' OR amount * 2 > rate
+SELECT month(booked_on), day(made_at), currency, sum(amount), avg(amount) FROM gifts WHERE charity = 1 GROUP BY 1, 2, 3
+SELECT id FROM donors WHERE lower(name) = 'ana'
+SELECT upper(name) || '!' FROM donors WHERE name ILIKE 'z%' AND name ~ 'o' AND length(name) = 3
+SELECT id, kind::text FROM entries WHERE fund = 1 AND kind LIKE 'f%'
+SELECT id, goal FROM funds WHERE goal > 1
+SELECT count(*) FROM grants FOR SYSTEM_TIME AS OF HEIGHT 1
+SELECT * FROM totals WHERE fund = 2
+SELECT f.name, t.total FROM funds f JOIN totals t ON t.fund = f.id WHERE f.id < 2
+SELECT id FROM entries WHERE (party, at) > (49, '2026-05-01') ORDER BY party, at LIMIT 2
+SELECT id FROM entries WHERE at = (SELECT max(at) FROM entries WHERE fund = 3)
+SELECT id FROM funds WHERE id IN (SELECT fund FROM entries WHERE party = 9) AND id <= ALL (SELECT id + 3 FROM people)
+SELECT name FROM funds f WHERE NOT EXISTS (SELECT * FROM entries WHERE fund = f.id AND kind = 'payment')
+SELECT id, (SELECT sum(amount) FROM entries WHERE fund = f.id) FROM funds f
+SELECT p.id, e.id FROM people p, LATERAL (SELECT id FROM entries WHERE party = p.id ORDER BY at DESC LIMIT 1) e
+WITH few AS (SELECT id, fund FROM entries WHERE id < 9) SELECT a.id, b.id FROM few a JOIN few b USING (fund) WHERE a.id < b.id
+WITH RECURSIVE line AS (SELECT id, boss FROM people WHERE id = 3 UNION SELECT p.id, p.boss FROM people p JOIN line ON p.id = line.boss) SELECT id FROM line
+SELECT max(total) FROM (SELECT party, sum(amount) AS total FROM entries GROUP BY party) parties WHERE party < 10
+SELECT id FROM (SELECT * FROM entries WHERE fund = 1) own WHERE id < 20
+SELECT id FROM funds INTERSECT SELECT id FROM people EXCEPT SELECT id FROM documents UNION ALL SELECT 7
+SELECT f.id, p.id FROM funds f FULL JOIN people p ON p.id = f.id + 2 ORDER BY 1, 2
+SELECT n, name FROM generate_series(2, 4) n LEFT JOIN people ON id = n
+SELECT to_char(at, 'YYYY-MM') AS label, sum(sum(amount)) OVER (ORDER BY to_char(at, 'YYYY-MM')) FROM entries WHERE fund = 1 GROUP BY label
+SELECT extract(quarter FROM at), count(*) FROM entries WHERE fund = 1 GROUP BY 1
+SELECT id, rank() OVER (PARTITION BY kind ORDER BY amount), lag(id) OVER (ORDER BY id) FROM entries WHERE id < 9
+SELECT DISTINCT ON (kind) kind, id FROM entries WHERE id < 30 ORDER BY kind, amount DESC, id
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY amount), string_agg(memo, ',' ORDER BY id) FROM entries WHERE id < 5
+SELECT now(), count(*) FROM gifts WHERE made_at > now() - INTERVAL '1 day'
+SELECT now() FROM funds FOR SYSTEM_TIME AS OF HEIGHT 2 WHERE id = 1
+SELECT p.title, count(*) FROM troth_proposals p JOIN troth_approvals a ON a.proposal = p.id GROUP BY p.title
+SELECT number, rules, first_height FROM troth_epochs

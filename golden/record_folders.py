@@ -10,9 +10,12 @@ import signal
 import subprocess
 import tarfile
 import tempfile
+import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterable
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +28,22 @@ EVERYONE = range(5)
 NETWORK = ("--network", "net/network.json")
 KEY = "net/keys/charity-1.key"
 TABLES = ["funds", "entries", "people", "shares", "documents", "comments", "paths", "numbers"]
-SYSTEM_TABLES = ["troth_receipts", "troth_keys", "troth_quotas"]
+TABLES += ["gifts", "donors", "books", "grants"]
+SYSTEM_TABLES = ["troth_receipts", "troth_keys", "troth_quotas", "troth_key_scopes", "troth_members"]
+SYSTEM_TABLES += ["troth_proposals", "troth_approvals", "troth_epochs", "troth_jobs"]
+APPROVERS = range(27)
+WATCHED = "SELECT id, budget FROM funds WHERE id = 1"
+MAPPING = """dates = "dmy"
+
+[columns]
+id = { make-id = "relief account" }
+charity = { value = 1 }
+fund = { value = 5 }
+kind = { from = "Value", positive = "donation", negative = "payment" }
+amount = { from = "Value", multiply = 100, absolute = true }
+at = "Date"
+memo = "Details"
+"""
 
 
 class Cluster:
@@ -54,6 +72,20 @@ class Cluster:
     def write(self, status: str, sql: str, key: str = KEY) -> Json:
         self.outcomes.append(self.sql(status, sql, key=key))
         return self.outcomes[-1]
+
+    def approve(self, proposal: str, member: int) -> str:
+        """Signs offline, from the file `proposal.json`."""
+        key = f"net/keys/charity-{member}.key"
+        return self.run("proposal", "sign", proposal, *NETWORK, "--from=proposal.json", "--key", key).strip()
+
+    def enact(self, changes: str) -> str:
+        proposal = str(self.write("committed", f"PROPOSE 'Plan' AS $$ {changes} $$")["proposal"])
+        Path("proposal.json").unlink(missing_ok=True)
+        self.run("proposal", "show", proposal, *NETWORK, "--home=home", "--save=proposal.json")
+        approvals = ", ".join(f"'{self.approve(proposal, member)}'" for member in APPROVERS)
+        self.write("committed", f"APPROVE '{proposal}' SIGNED BY {approvals}")
+        self.write("committed", f"ENACT '{proposal}'")
+        return proposal
 
     def import_file(self, table: str, *options: str, check: bool = True) -> None:
         self.run("import", table, f"{table}.csv", *NETWORK, "--key", KEY, "--home", "importer", *options, check=check)
@@ -178,6 +210,44 @@ def write_history(cluster: Cluster) -> None:
     cluster.import_file("shares")
 
 
+def change_network(cluster: Cluster) -> None:
+    """Uses what version 2 of the rules added, and leaves the network in epoch 1 with a pending job."""
+    staff = cluster.sql("verified", "SELECT key FROM troth_keys WHERE staff = 'staff'")["rows"][0][0].removeprefix("\\x")
+    for sql in [
+        f"ALTER KEY '{staff}' FOR ALL ON paths, numbers VALID UNTIL '9000-01-01' QUOTA 50 PERCENT",
+        "INSERT INTO gifts (charity, amount, seen, rate) VALUES (1, 2.505, now(), 0.1), (1, -1, NULL, NULL)",
+        "INSERT INTO donors (name) VALUES ('Zoë'), ('ANA')",
+        "INSERT INTO books (id, memo) VALUES (1, 'Opened')",
+    ]:
+        cluster.write("committed", sql)
+    cluster.enact(
+        """CREATE TABLE grants (id SERIAL PRIMARY KEY, fund BIGINT REFERENCES funds); DROP INDEX people_by_hour;
+        ALTER TABLE funds ADD goal NUMERIC(9, 2) CHECK (goal > 0); ALTER TYPE entry_kind ADD VALUE 'fee';
+        DROP MEMBER 39"""
+    )
+    cluster.run("job", "run", *NETWORK, "--home=home", "--key", KEY)
+    cluster.write("committed", "UPDATE entries SET kind = 'fee' WHERE id = 11")
+    cluster.write("committed", "INSERT INTO grants (fund) VALUES (1)")
+    cluster.enact("SET RULES 2; CREATE INDEX entries_by_memo ON entries (memo) WHERE kind = 'fee'")
+
+    Path("bank.toml").write_text(MAPPING)
+    write_csv("bank", "Date,Details,Value", ["04/03/2026,Gift,25.00", "04/03/2026,Gift,25.00", "12/03/2026,Pumps,-9.50"])
+    cluster.run("import", "entries", "bank.csv", "--mapping=bank.toml", *NETWORK, "--key", KEY, "--home=importer")
+
+
+def leave_subscriber(cluster: Cluster) -> Json:
+    """Leaves a cursor after one change and before another, and returns the other."""
+    watch = ["watch", *NETWORK, "--home=subscriber", "--cursor=cursor", "--format=json", "-c", WATCHED]
+    with subprocess.Popen([cluster.binary, *watch], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watcher:
+        assert watcher.stdout and watcher.stderr and b"Watching" in watcher.stderr.readline()
+        height = cluster.write("committed", "UPDATE funds SET budget = 7 WHERE id = 1")["height"]
+        assert json.loads(watcher.stdout.readline())["height"] == height
+        time.sleep(1)
+        watcher.terminate()
+    height = cluster.write("committed", "UPDATE funds SET budget = 8 WHERE id = 1")["height"]
+    return {"query": WATCHED, "change": {"height": height, "added": [[1, 8]], "removed": [[1, 7]]}}
+
+
 def leave_writes_unsettled(cluster: Cluster) -> Json:
     """Halts the chain while clients write, so that they never learn the outcomes. Returns those, by id."""
     write_csv("comments", "id,body", (f"{n},hello" for n in range(2500)))
@@ -210,10 +280,12 @@ def stop_with_blocks_to_replay(cluster: Cluster, how: signal.Signals, name: str)
     while True:
         rejected = cluster.write("rejected", too_much_work)
         assert rejected["code"] == "too_much_work"
-        last = cluster.write("committed", "UPDATE funds SET budget = budget + 1 WHERE id = 3")
+        upsert = "INSERT INTO funds VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET budget = funds.budget + 1, goal = 1.5"
+        last = cluster.write("committed", upsert)
         cluster.wait_for_height(last["height"], EVERYONE)
         cluster.stop(how, EVERYONE)
         clients = ["home", "unsettled", "importer", "staff.key", "shares.csv", "comments.csv"]
+        clients += ["bank.csv", "bank.toml", "subscriber", "cursor"]
         folder = set_aside(name, "net", *clients)
         cluster.start(EVERYONE)
         saved = [logged_height(number, "started") for number in EVERYONE]
@@ -225,18 +297,62 @@ def stop_with_blocks_to_replay(cluster: Cluster, how: signal.Signals, name: str)
         shutil.rmtree(folder)
 
 
+def stingy_relay(port: int, upstream: int, chunks_left: int) -> ThreadingHTTPServer:
+    """Passes requests on to the port `upstream`, but only so many for chunks of a state."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            nonlocal chunks_left
+            request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if "chunk" in self.path:
+                chunks_left -= 1
+                if chunks_left < 0:
+                    return
+            connection = HTTPConnection("127.0.0.1", upstream)
+            connection.request(self.command, self.path, request, dict(self.headers))
+            reply = connection.getresponse()
+            body = reply.read()
+            self.send_response_only(reply.status)
+            self.send_header("Content-Length", str(len(body)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_GET(self) -> None:
+            self.do_POST()
+
+    relay = ThreadingHTTPServer(("127.0.0.1", port), Handler)
+    threading.Thread(target=relay.serve_forever, daemon=True).start()
+    return relay
+
+
 def kill_during_state_sync(cluster: Cluster) -> int:
-    """Kills everyone while server 3 has fetched some of a snapshot. Returns the height of that snapshot."""
-    snapshot = Path("net/server-3/data/snapshot")
+    """Kills everyone while server 3 has saved some of a snapshot. Returns the height of that snapshot."""
     cluster.stop(signal.SIGKILL, [3])
-    while True:
-        shutil.rmtree(snapshot.parent)
-        cluster.spawn(3)
-        wait_until(lambda: sum(part.stat().st_size for part in snapshot.glob("part-*")) > 20_000)
-        cluster.stop(signal.SIGKILL, [3])
-        if "fetched all rows" not in Path("log-3").read_text():
-            cluster.stop(signal.SIGKILL, cluster.processes)
-            return logged_height(3, "fetching a snapshot")
+    shutil.rmtree("net/server-3/data")
+    network = Path("net/server-3/network.json")
+    direct = network.read_text()
+    relay = stingy_relay(cluster.port + 9, cluster.port, 8)
+    network.write_text(re.sub(r"127.0.0.1:\d+", f"127.0.0.1:{relay.server_port}", direct))
+    cluster.spawn(3)
+    wait_until(lambda: re.search("saved=[1-9]", Path("log-3").read_text()))
+    cluster.stop(signal.SIGKILL, cluster.processes)
+    relay.shutdown()
+    network.write_text(direct)
+    assert "fetched all rows" not in Path("log-3").read_text()
+    return logged_height(3, "fetching a snapshot")
+
+
+def retire_a_validator(cluster: Cluster) -> Json:
+    """Drops server 3, and leaves a backup that was brought up to date across that boundary."""
+    cluster.run("backup", "take", "backup", *NETWORK)
+    cluster.sql("verified", "SELECT count(*) FROM funds", home="sleeper")
+    proposal = cluster.enact(f"DROP SERVER '{cluster.run('key', 'show', 'net/server-3/key').strip()}'")
+    wait_until(Path("net/server-3/retired").exists)
+    cluster.write("committed", "UPDATE funds SET budget = 1 WHERE id = 4")
+    cluster.run("backup", "take", "backup", *NETWORK)
+    Path("exported.json").write_text(cluster.run("cluster", "export", *NETWORK))
+    return {"proposal": proposal, "approval": cluster.approve(proposal, 1)}
 
 
 def save_answers(cluster: Cluster) -> Json:
@@ -255,14 +371,20 @@ def save_answers(cluster: Cluster) -> Json:
     return verdicts
 
 
-def fork(cluster: Cluster, backup: Path) -> Json:
-    """Starts a second history from a backup, and shows it to a client that has seen the first."""
-    seen = cluster.write("committed", "UPDATE funds SET budget = 0")["proven_at"]
-    cluster.stop(signal.SIGKILL, EVERYONE)
+def start_again(cluster: Cluster, backup: Path) -> None:
+    cluster.stop(signal.SIGKILL, cluster.processes)
     shutil.rmtree("net")
     shutil.copytree(backup / "net", "net")
     cluster.run("disk", "vouch", "--despite-lost-votes", *(f"net/server-{number}" for number in VALIDATORS))
     cluster.start(VALIDATORS)
+
+
+def fork(cluster: Cluster, backup: Path) -> Json:
+    """Starts two histories from a backup, and shows the second to a client that has seen the first."""
+    shutil.rmtree("home")
+    start_again(cluster, backup)
+    seen = cluster.write("committed", "UPDATE funds SET budget = 0")["proven_at"]
+    start_again(cluster, backup)
     cluster.wait_for_height(seen + 2, VALIDATORS)
     cluster.sql("refused", "SELECT * FROM funds")
     (evidence,) = map(str, Path("home").glob("*.fork"))
@@ -271,28 +393,36 @@ def fork(cluster: Cluster, backup: Path) -> Json:
 
 def record(cluster: Cluster, output: Path) -> None:
     addresses = ",".join(f"127.0.0.1:{cluster.port + number}" for number in VALIDATORS)
-    cluster.run("cluster", "init", "net", "--tls", "--server", addresses, write_csv("funds", "id,charity", ["7,1"]))
+    funds = write_csv("funds", "id,charity", ["7,1"])
+    cluster.run("cluster", "init", "net", "--tls", "--server", addresses, f"--schema={HERE / 'schema.sql'}", funds)
     archive(set_aside("unstarted-tls", "net"), {"port": cluster.port}, output)
     shutil.rmtree("net")
 
     found(cluster)
     write_history(cluster)
+    change_network(cluster)
+    watched = leave_subscriber(cluster)
     unsettled = leave_writes_unsettled(cluster)
     # A server saves at least every 32 blocks, so the writes above are then in the saved states.
     cluster.wait_for_height(cluster.status(0)["height"] + 40, EVERYONE)
     for how, name in [(signal.SIGTERM, "stopped"), (signal.SIGKILL, "killed")]:
         folder = stop_with_blocks_to_replay(cluster, how, name)
-        archive(folder, contents(cluster) | {"unsettled": unsettled}, output)
+        archive(folder, contents(cluster) | {"unsettled": unsettled, "watched": watched}, output)
 
-    verdicts = save_answers(cluster)
     expected = contents(cluster)
     expected["snapshot_height"] = kill_during_state_sync(cluster)
-    backup = set_aside("syncing", "net", "home", "staff.key")
-    archive(backup, expected, output)
+    archive(set_aside("syncing", "net", "home", "staff.key"), expected, output)
 
     cluster.start(EVERYONE)
-    verdicts |= fork(cluster, backup)
-    archive(set_aside("evidence", "net/network.json", "answers", "home"), {"verdicts": verdicts}, output)
+    approved = retire_a_validator(cluster)
+    verdicts = save_answers(cluster)
+    expected = contents(cluster)
+    cluster.stop(signal.SIGKILL, EVERYONE)
+    archive(set_aside("retired", "net", "home", "sleeper", "backup", "exported.json"), expected, output)
+
+    verdicts |= fork(cluster, folder)
+    evidence = set_aside("evidence", "net/network.json", "answers", "home", "proposal.json", KEY)
+    archive(evidence, {"verdicts": verdicts} | approved, output)
 
 
 def set_back_clocks() -> None:
@@ -304,7 +434,7 @@ def set_back_clocks() -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the released troth")
-    parser.add_argument("output", type=Path, help="a new folder, such as golden/v2/folders")
+    parser.add_argument("output", type=Path, help="a new folder, such as golden/v3/folders")
     parser.add_argument("--port", type=int, default=7700, help="the first of 100 free ports")
     args = parser.parse_args()
     cluster = Cluster(args.binary.resolve(), args.port)
@@ -316,6 +446,9 @@ def main() -> None:
         os.environ["XDG_STATE_HOME"] = f"{scratch}/operator"
         try:
             record(cluster, output)
+        except AssertionError:
+            subprocess.run(["tail", *Path().glob("log-*")], check=False)
+            raise
         finally:
             cluster.stop(signal.SIGKILL, cluster.processes)
 

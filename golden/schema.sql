@@ -14,7 +14,7 @@ CREATE TABLE entries (
     fund     BIGINT      NOT NULL,
     kind     entry_kind  NOT NULL,
     amount   BIGINT      NOT NULL,
-    at       TIMESTAMPTZ NOT NULL,
+    at       TIMESTAMPTZ(0) NOT NULL,
     party    BIGINT      NOT NULL DEFAULT 0,
     category BIGINT,
     memo     TEXT        NOT NULL DEFAULT '',
@@ -58,3 +58,45 @@ CREATE INDEX numbers_by_path ON numbers (path) INCLUDE (n);
 
 CREATE TABLE notes (id BIGINT PRIMARY KEY, topic BIGINT, body TEXT, CHECK (id + topic <> -1), OWNED BY (topic));
 ALTER TABLE notes ADD CONSTRAINT few FOR EACH (topic) CHECK (count(*) < 1000);
+
+-- The rest needs version 2 of the rules.
+
+CREATE INDEX payments_by_category ON entries (category, month(at), at) INCLUDE (amount) WHERE kind = 'payment';
+CREATE INDEX large_entries ON entries (at) WHERE amount > 16000;
+
+CREATE TABLE gifts (
+    id        BIGSERIAL PRIMARY KEY,
+    charity   BIGINT NOT NULL,
+    token     UUID UNIQUE DEFAULT gen_random_uuid(),
+    amount    NUMERIC(12, 2) NOT NULL CHECK (amount * 1.5 < 1000000),
+    currency  CHAR(4) NOT NULL DEFAULT 'GBP' CHECK (currency ~ '^[A-Z]{3} $'),
+    booked_on DATE DEFAULT current_date CHECK (booked_on <= current_date),
+    made_at   TIMESTAMPTZ DEFAULT now(),
+    seen      TIMESTAMP(2),
+    rate      NUMERIC(30, 18),
+    OWNED BY (charity)
+);
+CREATE INDEX gifts_by_month ON gifts (charity, month(booked_on), interleave(magnitude(amount), made_at)) INCLUDE (currency);
+ALTER TABLE gifts ADD CONSTRAINT in_credit FOR EACH (charity) CHECK (sum(amount) >= 0);
+REVOKE UPDATE (made_at) ON gifts FROM PUBLIC;
+
+CREATE TABLE donors (
+    id    SMALLSERIAL PRIMARY KEY,
+    name  TEXT CHECK (length(trim(name)) > 0 AND upper(ltrim(rtrim(name))) <> 'NOBODY'),
+    email TEXT CHECK (lower(email) = email)
+);
+CREATE UNIQUE INDEX donors_by_name ON donors (lower(name));
+
+CREATE TABLE books (
+    id   BIGINT PRIMARY KEY,
+    at   TIMESTAMPTZ(0) DEFAULT now() CHECK (at >= date_trunc('month', now() - 90 * 86400)),
+    code CHAR(40) DEFAULT 'a' CHECK (octet_length(code) = 40),
+    name TEXT,
+    memo TEXT CHECK (memo !~* 'w{3}\.|\d\s')
+);
+CREATE UNIQUE INDEX books_by_name ON books (upper(name));
+REVOKE UPDATE (name) ON books FROM PUBLIC;
+REVOKE UPDATE, DELETE ON books FROM PUBLIC;
+
+CREATE VIEW totals AS SELECT fund, sum(amount) AS total FROM entries GROUP BY fund;
+COMMENT ON COLUMN entries.amount IS 'In pence';

@@ -4,8 +4,8 @@
 //! alter a header, a block's validity or the catalogue of a schema file may change under a released version. That includes
 //! every price in work units, the choice of an index in execution, and the shape of a trie.
 //!
-//! To change such a thing, add a field to [`Rules`], give [`Rules::V1`] the behaviour that was released, and add a line to
-//! the open version. Code reads those fields, and never compares version numbers.
+//! Every version here is released and frozen. To change such a thing, add a field to [`Rules`], give these versions the behaviour
+//! that was released, and set it in a new version. Code reads those fields, and never compares version numbers.
 
 /// One version of the rules. The catalogue names the version that its network runs.
 #[derive(Debug, PartialEq, Eq)]
@@ -87,7 +87,7 @@ impl Rules {
         work_per_index_considered: 4,
     };
 
-    /// The open version. It has not been released, so it may still change.
+    /// Released with Troth 0.2.0. Never change what it does.
     #[rustfmt::skip]
     pub const V2: &Self = &Self {
         version: 2,

@@ -3,7 +3,7 @@
 //! This network has no quotas, which covers that kind of catalogue too.
 
 use crate::recorder::{MEMBERS, Recorder, joined};
-use troth_model::{Range, Reads, Transaction, Value};
+use troth_model::{Governance, Range, Reads, Transaction, Value};
 
 const FAMILIES: i64 = 8;
 const DEEP_LEVELS: i64 = 600;
@@ -25,6 +25,7 @@ pub fn record() -> Recorder {
         }));
         chain.commit(transactions);
     }
+    chain.expect("no_governance", chain.govern(Governance::AdvanceJob));
     for family in 0..FAMILIES {
         let range = format!("id >= {} AND id < {}", literal(&[family as u8 + 1]), literal(&[family as u8 + 2]));
         chain.commit([chain.sql(0, &format!("DELETE FROM paths WHERE {range}"))]);
@@ -55,7 +56,7 @@ fn depth(family: i64) -> i64 {
 }
 
 /// Each level shares a longer prefix with the next than with the one before. Odd families lean to the left.
-fn path(family: i64, level: i64) -> Vec<u8> {
+pub fn path(family: i64, level: i64) -> Vec<u8> {
     let level = level as usize;
     let (run, last) = match family % 2 {
         0 => (vec![0xff; level / 8], !(0x80 >> (level % 8))),

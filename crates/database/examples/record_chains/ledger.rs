@@ -1,4 +1,4 @@
-//! Thousands of ordinary blocks: small writes, guards, conflicts and constraints, on tries of many segments.
+//! Hundreds of ordinary blocks: small writes, guards, conflicts and constraints, on tries of many segments.
 
 use crate::recorder::{AMPLE_QUOTAS, MEMBERS, Recorder, joined};
 use troth_model::{ColumnId, Cursor, Height, Order, Range, Reads, Sort, Transaction, Value};
@@ -26,7 +26,7 @@ pub fn first_rows(entries: i64) -> Vec<(&'static str, Vec<Value>)> {
 pub fn record() -> Recorder {
     let mut chain = Recorder::new(&AMPLE_QUOTAS, first_rows(FIRST_ENTRIES));
     let mut next_entry = FIRST_ENTRIES;
-    for height in 1..=2000 {
+    for height in 1..=500 {
         let count = if height % 400 == 0 { 400 } else { chain.pick(&[0, 1, 2, 3, 4, 10]) };
         let mut block = chain.block((0..count).map(|_| transaction(&chain, &mut next_entry)));
         if chain.draw(0..10) == 0 {

@@ -1,23 +1,25 @@
 //! Makes transactions, executes blocks of them, and notes the results.
 
 use crate::{
-    recording::{Block, FirstState, RecordedBlock, Recording},
+    recording::{Block, Epochs, FirstState, RecordedBlock, Recording},
     replica::Replica,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
-    fs,
     ops::Range,
-    path::Path,
 };
 use troth_database::{Allowance, MemoryBudget};
-use troth_model::{Catalogue, Condition, SecretKey, Signature, Statement, TableId, Timestamp, Transaction, Value};
+use troth_model::{
+    Catalogue, Condition, Rules, SecretKey, Signature, Statement, TableId, Timestamp, Transaction, Value,
+};
 use troth_sql::Command;
 
 pub const MEMBERS: i64 = 7;
 pub const AMPLE_QUOTAS: [(u64, u64); MEMBERS as usize] = [(1 << 40, 1_000_000); MEMBERS as usize];
+/// The numbers of the founding validators' keys.
+pub const FOUNDERS: Range<i64> = 5000..5004;
 pub const WIDE_COLUMNS: i64 = 70;
 /// Each prefix is executed by itself, so a large block cannot have one for every transaction.
 const PREFIXES_MAX: usize = 64;
@@ -34,6 +36,7 @@ pub fn joined(parts: impl IntoIterator<Item = String>, separator: &str) -> Strin
 }
 
 /// Finds by bisection a number that `holds` is true of, and false of the next.
+#[track_caller]
 pub fn last_where(mut range: Range<i64>, holds: impl Fn(i64) -> bool) -> i64 {
     assert!(holds(range.start) && !holds(range.end), "the boundary is outside {range:?}");
     while range.end - range.start > 1 {
@@ -47,14 +50,30 @@ pub struct Recorder {
     pub replica: Replica,
     /// The time of the next block.
     pub time: Timestamp,
-    recording: Recording,
+    pub recording: Recording,
+    /// The height at which a store is to be kept too.
+    pub stored_height: Option<usize>,
     random: RefCell<StdRng>,
     salt: Cell<u128>,
 }
 
 impl Recorder {
     pub fn new(quotas: &[(u64, u64)], rows: Vec<(&str, Vec<Value>)>) -> Self {
-        let catalogue = if quotas.is_empty() { catalogue() } else { catalogue().with_quotas() };
+        Self::with_catalogue(catalogue(), quotas, rows)
+    }
+
+    /// A network with a schema of its own.
+    pub fn with_schema(rules: &'static Rules, sql: &str, rows: Vec<(&str, Vec<Value>)>) -> Self {
+        let mut schema = troth_sql::Schema::with_rules(rules);
+        schema.read(sql).unwrap();
+        Self::with_catalogue(schema.finish(), &AMPLE_QUOTAS, rows)
+    }
+
+    fn with_catalogue(catalogue: Catalogue, quotas: &[(u64, u64)], rows: Vec<(&str, Vec<Value>)>) -> Self {
+        let catalogue = if quotas.is_empty() { catalogue } else { catalogue.with_quotas_and_governance() };
+        let mut founders = Vec::from_iter(FOUNDERS.map(|number| key(number).public()));
+        founders.sort();
+        let epochs = Epochs { founders, closing_height: None };
         let first_state = FirstState {
             time: Timestamp(1_800_000_000_000),
             catalogue: catalogue.bytes().to_vec(),
@@ -62,11 +81,13 @@ impl Recorder {
             quotas: quotas.to_vec(),
             rows: rows.into_iter().map(|(table, row)| (catalogue.find(table).unwrap().0, row)).collect(),
         };
-        let replica = Replica::create(&first_state, Default::default(), MemoryBudget::of_cache(1 << 30));
+        let replica =
+            Replica::create(&first_state, epochs.clone(), Default::default(), MemoryBudget::of_cache(1 << 30));
         Self {
             time: Timestamp(first_state.time.0 + 250),
-            recording: Recording { first_state, network: replica.header.network, blocks: Vec::new() },
+            recording: Recording { first_state, network: replica.header.network, blocks: Vec::new(), epochs },
             replica,
+            stored_height: None,
             random: StdRng::seed_from_u64(1).into(),
             salt: Cell::new(0),
         }
@@ -90,11 +111,14 @@ impl Recorder {
     }
 
     pub fn statements(&self, sql: &str) -> Vec<Statement> {
-        let parse = |text| match troth_sql::parse(text, &[], self.replica.state.catalogue()) {
+        sql.split_terminator(';').flat_map(|text| self.parse(text)).collect()
+    }
+
+    pub fn parse(&self, text: &str) -> Vec<Statement> {
+        match troth_sql::parse(text, &[], self.replica.state.catalogue()) {
             Ok(Command::Write(statements)) => statements,
             other => panic!("{text:.300} is not a write: {other:?}"),
-        };
-        sql.split_terminator(';').flat_map(parse).collect()
+        }
     }
 
     pub fn condition(&self, table: &str, sql: &str) -> Condition {
@@ -150,6 +174,25 @@ impl Recorder {
         assert_eq!(self.commit([transaction]).endings, [ending]);
     }
 
+    /// Finds the greatest number whose transaction commits, and records that of the next number and then its own.
+    #[track_caller]
+    pub fn straddle(&mut self, ending: &str, range: Range<i64>, transaction: impl Fn(&Self, i64) -> Transaction) {
+        let last = last_where(range, |number| self.would_commit(transaction(self, number)));
+        self.expect(ending, transaction(self, last + 1));
+        self.expect("committed", transaction(self, last));
+    }
+
+    pub fn keep_store(&mut self) {
+        self.stored_height = Some(self.recording.blocks.len());
+    }
+
+    /// Records the block by which a network of rules 1 comes to rules 2.
+    pub fn close(&mut self) {
+        self.replica.epochs.closing_height = Some(self.replica.header.height.next().0);
+        self.recording.epochs = self.replica.epochs.clone();
+        self.commit([]);
+    }
+
     pub fn commit(&mut self, transactions: impl IntoIterator<Item = Transaction>) -> &RecordedBlock {
         self.commit_block(self.block(transactions))
     }
@@ -174,14 +217,6 @@ impl Recorder {
             *counts.entry(ending.as_str()).or_default() += 1;
         }
         counts
-    }
-
-    pub fn write(self, path: &Path) {
-        let bytes = borsh::to_vec(&self.recording).unwrap();
-        fs::write(path, zstd::encode_all(bytes.as_slice(), 15).unwrap()).unwrap();
-        let blocks = &self.recording.blocks;
-        let work: u64 = blocks.iter().flat_map(|block| block.outcome.work.values()).sum();
-        println!("{}: {} blocks, {work} work units, {:?}", path.display(), blocks.len(), self.endings());
     }
 }
 

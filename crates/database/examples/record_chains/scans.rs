@@ -8,13 +8,13 @@ use troth_model::{Height, Range, Reads, Transaction};
 
 pub fn record() -> Recorder {
     let mut chain = Recorder::new(&AMPLE_QUOTAS, ledger::first_rows(FIRST_ENTRIES));
-    for _ in 0..200 {
+    for _ in 0..100 {
         let id = chain.draw(0..FIRST_ENTRIES);
         let write = chain.sql(id % MEMBERS, &format!("UPDATE entries SET amount = amount + 1 WHERE id = {id}"));
         let readers = Vec::from_iter((0..12).map(|_| reader(&chain)));
         chain.commit([write, scan(&chain), scan(&chain)].into_iter().chain(readers));
     }
-    for _ in 0..40 {
+    for _ in 0..20 {
         let readers = Vec::from_iter((0..20).map(|_| broad_reader(&chain)));
         chain.commit(readers);
     }
@@ -58,7 +58,14 @@ fn scan(chain: &Recorder) -> Transaction {
 fn narrow_test(chain: &Recorder) -> String {
     let at = FIRST_SECOND + chain.draw(0..SECONDS);
     let id = chain.draw(0..FIRST_ENTRIES);
-    match chain.draw(0..5) {
+    match chain.draw(0..8) {
+        // These imply the conditions of partial indexes, unless the list is too long to be tried value by value.
+        5 => format!("kind = 'payment' AND category = {}", chain.draw(0..9)),
+        6 => format!("amount > {} AND at > {at}", chain.draw(15_998..16_002)),
+        7 => {
+            let amounts = joined((0..chain.draw(15..19)).map(|n| (16_384 + n).to_string()), ", ");
+            format!("amount IN ({amounts}) AND at > {at}")
+        }
         0 => format!("fund = {}", chain.draw(0..FUNDS)),
         1 => format!("party = {}", id * id % PARTIES),
         2 => format!("party IN ({})", joined((0..4).map(|_| chain.draw(0..PARTIES).to_string()), ", ")),

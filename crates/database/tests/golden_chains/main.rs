@@ -8,10 +8,10 @@ mod recording;
 mod replica;
 
 use recording::{RecordedBlock, Recording};
-use replica::Replica;
+use replica::{PAGING_SERVER_BYTES, Replica};
 use std::{fs::File, path::Path, sync::Arc};
-use troth_database::{Database, Executed, MemoryBudget};
-use troth_trie::MemoryStore;
+use troth_database::{Database, Executed, MemoryBudget, Repair};
+use troth_trie::{MemoryStore, Store};
 
 macro_rules! replay_tests {
     ($($name:ident: $file:literal,)*) => {$(
@@ -41,6 +41,31 @@ replay_tests! {
     v1_reasons: "v1/chains/reasons.zst",
     v1_large_rows: "v1/chains/large-rows.zst",
     v1_hostile_keys: "v1/chains/hostile-keys.zst",
+    v2_ledger: "v2/chains/ledger.zst",
+    v2_scans: "v2/chains/scans.zst",
+    v2_limits: "v2/chains/limits.zst",
+    v2_reasons: "v2/chains/reasons.zst",
+    v2_large_rows: "v2/chains/large-rows.zst",
+    v2_hostile_keys: "v2/chains/hostile-keys.zst",
+    v2_values: "v2/chains/values.zst",
+    v2_members: "v2/chains/members.zst",
+    v2_epochs: "v2/chains/epochs.zst",
+    v2_schema_changes: "v2/chains/schema-changes.zst",
+    v2_jobs: "v2/chains/jobs.zst",
+    v2_upgrade: "v2/chains/upgrade.zst",
+}
+
+#[test]
+fn v2_stores_open_whole_and_their_chains_go_on() {
+    for name in ["jobs", "upgrade"] {
+        let store = Arc::new(MemoryStore::default());
+        store.write(0, &read(&format!("v2/stores/{name}.zst"))).unwrap();
+        store.sync().unwrap();
+        assert!(Repair::open(store.clone(), LARGE_SERVER.budget()).unwrap().scrub().unwrap().is_empty(), "{name}");
+        let file = format!("v2/chains/{name}.zst");
+        let recording = borsh::from_slice(&read(&file)).unwrap();
+        replay_rest(&file, &recording, &LARGE_SERVER, reopen(&recording, &store, &LARGE_SERVER), &store);
+    }
 }
 
 /// What differs between servers, and must not affect any result.
@@ -70,19 +95,35 @@ const SMALL_SERVER: Server = Server {
     blocks_between_crashes: 13,
 };
 const PAGING_SERVER: Server = Server { threads: 2, pages_crowns: true, blocks_between_saves: 2, ..SMALL_SERVER };
-/// With so little memory, a page of a crown has three entries, and large blocks write their own pages.
-const PAGING_SERVER_BYTES: u64 = 3 << 20;
+
+impl Server {
+    fn budget(&self) -> MemoryBudget {
+        let server_bytes = if self.pages_crowns { PAGING_SERVER_BYTES } else { u64::MAX };
+        MemoryBudget { cache_bytes: self.cache_bytes, server_bytes, lent_bytes: 0 }
+    }
+}
+
+fn read(file: &str) -> Vec<u8> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(file);
+    zstd::decode_all(File::open(path).unwrap()).unwrap()
+}
 
 fn replay(file: &str, server: Server) {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(file);
-    let recording: Recording = borsh::from_slice(&zstd::decode_all(File::open(path).unwrap()).unwrap()).unwrap();
-    let threads = rayon::ThreadPoolBuilder::new().num_threads(server.threads).build().unwrap();
+    let recording: Recording = borsh::from_slice(&read(file)).unwrap();
     let store = Arc::new(MemoryStore::default());
-    let server_bytes = if server.pages_crowns { PAGING_SERVER_BYTES } else { u64::MAX };
-    let budget = MemoryBudget { cache_bytes: server.cache_bytes, server_bytes, lent_bytes: 0 };
-    let mut replica = Replica::create(&recording.first_state, store.clone(), budget);
+    let replica = Replica::create(&recording.first_state, recording.epochs.clone(), store.clone(), server.budget());
     assert_eq!(replica.header.network, recording.network, "{file}: the same rows make a different first state");
+    replay_rest(file, &recording, &server, replica, &store);
+}
 
+fn reopen(recording: &Recording, store: &Arc<MemoryStore>, server: &Server) -> Replica {
+    let (database, state) = Database::open(store.clone(), server.budget()).unwrap();
+    Replica { header: database.header().unwrap(), database, state, epochs: recording.epochs.clone() }
+}
+
+/// Replays the blocks after the replica's height.
+fn replay_rest(file: &str, recording: &Recording, server: &Server, mut replica: Replica, store: &Arc<MemoryStore>) {
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(server.threads).build().unwrap();
     let mut next_crash = server.blocks_between_crashes;
     while let Some(recorded) = recording.blocks.get(replica.header.height.0 as usize) {
         let block = &recorded.block;
@@ -111,8 +152,7 @@ fn replay(file: &str, server: Server) {
         if height == next_crash {
             next_crash += server.blocks_between_crashes;
             drop(replica);
-            let (database, state) = Database::open(store.clone(), budget).unwrap();
-            replica = Replica { header: database.header().unwrap(), database, state };
+            replica = reopen(recording, store, server);
         }
     }
 }

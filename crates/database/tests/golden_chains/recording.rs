@@ -3,7 +3,7 @@
 //! Released files are never written again, so these types must keep their encoding.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 use troth_model::{Hash, PublicKey, TableId, Timestamp, Value};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -12,6 +12,22 @@ pub struct Recording {
     /// The network's id, which commits to the first state.
     pub network: Hash,
     pub blocks: Vec<RecordedBlock>,
+    #[borsh(deserialize_with = "read_epochs")]
+    pub epochs: Epochs,
+}
+
+/// What execution is told about the edges of epochs, beyond what the state shows.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Epochs {
+    pub founders: Vec<PublicKey>,
+    /// The height of the block by which a network of rules 1 comes to rules 2.
+    pub closing_height: Option<u64>,
+}
+
+/// The files of version 1 end before this field.
+fn read_epochs(reader: &mut impl io::Read) -> io::Result<Epochs> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(Epochs::default()) } else { borsh::from_slice(&rest) }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,11 @@
 //! A database in memory that executes recorded blocks. The recorder and the replay share it, and it is the only file
 //! of the replay that has to follow changes to the database's interface.
 
-use crate::recording::{Block, FirstState, Outcome, Prefix};
+use crate::recording::{Block, Epochs, FirstState, Outcome, Prefix};
 use std::sync::Arc;
-use troth_database::{Allowance, Budget, Database, Executed, Inadmissible, MemoryBudget, Quota, State, StateBuilder};
+use troth_database::{
+    Allowance, Budget, Database, Executed, Inadmissible, MemoryBudget, Quota, State, StateBuilder, Transition,
+};
 use troth_model::{
     Catalogue, Committee, Era, Founding, Header, Receipt, Reply, SignedTransaction,
     proof::{Node, PieceHead, ProofReader},
@@ -13,15 +15,21 @@ use troth_model::{
 };
 use troth_trie::MemoryStore;
 
+/// With so little memory, a page of a crown has three entries, and large blocks write their own pages.
+pub const PAGING_SERVER_BYTES: u64 = 3 << 20;
+/// Execution stores the certificate that ended an epoch, but does not check it.
+const CERTIFICATE: &[u8] = &[7; 300];
+
 pub struct Replica {
     pub database: Database,
     pub state: State,
     pub header: Header,
+    pub epochs: Epochs,
 }
 
 impl Replica {
     /// Builds the first state in an empty store.
-    pub fn create(first: &FirstState, store: Arc<MemoryStore>, budget: MemoryBudget) -> Self {
+    pub fn create(first: &FirstState, epochs: Epochs, store: Arc<MemoryStore>, budget: MemoryBudget) -> Self {
         let catalogue = Catalogue::decode(&first.catalogue).unwrap();
         let mut builder = StateBuilder::new(store.clone(), catalogue, &std::env::temp_dir()).unwrap();
         for (member, key) in (0..).zip(&first.members) {
@@ -42,11 +50,11 @@ impl Replica {
         let (database, state) = Database::open(store, budget).unwrap();
         let founding = Founding {
             time: first.time,
-            committee: Committee(Vec::new()),
+            committee: Committee(epochs.founders.clone()),
             catalogue: state.catalogue().hash(),
             tries: state.tries(),
         };
-        Self { database, state, header: founding.header() }
+        Self { database, state, header: founding.header(), epochs }
     }
 
     /// Executes the first `count` transactions of `block`, and leaves the replica as it was.
@@ -57,7 +65,17 @@ impl Replica {
             member: block.member_allowance,
             used: block.used_allowance.clone(),
         };
-        self.database.propose(&self.state, &self.header, block.time, &transactions, &allowance).unwrap()
+        let (height, founders) = (self.header.height.next().0, Committee(self.epochs.founders.clone()));
+        let transition = if self.epochs.closing_height == Some(height) {
+            Some(Transition::Close(&founders))
+        } else if self.has_epoch_ended() {
+            Some(Transition::Open(CERTIFICATE))
+        } else {
+            (height == 1).then_some(Transition::Found(&founders))
+        };
+        self.database
+            .execute_with(transition, &self.state, &self.header, block.time, &transactions, &allowance)
+            .unwrap()
     }
 
     pub fn prefix(&self, block: &Block, transactions: usize) -> Prefix {
@@ -114,9 +132,16 @@ impl Replica {
         SignedTransaction::decode(self.header.network, bytes).unwrap()
     }
 
+    fn has_epoch_ended(&self) -> bool {
+        self.state.epoch_config(self.header.epoch + 1).unwrap().is_some()
+    }
+
     fn header_after(&self, block: &Block, state: &State) -> Header {
         let parent = &self.header;
+        let epoch = parent.epoch + u64::from(self.has_epoch_ended());
         Header {
+            epoch,
+            next_committee: state.epoch_config(epoch + 1).unwrap().map_or(parent.next_committee, |next| next.hash()),
             height: state.height(),
             time: block.time,
             parent: parent.hash(),

@@ -1,5 +1,5 @@
-//! A history in which some transaction ends for each reason that only proposals can give. Its rules are not released, so its
-//! root is not pinned.
+//! A history in which some transaction ends for each reason that only proposals can give. The golden chains pin how
+//! those are stored.
 
 use crate::history::History;
 use troth_model::{

@@ -1,5 +1,7 @@
 //! Today's binary opens the folders and files that a released binary wrote. `golden/README.md` says what they hold.
 
+mod v2;
+
 use crate::{
     governance::{pass, relay, rows_from},
     harness::{Site, until},
@@ -18,12 +20,16 @@ const CLIENT_OPTIONS: [&str; 4] = ["--network", "net/network.json", "--timeout",
 
 #[test]
 fn v1_servers_that_were_stopped_keep_everything_and_go_on() {
-    assert_resumes("v1/folders/stopped.tar.xz");
+    let (site, _) = assert_resumes("v1/folders/stopped.tar.xz");
+    assert_is_upgraded(&site);
+    assert_chain_goes_on(&site);
 }
 
 #[test]
 fn v1_servers_that_were_killed_keep_everything_and_go_on() {
-    assert_resumes("v1/folders/killed.tar.xz");
+    let (site, _) = assert_resumes("v1/folders/killed.tar.xz");
+    assert_is_upgraded(&site);
+    assert_chain_goes_on(&site);
 }
 
 /// Validators that all lacked their last votes would abstain, and the chain would halt.
@@ -53,7 +59,7 @@ fn v1_votes_outlast_a_crash_while_they_move_into_the_write_ahead_log() {
     site.sql("UPDATE funds SET budget = 9").expect("committed");
 }
 
-fn assert_resumes(archive: &str) {
+fn assert_resumes(archive: &str) -> (Site, Value) {
     let (mut site, expected) = unpack(archive);
     start_validators(&mut site, &expected);
     site.mirror(MIRROR, &[]);
@@ -66,8 +72,7 @@ fn assert_resumes(archive: &str) {
     assert_outcomes_stand(&site, &expected);
     assert_outbox_settles(&site, &expected);
     assert_imports_resume(&site);
-    assert_is_upgraded(&site);
-    assert_chain_goes_on(&site);
+    (site, expected)
 }
 
 /// The budget is so small that opening the store spills its tails and pages its crowns, which the release could not read.
@@ -150,7 +155,12 @@ fn assert_is_upgraded(site: &Site) {
 
 #[test]
 fn v1_state_sync_that_was_interrupted_is_finished() {
-    let (mut site, expected) = unpack("v1/folders/syncing.tar.xz");
+    assert_state_sync_is_finished("v1/folders/syncing.tar.xz");
+}
+
+/// Returns the log of the server that has finished it.
+fn assert_state_sync_is_finished(archive: &str) -> String {
+    let (mut site, expected) = unpack(archive);
     move_to_own_ports(&site, &expected);
     succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..]].concat());
     // A validator gives up its plan if its peers take seconds longer to start than it does.
@@ -162,6 +172,7 @@ fn v1_state_sync_that_was_interrupted_is_finished() {
     let log = said(&site, 3);
     assert!(log.contains(&format!("installed the snapshot height={} ", expected["snapshot_height"])), "{log}");
     assert_chain_goes_on(&site);
+    log
 }
 
 #[test]
@@ -180,7 +191,11 @@ fn v1_backup_can_be_rebuilt_into_a_network() {
 
 #[test]
 fn v1_network_with_tls_that_never_ran_starts() {
-    let (mut site, expected) = unpack("v1/folders/unstarted-tls.tar.xz");
+    assert_starts_with_tls("v1/folders/unstarted-tls.tar.xz");
+}
+
+fn assert_starts_with_tls(archive: &str) {
+    let (mut site, expected) = unpack(archive);
     // The recorded certificates last two years, so each operator signs a new one for its recorded key.
     let mut network = site.network();
     for folder in VALIDATORS {
@@ -200,7 +215,11 @@ fn v1_network_with_tls_that_never_ran_starts() {
 
 #[test]
 fn v1_saved_answers_and_fork_evidence_prove_the_same() {
-    let (site, expected) = unpack("v1/folders/evidence.tar.xz");
+    assert_evidence_proves_the_same("v1/folders/evidence.tar.xz");
+}
+
+fn assert_evidence_proves_the_same(archive: &str) {
+    let (site, expected) = unpack(archive);
     let proven = ["status", "as_of", "height", "header", "heights", "headers", "signers", "columns", "rows"];
     for (file, verdicts) in expected["verdicts"].as_object().unwrap() {
         let lines = site.run(&["verify", file, "--network", "net/network.json", "--format", "json"]).lines();
@@ -214,7 +233,11 @@ fn v1_saved_answers_and_fork_evidence_prove_the_same() {
 
 #[test]
 fn v1_home_that_has_seen_a_fork_still_refuses() {
-    let (site, _) = unpack("v1/folders/evidence.tar.xz");
+    assert_home_refuses("v1/folders/evidence.tar.xz");
+}
+
+fn assert_home_refuses(archive: &str) {
+    let (site, _) = unpack(archive);
     let query = ["sql", "--home", "home", "--server", &url(&site, 0), "--format", "json", "-c", "SELECT * FROM funds"];
     let refusal = site.run(&[&query[..], &CLIENT_OPTIONS].concat()).expect("refused");
     assert!(refusal["reason"].as_str().unwrap().contains("fork"), "{refusal}");
@@ -242,7 +265,7 @@ fn move_to_own_ports(site: &Site, expected: &Value) {
     let recorded_port = expected["port"].as_u64().unwrap() as u16;
     let settings = VALIDATORS.map(|folder| format!("{folder}/settings.toml"));
     let networks = VALIDATORS.into_iter().chain(["net", "net/mirror-4"]).map(|folder| format!("{folder}/network.json"));
-    for file in networks.chain(settings).filter(|file| site.path(file).exists()) {
+    for file in networks.chain(settings).chain(["exported.json".into()]).filter(|file| site.path(file).exists()) {
         let moved = (0..100).fold(site.read(&file), |text, n| {
             text.replace(&format!(":{}\"", recorded_port + n), &format!(":{}\"", site.ports.first() + n))
         });

@@ -1,0 +1,47 @@
+//! A network of rules 1 comes to rules 2, stands idle, and at last ends an epoch for rules that this release lacks.
+
+use crate::{
+    epochs,
+    recorder::{FOUNDERS, Recorder, key},
+};
+use troth_model::{Rules, Statement};
+
+const SCHEMA: &str = "
+    CREATE TYPE kind AS ENUM ('gift');
+    CREATE TABLE entries (id BIGINT PRIMARY KEY, fund BIGINT, amount BIGINT, at TIMESTAMPTZ, kind kind);
+    ALTER TABLE entries ADD FOR EACH (fund) CHECK (sum(amount) >= 0);";
+
+pub fn record() -> Recorder {
+    let mut chain = Recorder::with_schema(Rules::V1, SCHEMA, Vec::new());
+    let proof = key(10).prove_possession(chain.recording.network, 1);
+    chain.expect("committed", chain.sql(1, &format!("GRANT KEY '{}' TO 'Ana' WITH PROOF '{proof}'", key(10).public())));
+    writes(&mut chain, 1, "wrong_column_count");
+    chain.close();
+    chain.commit([]);
+    writes(&mut chain, 2, "committed");
+    chain.pass("ALTER TYPE kind ADD VALUE 'fee'; ALTER TABLE entries ADD token UUID");
+    let insert = "INSERT INTO entries VALUES (3, 1, -1, now(), 'fee', gen_random_uuid())";
+    chain.expect("committed", chain.sql(10, insert));
+
+    // The headers of these blocks fill several segments.
+    for _ in 0..1200 {
+        chain.commit([]);
+    }
+    chain.keep_store();
+    chain.pass("SET RULES 2");
+    chain.commit([]);
+    let rules = Rules::NEWEST.version + 1;
+    let id = chain.approved(&format!("SET RULES {rules}"));
+    for (ending, ready) in [("too_few_servers_ready", 2), ("committed", 3)] {
+        epochs::announce(&mut chain, FOUNDERS.start..FOUNDERS.start + ready, rules);
+        chain.expect(ending, chain.enactment(id));
+    }
+    chain
+}
+
+/// The two versions differ in the price of the first, and in the ending of the second.
+fn writes(chain: &mut Recorder, id: i64, ending_of_short_row: &str) {
+    chain.expect("committed", chain.sql(10, &format!("INSERT INTO entries VALUES ({id}, 1, 5, '2026-03-01', 'gift')")));
+    let short_row = Statement::Insert { table: chain.table("entries"), rows: vec![vec![(-id).into()]] };
+    chain.expect(ending_of_short_row, chain.transaction(10, vec![short_row]));
+}

@@ -1,0 +1,96 @@
+//! The files that Troth 0.2.0 wrote.
+
+use super::*;
+use crate::{governance::proposal, watch::Watcher};
+
+#[test]
+fn servers_that_were_stopped_keep_everything_and_go_on() {
+    let (site, _) = assert_resumes("v2/folders/stopped.tar.xz");
+    assert_chain_goes_on(&site);
+}
+
+#[test]
+fn servers_that_were_killed_keep_their_votes_and_clients_and_jobs_resume() {
+    let (site, expected) = assert_resumes("v2/folders/killed.tar.xz");
+    for log in (0..MIRROR).map(|server| said(&site, server)) {
+        assert!(!log.contains("sits some out"), "{log}");
+    }
+
+    // The import would add its lines again if it made other ids for them.
+    let import = "import entries bank.csv --mapping bank.toml --home other --key net/keys/charity-1.key";
+    succeed(&site, &Vec::from_iter(import.split(' ').chain(CLIENT_OPTIONS)));
+    assert_eq!(site.rows("SELECT count(*), sum(amount) FROM entries WHERE fund = 5"), json!([[3, 5950]]));
+
+    let (query, change) = (expected["watched"]["query"].as_str().unwrap(), &expected["watched"]["change"]);
+    fs::rename(site.path("subscriber"), site.path("changes.home")).unwrap();
+    let watcher = Watcher::start(&site, "changes", &["--network", "net/network.json", "--cursor", "cursor"], query);
+    assert_eq!(json!(watcher.record(&site, &change["height"])), json!([change]));
+
+    let run = run_jobs(&site);
+    assert!(run.code == 0 && run.stdout.contains("entries_by_memo"), "{}{}", run.stdout, run.stderr);
+    let beyond_scope = site.sql_with(&["--key", "staff.key"], "DELETE FROM funds").expect("rejected");
+    assert_eq!(beyond_scope["code"], "write_out_of_scope");
+    assert_chain_goes_on(&site);
+}
+
+#[test]
+fn state_sync_that_was_interrupted_keeps_what_it_had_fetched() {
+    let log = assert_state_sync_is_finished("v2/folders/syncing.tar.xz");
+    assert!(log.contains("kept=") && !log.contains("kept=0"), "{log}");
+}
+
+#[test]
+fn servers_and_homes_go_on_after_a_validator_has_retired() {
+    let (mut site, expected) = unpack("v2/folders/retired.tar.xz");
+    move_to_own_ports(&site, &expected);
+    succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..3]].concat());
+    (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
+    site.mirror(MIRROR, &[]);
+    for server in 0..=MIRROR {
+        assert_has_every_row(&site, server, &expected);
+        assert!(!said(&site, server).contains("snapshot"), "{}", said(&site, server));
+    }
+    for options in [&["--home", "sleeper"][..], &["--home", "new", "--network", "exported.json"]] {
+        site.sql_with(options, "UPDATE funds SET budget = 9").expect("committed");
+    }
+}
+
+#[test]
+fn backup_passes_its_check_and_starts_a_network() {
+    let (mut site, expected) = unpack("v2/folders/retired.tar.xz");
+    move_to_own_ports(&site, &expected);
+    succeed(&site, &["backup", "check", "backup", "--network", "net/network.json"]);
+    // The home has seen blocks after the backup's.
+    fs::remove_dir_all(site.path("home")).unwrap();
+    for folder in &VALIDATORS[..3] {
+        fs::remove_dir_all(site.path(folder).join("data")).unwrap();
+        succeed(&site, &["backup", "restore", "--lose-later-writes", "backup", folder]);
+    }
+    (0..3).for_each(|server| site.serve_aloud(server));
+    assert_has_every_row(&site, 1, &expected);
+    site.sql("UPDATE funds SET budget = 9").expect("committed");
+    succeed(&site, &["backup", "take", "backup", "--network", "net/network.json"]);
+}
+
+#[test]
+fn network_with_tls_that_never_ran_starts() {
+    assert_starts_with_tls("v2/folders/unstarted-tls.tar.xz");
+}
+
+#[test]
+fn saved_answers_and_fork_evidence_prove_the_same() {
+    assert_evidence_proves_the_same("v2/folders/evidence.tar.xz");
+}
+
+#[test]
+fn home_that_has_seen_a_fork_still_refuses() {
+    assert_home_refuses("v2/folders/evidence.tar.xz");
+}
+
+#[test]
+fn saved_proposal_gets_the_same_approval_offline() {
+    let (site, expected) = unpack("v2/folders/evidence.tar.xz");
+    let id = expected["proposal"].as_str().unwrap();
+    let signed = proposal(&site, &format!("sign {id} --from proposal.json --key net/keys/charity-1.key"));
+    assert!(signed.stdout.trim() == expected["approval"] && signed.stderr.contains("validator"), "{}", signed.stderr);
+}

@@ -1,0 +1,31 @@
+# Golden files freeze version 2
+
+## The problem
+
+Rules 2 and the new formats were tested only against files that the same build had written. Once they are released, a changed price or layout would fork a chain or lose data, and no test would notice.
+
+## Decisions
+
+| Choice | Reason |
+|---|---|
+| The six old chains are recorded again under rules 2, two of them shorter, beside six new ones | The prices are shared, but a change that is gated on a field of rules 2 would pass the old files. The twelve take 1.6 MB |
+| The founders and the closing height follow the old fields of a recording | The files of version 1 then keep their encoding. The replay reads every other boundary from the state |
+| Stores with spilled tails and paged crowns come from the chains' recorder | A real server needs over a gigabyte of memory, so a small network never spills. The store of `hostile-keys` took 0.9 MB and was left out. The two that are kept take 0.2 MB, and one has combs |
+| The archived network drops a validator, and adds none | A newcomer's addresses are on the chain, so a test could not move them to free ports. The chain `epochs` covers newcomers |
+| The interrupted state sync gets its chunks through a relay that passes only eight | Progress is saved every 2 s, and so small a state could be copied before that |
+
+## Mutations
+
+We took 47 prices and limits that rules 2 added, raised and lowered each by one, and replayed the chains. One build read the mutation from its environment. The first recording caught 90 of the 94.
+
+| Missed | Why | Added |
+|---|---|---|
+| The price of a revoked column, one way, and the price for each byte of uniqueness by `lower()`, both ways | They were lost in rounding | Both constraints, on the table whose 800 rows rise by one byte each |
+| One more byte in a job's batch | Too few batches ended at the edge | 24 more passes over the table, with writes between them |
+
+All 94 now fail a test. The limit of 1,024 tables and the limits on a regular expression and on an index's condition were not mutated, and no chain is at their edges.
+
+## What failed
+
+One test and two recordings met a chain that stood still for over 10 s. The load average was between 500 and 1,400, and one `fsync` of one byte took up to 15 s when we timed it after the last of them.
+The failed test's archive was then started 22 times with no gap of over 2 s, and the recording succeeded on a file system in memory. So the disk is the likely cause, but that is not proven.
