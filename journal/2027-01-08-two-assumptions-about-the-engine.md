@@ -8,3 +8,21 @@ The peers' votes are still written once, since they are saved late in any case a
 
 **Not every panic in the block log's task is damage.** That task also runs Troth's reporter, so one bug could have made every validator set its log aside. A panic in the reporter now stops the validator and leaves the log alone.
 The engine's own assertions still count as damage, because only their text tells them from a bad checksum. The missing hook is an error type that the log's task returns in place of panicking.
+
+## The other seven
+
+[The manual](../docs/consensus.md#what-troth-assumes-of-the-engine) names a test for each assumption that remains. We cannot change the library in a test, so we broke Troth's side of each and checked that a test failed.
+
+| Assumption | What we broke | Result |
+|---|---|---|
+| No vote leaves while its sender blocks | The record was written on another thread | A new test of real engines on real threads failed |
+| The resolver's framing | The lease did not recognize a reply | A new test against the real resolver failed |
+| | The hedge sent an unknown tag | One of two simulations failed |
+| | Requests for blocks were not timed | Both simulations failed |
+| Holding back finalizations helps a slow disk | None was held back | Two of five simulations failed |
+| A verification may stay pending | One that had waited never ended | Two simulations of wrong clocks failed |
+| A slower clock lengthens timeouts | The clock was never slowed | Both simulations failed |
+| `sign` may refuse | Nothing, since only the library could break it | A new test checks that the engine follows, and votes from the first open view |
+| hyper's `into_parts` on a pending connection | Nothing, since the server no longer calls it | |
+
+Four hooks in the engine would remove most of these: a timeout that the application gives for each view, a future that is awaited between journalling a vote and using it, a first view in which to vote, and a filter on decoded certificates.

@@ -32,3 +32,6 @@ A server without certificates passes on only a finalization from its peers, and 
 It waited in all 9 runs, for up to 70 s, and went on within 6 s in all 5 runs from before the fix that applies. Kills in rounds 4, 5 and 12 did no harm.
 No write can have been confirmed by then, so `troth disk vouch --despite-lost-votes` on the two loses nothing, and it ended the wait within 4 s. A plain vouching did not. To pass on any certificate might mend it, but nobody has tried that.
 We keep the fixes, since the old bug lost confirmed writes. `simulation: lost_disks::two_servers_without_data_recover_before_the_first_block` shows the wait, and is expected to fail. The same test with a later stop passes.
+
+**The wait was fixed on 8 January.** Such a server now answers with the first certificate of any kind that a peer has shown it and that it has verified. Any certificate shows that a round has ended, so no new folder takes the network for new.
+The server still says that it does not vote, so no peer in doubt counts it. An independent review found no fault in that, and the test above now passes. It was not run again on real servers.
