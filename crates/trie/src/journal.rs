@@ -14,6 +14,7 @@
 mod cleaner;
 mod eviction;
 mod log;
+mod overlap;
 mod record;
 mod recovery;
 mod superblock;
@@ -33,6 +34,7 @@ use cleaner::Cleaner;
 use eviction::Eviction;
 use foldhash::HashMap;
 use log::Log;
+use overlap::NewImages;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use superblock::Superblock;
 
@@ -107,12 +109,30 @@ impl Journal {
         let is_full = self.is_memory_full();
         let mut old_roots = std::mem::replace(&mut self.saved, roots.to_vec());
         old_roots.resize(roots.len(), Root::default());
-        for (trie, (old, new)) in (0..).zip(old_roots.iter().zip(roots)) {
-            self.log_difference(trie, &shapes[trie as usize], old, new, is_full)?;
+        let pins = Pins::default();
+        let (mut new_images, mut added) = (NewImages::default(), Vec::new());
+        for (trie, root) in (0..).zip(roots) {
+            let is_written = |segment: &&Segment| segment.images().all(|image| image.location().is_some());
+            let (written, unwritten): (Vec<_>, _) = self.mark_new(root, &pins).into_iter().partition(is_written);
+            new_images.segments.extend(unwritten.into_iter().map(|segment| (trie, segment)));
+            added.push(written);
         }
-        drop(old_roots);
-        self.evict(shapes)?;
-        self.clean(shapes, self.log.written_bytes() - written_before)?;
+        new_images.write_during(&storage.file, || {
+            let mut tries = (0..).zip(shapes).zip(old_roots.iter().zip(&added));
+            tries.try_for_each(|((trie, shape), (old, added))| self.log_difference(trie, shape, old, added, is_full))
+        })?;
+        new_images.sync_during(&storage.file, || {
+            for &(trie, segment) in &new_images.segments {
+                self.usage.add(segment);
+                segment.set_charge(None);
+                self.log.put(&storage.file, trie, segment)?;
+            }
+            drop(old_roots);
+            self.evict(shapes)?;
+            self.clean(shapes, self.log.written_bytes() - written_before)
+        })?;
+        // They would keep the extents of the pages that were evicted from being reused.
+        drop(pins);
         self.log.flush(&storage.file)?;
         let (note, rest) = note.split_at(note.len().min(superblock::NOTE_BYTES_MAX));
         self.rest_of_note = (!rest.is_empty()).then(|| storage.file.write(rest.to_vec())).transpose()?;
@@ -135,25 +155,36 @@ impl Journal {
         Ok(())
     }
 
-    /// Visits only the paths that changed, since a node that was saved before is shared by both versions.
-    fn log_difference(
-        &mut self,
-        trie: u32,
-        shape: &Shape,
-        old: &Root,
-        new: &Root,
-        is_full: bool,
-    ) -> Result<(), StoreError> {
-        let shared = SAVED + 1 + (self.sequence % u64::from(u32::MAX - SAVED)) as u32;
-        let pins = Pins::default();
-        let added = Vec::from_iter(new.segments_where(&pins, |label| {
+    /// The mark of the nodes that this save shares with the last.
+    fn shared_mark(&self) -> u32 {
+        SAVED + 1 + (self.sequence % u64::from(u32::MAX - SAVED)) as u32
+    }
+
+    /// Returns the segments that no save has had. It visits only the paths that changed, since a node that was saved before
+    /// is shared by both versions.
+    fn mark_new<'r>(&self, root: &'r Root, pins: &'r Pins) -> Vec<&'r Segment> {
+        let shared = self.shared_mark();
+        let added = root.segments_where(pins, |label| {
             let is_new = label.mark() == 0;
             label.set_mark(if is_new { SAVED } else { shared });
             if is_new {
                 label.set_saved_in(self.sequence as u32);
             }
             is_new
-        }));
+        });
+        added.collect()
+    }
+
+    /// Records the `added` segments, whose images are written, and the end of those of `old` that are no longer shared.
+    fn log_difference(
+        &mut self,
+        trie: u32,
+        shape: &Shape,
+        old: &Root,
+        added: &[&Segment],
+        is_full: bool,
+    ) -> Result<(), StoreError> {
+        let (shared, pins) = (self.shared_mark(), Pins::default());
         let mut removed = Vec::from_iter(old.segments_where(&pins, |label| label.mark() != shared).map(Some));
 
         // A segment that only gained rows in its tail still has the image of the segment that it replaces.

@@ -2,11 +2,15 @@
 //!
 //! One descent waits for memory at each of its lowest nodes in turn. Many descents that go a level at a time wait together.
 
-use super::{Pins, Tree};
+use super::{Pins, Root, Tree};
 use crate::bits;
+use smallvec::SmallVec;
+use std::collections::VecDeque;
 
 /// Nobody pays for a prefetch, and a writer can make a path thousands of nodes long.
 const STEPS_MAX: usize = 40;
+/// About as many nodes as a processor can wait for at once.
+pub(crate) const PREFETCHED_TOGETHER: usize = 16;
 
 /// Where a descent stands.
 #[derive(Clone, Copy)]
@@ -36,6 +40,36 @@ pub(crate) fn prefetch_paths<T>(pins: &Pins, top: &Tree, sorted: &[T], key_of: i
             }
         }
         std::mem::swap(&mut level, &mut next_level);
+    }
+}
+
+impl Root {
+    /// Fetches the nodes that are in memory on the way to each key in its trie into the processor's cache.
+    pub(crate) fn prefetch_each<'a>(paths: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+        let pins = Pins::default();
+        let mut descents: SmallVec<[_; PREFETCHED_TOGETHER]> =
+            paths.filter_map(|(root, key)| Some((Cursor::at(root.0.as_ref()?), key))).collect();
+        for _ in 0..STEPS_MAX {
+            descents.retain(|(cursor, key)| {
+                let Tree::Branch(branch) = cursor.tree else { return cursor.enter_page(&pins) };
+                *cursor = Cursor::at(&branch[usize::from(bits::is_set(key, branch.prefix_bits()))]);
+                true
+            });
+        }
+    }
+
+    /// Every node in memory, each after its parent. A pass in pre-order would wait for memory at nearly every node.
+    pub(crate) fn nodes_unordered<'r>(&'r self, pins: &'r Pins) -> impl Iterator<Item = &'r Tree> {
+        let (mut ahead, mut fetched) = (Vec::from_iter(&self.0), VecDeque::new());
+        std::iter::from_fn(move || {
+            while fetched.len() < PREFETCHED_TOGETHER
+                && let Some(tree) = ahead.pop()
+            {
+                tree.prefetch();
+                fetched.push_back(tree);
+            }
+            fetched.pop_front().inspect(|tree| ahead.extend(pins.resident_children(tree).iter().rev()))
+        })
     }
 }
 

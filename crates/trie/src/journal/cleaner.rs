@@ -4,7 +4,12 @@
 //! them to the end of the log lets its start be dropped.
 
 use super::Journal;
-use crate::{Root, Shape, StoreError, crown::Pins, segment::Tail, storage::Access};
+use crate::{
+    Root, Shape, StoreError,
+    crown::{PREFETCHED_TOGETHER, Pins},
+    segment::Tail,
+    storage::Access,
+};
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 /// The log may grow to this many times the size of its live records. A start reads all of it.
@@ -77,7 +82,8 @@ impl Cleaner {
             let pins = Pins::default();
             let mut live = Vec::new();
             for (trie, root) in (0..).zip(roots) {
-                live.extend(root.segments(&pins).map(|segment| (segment.record.load(Relaxed), trie, segment)));
+                let segments = root.nodes_unordered(&pins).filter_map(|tree| pins.stored(tree));
+                live.extend(segments.map(|segment| (segment.record.load(Relaxed), trie, segment)));
             }
             live.sort_unstable_by_key(|&(record, ..)| record);
             let (oldest, others) = live.split_at((live.len() / QUEUED_SHARE).max(QUEUED_MIN).min(live.len()));
@@ -85,6 +91,10 @@ impl Cleaner {
             for &(record, trie, segment) in oldest {
                 self.queue.push_back(Queued { record, trie, prefix: segment.label().prefix.into() });
             }
+        }
+        if self.queue.len().is_multiple_of(PREFETCHED_TOGETHER) {
+            let next = self.queue.iter().take(PREFETCHED_TOGETHER);
+            Root::prefetch_each(next.map(|next| (&roots[next.trie as usize], &*next.prefix)));
         }
         self.queue.pop_front()
     }

@@ -7,7 +7,7 @@
 use super::Journal;
 use crate::{
     Root, Shape, StoreError, Usage,
-    crown::{CrownPage, NodeId, Pins, Tree},
+    crown::{CrownPage, NodeId, PREFETCHED_TOGETHER, Pins, Tree},
     segment::{Contents, Segment, Spill, Tail},
     storage::Access,
 };
@@ -122,7 +122,7 @@ impl Journal {
         let pins = Pins::default();
         let mut all = Vec::new();
         for (trie, root) in self.saved.iter().enumerate() {
-            for tree in root.nodes_where(&pins, |_| true).filter(|tree| excess.applies_to(tree)) {
+            for tree in root.nodes_unordered(&pins).filter(|tree| excess.applies_to(tree)) {
                 // A start does not know how long each node had been idle.
                 let idle_saves = (self.sequence as u32).wrapping_sub(tree.label().saved_in());
                 let waste = waste(tree, idle_saves.min(self.eviction.saves_since_start));
@@ -159,6 +159,10 @@ impl Journal {
             && let Some(excess) = self.excess()
             && let Some(Candidate { trie, prefix, id }) = self.eviction.queue.pop()
         {
+            if self.eviction.queue.len().is_multiple_of(PREFETCHED_TOGETHER) {
+                let next = self.eviction.queue.iter().rev().take(PREFETCHED_TOGETHER);
+                Root::prefetch_each(next.map(|next| (&self.saved[next.trie], &*next.prefix)));
+            }
             let pins = Pins::default();
             let found = self.saved[trie].resident_path(&pins, &prefix).find(|tree| tree.id() == id);
             match found.filter(|tree| excess.applies_to(tree)) {

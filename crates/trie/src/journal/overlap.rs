@@ -1,0 +1,56 @@
+//! Gives part of a large save to a second thread.
+//!
+//! A server that is catching up can execute only as fast as it saves. The thread is the save's own and not a pool's, since
+//! a pool's threads may all be waiting for this save. See `journal/2027-01-08-catching-up-on-four-cores.md`.
+
+use crate::{StoreError, file::File, segment::Segment};
+use std::{
+    panic,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    thread,
+};
+
+/// Fewer images are written in a few milliseconds, which is not worth a further sync.
+const OVERLAPPED_IMAGES_MIN: usize = 128;
+
+/// The segments of a save that have an image to write, each with the number of its trie.
+#[derive(Default)]
+pub struct NewImages<'a> {
+    pub segments: Vec<(u32, &'a Segment)>,
+}
+
+impl NewImages<'_> {
+    /// Writes the images while `work` runs. This thread then helps with those that are left.
+    pub fn write_during(&self, file: &File, work: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+        let next = AtomicUsize::new(0);
+        let write = || {
+            while let Some((_, segment)) = self.segments.get(next.fetch_add(1, Relaxed)) {
+                segment.images().try_for_each(|image| image.write(file))?;
+            }
+            Ok(())
+        };
+        self.overlap(write, || work().and_then(|()| write()))
+    }
+
+    /// May sync what has been written while `work` runs, which leaves less for the sync that must follow.
+    pub fn sync_during(&self, file: &File, work: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+        self.overlap(|| file.sync(), work)
+    }
+
+    /// `help` is left out if the save is small, or the system has no thread to spare.
+    fn overlap(
+        &self,
+        help: impl FnOnce() -> Result<(), StoreError> + Send,
+        work: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        if self.segments.len() < OVERLAPPED_IMAGES_MIN {
+            return work();
+        }
+        thread::scope(|scope| {
+            let helper = thread::Builder::new().name("save-helper".into()).spawn_scoped(scope, help);
+            let worked = work();
+            let helped = helper.map(|helper| helper.join().unwrap_or_else(|cause| panic::resume_unwind(cause)));
+            helped.unwrap_or(Ok(())).and(worked)
+        })
+    }
+}
