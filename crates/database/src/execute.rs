@@ -7,6 +7,7 @@ mod conflict;
 mod effort;
 mod epochs;
 mod folded;
+mod foresight;
 mod generate;
 mod governance;
 mod harmless;
@@ -34,24 +35,30 @@ pub use work::Allowance;
 
 use crate::{State, loan::Meter};
 use admit::CANDIDATES_PER_THREAD_MIN;
+use ahead::{BATCH_TRANSACTIONS, ReadAhead};
 use claims::Balances;
 use junk::InVain;
 use quota::Ledger;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet, HashSet},
+};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, EpochConfig, Header, Height, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Timestamp,
-    Transaction, Version,
+    Cell, Ending, EpochConfig, Header, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Timestamp,
+    Transaction, TransactionId, Version,
     system::{headers, receipts},
     wire,
 };
-use troth_trie::StoreError;
+use troth_trie::{StoreError, WantedReads};
 use work::Spending;
 
 /// A decoded transaction can be 72 times larger than its bytes. So only a block's first transactions are decoded and read
 /// ahead together, and each of the others is decoded in its turn.
 const DECODED_AHEAD_BYTES_MAX: usize = SignedTransaction::BYTES_MAX;
+/// Enough to keep eight threads busy. With more, the reads that the tries will need would wait behind them.
+const BATCHES_AHEAD: usize = 8;
 
 pub struct Executed {
     pub state: State,
@@ -105,29 +112,33 @@ pub fn block(
     let signers = parent.admits_each(candidates, time)?;
     let may_start = work::may_start(parent.rules(), allowance, candidates, &signers);
     // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
-    let likely = (0..decoded.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));
+    let likely = decoded.iter().enumerate().map(|(n, one)| (&candidates[n], may_start[n].then_some(one)));
     let likely = ahead::affordable(parent, likely);
-    let cache_rows = || parent.cache_replaced_rows(&likely);
-    let (cached, balances) = rayon::join(cache_rows, || Balances::foresee(parent, &likely));
-    cached?;
 
     let mut tables = Tables::new(parent);
     let mut run = Run {
         spending: Spending::within(parent.rules(), allowance),
         ledger: Ledger::new(parent, time),
+        included: HashSet::with_capacity(candidates.len()),
         included_bytes: BTreeMap::new(),
+        left_out: Vec::new(),
         revoked: BTreeSet::new(),
+        announced: BTreeSet::new(),
     };
     tables.network = parent_header.network;
     tables.time = time;
     tables.meter = meter;
     tables.epoch = parent_header.epoch + u64::from(matches!(transition, Some(Transition::Open(_))));
-    tables.balances = balances;
+    tables.balances = Balances::of_block(parent);
     tables.build = parent.partial_build()?;
     tables.generators = generate::Generators::of_block(parent.catalogue(), parent_header);
     transition.into_iter().try_for_each(|transition| transition.apply(&mut tables, height, parent_header))?;
-    let left_out = run_in_turn(&mut tables, &mut run, height, time, candidates, decoded, signers)?;
-    let Run { spending, mut ledger, included_bytes, revoked } = run;
+    run.run_decoded(&mut tables, candidates, &signers, &decoded, &ReadAhead::new(parent, &likely))?;
+    drop(decoded);
+    for n in first.len()..candidates.len() {
+        run.run_one(&mut tables, n, &candidates[n], signers[n], None)?;
+    }
+    let Run { spending, mut ledger, included_bytes, left_out, revoked, .. } = run;
     let in_vain = junk::charge(parent, &mut ledger, time, candidates, &left_out, &may_start)?;
     ledger.record(&mut tables)?;
 
@@ -157,25 +168,57 @@ pub fn block(
 struct Run<'a> {
     spending: Spending<'a>,
     ledger: Ledger<'a>,
+    included: HashSet<TransactionId>,
     included_bytes: BTreeMap<i64, usize>,
+    left_out: Vec<(usize, Inadmissible)>,
     revoked: BTreeSet<PublicKey>,
+    /// The servers that have announced themselves.
+    announced: BTreeSet<PublicKey>,
 }
 
-/// Runs each candidate that may be included, and records its receipt. Returns the others.
-fn run_in_turn(
-    tables: &mut Tables,
-    Run { spending, ledger, included_bytes, revoked }: &mut Run,
-    height: Height,
-    time: Timestamp,
-    candidates: &[SignedTransaction],
-    decoded: Vec<Transaction>,
-    signers: Vec<Result<Signer, Inadmissible>>,
-) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
-    let (mut included, mut left_out) = (HashSet::with_capacity(candidates.len()), Vec::new());
-    let (mut decoded, mut announced) = (decoded.into_iter(), BTreeSet::new());
-    let rules = tables.schema().catalogue.rules();
-    for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
-        let decoded = decoded.next();
+impl Run<'_> {
+    /// Runs the first candidates, while the pool's other threads do all the waiting for the disk that can be foreseen.
+    fn run_decoded(
+        &mut self,
+        tables: &mut Tables,
+        candidates: &[SignedTransaction],
+        signers: &[Result<Signer, Inadmissible>],
+        decoded: &[Transaction],
+        read_ahead: &ReadAhead,
+    ) -> Result<(), StoreError> {
+        rayon::in_place_scope(|scope| {
+            // This thread takes one batch itself, so a small block wakes no other.
+            let mut unassigned = 1..read_ahead.batches();
+            let mut assign = |batches| {
+                unassigned.by_ref().take(batches).for_each(|_| scope.spawn(|_| _ = read_ahead.prepare_next()));
+            };
+            assign(BATCHES_AHEAD);
+            for (batch, transactions) in decoded.chunks(BATCH_TRANSACTIONS).enumerate() {
+                let reads = tables.take_wanted_reads();
+                if !reads.is_empty() {
+                    scope.spawn(|_| reads.into_iter().for_each(WantedReads::start));
+                }
+                assign(1);
+                tables.balances.foreseen.extend(read_ahead.wait_for(batch)?);
+                for (n, transaction) in (batch * BATCH_TRANSACTIONS..).zip(transactions) {
+                    self.run_one(tables, n, &candidates[n], signers[n], Some(transaction))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Runs the candidate at this place if it may be included, and records its receipt.
+    fn run_one(
+        &mut self,
+        tables: &mut Tables,
+        place: usize,
+        candidate: &SignedTransaction,
+        signer: Result<Signer, Inadmissible>,
+        decoded: Option<&Transaction>,
+    ) -> Result<(), StoreError> {
+        let Self { spending, ledger, included, included_bytes, left_out, revoked, announced } = self;
+        let (rules, height, time) = (tables.parent.rules(), tables.parent.height().next(), tables.time);
         let is_announcement = rules.has_governance && signer.is_ok_and(Signer::is_server);
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
@@ -187,11 +230,11 @@ fn run_in_turn(
             }
             _ => Err(Inadmissible::BlockFull),
         };
-        let Ok((signer, version, (account, refusal))) = admitted.map_err(|why| left_out.push((n, why))) else {
-            continue;
+        let Ok((signer, version, (account, refusal))) = admitted.map_err(|why| left_out.push((place, why))) else {
+            return Ok(());
         };
 
-        let transaction = &decoded.unwrap_or_else(|| tables.meter.decode(candidate));
+        let transaction = &*decoded.map_or_else(|| Cow::Owned(tables.meter.decode(candidate)), Cow::Borrowed);
         tables.apply_if_much_waits()?;
         tables.begin(version, rules.transaction_work_max);
         let ran = match refusal.or_else(|| ledger.beyond_scope(transaction)) {
@@ -221,8 +264,8 @@ fn run_in_turn(
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
         ledger.pay(signer, candidate.signer(), account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
+        Ok(())
     }
-    Ok(left_out)
 }
 
 impl From<StoreError> for Failure {

@@ -8,9 +8,10 @@ mod combs;
 pub use combs::CombEffort;
 
 use crate::{
-    Root, Storage, StoreError,
+    Root, StoreError,
     comb::{COMB_WEIGHT, KeptCombs},
     crown::{NodeId, Pins, Tree},
+    file::Location,
     rule::{self, SEGMENT_WEIGHT},
     segment::Segment,
     storage::Access,
@@ -82,6 +83,8 @@ pub struct Forecast {
     last_looked_in: NodeId,
     sought_in_combs: HashSet<Vec<u8>>,
     pub kept_combs: KeptCombs,
+    /// The images and tails that the changes will need, and for which nobody has asked the disk yet.
+    pub wanted: Vec<Location>,
 }
 
 /// What the waiting changes do to one segment.
@@ -96,7 +99,6 @@ struct Changed {
 }
 
 impl Forecast {
-    /// Also asks the disk for any image that the change will need, so that it is read while the statements go on.
     pub fn change(
         &mut self,
         access: Access,
@@ -121,7 +123,7 @@ impl Forecast {
             }
         }
 
-        let changed = self.changed(access.storage, segment);
+        let (changed, wanted) = self.changed(segment);
         let weight = rule::weight(row);
         if deletes {
             changed.weight = changed.weight.saturating_sub(weight);
@@ -144,14 +146,14 @@ impl Forecast {
             !deletes && rule::version(access.shape.id.era, row).is_ok_and(|own| own > segment.base.newest_version);
         if let Some(spine) = &segment.spine {
             // Only reading the comb could tell which side changes, and whether its tail is folded.
-            changed.rebuild(access.storage, segment, spine.facts.side_weight_max.into(), &mut effort);
+            changed.rebuild(wanted, segment, spine.facts.side_weight_max.into(), &mut effort);
         } else if !rule::is_within_one_fold(segment.weight, changed.weight) {
-            changed.rebuild(access.storage, segment, segment.weight, &mut effort);
+            changed.rebuild(wanted, segment, segment.weight, &mut effort);
         } else if !is_new {
-            changed.rebuild(access.storage, segment, weight * REHASHED_PER_WEIGHT, &mut effort);
+            changed.rebuild(wanted, segment, weight * REHASHED_PER_WEIGHT, &mut effort);
         }
         if deletes {
-            let still_heavy = self.unite(access.storage, &path, &mut effort);
+            let still_heavy = self.unite(&path, &mut effort);
             self.lighten_side(&path, &mut effort);
             self.regroup(&path[..still_heavy], &mut effort);
         } else {
@@ -166,7 +168,7 @@ impl Forecast {
     /// Notes that a deleted row is back. Otherwise its segment would seem to have room, and could be split for nothing.
     pub fn restore(&mut self, access: Access, root: &Root, key: &[u8], row: &[u8]) -> Result<(), StoreError> {
         if let Some(segment) = root.descend(access, &Pins::default(), key)?.and_then(Tree::stored) {
-            self.changed(access.storage, segment).weight += rule::weight(row);
+            self.changed(segment).0.weight += rule::weight(row);
         }
         Ok(())
     }
@@ -175,7 +177,7 @@ impl Forecast {
     /// every row again, so deleting from a tiny segment can cost as much as its largest neighbour.
     ///
     /// It returns how many steps at the start of `path` stay heavy.
-    fn unite(&mut self, storage: &Storage, path: &[&Tree], effort: &mut Effort) -> usize {
+    fn unite(&mut self, path: &[&Tree], effort: &mut Effort) -> usize {
         for (depth, &step) in path.iter().enumerate().rev() {
             let below: u32 = step.children().iter().map(|child| self.least_weight(child)).sum();
             if below >= SEGMENT_WEIGHT {
@@ -186,7 +188,8 @@ impl Forecast {
             self.light_branches.insert(step.id(), below + sides.map_or(0, |sides| self.least_weight_of(sides)));
             let children = step.children().iter().filter(|child| matches!(child, Tree::Segment(_)));
             for segment in children.filter_map(Tree::stored).chain(sides) {
-                self.changed(storage, segment).rebuild(storage, segment, segment.weight, effort);
+                let (changed, wanted) = self.changed(segment);
+                changed.rebuild(wanted, segment, segment.weight, effort);
             }
         }
         0
@@ -203,9 +206,9 @@ impl Forecast {
         self.changed.get(&segment.label().id()).map_or(segment.weight, |changed| changed.least_weight)
     }
 
-    fn changed(&mut self, storage: &Storage, segment: &Segment) -> &mut Changed {
-        self.changed.entry(segment.label().id()).or_insert_with(|| {
-            segment.tail_location().into_iter().for_each(|location| storage.file.prefetch(location));
+    fn changed(&mut self, segment: &Segment) -> (&mut Changed, &mut Vec<Location>) {
+        let changed = self.changed.entry(segment.label().id()).or_insert_with(|| {
+            self.wanted.extend(segment.tail_location());
             let weight = segment.weight;
             Changed {
                 weight,
@@ -215,7 +218,8 @@ impl Forecast {
                 has_split: false,
                 chained_segments: 0,
             }
-        })
+        });
+        (changed, &mut self.wanted)
     }
 
     pub fn look_up(&mut self, access: Access, root: &Root, key: &[u8]) -> Result<LookUpEffort, StoreError> {
@@ -244,7 +248,7 @@ impl Forecast {
 
 impl Changed {
     /// Adds the work of reading `segment` and of hashing this much of it again, as far as no earlier change has.
-    fn rebuild(&mut self, storage: &Storage, segment: &Segment, rehashed_weight: u32, effort: &mut Effort) {
+    fn rebuild(&mut self, wanted: &mut Vec<Location>, segment: &Segment, rehashed_weight: u32, effort: &mut Effort) {
         let rehashed_weight = rehashed_weight.min(segment.weight - self.rehashed_weight);
         self.rehashed_weight += rehashed_weight;
         effort.rehashed_weight += rehashed_weight;
@@ -252,7 +256,7 @@ impl Changed {
             self.is_read = true;
             effort.read_weight += segment.weight;
             effort.read_pages += u32::from(segment.base.pages);
-            segment.image_location().into_iter().for_each(|location| storage.file.prefetch(location));
+            wanted.extend(segment.image_location());
         }
     }
 }

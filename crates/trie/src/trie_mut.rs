@@ -1,7 +1,7 @@
 //! Making the next version of a trie.
 
 use crate::{
-    Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, effort::Forecast, merge::merge,
+    Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, WantedReads, effort::Forecast, merge::merge,
     rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
 };
 use std::sync::Arc;
@@ -12,6 +12,8 @@ pub type Change = (Vec<u8>, Option<Arc<[u8]>>);
 /// About how much memory a change holds until it is saved: a new tail and its share of a new path through the crown.
 const BYTES_PER_CHANGE: usize = 2048;
 const BYTES_PER_REHASHED_WEIGHT: usize = 96;
+/// A draft asks the disk itself for so many reads that nobody has taken, as in the middle of a large transaction.
+const WANTED_READS_MAX: usize = 256;
 
 /// A trie that is being changed. Changes wait until the trie is scanned or finished. After an error, drop it.
 pub struct TrieMut<'a> {
@@ -54,10 +56,18 @@ impl<'a> TrieMut<'a> {
     /// Says what it will cost to insert `row`, or with `deletes` to delete it. Call it just before [`Self::set`].
     pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Result<Effort, StoreError> {
         let effort = self.forecast.change(self.access, &self.root, key, row, deletes)?;
+        if self.forecast.wanted.len() >= WANTED_READS_MAX {
+            self.take_wanted_reads().start();
+        }
         self.new_bytes += BYTES_PER_REHASHED_WEIGHT * effort.rehashed_weight as usize
             + BYTES_PER_WEIGHT * effort.comb_weight_written as usize
             + effort.opened.seal_bytes as usize;
         Ok(effort)
+    }
+
+    /// The reads that the changes forecast since the last call will need.
+    pub fn take_wanted_reads(&mut self) -> WantedReads<'a> {
+        WantedReads { storage: self.access.storage, locations: std::mem::take(&mut self.forecast.wanted) }
     }
 
     /// Says what [`Self::get`] will cost.
@@ -86,6 +96,7 @@ impl<'a> TrieMut<'a> {
 
     /// This changes the forecasts, so every server must call it at the same points.
     pub fn apply_waiting(&mut self) -> Result<(), StoreError> {
+        self.take_wanted_reads().start();
         let changes = self.waiting.take();
         if !changes.is_empty() {
             self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);

@@ -1,10 +1,14 @@
 //! Reading what a transaction will need before its turn comes, so that a block need not wait for the disk.
 //!
+//! Transactions run one at a time, on one thread. Meanwhile the others prepare the transactions that come next.
 //! None of this is charged, and none of it can change a result.
 
-use super::{tables::pinned_primary_key, work};
+use super::{claims::Foreseen, foresight::Foresight, tables::pinned_primary_key, work};
 use crate::State;
-use rayon::prelude::*;
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 use troth_model::{
     Cell, SignedTransaction, Statement, TableId, Transaction,
     row::{self, Cells},
@@ -18,24 +22,68 @@ const ROWS_MAX: usize = 64;
 /// Of those that are read for a transaction that may fail at once, and so pay no more than its least charge.
 const UNPAID_ROWS_MAX: usize = 4;
 
-impl State {
-    /// Caches the rows that each transaction's first updates and deletes name. Statements run one at a time, but here the
-    /// disk is asked for all of them at once.
-    pub(super) fn cache_replaced_rows(&self, transactions: &[&Transaction]) -> Result<(), StoreError> {
-        let rows =
-            || transactions.par_iter().with_min_len(16).flat_map_iter(|one| replaced(self, one).take(UNPAID_ROWS_MAX));
-        rows().try_for_each(|(table, like)| self.start_reading(table, &like))?;
-        rows().try_for_each(|(table, like)| self.read_ahead(table, &like))
+/// A batch is enough work to be worth handing to another thread.
+pub const BATCH_TRANSACTIONS: usize = 32;
+
+/// A block's first transactions, in batches that any thread may prepare while earlier ones run.
+pub struct ReadAhead<'a> {
+    parent: &'a State,
+    /// By their places among the candidates. Those that will not run are left out.
+    likely: &'a [Option<&'a Transaction>],
+    foresight: Foresight<'a>,
+    prepared: Vec<OnceLock<Result<Foreseen, StoreError>>>,
+    next_batch: AtomicUsize,
+}
+
+impl<'a> ReadAhead<'a> {
+    pub fn new(parent: &'a State, likely: &'a [Option<&'a Transaction>]) -> Self {
+        let foresight = Foresight::new(parent, likely.iter().flatten().count());
+        let prepared = likely.chunks(BATCH_TRANSACTIONS).map(|_| OnceLock::new()).collect();
+        Self { parent, likely, foresight, prepared, next_batch: 0.into() }
+    }
+
+    pub fn batches(&self) -> usize {
+        self.prepared.len()
+    }
+
+    /// Prepares the first batch that no thread has begun. Returns false if there is none.
+    pub fn prepare_next(&self) -> bool {
+        self.prepare(self.next_batch.fetch_add(1, Relaxed)).is_some()
+    }
+
+    /// Returns the groups that were added up for this batch. While another thread prepares it, this one prepares later ones.
+    pub fn wait_for(&self, batch: usize) -> Result<Foreseen, StoreError> {
+        while self.prepared.get(batch).is_some_and(|prepared| prepared.get().is_none()) && self.prepare_next() {}
+        self.prepare(batch).cloned().unwrap_or(Ok(Foreseen::new()))
+    }
+
+    fn prepare(&self, batch: usize) -> Option<&Result<Foreseen, StoreError>> {
+        let (parent, transactions) = (self.parent, self.likely.chunks(BATCH_TRANSACTIONS).nth(batch)?);
+        let transactions = || transactions.iter().copied().flatten();
+        Some(self.prepared[batch].get_or_init(|| {
+            // An insert looks its key up too, and a filter lets a few of those through to the disk.
+            let looked_up = |one| replaced(parent, one).chain(inserted(parent, one)).take(UNPAID_ROWS_MAX);
+            let mut reading = Vec::new();
+            for (table, like) in transactions().flat_map(looked_up) {
+                if parent.start_reading(table, &like)? {
+                    reading.push((table, like));
+                }
+            }
+            let foreseen = self.foresight.add_up(transactions());
+            reading.iter().try_for_each(|(table, like)| parent.read_ahead(*table, like))?;
+            Ok(foreseen)
+        }))
     }
 }
 
 /// The first of the `candidates`, decoded, as far as a block could pay for reading ahead. A lying leader may offer many more.
 pub fn affordable<'a>(
     state: &State,
-    candidates: impl Iterator<Item = (&'a SignedTransaction, &'a Transaction)>,
-) -> Vec<&'a Transaction> {
+    candidates: impl Iterator<Item = (&'a SignedTransaction, Option<&'a Transaction>)>,
+) -> Vec<Option<&'a Transaction>> {
     let mut all = 0;
-    let fits = |&(candidate, transaction): &(&SignedTransaction, &Transaction)| {
+    let fits = |&(candidate, transaction): &(&SignedTransaction, Option<&Transaction>)| {
+        let Some(transaction) = transaction else { return true };
         let rows = inserted(state, transaction).chain(replaced(state, transaction)).count() as u64;
         all += work::least(state.rules(), candidate) + rows * UNITS_PER_ROW;
         all <= state.rules().block_work_max
@@ -82,7 +130,7 @@ mod tests {
                 vec![Statement::Insert { table: system::keys::TABLE, rows: vec![vec![Value::Int(1)]; rows] }];
             let one =
                 Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(0), reads: None, statements };
-            affordable(&state, std::iter::repeat_n((&one.clone().sign(Hash::default(), &key), &one), 5000)).len()
+            affordable(&state, std::iter::repeat_n((&one.clone().sign(Hash::default(), &key), Some(&one)), 5000)).len()
         };
         assert_eq!(affordable_of_5000(1), 5000);
         let look_ups = affordable_of_5000(ROWS_MAX) * ROWS_MAX;

@@ -1,18 +1,17 @@
 //! Guards, and rules over sums.
 
 use super::{
-    Failure, ahead,
+    Failure,
     harmless::is_harmless,
     search::{self, Search},
     tables::{Tables, pinned_primary_key},
-    work::{self, Work},
+    work::Work,
 };
 use crate::{State, choose::Sought, price};
-use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::{BTreeMap, btree_map::Entry};
 use troth_model::{
     Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Reason, RuleKind, Scalar, Table, TableId, Tally,
-    Transaction, Unmet, Value,
+    Unmet, Value,
     reason::{Columns, Comparands, Constraint, Sample},
     row,
 };
@@ -50,19 +49,13 @@ pub struct Balances {
     committed: BTreeMap<GroupName, Figures>,
     /// What the current transaction has added.
     changes: BTreeMap<GroupName, Figures>,
-    /// Groups that were added up beforehand, side by side, and the work that it took. Whoever touches one first pays
+    /// Groups that were added up beforehand, and the work that it took. Whoever touches one first pays
     /// that, so the block comes out just as it would have without them.
-    foreseen: BTreeMap<GroupName, (Vec<i128>, u64)>,
+    pub foreseen: Foreseen,
 }
 
-/// Foresight may be wasted on a transaction that pays nothing for it, so there is only so much for each.
-const ROWS_FORESEEN: usize = 4;
-const WORK_FORESEEN: u64 = 500;
-const GROUPS_FORESEEN: usize = (work::BLOCK_MAX / WORK_FORESEEN) as usize;
-/// For each transaction of the block. It is about twice the least that one pays.
-const WORK_FORESEEN_ON_AVERAGE: u64 = 200;
-/// The work is added up after each batch, so that what is foreseen does not depend on the threads.
-const GROUPS_IN_BATCH: usize = 64;
+pub type Foreseen = BTreeMap<GroupName, (Vec<i128>, u64)>;
+
 /// A group that goes unread is still held until its block ends. This is about the least that adding one up costs.
 const WORK_PER_UNREAD_GROUP: u64 = 10;
 
@@ -85,35 +78,11 @@ impl Figures {
 }
 
 /// A table, the number of one of its rules, and the values that the rule groups by.
-type GroupName = (TableId, usize, Vec<Value>);
+pub type GroupName = (TableId, usize, Vec<Value>);
 
 impl Balances {
-    /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
-    pub fn foresee(parent: &State, candidates: &[&Transaction]) -> Self {
-        let (tables, mut touched) = (&parent.0.schema.enforced, BTreeSet::new());
-        let skips_harmless = parent.rules().skips_harmless_sums;
-        for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
-            let needs_check = |(_, Balance { figures, claim, .. }): &(_, &Balance)| {
-                !skips_harmless || !is_harmless(claim, &Vec::from_iter(figures.iter().map(|one| one.share_of(&row))))
-            };
-            touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).filter(needs_check).map(|(name, _)| name));
-        }
-        let touched = Vec::from_iter(touched.into_iter().take(GROUPS_FORESEEN));
-        let foresee = |name| {
-            let mut work = Work::up_to(WORK_FORESEEN);
-            (name, figures_before(parent, name, &mut work).ok(), work.done())
-        };
-        let (mut foreseen, mut spent) = (BTreeMap::new(), 0);
-        for batch in touched.chunks(GROUPS_IN_BATCH) {
-            if spent > candidates.len() as u64 * WORK_FORESEEN_ON_AVERAGE {
-                break;
-            }
-            for (name, values, took) in batch.par_iter().map(foresee).collect::<Vec<_>>() {
-                foreseen.extend(values.map(|values| (name.clone(), (values, took))));
-                spent += took;
-            }
-        }
-        Self { skips_harmless, foreseen, ..Self::default() }
+    pub fn of_block(parent: &State) -> Self {
+        Self { skips_harmless: parent.rules().skips_harmless_sums, ..Self::default() }
     }
 
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
@@ -200,7 +169,7 @@ impl Balances {
 }
 
 /// The group that `row` belongs to under each of its table's rules over sums.
-fn groups_of<'t>(id: TableId, table: &'t Table, row: &[Cell]) -> impl Iterator<Item = (GroupName, &'t Balance)> {
+pub fn groups_of<'t>(id: TableId, table: &'t Table, row: &[Cell]) -> impl Iterator<Item = (GroupName, &'t Balance)> {
     table.rules.iter().enumerate().filter_map(move |(number, rule)| {
         let RuleKind::Balance(balance) = &rule.kind else { return None };
         let group = balance.group_by.iter().map(|&column| row::cell(row, column).to_value()).collect();
@@ -208,7 +177,7 @@ fn groups_of<'t>(id: TableId, table: &'t Table, row: &[Cell]) -> impl Iterator<I
     })
 }
 
-fn figures_before(parent: &State, (id, number, group): &GroupName, work: &mut Work) -> Result<Vec<i128>, Failure> {
+pub fn figures_before(parent: &State, (id, number, group): &GroupName, work: &mut Work) -> Result<Vec<i128>, Failure> {
     let rule = &parent.0.schema.enforced[usize::from(id.0)].rules[*number];
     let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances have groups") };
     balance.figures.iter().map(|figure| add_up(parent, *id, &balance.group_by, group, figure, work)).collect()
@@ -249,40 +218,4 @@ fn comparands(claim: &Claim, sides: [Scalar; 2], scales: &[u8]) -> Box<Comparand
     let scale = claim.left.scale(&of_figure).max(claim.right.scale(&of_figure));
     let [left, right] = sides.map(|side| Sample::scaled(side, scale));
     Box::new(Comparands { left, comparison: claim.comparison, right })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::StateBuilder;
-    use std::sync::Arc;
-    use troth_model::{SecretKey, Statement, Timestamp};
-    use troth_trie::MemoryStore;
-
-    /// Transactions that fail at once pay about 100 units each, whatever was foreseen for them.
-    #[test]
-    fn foresight_takes_little_more_work_than_its_transactions_must_pay() {
-        let mut schema = troth_sql::Schema::new();
-        let sql = format!(
-            "CREATE TABLE t (id BIGINT PRIMARY KEY, fund BIGINT NOT NULL, memo TEXT NOT NULL);
-            CREATE INDEX by_fund ON t (fund);
-            ALTER TABLE t ADD CONSTRAINT few FOR EACH (fund) CHECK (count(*) FILTER (WHERE memo <> '{}') < 9)",
-            "a".repeat(1200)
-        );
-        schema.read(&sql).unwrap();
-        let (catalogue, scratch) = (schema.finish(), tempfile::tempdir().unwrap());
-        let table = catalogue.find("t").unwrap().0;
-        let state =
-            StateBuilder::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
-        let insert = |n: i64| {
-            let rows = Vec::from_iter((4 * n..4 * n + 4).map(|id| vec![id.into(), id.into(), "".into()]));
-            let (signer, statements) =
-                (SecretKey::from_seed([1; 32]).public(), vec![Statement::Insert { table, rows }]);
-            Transaction { signer, salt: [0; 16], expiry: Timestamp(0), reads: None, statements }
-        };
-        let block = Vec::from_iter((0..1000).map(insert));
-        let Balances { foreseen, .. } = Balances::foresee(&state, &Vec::from_iter(&block));
-        let work: u64 = foreseen.values().map(|(_, took)| took).sum();
-        assert!((200_000..240_000).contains(&work), "{work} units");
-    }
 }
