@@ -1,9 +1,10 @@
-//! What a faulty leader can make an executor read, with transactions that never run.
+//! What an executor reads ahead, and what a faulty leader can make it read with transactions that never run.
 
 use std::{
+    collections::HashSet,
     io,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -19,12 +20,19 @@ const ROWS: i64 = 100_000;
 struct CountingStore {
     inner: MemoryStore,
     reads: AtomicU64,
+    announced: Mutex<HashSet<u64>>,
+    unannounced_reads: AtomicU64,
 }
 
 impl Store for CountingStore {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.reads.fetch_add(1, Relaxed);
+        self.unannounced_reads.fetch_add(u64::from(!self.announced.lock().unwrap().contains(&offset)), Relaxed);
         self.inner.read(offset, buffer)
+    }
+
+    fn prefetch(&self, offset: u64, _: u64) {
+        self.announced.lock().unwrap().insert(offset);
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -34,6 +42,50 @@ impl Store for CountingStore {
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()
     }
+}
+
+/// An insert looks up its key, which a filter now and then lets through to the disk.
+#[test]
+fn the_disk_is_asked_in_advance_for_all_that_inserts_and_deletes_read() {
+    let member = SecretKey::from_seed([1; 32]);
+    let mut schema = troth_sql::Schema::new();
+    schema.read("CREATE TABLE notes (id BIGINT PRIMARY KEY, n BIGINT); CREATE INDEX by_n ON notes (n)").unwrap();
+    let catalogue = schema.finish();
+    let table = catalogue.find("notes").unwrap().0;
+    let row = |id: i64| vec![id.into(), (id * 7907 % ROWS).into()];
+    let (store, scratch) = (Arc::new(CountingStore::default()), tempfile::tempdir().unwrap());
+    let mut genesis = StateBuilder::new(store.clone(), catalogue, scratch.path()).unwrap();
+    genesis.add_key(0, member.public()).unwrap();
+    (0..ROWS).for_each(|n| genesis.insert(table, row(2 * n)).unwrap());
+    genesis.finish().unwrap();
+    let sign = |n: i64| {
+        let id = 2 * (n * 7919 % ROWS);
+        let statements = vec![match n % 50 {
+            0 => Statement::Delete { table, condition: Condition::equal(ColumnId(2), id.into()) },
+            _ => Statement::Insert { table, rows: vec![row(id + 1)] },
+        }];
+        Transaction { signer: member.public(), salt: [0; 16], expiry: Timestamp(9), reads: None, statements }
+            .sign(Hash::default(), &member)
+    };
+    let block = Vec::from_iter((0..2000).map(sign));
+
+    let [alone, shared] = [1, 4].map(|threads| {
+        let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(64 << 20)).unwrap();
+        let (committee, tries) = (Committee(Vec::new()), state.tries());
+        let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries }.header();
+        // This caches the member's key.
+        assert!(state.admits(&block[0], Timestamp(1)).unwrap().is_ok());
+        store.announced.lock().unwrap().clear();
+        let take_counts = || [&store.reads, &store.unannounced_reads].map(|count| count.swap(0, Relaxed));
+        take_counts();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        let executed = pool.install(|| database.execute(&state, &header, Timestamp(1), &block)).unwrap();
+        let [reads, unannounced] = take_counts();
+        assert!(reads > 40 && unannounced == 0, "{unannounced} of {reads}");
+        assert_eq!(executed.left_out, []);
+        (executed.state.root(), executed.total_work())
+    });
+    assert_eq!(alone, shared);
 }
 
 #[test]

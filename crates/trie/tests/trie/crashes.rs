@@ -7,6 +7,7 @@ use crate::{
 };
 use rand::{RngExt, seq::IndexedRandom};
 use std::{mem, sync::Arc, thread};
+use troth_model::Cell;
 use troth_trie::{Fault, Journal, MemoryBudget, MemoryStore, Storage, StoreError, TrieMut};
 
 /// It has room for the crown of a hundred rows, but not for their image.
@@ -120,6 +121,33 @@ fn blocks_that_write_their_own_images_never_damage_the_save_that_runs_beside_the
         }
         world.read_all(&world.state).unwrap();
     });
+}
+
+/// Such a save writes and syncs on two threads. Whichever meets the fault must fail the save.
+#[test]
+fn a_save_of_hundreds_of_images_is_whole_or_absent_wherever_it_is_stopped() {
+    let mut model = World::new(MemoryBudget::of_cache(0));
+    let (before, empty) = (model.state.clone(), model.store.after_power_loss(0));
+    let heavy = |id| model::entry(&model.shapes[0], Cell::Int(id), 1, &[7; 8200]);
+    let inserts = Vec::from_iter((0..600).map(heavy).map(|(key, row)| (key, Some(Arc::from(row)))));
+    model.block(inserts.clone());
+
+    for fault in [Fault::Halt, Fault::Full, Fault::FailedSync] {
+        // There are 150 images, and the last points come after the save has ended.
+        let points = [0, 1, 100].into_iter().chain(147..160);
+        let outcomes = Vec::from_iter(points.map(|successes| {
+            let mut world = World::recover(empty.after_power_loss(0).into(), model.budget, &[&before]).unwrap();
+            world.save().unwrap();
+            world.block(inserts.clone());
+            world.store.fail_after(successes, fault);
+            let is_saved = world.save().inspect_err(|error| assert_matches(fault, error)).is_ok();
+            let allowed = Vec::from_iter([&model.state].into_iter().chain((!is_saved).then_some(&before)));
+            let store = world.store.after_power_loss(successes as u64);
+            assert_no_damage(&World::recover(store.into(), world.budget, &allowed).unwrap());
+            is_saved
+        }));
+        assert!(outcomes.starts_with(&[false; 6]) && outcomes.ends_with(&[true]), "{outcomes:?}");
+    }
 }
 
 fn try_every_pair_of_points(budget: MemoryBudget) {
