@@ -103,6 +103,11 @@ impl States {
         self.lag().or_else(unexecuted).is_some_and(|lag| lag > LAG_MAX)
     }
 
+    /// Whether this server cannot answer yet after its start, while a quorum that can is ahead of it.
+    pub fn is_catching_up_with_quorum(&self) -> bool {
+        self.newest.load().is_none() && self.is_behind()
+    }
+
     /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
     pub fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
         self.answer_from(self.newest.load().as_deref().ok_or(Refusal::CatchingUp)?, request)

@@ -117,6 +117,37 @@ fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind
     });
 }
 
+/// Such a server resets most new connections, so it must stop as soon as it can answer, and never begin without a quorum.
+#[test]
+fn a_server_is_catching_up_with_a_quorum_only_between_its_return_and_its_first_answer() {
+    Simulation::run(45, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        for id in 2..30 {
+            commit(simulation, 0, id).await;
+        }
+        simulation.set_speed(3, Speed { row_time: SECOND / 2, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        simulation.start(3).await;
+        let mut phases = Vec::new();
+        for _ in 0..400 {
+            let states = &simulation.service(3).states;
+            phases.push((states.is_catching_up_with_quorum(), states.newest().is_ok()));
+            assert!(!simulation.service(0).states.is_catching_up_with_quorum());
+            simulation.wait(SECOND / 10).await;
+        }
+        phases.dedup();
+        assert_eq!(phases, [(false, false), (true, false), (false, true)]);
+
+        for server in 1..4 {
+            simulation.kill(server).await;
+        }
+        simulation.start(3).await;
+        simulation.wait(5 * SECOND).await;
+        let states = &simulation.service(3).states;
+        assert!(states.newest().is_err() && !states.is_catching_up_with_quorum());
+    });
+}
+
 #[test]
 fn the_chain_resumes_when_the_only_server_with_a_certificate_and_the_newest_finalization_restarts() {
     Simulation::run(44, 4, async |simulation| {
