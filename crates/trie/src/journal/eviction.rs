@@ -89,7 +89,9 @@ impl Journal {
     }
 
     pub(super) fn is_memory_full(&self) -> bool {
-        self.usage.memory_bytes() > self.storage.budget().index_bytes() / 64 * 63
+        let nearly_fills = |bytes: u64, most: u64| bytes > most / 64 * 63;
+        nearly_fills(self.usage.memory_bytes(), self.storage.budget().index_bytes())
+            || self.eviction.resident_bytes_max.is_some_and(|most| nearly_fills(self.usage.resident_bytes, most))
     }
 
     /// Whether the segment's tail is on the disk, and has been for a while.
