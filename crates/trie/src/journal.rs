@@ -127,12 +127,9 @@ impl Journal {
                 segment.set_charge(None);
                 self.log.put(&storage.file, trie, segment)?;
             }
-            drop(old_roots);
             self.evict(shapes)?;
             self.clean(shapes, self.log.written_bytes() - written_before)
         })?;
-        // They would keep the extents of the pages that were evicted from being reused.
-        drop(pins);
         self.log.flush(&storage.file)?;
         let (note, rest) = note.split_at(note.len().min(superblock::NOTE_BYTES_MAX));
         self.rest_of_note = (!rest.is_empty()).then(|| storage.file.write(rest.to_vec())).transpose()?;
@@ -140,7 +137,7 @@ impl Journal {
             self.metadata = storage.file.write(metadata)?;
         }
 
-        storage.file.sync()?;
+        new_images.free_during(old_roots, || storage.file.sync())?;
         let superblock = Superblock {
             sequence: self.sequence,
             metadata: self.metadata.location,
@@ -150,6 +147,8 @@ impl Journal {
             rest_of_note: self.rest_of_note.as_ref().map(|extent| extent.location),
         };
         superblock.commit(&storage.file)?;
+        // They would keep the extents of the pages that were evicted from being reused.
+        drop(pins);
         storage.file.reuse_dropped();
         self.log.evict_flushed(&storage.file);
         Ok(())

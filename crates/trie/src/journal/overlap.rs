@@ -3,7 +3,7 @@
 //! A server that is catching up can execute only as fast as it saves. The thread is the save's own and not a pool's, since
 //! a pool's threads may all be waiting for this save. See `journal/2027-01-08-catching-up-on-four-cores.md`.
 
-use crate::{StoreError, file::File, segment::Segment};
+use crate::{Root, StoreError, file::File, segment::Segment};
 use std::{
     panic,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -35,6 +35,19 @@ impl NewImages<'_> {
     /// May sync what has been written while `work` runs, which leaves less for the sync that must follow.
     pub fn sync_during(&self, file: &File, work: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
         self.overlap(|| file.sync(), work)
+    }
+
+    /// Drops `roots` while `work` runs, or else after it.
+    pub fn free_during(
+        &self,
+        roots: Vec<Root>,
+        work: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let free = || {
+            drop(roots);
+            Ok(())
+        };
+        self.overlap(free, work)
     }
 
     /// `help` is left out if the save is small, or the system has no thread to spare.
