@@ -16,6 +16,7 @@ mod junk;
 mod keys;
 mod members;
 pub(crate) mod partial_build;
+mod paths_ahead;
 pub(crate) mod quota;
 mod rehearsal;
 pub(crate) mod rules;

@@ -3,7 +3,7 @@
 //! Transactions run one at a time, on one thread. Meanwhile the others prepare the transactions that come next.
 //! None of this is charged, and none of it can change a result.
 
-use super::{claims::Foreseen, foresight::Foresight, tables::pinned_primary_key, work};
+use super::{claims::Foreseen, foresight::Foresight, paths_ahead::PathsAhead, tables::pinned_primary_key, work};
 use crate::State;
 use std::sync::{
     OnceLock,
@@ -31,9 +31,11 @@ pub struct ReadAhead<'a> {
     /// By their places among the candidates. Those that will not run are left out.
     likely: &'a [Option<&'a Transaction>],
     foresight: Foresight<'a>,
-    prepared: Vec<OnceLock<Result<Foreseen, StoreError>>>,
+    prepared: Vec<OnceLock<Prepared>>,
     next_batch: AtomicUsize,
 }
+
+type Prepared = Result<(Foreseen, PathsAhead), StoreError>;
 
 impl<'a> ReadAhead<'a> {
     pub fn new(parent: &'a State, likely: &'a [Option<&'a Transaction>]) -> Self {
@@ -54,10 +56,13 @@ impl<'a> ReadAhead<'a> {
     /// Returns the groups that were added up for this batch. While another thread prepares it, this one prepares later ones.
     pub fn wait_for(&self, batch: usize) -> Result<Foreseen, StoreError> {
         while self.prepared.get(batch).is_some_and(|prepared| prepared.get().is_none()) && self.prepare_next() {}
-        self.prepare(batch).cloned().unwrap_or(Ok(Foreseen::new()))
+        let Some(prepared) = self.prepare(batch) else { return Ok(Foreseen::new()) };
+        let (foreseen, paths) = prepared.as_ref().map_err(StoreError::clone)?;
+        paths.prefetch(self.parent);
+        Ok(foreseen.clone())
     }
 
-    fn prepare(&self, batch: usize) -> Option<&Result<Foreseen, StoreError>> {
+    fn prepare(&self, batch: usize) -> Option<&Prepared> {
         let (parent, transactions) = (self.parent, self.likely.chunks(BATCH_TRANSACTIONS).nth(batch)?);
         let transactions = || transactions.iter().copied().flatten();
         Some(self.prepared[batch].get_or_init(|| {
@@ -71,7 +76,7 @@ impl<'a> ReadAhead<'a> {
             }
             let foreseen = self.foresight.add_up(transactions());
             reading.iter().try_for_each(|(table, like)| parent.read_ahead(*table, like))?;
-            Ok(foreseen)
+            Ok((foreseen, PathsAhead::of(parent, transactions())))
         }))
     }
 }

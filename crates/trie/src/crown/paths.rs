@@ -4,7 +4,6 @@
 
 use super::{Pins, Root, Tree};
 use crate::bits;
-use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 /// Nobody pays for a prefetch, and a writer can make a path thousands of nodes long.
@@ -45,14 +44,17 @@ pub(crate) fn prefetch_paths<T>(pins: &Pins, top: &Tree, sorted: &[T], key_of: i
 
 impl Root {
     /// Fetches the nodes that are in memory on the way to each key in its trie into the processor's cache.
-    pub(crate) fn prefetch_each<'a>(paths: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+    pub fn prefetch_each<'a>(paths: impl Iterator<Item = (&'a Self, &'a [u8])>) {
         let pins = Pins::default();
-        let mut descents: SmallVec<[_; PREFETCHED_TOGETHER]> =
-            paths.filter_map(|(root, key)| Some((Cursor::at(root.0.as_ref()?), key))).collect();
+        let mut descents: Vec<_> = paths.filter_map(|(root, key)| Some((Cursor::at(root.0.as_ref()?), key))).collect();
         for _ in 0..STEPS_MAX {
-            descents.retain(|(cursor, key)| {
-                let Tree::Branch(branch) = cursor.tree else { return cursor.enter_page(&pins) };
-                *cursor = Cursor::at(&branch[usize::from(bits::is_set(key, branch.prefix_bits()))]);
+            descents.retain_mut(|(cursor, key)| {
+                let Tree::Branch(branch) = cursor.tree else {
+                    cursor.tree.prefetch();
+                    return cursor.enter_page(&pins);
+                };
+                cursor.tree = &branch[usize::from(bits::is_set(key, branch.prefix_bits()))];
+                cursor.tree.prefetch_head();
                 true
             });
         }
