@@ -10,8 +10,9 @@ pub use nodes::{Kind, NodeRef, Nodes};
 
 use crate::{
     Shape, prefetch,
-    run::{self, Item},
+    run::{self, BASE_PAGE_ROWS, Item},
 };
+use smallvec::SmallVec;
 use troth_model::Malformed;
 
 pub struct Expanded {
@@ -42,7 +43,7 @@ impl Expanded {
     /// All the nodes of one page of this base.
     pub fn page(&self, shape: &Shape, page: NodeRef) -> Result<Nodes, Malformed> {
         let items = self.rows_below(page).windows(2).map(|row| Item::new(self.bytes_of(row), row[0].fork));
-        Nodes::down_to_rows(shape, &[], &Vec::from_iter(items))
+        Nodes::down_to_rows(shape, &[], &SmallVec::<[_; BASE_PAGE_ROWS]>::from_iter(items))
     }
 
     #[inline]

@@ -140,17 +140,24 @@ impl File {
 
     /// Returns exactly the bytes that were written, or an error.
     pub fn read(&self, location: Location) -> Result<Vec<u8>, StoreError> {
-        let mut bytes = vec![0; location.length as usize];
+        let mut bytes = Vec::new();
+        self.read_into(location, &mut bytes).map(|()| bytes)
+    }
+
+    /// The same, into an empty vector.
+    pub fn read_into(&self, location: Location, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+        bytes.reserve_exact(location.length as usize);
+        bytes.resize(location.length as usize, 0);
         let mut read = |may_wait| match may_wait {
-            true => self.store.read(location.offset(), &mut bytes).map(|()| true),
-            false => self.store.read_cached(location.offset(), &mut bytes),
+            true => self.store.read(location.offset(), bytes).map(|()| true),
+            false => self.store.read_cached(location.offset(), bytes),
         };
         read_budget::read(|may_wait| read(may_wait).map_err(StoreError::of_read))?;
-        if xxh3_64(&bytes) != location.checksum {
+        if xxh3_64(bytes) != location.checksum {
             let offset = location.offset();
             return Err(StoreError::Damaged(format!("the bytes at offset {offset} do not match their checksum")));
         }
-        Ok(bytes)
+        Ok(())
     }
 
     pub fn sync(&self) -> Result<(), StoreError> {

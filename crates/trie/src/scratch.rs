@@ -23,28 +23,18 @@ pub trait Reusable: Default + 'static {
 /// It starts empty, and goes back to its thread's pool when it is dropped.
 pub struct Scratch<T: Reusable> {
     value: T,
-    is_pooled: bool,
-}
-
-impl<T: Reusable> Scratch<T> {
-    /// One that is freed when it is dropped.
-    pub fn unpooled(value: T) -> Self {
-        Self { value, is_pooled: false }
-    }
 }
 
 impl<T: Reusable> Default for Scratch<T> {
     fn default() -> Self {
-        Self { value: T::pool().with_borrow_mut(Vec::pop).unwrap_or_default(), is_pooled: true }
+        Self { value: T::pool().with_borrow_mut(Vec::pop).unwrap_or_default() }
     }
 }
 
 impl<T: Reusable> Drop for Scratch<T> {
     fn drop(&mut self) {
         T::pool().with_borrow_mut(|pool| {
-            if self.is_pooled
-                && pool.iter().chain([&self.value]).map(T::memory_bytes).sum::<usize>() <= T::KEPT_BYTES_MAX
-            {
+            if pool.iter().chain([&self.value]).map(T::memory_bytes).sum::<usize>() <= T::KEPT_BYTES_MAX {
                 self.value.clear();
                 pool.push(mem::take(&mut self.value));
             }

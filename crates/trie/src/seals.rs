@@ -23,9 +23,6 @@ use troth_model::{
     seal::{self, HASH_BYTES},
 };
 
-const USUAL_NODE_BYTES: usize = 96;
-const USUAL_ROUNDS: usize = 16;
-
 thread_local! {
     /// The lanes take 16 KB, which would take longer to clear than a small batch takes to hash.
     static SHARED_LANES: RefCell<Box<Lanes>> = RefCell::new(Box::new(Lanes::new()));
@@ -63,20 +60,15 @@ struct Unhashed {
 const LEAF_ROUND: u32 = 0;
 
 impl<'a> SealBatch<'a> {
-    pub fn new(shape: &'a Shape, expected_nodes: usize) -> Self {
-        let nodes = Nodes {
-            arena: Arena::with_room(
-                expected_nodes * USUAL_NODE_BYTES + HASH_BYTES + integers::room_bytes(shape.layout()),
-            ),
-            unhashed: Vec::with_capacity(expected_nodes),
-            newest_of_round: Vec::with_capacity(USUAL_ROUNDS),
-        };
-        Self { nodes: Scratch::unpooled(nodes), summariser: Summariser::new(shape) }
+    /// The batch is in memory that its thread keeps.
+    pub fn new(shape: &'a Shape) -> Self {
+        Self { nodes: Scratch::default(), summariser: Summariser::new(shape) }
     }
 
-    /// A batch in memory that its thread keeps. It is only for changing segments, which few threads do.
-    pub fn pooled(shape: &'a Shape) -> Self {
-        Self { nodes: Scratch::default(), summariser: Summariser::new(shape) }
+    /// Forgets every node, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.nodes.clear();
+        self.summariser.clear();
     }
 
     /// Adds a node whose seal is known already.

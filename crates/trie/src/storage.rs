@@ -13,7 +13,7 @@ use crate::{
     file::{Extent, File, Location, Pointer},
     journal::Recovered,
     lock, read_budget,
-    segment::{Contents, Image, ImageBytes, Loaded, Segment, Tail},
+    segment::{Contents, Image, ImageBytes, Loaded, LoadedImage, Segment, Tail},
     unsaved::Unsaved,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
@@ -294,7 +294,8 @@ impl Access<'_> {
     /// Returns false if the cache has no room for it.
     pub fn keep_image(self, image: &Arc<Image>) -> Result<bool, StoreError> {
         let key = self.image_key(image);
-        self.storage.cache.insert(key, Cached::Image { bytes: self.read_image(image)?, _image: Arc::downgrade(image) });
+        let bytes = self.kept_image(image).map_or_else(|| image.read(&self.storage.file), Ok)?;
+        self.storage.cache.insert(key, Cached::Image { bytes, _image: Arc::downgrade(image) });
         Ok(self.storage.cache.contains_key(&key))
     }
 
@@ -302,10 +303,14 @@ impl Access<'_> {
         self.storage.cache.remove(&self.image_key(image));
     }
 
-    pub fn read_image(self, image: &Arc<Image>) -> Result<ImageBytes, StoreError> {
+    pub fn load_image(self, image: &Arc<Image>) -> Result<LoadedImage, StoreError> {
+        self.kept_image(image).map_or_else(|| image.load(&self.storage.file), |bytes| Ok(LoadedImage::Shared(bytes)))
+    }
+
+    fn kept_image(self, image: &Arc<Image>) -> Option<ImageBytes> {
         match self.storage.cache.peek(&self.image_key(image)) {
-            Some(Cached::Image { bytes, .. }) => Ok(bytes),
-            _ => image.read(&self.storage.file),
+            Some(Cached::Image { bytes, .. }) => Some(bytes),
+            _ => None,
         }
     }
 

@@ -43,14 +43,14 @@ pub enum Kind {
 impl Nodes {
     /// A base, in which the pages that have a stored seal stay closed.
     pub fn down_to_pages(shape: &Shape, items: &[Item]) -> Result<Self, Malformed> {
-        let mut builder = Builder::new(shape, items.len() / 4, true);
+        let mut builder = Builder::new(shape, true);
         builder.subtree(items)?;
         Ok(builder.finish())
     }
 
     /// A page or a tail with all of its nodes, beside a base if `base_seal` is not empty.
     pub fn down_to_rows(shape: &Shape, base_seal: &[u8], items: &[Item]) -> Result<Self, Malformed> {
-        let mut builder = Builder::new(shape, 3 * items.len() + 1, false);
+        let mut builder = Builder::new(shape, false);
         let base = (!base_seal.is_empty()).then(|| builder.closed(Kind::Base, 0, base_seal));
         let rows = builder.subtree(items)?;
         if let Some(base) = base {
@@ -114,7 +114,7 @@ impl<'a> NodeRef<'a> {
 struct Builder<'a> {
     seals: SealBatch<'a>,
     /// In post-order, because a branch can be sealed only after its children.
-    nodes: Vec<Planned>,
+    nodes: SmallVec<[Planned; 64]>,
     keeps_pages_closed: bool,
 }
 
@@ -129,9 +129,9 @@ struct Planned {
 }
 
 impl<'a> Builder<'a> {
-    fn new(shape: &'a Shape, expected_nodes: usize, keeps_pages_closed: bool) -> Self {
-        let seals = SealBatch::new(shape, expected_nodes);
-        Self { seals, nodes: Vec::with_capacity(expected_nodes), keeps_pages_closed }
+    #[inline]
+    fn new(shape: &'a Shape, keeps_pages_closed: bool) -> Self {
+        Self { seals: SealBatch::new(shape), nodes: SmallVec::new(), keeps_pages_closed }
     }
 
     fn subtree(&mut self, items: &[Item]) -> Result<Planned, Malformed> {

@@ -13,7 +13,6 @@ const LEAVES_MAX: usize =
     RangeProof::BUDGET_BYTES_MAX / BYTES_PER_LEAF + 5 * SEGMENT_WEIGHT as usize + 2 * 8 * KEY_BYTES_MAX;
 /// A batch is hashed once its seals take this much, so that it stays in the processor's cache.
 const BATCH_BYTES: usize = 192 << 10;
-const USUAL_BATCH_NODES: usize = 3072;
 
 /// What a proof shows, provided that `seal` is the true one. The caller must check that.
 pub struct ProvenRange<'a> {
@@ -80,7 +79,6 @@ fn past_margin<'r>(shape: &Shape, mut rows: impl Iterator<Item = &'r &'r [u8]>) 
 
 /// A stack of the subtrees that have no parent yet.
 struct Subtrees<'s> {
-    shape: &'s Shape,
     /// The seals at the bottom, whose batches are gone.
     hashed: Vec<Vec<u8>>,
     in_batch: Vec<SealId>,
@@ -90,8 +88,8 @@ struct Subtrees<'s> {
 
 impl<'s> Subtrees<'s> {
     fn new(shape: &'s Shape) -> Self {
-        let batch = SealBatch::new(shape, USUAL_BATCH_NODES);
-        Self { shape, hashed: Vec::new(), in_batch: Vec::new(), batch, batch_bytes: 0 }
+        let batch = SealBatch::new(shape);
+        Self { hashed: Vec::new(), in_batch: Vec::new(), batch, batch_bytes: 0 }
     }
 
     fn push_row(&mut self, row: &[u8]) -> Result<(), Malformed> {
@@ -135,7 +133,7 @@ impl<'s> Subtrees<'s> {
     fn hash(&mut self) {
         self.batch.hash();
         self.hashed.extend(self.in_batch.drain(..).map(|node| self.batch.seal(node).to_vec()));
-        self.batch = SealBatch::new(self.shape, USUAL_BATCH_NODES);
+        self.batch.clear();
         self.batch_bytes = 0;
     }
 }

@@ -26,10 +26,6 @@ pub struct Padded<'a> {
 }
 
 impl Arena {
-    pub fn with_room(length: usize) -> Self {
-        Self { bytes: vec![0; length + SLACK_BYTES], end: 0 }
-    }
-
     /// Room for at least `length` more bytes. [`Self::commit`] keeps what was written there.
     #[inline(always)]
     pub fn room(&mut self, length: usize) -> &mut [u8] {

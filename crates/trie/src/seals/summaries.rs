@@ -7,8 +7,12 @@ use super::{
     arena::{Arena, Span},
     integers::{self, IntegerBounds, IntegerSummary, RowColumns},
 };
-use crate::{Shape, shape::LabelBytes};
-use std::cell::RefCell;
+use crate::{
+    Shape,
+    scratch::{Pool, Reusable, Scratch},
+    shape::LabelBytes,
+};
+use std::{cell::RefCell, thread::LocalKey};
 use troth_model::{
     Layout, Malformed, Table,
     row::{self, Cells},
@@ -16,21 +20,25 @@ use troth_model::{
     wire::Reader,
 };
 
-const USUAL_DEPTH: usize = 12;
-
 pub struct Summariser<'a> {
     layout: &'a Layout,
     table: &'a Table,
     /// `None` if the layout summarises text or bytes.
     integer_columns: Option<RowColumns>,
-    /// The nodes that have no parent yet: the seal and the number of rows of each.
-    stack: Vec<(Span, u64)>,
-    /// The columns of those nodes in the same order, and then those of the newest node.
-    columns: Vec<IntegerBounds>,
+    stack: Scratch<Stack>,
     /// The newest node's number of rows.
     count: u64,
     /// The newest node's summary, if it is not of integers.
     encoded: Vec<u8>,
+}
+
+/// The nodes that have no parent yet.
+#[derive(Default)]
+struct Stack {
+    /// The seal and the number of rows of each.
+    nodes: Vec<(Span, u64)>,
+    /// Their columns in the same order, and then those of the newest node.
+    columns: Vec<IntegerBounds>,
 }
 
 /// A node's seal, and bytes that start with its summary.
@@ -46,18 +54,21 @@ impl<'a> Summariser<'a> {
                 layout,
                 shape.table.columns.iter().map(|column| column.kind.holds_bytes()),
             ),
-            stack: Vec::with_capacity(USUAL_DEPTH),
-            columns: Vec::with_capacity(USUAL_DEPTH * layout.slots.len()),
+            stack: Scratch::default(),
             count: 0,
             encoded: Vec::new(),
         }
+    }
+
+    pub fn clear(&mut self) {
+        self.stack.clear();
     }
 
     /// Summarises a row. [`Self::write_seal`] must come next.
     #[inline]
     pub fn leaf(&mut self, row: &[u8]) -> Result<(), Malformed> {
         let Some(row_columns) = &self.integer_columns else { return self.leaf_with_bytes(row) };
-        let columns = place(&mut self.columns, self.layout, self.stack.len());
+        let columns = self.stack.newest(self.layout);
         columns.fill(IntegerBounds::NO_VALUES);
         self.count = 1;
         IntegerSummary { layout: self.layout, count: 0, columns }.set_to_row(row_columns, row)
@@ -80,15 +91,16 @@ impl<'a> Summariser<'a> {
             return self.layout.merge(left.1, right.1, &mut self.encoded);
         }
         let width = self.layout.slots.len();
-        let mut take = |(child, _): Child| self.stack.pop_if(|(seal, _)| *seal == child).map(|(_, count)| count);
+        let mut take = |(child, _): Child| self.stack.nodes.pop_if(|(seal, _)| *seal == child).map(|(_, count)| count);
         let right_count = take(right);
         let left_count = take(left);
         if left_count.or(right_count).is_none() {
-            place(&mut self.columns, self.layout, self.stack.len()).fill(IntegerBounds::NO_VALUES);
+            self.stack.newest(self.layout).fill(IntegerBounds::NO_VALUES);
         }
 
         // The parent takes the place of the first of its children that are on the stack.
-        let (columns, second) = self.columns[self.stack.len() * width..].split_at_mut(width);
+        let depth = self.stack.nodes.len();
+        let (columns, second) = self.stack.columns[depth * width..].split_at_mut(width);
         let mut summary =
             IntegerSummary { layout: self.layout, count: left_count.or(right_count).unwrap_or(0), columns };
         if let Some(second_count) = left_count.and(right_count) {
@@ -110,13 +122,38 @@ impl<'a> Summariser<'a> {
         if self.integer_columns.is_none() {
             return arena.append(HASH_BYTES, &self.encoded);
         }
-        let columns = place(&mut self.columns, self.layout, self.stack.len());
+        let columns = self.stack.newest(self.layout);
         let summary = IntegerSummary { layout: self.layout, count: self.count, columns };
         let length =
             summary.encode(&mut arena.room(HASH_BYTES + integers::room_bytes(self.layout))[HASH_BYTES..]).len();
         let seal = arena.commit(HASH_BYTES + length);
-        self.stack.push((seal, self.count));
+        self.stack.nodes.push((seal, self.count));
         seal
+    }
+}
+
+impl Stack {
+    #[inline(always)]
+    fn newest(&mut self, layout: &Layout) -> &mut [IntegerBounds] {
+        place(&mut self.columns, layout, self.nodes.len())
+    }
+}
+
+impl Reusable for Stack {
+    const KEPT_BYTES_MAX: usize = 32 << 10;
+
+    fn pool() -> &'static LocalKey<Pool<Self>> {
+        thread_local!(static POOL: Pool<Stack> = Pool::default());
+        &POOL
+    }
+
+    fn clear(&mut self) {
+        // A node's columns are set before they are read.
+        self.nodes.clear();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.nodes.capacity() * size_of::<(Span, u64)>() + self.columns.capacity() * size_of::<IntegerBounds>()
     }
 }
 

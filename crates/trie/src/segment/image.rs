@@ -9,6 +9,7 @@ use crate::{
     Storage, StoreError,
     file::{Extent, File, Location},
     lock,
+    scratch::Scratch,
     unsaved::Charge,
 };
 use std::sync::{Arc, Mutex, OnceLock};
@@ -45,6 +46,12 @@ pub struct Bundle {
 #[derive(Clone)]
 pub struct ImageBytes(pub Arc<Vec<u8>>);
 
+/// An uncompressed image that is being worked on.
+pub enum LoadedImage {
+    Shared(ImageBytes),
+    Scratch(Scratch<Vec<u8>>),
+}
+
 impl Image {
     pub fn in_memory(storage: &Storage, bytes: ImageBytes, filter: Filter) -> Arc<Self> {
         let _charge = storage.unsaved.charge(bytes.0.capacity());
@@ -70,9 +77,15 @@ impl Image {
             Place::Disk(extent) => extent.location,
             Place::InBundle(bundle, position) => return bundle.read(file, *position),
         };
-        let compressed = file.read(location)?;
-        let bytes = lz4::block::decompress(&compressed, None).map_err(|_| Malformed("image"))?;
-        Ok(ImageBytes(bytes.into()))
+        let mut bytes = Vec::new();
+        read_into(file, location, &mut bytes).map(|()| ImageBytes(bytes.into()))
+    }
+
+    /// The same, for a caller that will not keep the bytes.
+    pub fn load(&self, file: &File) -> Result<LoadedImage, StoreError> {
+        let Some(location) = self.location() else { return self.read(file).map(LoadedImage::Shared) };
+        let mut bytes = Scratch::<Vec<u8>>::default();
+        read_into(file, location, &mut bytes).map(|()| LoadedImage::Scratch(bytes))
     }
 
     /// Moves the image to the file, unless it is there already, so that a save may point to it.
@@ -114,6 +127,18 @@ impl Image {
     }
 }
 
+/// Reads and decompresses an image, into an empty vector.
+fn read_into(file: &File, location: Location, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+    const MALFORMED: Malformed = Malformed("image");
+    let mut compressed = Scratch::<Vec<u8>>::default();
+    file.read_into(location, &mut compressed)?;
+    let length = u32::from_le_bytes(*compressed.first_chunk().ok_or(MALFORMED)?) as usize;
+    bytes.reserve_exact(length);
+    bytes.resize(length, 0);
+    let written = lz4::block::decompress_to_buffer(&compressed, None, bytes);
+    if written.is_ok_and(|written| written == length) { Ok(()) } else { Err(MALFORMED.into()) }
+}
+
 impl Bundle {
     pub fn new(image: Arc<Image>) -> Arc<Self> {
         Arc::new(Self { image, bytes: OnceLock::new() })
@@ -141,15 +166,24 @@ impl ImageBytes {
         bytes.extend_from_slice(tail);
         Self(bytes.into())
     }
+}
 
+impl LoadedImage {
     pub fn base(&self) -> Result<&[u8], Malformed> {
-        Reader(&self.0).bytes()
+        self.reader().bytes()
     }
 
     pub fn tail(&self) -> Result<TailBytes, Malformed> {
-        let mut reader = Reader(&self.0);
+        let mut reader = self.reader();
         reader.bytes()?;
         Ok(TailBytes(reader.0.into()))
+    }
+
+    fn reader(&self) -> Reader<'_> {
+        match self {
+            Self::Shared(bytes) => Reader(&bytes.0),
+            Self::Scratch(bytes) => Reader(bytes),
+        }
     }
 }
 

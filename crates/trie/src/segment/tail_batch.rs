@@ -42,7 +42,7 @@ impl<'a> TailBatch<'a> {
     pub fn new(access: Access<'a>, expected_segments: usize) -> Self {
         Self {
             access,
-            seals: SealBatch::pooled(access.shape),
+            seals: SealBatch::new(access.shape),
             buffer: Scratch::default(),
             segments: Vec::with_capacity(expected_segments),
             spare: Default::default(),
