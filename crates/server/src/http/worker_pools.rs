@@ -3,6 +3,8 @@
 //! Nobody knows what a query will need, and handing one over costs as much as proving it. So each is tried on the thread
 //! that received it, within a read budget. One that runs short starts again in a lane for those that wait for the disk, or in
 //! one for those that need many pages. Each lane has a [`FairQueue`] of its own. See `journal/serving.md`.
+//!
+//! Waking a thread costs more than the read that it would wait for. So a query that needs the disk first pauses, and tries again in place.
 
 use parking_lot::Mutex;
 use std::{
@@ -10,7 +12,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::{runtime::Handle, sync::oneshot};
+use tokio::{runtime::Handle, sync::oneshot, time::sleep};
 use troth_model::{Query, Scan};
 use troth_trie::{ReadBudget, Shortage};
 
@@ -23,6 +25,11 @@ use super::{
     threads::Handles,
 };
 use troth_node::Refusal;
+
+/// A read that would have to wait is started all the same, and a solid-state disk has finished it after this long.
+const USUAL_READ_TIME: Duration = Duration::from_millis(1);
+/// A query seldom needs more reads than this. One whose read has not arrived goes to the cold lane at once.
+const RETRIES_IN_PLACE: usize = 3;
 
 pub struct WorkerPools {
     cold: Arc<WorkerPool>,
@@ -56,7 +63,7 @@ impl WorkerPools {
         Arc::new(Self { cold, costly })
     }
 
-    /// `work` may be begun up to three times. It is costly if it enters more than `pages`.
+    /// `work` may be begun several times. It is costly if it enters more than `pages`.
     pub async fn run<T: Send + 'static>(
         &self,
         caller: &Caller,
@@ -65,7 +72,16 @@ impl WorkerPools {
     ) -> Result<T, Refusal> {
         // Otherwise a flood could line up requests that all wait for the next block, and then take the thread at once.
         caller.turn().await;
-        let (outcome, work) = match attempt(ReadBudget { pages, may_wait: false }, &work) {
+        let in_place = ReadBudget { pages, may_wait: false };
+        let (mut done, mut spent) = in_place.run(&work);
+        for retry in 0..RETRIES_IN_PLACE {
+            if spent.short_of != Some(Shortage::Disk) || retry > 0 && spent.reads == 0 {
+                break;
+            }
+            sleep(USUAL_READ_TIME).await;
+            (done, spent) = in_place.run(&work);
+        }
+        let (outcome, work) = match spent.short_of.map_or(Ok(done), Err) {
             Err(Shortage::Disk) => {
                 let again = move || (attempt(ReadBudget { pages, may_wait: true }, &work), work);
                 let wait_max = caller.is_query().then_some(QUERY_WAIT_MAX);

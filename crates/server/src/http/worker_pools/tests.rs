@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, executor::block_on, future::join_all};
 use parking_lot::RwLock;
-use std::{io, pin::pin, thread};
+use std::{future::poll_fn, io, pin::pin, thread};
 use troth_database::{Database, State, StateBuilder};
 use troth_model::{Catalogue, Condition, Moment, Order, Rows, SecretKey, Sort, Timestamp, system};
 use troth_trie::{MemoryBudget, MemoryStore, Store};
@@ -16,6 +16,8 @@ struct Disk {
     store: MemoryStore,
     /// Whether the operating system has the whole file cached.
     is_cached: bool,
+    /// If so, how many reads still find their bytes missing.
+    misses: Mutex<usize>,
     /// A read of the disk waits while this is locked.
     stopped: RwLock<()>,
 }
@@ -27,7 +29,10 @@ impl Store for Disk {
     }
 
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        Ok(self.is_cached && self.store.read_cached(offset, buffer)?)
+        let mut misses = self.misses.lock();
+        let is_missing = *misses > 0;
+        *misses -= usize::from(is_missing);
+        Ok(self.is_cached && !is_missing && self.store.read_cached(offset, buffer)?)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -42,7 +47,7 @@ impl Store for Disk {
 struct Fixture {
     disk: Arc<Disk>,
     worker_pools: Arc<WorkerPools>,
-    _threads: Threads,
+    threads: Threads,
 }
 
 impl Fixture {
@@ -58,7 +63,7 @@ impl Fixture {
         (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
         genesis.finish().unwrap();
         let threads = Threads::start(1, usize::MAX).unwrap();
-        Self { disk, worker_pools: WorkerPools::new(&threads.handles()), _threads: threads }
+        Self { disk, worker_pools: WorkerPools::new(&threads.handles()), threads }
     }
 
     /// It has a cache of its own, with nothing in it.
@@ -75,7 +80,13 @@ impl Fixture {
             }
             Ok(thread::current().name().unwrap().into())
         };
-        self.worker_pools.run(&Caller::exempt(), CHEAP_PAGES, work).await
+        let (caller, timers) = (Caller::exempt(), self.threads.handles().desks.remove(0));
+        let mut running = pin!(self.worker_pools.run(&caller, CHEAP_PAGES, work));
+        poll_fn(|task| {
+            let _entered = timers.enter();
+            running.as_mut().poll(task)
+        })
+        .await
     }
 
     fn is_answered_at_once(&self, state: &State) -> bool {
@@ -101,6 +112,16 @@ fn a_cold_request_holds_up_no_warm_one() {
 fn what_the_operating_system_has_cached_is_read_in_place() {
     let fixture = Fixture::with(Disk { is_cached: true, ..Disk::default() });
     assert!(fixture.is_answered_at_once(&fixture.cold_state()));
+}
+
+#[test]
+fn a_read_that_arrives_during_a_pause_needs_no_other_thread_and_a_slower_one_does() {
+    let fixture = Fixture::with(Disk { is_cached: true, ..Disk::default() });
+    for (misses, thread) in [(1, thread::current().name().unwrap()), (2, "cold")] {
+        let state = fixture.cold_state();
+        *fixture.disk.misses.lock() = misses;
+        assert_eq!(block_on(fixture.look_up(&state, 1)).unwrap(), thread);
+    }
 }
 
 #[test]
