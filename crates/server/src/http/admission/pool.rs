@@ -7,11 +7,14 @@
 //! and evicting it would make every query need a handshake. One of a random age is evicted instead, unless one has been idle
 //! for so long that its visitor has probably left. The pool says when it [evicts visitors too quickly](Pool::is_churning).
 
+mod holders;
+
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::{sync::Notify, time::Instant};
 
 use super::policy::{EVICTION_BURST, EVICTION_INTERVAL_MAX, THINK_TIME_MAX, TURNOVER_TIME};
+use holders::{HolderId, Holders};
 
 /// What a holder is waiting for. Idle connections are evicted first, unless another kind holds half of the pool. So a
 /// flood of silent connections does not cut off a write that waits for its receipt, a flood of long polls does not cut off
@@ -34,15 +37,14 @@ pub struct Pool {
 #[derive(Default)]
 struct Ledger {
     /// One for each kind of [`WaitingFor`].
-    kinds: [Holders; 3],
-    renewals: u64,
+    kinds: [Kind; 3],
     /// When the visitors that were evicted will have been made up for, at one in each interval.
     rested_at: Option<Instant>,
 }
 
 #[derive(Default)]
-struct Holders {
-    by_renewal: BTreeMap<u64, Holder>,
+struct Kind {
+    holders: Holders<Holder>,
     total: usize,
 }
 
@@ -56,7 +58,7 @@ struct Holder {
 pub struct Lease {
     pool: Arc<Pool>,
     evicted: Arc<Notify>,
-    entry: Option<(WaitingFor, u64)>,
+    entry: Option<(WaitingFor, HolderId)>,
 }
 
 impl Pool {
@@ -112,41 +114,38 @@ impl Drop for Lease {
 
 impl Ledger {
     fn total(&self) -> usize {
-        self.kinds.iter().map(|holders| holders.total).sum()
+        self.kinds.iter().map(|kind| kind.total).sum()
     }
 
-    fn add(&mut self, waiting_for: WaitingFor, holder: Holder) -> (WaitingFor, u64) {
-        self.renewals += 1;
-        let holders = &mut self.kinds[waiting_for as usize];
-        holders.total += holder.amount;
-        holders.by_renewal.insert(self.renewals, holder);
-        (waiting_for, self.renewals)
+    fn add(&mut self, waiting_for: WaitingFor, holder: Holder) -> (WaitingFor, HolderId) {
+        let kind = &mut self.kinds[waiting_for as usize];
+        kind.total += holder.amount;
+        (waiting_for, kind.holders.push(holder))
     }
 
-    fn holds(&self, (waiting_for, renewal): (WaitingFor, u64)) -> bool {
-        self.kinds[waiting_for as usize].by_renewal.contains_key(&renewal)
+    fn holds(&self, (waiting_for, id): (WaitingFor, HolderId)) -> bool {
+        self.kinds[waiting_for as usize].holders.get(id).is_some()
     }
 
     /// It may have been evicted already.
-    fn remove(&mut self, (waiting_for, renewal): (WaitingFor, u64)) {
-        let holders = &mut self.kinds[waiting_for as usize];
-        holders.total -= holders.by_renewal.remove(&renewal).map_or(0, |holder| holder.amount);
+    fn remove(&mut self, (waiting_for, id): (WaitingFor, HolderId)) {
+        self.kinds[waiting_for as usize].take(id);
     }
 
     /// Returns `None` once `pool` has room for one more holder of `amount`.
     fn take_victim(&mut self, pool: &Pool, amount: usize, now: Instant) -> Option<Holder> {
-        let counts = self.kinds.each_ref().map(|holders| holders.by_renewal.len());
+        let counts = self.kinds.each_ref().map(|kind| kind.holders.count());
         let [for_client, for_server, idle] = if counts.iter().sum::<usize>() >= pool.holders_max {
             counts
         } else if self.total() + amount > pool.capacity {
-            self.kinds.each_ref().map(|holders| holders.total)
+            self.kinds.each_ref().map(|kind| kind.total)
         } else {
             return None;
         };
         if for_client >= for_server + idle {
-            self.kinds[WaitingFor::Client as usize].take_from(0)
+            self.kinds[WaitingFor::Client as usize].take_oldest()
         } else if for_server >= for_client + idle {
-            self.kinds[WaitingFor::Server as usize].take_from(0)
+            self.kinds[WaitingFor::Server as usize].take_oldest()
         } else {
             self.take_idle(pool, now)
         }
@@ -154,21 +153,22 @@ impl Ledger {
 
     fn take_idle(&mut self, pool: &Pool, now: Instant) -> Option<Holder> {
         let idle = &mut self.kinds[WaitingFor::NextRequest as usize];
-        let ((&first, oldest), (&last, _)) = idle.by_renewal.first_key_value().zip(idle.by_renewal.last_key_value())?;
-        if now > oldest.renewed_at + THINK_TIME_MAX {
-            return idle.take_from(first);
+        if now > idle.holders.get(idle.holders.oldest()?)?.renewed_at + THINK_TIME_MAX {
+            return idle.take_oldest();
         }
         let debt = self.rested_at.map_or(Duration::ZERO, |at| at - now) + pool.eviction_interval;
         self.rested_at = Some(now + debt.min(2 * EVICTION_BURST));
-        idle.take_from(rand::random_range(first..=last))
+        idle.take(idle.holders.random()?)
     }
 }
 
-impl Holders {
-    /// Removes the first holder whose lease was renewed no earlier than `renewal`.
-    fn take_from(&mut self, renewal: u64) -> Option<Holder> {
-        let (&renewal, _) = self.by_renewal.range(renewal..).next()?;
-        self.by_renewal.remove(&renewal).inspect(|holder| self.total -= holder.amount)
+impl Kind {
+    fn take(&mut self, id: HolderId) -> Option<Holder> {
+        self.holders.remove(id).inspect(|holder| self.total -= holder.amount)
+    }
+
+    fn take_oldest(&mut self) -> Option<Holder> {
+        self.take(self.holders.oldest()?)
     }
 }
 
