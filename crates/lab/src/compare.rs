@@ -31,8 +31,6 @@ use troth_cli::{
 };
 use work::{Answer, Case, Query};
 
-/// Each server is tried with few and with many, and keeps its better rate.
-const CONNECTIONS: [usize; 2] = [6, 24];
 /// Either server may keep this much in its own cache.
 const CACHE_MIB: u32 = 4096;
 
@@ -75,6 +73,8 @@ pub enum CompareError {
 
 trait Server {
     type Client: Client;
+    /// It is tried with few and with many, and keeps its better rate.
+    const CONNECTIONS: [usize; 2];
 
     async fn connect(&self) -> Result<Self::Client, CompareError>;
     async fn pids(&self) -> Result<Vec<u32>, CompareError>;
@@ -110,9 +110,9 @@ impl Comparison {
         })
     }
 
-    async fn turn(&self, server: &impl Server, cases: &Arc<[Case]>, time: Duration) -> Result<Turn, CompareError> {
+    async fn turn<S: Server>(&self, server: &S, cases: &Arc<[Case]>, time: Duration) -> Result<Turn, CompareError> {
         let mut best = Turn { per_cpu_second: 0.0, busy: 0.0 };
-        for connections in CONNECTIONS {
+        for connections in S::CONNECTIONS {
             let connect = async |_| server.connect().await.map(Arc::new);
             let clients = try_join_all((0..connections).map(connect)).await?;
             self.press(&clients, cases, Duration::ZERO).await?; // Warms the caches.

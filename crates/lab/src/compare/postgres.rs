@@ -118,6 +118,7 @@ impl Drop for Postgres {
 
 impl Server for Postgres {
     type Client = Connection;
+    const CONNECTIONS: [usize; 2] = [6, 24];
 
     async fn connect(&self) -> Result<Connection, CompareError> {
         let client = self.client().await?;

@@ -73,6 +73,8 @@ fn set_cache(path: &Path) -> io::Result<()> {
 
 impl Server for Troth {
     type Client = LightClient;
+    /// Each query waits about 20 ms for a time reading, so fewer would leave the server idle.
+    const CONNECTIONS: [usize; 2] = [200, 700];
 
     async fn connect(&self) -> Result<LightClient, CompareError> {
         Ok(LightClient::new(&Servers::new(self.cluster.network()).map_err(ClusterError::from)?, Limits::default()))
