@@ -24,6 +24,8 @@ pub mod verify;
 mod watch;
 
 pub use interrupt::Interrupt;
+#[doc(hidden)]
+pub use {proposal::fuzzing::show_saved_proposal, reader::fuzzing::read_rows};
 
 use clap::{CommandFactory, Parser};
 use clap_complete::Shell;

@@ -2,6 +2,7 @@
 
 mod fetch;
 mod file;
+pub mod fuzzing;
 mod words;
 
 use crate::{

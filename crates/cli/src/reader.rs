@@ -7,6 +7,7 @@
 mod against_postgres;
 mod csv;
 mod field;
+pub mod fuzzing;
 mod ids;
 mod input;
 mod layout;

@@ -57,6 +57,8 @@ pub use epoch::{Epoch, Epochs};
 pub use error::{BadSetting, DiskError, Error};
 pub use intake::Intake;
 pub use last_vote::{Step, VoteRecord};
+#[doc(hidden)]
+pub use p2p::envelope_fuzzing;
 pub use p2p::{Channel, EPOCH_TAG_BYTES, Envelope, Links, PerChannel, epoch_tag, message_bytes_max, split_epoch_tag};
 pub use refusal::Refusal;
 pub use relay::whole_proposal;

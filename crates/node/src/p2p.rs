@@ -22,7 +22,7 @@ use crate::{
     routes::{self, Routes},
 };
 pub use channel::{Channel, PerChannel};
-pub use envelope::Envelope;
+pub use envelope::{Envelope, fuzzing as envelope_fuzzing};
 use inbound::{BoundedReceiver, Inlet};
 use outbound::BoundedSender;
 use routed_sender::{Outgoing, RoutedSender, RouterHandle};

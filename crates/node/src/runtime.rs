@@ -14,6 +14,8 @@ mod wal;
 pub use context::{Context, Engine, Machine, PeerSockets};
 pub(crate) use dilation::Dilation;
 pub use log_failure::{LogFailure, panic_message};
+#[doc(hidden)]
+pub use wal::fuzzing as wal_fuzzing;
 pub(crate) use wal::{Partitions, Wal};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};

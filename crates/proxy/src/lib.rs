@@ -8,6 +8,8 @@
 mod connection;
 mod control;
 mod copy;
+#[doc(hidden)]
+pub mod fuzzing;
 mod ledger;
 mod lists;
 mod local;

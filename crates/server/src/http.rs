@@ -11,6 +11,7 @@ mod early_reading;
 mod encoded;
 mod followers;
 mod forwarding;
+pub mod fuzzing;
 mod head;
 pub mod health;
 pub mod metrics;

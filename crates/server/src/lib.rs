@@ -34,6 +34,8 @@ pub use error::{BackupError, Error};
 pub use genesis::{
     Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, join_running, rebuild_genesis,
 };
+#[doc(hidden)]
+pub use http::fuzzing as http_fuzzing;
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;

@@ -4,6 +4,8 @@
 //! accepts each number once, and draws a new nonce whenever either of the two has restarted. A relay can therefore only
 //! delay or drop messages, as any network may.
 
+pub mod fuzzing;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{

@@ -9,6 +9,7 @@
 //! one of its files on the disk. Blocks are not kept here, and their syncs are real.
 
 mod files;
+pub mod fuzzing;
 mod writer;
 
 use commonware_runtime::Error as EngineError;

@@ -146,7 +146,7 @@ impl Receiver<'_> {
 }
 
 /// It is `None` for malformed input. A complete piece comes with its length.
-type Parsed<T> = Option<httparse::Status<(usize, T)>>;
+pub type Parsed<T> = Option<httparse::Status<(usize, T)>>;
 
 /// `httparse` allows a line feed without a carriage return in a chunk's extension and in trailers. A reverse proxy may
 /// disagree on whether that ends the line, and so on where the next request begins.
@@ -154,12 +154,12 @@ fn has_bare_line_feed(piece: &[u8]) -> bool {
     piece.split_inclusive(|&byte| byte == b'\n').any(|line| line.ends_with(b"\n") && !line.ends_with(b"\r\n"))
 }
 
-fn chunk_size(received: &[u8]) -> Parsed<u64> {
+pub fn chunk_size(received: &[u8]) -> Parsed<u64> {
     // The library would read a size without digits as zero.
     httparse::parse_chunk_size(received).ok().filter(|_| received.first().is_none_or(u8::is_ascii_hexdigit))
 }
 
-fn chunk_end(received: &[u8]) -> Parsed<()> {
+pub fn chunk_end(received: &[u8]) -> Parsed<()> {
     match received {
         [b'\r', b'\n', ..] => Some(httparse::Status::Complete((2, ()))),
         [] | [b'\r'] => Some(httparse::Status::Partial),
@@ -167,7 +167,7 @@ fn chunk_end(received: &[u8]) -> Parsed<()> {
     }
 }
 
-fn trailers(received: &[u8]) -> Parsed<()> {
+pub fn trailers(received: &[u8]) -> Parsed<()> {
     Some(match httparse::parse_headers(received, &mut [httparse::EMPTY_HEADER; TRAILERS_MAX]).ok()? {
         httparse::Status::Complete((bytes, _)) => httparse::Status::Complete((bytes, ())),
         httparse::Status::Partial => httparse::Status::Partial,

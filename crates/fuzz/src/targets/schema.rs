@@ -1,13 +1,11 @@
 //! Any text as a schema. One that is accepted must make a catalogue that phones and servers can both read.
 
-#![no_main]
-
-use troth_fuzz::seed;
 use troth_model::Catalogue;
 use troth_sql::Schema;
 
-const SEEDS: [&str; 2] = [
-    include_str!("../../examples/openhand/schema.sql"),
+const SEEDS: [&str; 3] = [
+    crate::typed_specimen::SCHEMA,
+    include_str!("../../../../examples/openhand/schema.sql"),
     "CREATE TABLE a (x TEXT, y BYTEA UNIQUE, z BOOLEAN DEFAULT true, PRIMARY KEY (x, z) INCLUDE (y));
      CREATE TABLE \"b c\" (id BIGINT PRIMARY KEY, x VARCHAR(9), z BOOLEAN, t TIMESTAMPTZ,
          CONSTRAINT k FOREIGN KEY (x, z) REFERENCES a, CHECK (x LIKE 'a%' OR id * 2 IN (1, 2)));
@@ -15,7 +13,11 @@ const SEEDS: [&str; 2] = [
      ALTER TABLE \"b c\" ADD FOR EACH (x) CHECK (sum(id) FILTER (WHERE z) <= count(*) * 2);",
 ];
 
-libfuzzer_sys::fuzz_target!(init: seed("schema", SEEDS), |bytes: &[u8]| {
+pub fn seeds() -> Vec<Vec<u8>> {
+    crate::inputs(SEEDS)
+}
+
+pub fn run(bytes: &[u8]) {
     let mut schema = Schema::new();
     if let Err(error) = schema.read(&String::from_utf8_lossy(bytes)) {
         return drop(error.to_string());
@@ -25,4 +27,4 @@ libfuzzer_sys::fuzz_target!(init: seed("schema", SEEDS), |bytes: &[u8]| {
     for table in catalogue.tables() {
         table.indexes.iter().for_each(|index| drop(index.key(table).unwrap()));
     }
-});
+}

@@ -1,13 +1,13 @@
-//! What the fuzzers share: one small database, and a way to start from honest inputs.
+//! The small database of the test vectors, with queries and writes for it.
 
-use std::{fs, path::Path, sync::LazyLock};
+use std::sync::LazyLock;
 use troth_model::{Height, Query, Range, Reads, SignedTransaction, Statement, Transaction};
 use troth_testkit::{
     TestChain,
     forgery::{Insider, specimen},
 };
 
-pub static TEST_CHAIN: LazyLock<TestChain> = LazyLock::new(specimen::database);
+pub static TEST_CHAIN: LazyLock<TestChain> = LazyLock::new(database);
 pub static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&TEST_CHAIN));
 pub static QUERIES: LazyLock<Vec<Query>> =
     LazyLock::new(|| specimen::QUESTIONS.iter().map(|sql| specimen::query(&TEST_CHAIN, sql)).collect());
@@ -24,16 +24,13 @@ pub const WRITES: [&str; 6] = [
      REVOKE KEY '5866666666666666666666666666666666666666666666666666666666666666'",
 ];
 
-/// Writes the first inputs of `target`, before the fuzzer looks for them.
-pub fn seed(target: &str, inputs: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
-    fs::create_dir_all(&corpus).unwrap();
-    inputs.into_iter().enumerate().for_each(|(n, input)| fs::write(corpus.join(format!("seed-{n}")), input).unwrap());
+pub fn database() -> TestChain {
+    specimen::database_with(specimen::evolved_catalogue())
 }
 
 /// The bytes of one field of each test vector of one kind. They are of the same network as [`TEST_CHAIN`].
 pub fn vectors(kind: &str, field: &str) -> Vec<Vec<u8>> {
-    let file: serde_json::Value = serde_json::from_str(include_str!("../../docs/vectors.json")).unwrap();
+    let file: serde_json::Value = serde_json::from_str(include_str!("../../../docs/vectors-rules-2.json")).unwrap();
     assert_eq!(file["network"]["id"], TEST_CHAIN.network.id.to_string(), "write the vectors anew");
     file[kind].as_array().unwrap().iter().map(|case| hex::decode(case[field].as_str().unwrap()).unwrap()).collect()
 }
@@ -53,7 +50,7 @@ pub fn signed(statements: Vec<Statement>) -> SignedTransaction {
 }
 
 /// A transaction may be rejected or left out. It may not make a server think that its store is damaged.
-pub fn execute(transaction: SignedTransaction) {
-    let time = TEST_CHAIN.header().time.after(TestChain::BLOCK_INTERVAL);
-    TEST_CHAIN.database.execute(TEST_CHAIN.state(), TEST_CHAIN.header(), time, &[transaction]).unwrap();
+pub fn execute(chain: &TestChain, transaction: SignedTransaction) {
+    let time = chain.header().time.after(TestChain::BLOCK_INTERVAL);
+    chain.database.execute(chain.state(), chain.header(), time, &[transaction]).unwrap();
 }

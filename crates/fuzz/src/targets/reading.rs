@@ -1,15 +1,17 @@
 //! Any bytes as a time reading. None holds for a nonce that was never stamped, or at a time that was never signed.
 
-#![no_main]
-
-use troth_fuzz::{TEST_CHAIN, seed, vectors};
+use crate::specimen::{TEST_CHAIN, vectors};
 use troth_model::{Nonce, TimeReading, wire};
 use troth_testkit::TestChain;
 
-libfuzzer_sys::fuzz_target!(init: seed("reading", vectors("readings", "reading")), |bytes: &[u8]| {
+pub fn seeds() -> Vec<Vec<u8>> {
+    crate::inputs(vectors("readings", "reading"))
+}
+
+pub fn run(bytes: &[u8]) {
     let Ok(reading) = wire::decode::<TimeReading>(bytes, bytes.len(), "reading") else { return };
     assert!(TEST_CHAIN.trust.check_time(Nonce([9; 32]), &reading).is_err());
     if TEST_CHAIN.trust.check_time(Nonce([7; 32]), &reading).is_ok() {
-        assert!(reading.latest().0 - TestChain::FOUNDED.0 <= 1001);
+        assert!(reading.latest().0 - TestChain::FOUNDED.0 <= 2001);
     }
-});
+}

@@ -1,10 +1,8 @@
 //! Any bytes as a block from a peer. One that is read has a single encoding.
 
-#![no_main]
-
+use crate::specimen::{TEST_CHAIN, WRITES, signed};
 use commonware_codec::{Decode, Encode};
 use std::sync::LazyLock;
-use troth_fuzz::{TEST_CHAIN, WRITES, seed, signed};
 use troth_model::SignedTransaction;
 use troth_node::block::{Block, Chain, Head};
 
@@ -16,8 +14,12 @@ fn honest(writes: usize) -> Vec<u8> {
     Block::new(head, transactions, CHAIN.servers[0].clone()).inner().encode().to_vec()
 }
 
-libfuzzer_sys::fuzz_target!(init: seed("block", (0..=WRITES.len()).map(honest)), |bytes: &[u8]| {
+pub fn seeds() -> Vec<Vec<u8>> {
+    crate::inputs((0..=WRITES.len()).map(honest))
+}
+
+pub fn run(bytes: &[u8]) {
     if let Ok(block) = Block::decode_cfg(bytes.to_vec(), &CHAIN) {
         assert_eq!(block.encode(), bytes);
     }
-});
+}

@@ -1,8 +1,6 @@
 //! Any text as SQL: split, read, and then answered or executed.
 
-#![no_main]
-
-use troth_fuzz::{INSIDER, TEST_CHAIN, WRITES, execute, seed, signed};
+use crate::specimen::{INSIDER, TEST_CHAIN, WRITES, execute, signed};
 use troth_model::{Datum, SignedTransaction};
 use troth_sql::{Command, Splitter};
 use troth_testkit::forgery::specimen::QUESTIONS;
@@ -24,7 +22,11 @@ fn complete(mut answer: Answer) {
     answer.take_rows().iter().flatten().for_each(|datum| drop(datum.to_string()));
 }
 
-libfuzzer_sys::fuzz_target!(init: seed("sql", QUESTIONS.iter().chain(&WRITES).chain(&MORE)), |bytes: &[u8]| {
+pub fn seeds() -> Vec<Vec<u8>> {
+    crate::inputs(QUESTIONS.iter().chain(&WRITES).chain(&MORE))
+}
+
+pub fn run(bytes: &[u8]) {
     let mut splitter = Splitter::new();
     splitter.push(&String::from_utf8_lossy(bytes));
     splitter.finish();
@@ -34,9 +36,11 @@ libfuzzer_sys::fuzz_target!(init: seed("sql", QUESTIONS.iter().chain(&WRITES).ch
             Ok(Command::Select(plan)) => complete(Answer::new(plan, budget)),
             Ok(Command::Explain(plan)) => complete(Answer::explaining(plan, budget, TEST_CHAIN.catalogue())),
             // Servers must be able to read whatever a phone can sign.
-            Ok(Command::Write(write)) => execute(SignedTransaction::decode(TEST_CHAIN.network.id, signed(write).bytes()).unwrap()),
+            Ok(Command::Write(write)) => {
+                execute(&TEST_CHAIN, SignedTransaction::decode(TEST_CHAIN.network.id, signed(write).bytes()).unwrap())
+            }
             Ok(_) => {}
             Err(error) => drop(error.to_string()),
         }
     }
-});
+}
