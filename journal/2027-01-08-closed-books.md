@@ -15,6 +15,9 @@ A `CHECK` on the block's time closes each month by itself, and needed no change 
 | A rule over sums, by the id of the original entry | Every ordinary entry would have to repeat its own id, which breaks every writer |
 | A foreign key over the entry's id and amount, a `CHECK` and a `UNIQUE` | Chosen. It is plain SQL, and ordinary entries do not change. It costs one more index |
 
+At first a reversal could be dated before its entry. An entry in April with a reversal in March then lowered the year's total up to March.
+The foreign key now covers the entry's date too, and a `CHECK` compares the two dates. That takes one more column.
+
 ## Funds
 
 We first left `funds` open. An independent review then swapped two funds' ids in one `UPDATE`, which the foreign key allows, so closed months showed under another name. A rename did the same.

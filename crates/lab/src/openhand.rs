@@ -6,7 +6,7 @@ pub use troth_testkit::openhand::{ID_STEP, MEMBER_NAME, MEMBERS, Rules, SAFEGUAR
 
 use rayon::prelude::*;
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -107,12 +107,17 @@ pub(crate) fn fill(
         return each_entry(ledger, interrupt, |n, _, values| Ok(genesis.insert_at(entries, version(n), values)?));
     }
     // Under closed books a reversal names its entry. The ledger may reverse one entry twice, and that is left out.
-    let mut reversed = HashSet::new();
+    let mut unreversed_dates = HashMap::new();
     each_entry(ledger, interrupt, |n, entry, values| {
         let reversal = match entry.memo {
-            Memo::Reversal { of } if reversed.insert(of) => [of.into(), (-entry.amount).into()],
+            Memo::Reversal { of } if let Some(at) = unreversed_dates.remove(&of) => {
+                [of, -entry.amount, at].map(Value::Int)
+            }
             Memo::Reversal { .. } => return Ok(()),
-            _ => [Value::Null, Value::Null],
+            _ => {
+                unreversed_dates.insert(entry.id, entry.at);
+                [const { Value::Null }; 3]
+            }
         };
         Ok(genesis.insert_at(entries, version(n), &[values, &reversal].concat())?)
     })

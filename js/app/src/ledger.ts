@@ -25,6 +25,8 @@ export interface Entry {
   country?: bigint;
   /** The entry that this one cancels. Only a schema with closed books has the column. */
   reverses?: bigint | null;
+  /** The date of that entry. */
+  reversed_at?: Date | null;
 }
 
 export interface Total {
@@ -146,6 +148,6 @@ export function insertion(entry: Entry): Sql {
   const columns = sql`id, charity, fund, kind, amount, at, party, memo`;
   const values = sql.list([id, charity, fund, kind, amount, at, party, memo]);
   if (typeof reverses !== "bigint") return sql`INSERT INTO entries (${columns}) VALUES (${values})`;
-  return sql`INSERT INTO entries (${columns}, category, country, reverses, reversed_amount)
-      VALUES (${values}, ${sql.list([category, country, reverses, -amount])})`;
+  return sql`INSERT INTO entries (${columns}, category, country, reverses, reversed_amount, reversed_at)
+      VALUES (${values}, ${sql.list([category, country, reverses, -amount, entry.reversed_at ?? null])})`;
 }

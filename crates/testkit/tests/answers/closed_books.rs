@@ -96,9 +96,25 @@ fn a_reversal_cancels_the_entry_that_it_names_exactly_and_once() {
         ("307, 7, 'payment', -9900000, 107, 9900000", Some("reversed_once")),
         ("307, 7, 'payment', 9900000, 207, -9900000", Some("reversal_names_entry")),
     ] {
-        let columns = "charity, at, id, fund, kind, amount, reverses, reversed_amount";
-        let sql = format!("INSERT INTO entries ({columns}) VALUES (7, now(), {values})");
+        let columns = "charity, at, reversed_at, id, fund, kind, amount, reverses, reversed_amount";
+        let sql = format!("INSERT INTO entries ({columns}) VALUES (7, now(), '2030-06-01', {values})");
         assert_eq!(broken(&mut chain, &sql).as_deref(), rule, "{values}");
     }
     expect(&mut chain, "SELECT count(*), sum(amount) FROM entries", "2 0");
+}
+
+#[test]
+fn a_reversal_is_not_dated_before_its_entry() {
+    let mut chain = books();
+    for (dates, rule) in [
+        ("'2030-05-31', '2030-06-01'", Some("reversal_follows_entry")),
+        ("'2030-05-31', '2030-05-31'", Some("reversal_matches_entry")),
+        ("'2030-05-31', NULL", Some("reversal_names_entry")),
+        ("'2030-06-01', '2030-06-01'", None),
+    ] {
+        let columns = "id, charity, fund, kind, amount, reverses, reversed_amount, at, reversed_at";
+        let sql =
+            format!("INSERT INTO entries ({columns}) VALUES (207, 7, 7, 'payment', -9900000, 107, 9900000, {dates})");
+        assert_eq!(broken(&mut chain, &sql).as_deref(), rule, "{dates}");
+    }
 }

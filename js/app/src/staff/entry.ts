@@ -42,9 +42,10 @@ export function parseEntry(kind: Kind, fields: Fields, funds: Fund[]): Entry {
   return { id: newId(fund.charity, now), charity: fund.charity, fund: fund.id, kind, amount, at, party, memo };
 }
 
-/** It is dated today, since the month of the entry that it cancels may be closed. */
-export function reversalOf({ id, charity, fund, kind, amount, party, category, country }: Entry): Entry {
-  const [at, memo] = [estimatedTime(), `Reversal of entry ${id}`];
+/** It is dated today, since the month of the entry that it cancels may be closed. But it never precedes that entry. */
+export function reversalOf(entry: Entry): Entry {
+  const { id, charity, fund, kind, amount, party, category, country } = entry;
+  const [at, memo] = [new Date(Math.max(+estimatedTime(), +entry.at)), `Reversal of entry ${id}`];
   return {
     id: newId(charity, at),
     charity,
@@ -57,6 +58,7 @@ export function reversalOf({ id, charity, fund, kind, amount, party, category, c
     country,
     memo,
     reverses: id,
+    reversed_at: entry.at,
   };
 }
 

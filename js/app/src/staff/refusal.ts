@@ -16,6 +16,7 @@ const BY_CONSTRAINT = new Map<string | undefined, Refusal>([
   ["reversed_once", { words: "That entry has already been reversed." }],
   ["reversal_names_entry", { words: "An amount must be above zero, unless it reverses an entry." }],
   ["reversal_matches_entry", { words: "This reversal does not match any entry in the ledger." }],
+  ["reversal_follows_entry", { words: "A reversal cannot be dated before its entry." }],
   ["entries_pkey", { words: "Another entry has the number that this phone drew. Record this one as a new entry." }],
 ]);
 
