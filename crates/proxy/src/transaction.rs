@@ -34,6 +34,8 @@ pub struct Transaction {
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
     intent: TransactionBody,
+    /// Whether an upsert has found nothing to do. What it read may be out of date, and only a commit can tell.
+    has_idle_write: bool,
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
     /// Each with the numbers of statements, of changed settings and of opened portals before it. What was read after one
@@ -63,6 +65,7 @@ impl Transaction {
         is_repeatable: bool,
     ) -> Checked<(Rows, u64)> {
         let written = self.run(ledger, Command::PlannedWrite(plan), is_repeatable)?;
+        self.has_idle_write |= !self.has_written();
         self.check_size().map(|()| written)
     }
 
@@ -173,7 +176,7 @@ impl Transaction {
     }
 
     pub fn has_written(&self) -> bool {
-        self.writes() > 0
+        self.writes() > 0 || self.has_idle_write
     }
 
     /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.

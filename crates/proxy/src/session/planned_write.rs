@@ -47,9 +47,11 @@ impl Session<'_> {
         };
         // What the client has been shown cannot be read again.
         let mut tries_left = if transaction.has_read() { 1 } else { TRIES_MAX };
+        let mut has_aborted = false;
         loop {
             let (_, count) = transaction.write_planned(&mut self.ledger, reading.clone(), is_repeatable)?;
-            if !transaction.has_written() {
+            // A read after an abort is newer than this statement, so it needs no commit to show that there is nothing to do.
+            if has_aborted && transaction.writes() == 0 {
                 return Ok((None, count));
             }
             tries_left -= 1;
@@ -57,7 +59,7 @@ impl Session<'_> {
                 Err(problem) if problem.code == "40001" && tries_left > 0 => self.ledger.back_off()?,
                 committed => return Ok((Some(committed?), count)),
             }
-            transaction = Transaction::default();
+            (transaction, has_aborted) = (Transaction::default(), true);
         }
     }
 }
