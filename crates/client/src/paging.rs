@@ -207,6 +207,11 @@ impl PagedQuery {
         self.write.as_ref().map_or(self.shared.answer.columns(), |write| &write.plan.headings)
     }
 
+    /// Roughly the memory of the rows that it holds for later pages.
+    pub fn held_bytes(&self) -> usize {
+        self.shared.answer.held_bytes()
+    }
+
     pub fn progress(&self) -> Progress {
         let remaining_bytes = if self.is_complete() { 0 } else { self.remaining_bytes };
         Progress { received_bytes: self.warrant.as_ref().map_or(0, |warrant| warrant.wire_bytes), remaining_bytes }

@@ -2,6 +2,7 @@
 
 use super::{
     Proxy,
+    memory::Held,
     problem::{Checked, Problem},
     spool::{Rows, Spool},
     sqlstate,
@@ -68,12 +69,13 @@ impl<'a> Ledger<'a> {
 
     /// All the rows, or none. `finish` takes the complete reading.
     pub fn read(&mut self, mut reading: PagedQuery, finish: impl FnOnce(PagedQuery) -> Warrant) -> Checked<Rows> {
-        let (light_client, mut spool) = (&self.proxy.light_client, Spool::new());
+        let (light_client, mut spool, mut held) = (&self.proxy.light_client, Spool::new(), Held::default());
         let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
         while !reading.is_complete() {
             for row in self.wait(light_client.next_page(&mut reading))??.rows {
                 spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
             }
+            held.update(reading.held_bytes())?;
         }
         let own = if reading.shows_own_writes() { " · with writes that have not committed" } else { "" };
         let (rows, warrant) = (spool.finish()?, finish(reading));

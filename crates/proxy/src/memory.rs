@@ -14,10 +14,15 @@ use std::{
 const OWN_BYTES: usize = 2 << 20;
 /// For what all clients keep beyond that.
 const SHARED_BYTES: usize = 256 << 20;
+/// An answer can always hold this much between its pages. Only a compound query needs more.
+const OWN_ANSWER_BYTES: usize = 32 << 20;
+/// For what all answers hold beyond that.
+const SHARED_ANSWER_BYTES: usize = 1 << 30;
 /// To read a statement takes up to a few hundred times the memory of its text.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
 
 static SHARED: AtomicUsize = AtomicUsize::new(0);
+static HELD: AtomicUsize = AtomicUsize::new(0);
 static TURN: Mutex<()> = Mutex::new(());
 
 thread_local! {
@@ -52,6 +57,28 @@ fn beyond_own(kept: usize) -> usize {
     kept.saturating_sub(OWN_BYTES)
 }
 
+/// An unfinished answer's part of the memory that all answers share.
+#[derive(Default)]
+pub struct Held(usize);
+
+impl Held {
+    /// Call it after each page, with all that the answer now holds.
+    pub fn update(&mut self, bytes: usize) -> Checked<()> {
+        *self = Self(bytes.saturating_sub(OWN_ANSWER_BYTES));
+        if HELD.fetch_add(self.0, Ordering::Relaxed) + self.0 > SHARED_ANSWER_BYTES && self.0 > 0 {
+            return Err(Problem::new("53200", "the queries of the proxy's clients hold too much memory")
+                .hint("run fewer large queries at once"));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        HELD.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
+
 /// The right to take much memory for a moment, which one client has at a time. Its holder must wait for no socket.
 pub struct Turn {
     _lock: MutexGuard<'static, ()>,
@@ -73,4 +100,14 @@ impl Drop for Turn {
     fn drop(&mut self) {
         HAS_TURN.set(false);
     }
+}
+
+#[test]
+fn large_answers_share_a_limit_that_never_stops_a_small_one() {
+    let [mut first, mut second, mut third, mut small] = <[Held; 4]>::default();
+    assert!([300, 512].iter().all(|mib| first.update(mib << 20).is_ok() && second.update(mib << 20).is_ok()));
+    assert!(third.update(100 << 20).is_err_and(|problem| problem.code == "53200"));
+    assert!(small.update(OWN_ANSWER_BYTES).is_ok());
+    drop(first);
+    assert!(third.update(512 << 20).is_ok());
 }
