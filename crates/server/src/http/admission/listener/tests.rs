@@ -73,6 +73,23 @@ async fn while_the_link_is_full_most_connections_are_refused_unless_they_are_loc
 }
 
 #[tokio::test]
+async fn the_listener_throttles_a_full_link_by_itself_and_open_connections_still_work() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(LinkThrottle::new(|| true));
+    let newcomers = Newcomers::new(ENOUGH);
+    let mut earlier = TcpStream::connect(listener.address()).unwrap();
+    let mut accepted = listener.accept(&newcomers, || false).await.0.into_std().unwrap();
+    for _ in 0..33 {
+        sleep(THROTTLE_STEP).await;
+        (0..10_000).for_each(|_| _ = listener.throttle.admits());
+        listener.regulate(&newcomers);
+    }
+    assert!((0..1000).filter(|_| listener.throttle.admits()).count() < 50);
+    accepted.set_nonblocking(false).unwrap();
+    earlier.write_all(b"still open").unwrap();
+    accepted.read_exact(&mut [0; 10]).unwrap();
+}
+
+#[tokio::test]
 async fn a_burst_waits_in_the_kernel_and_a_saturated_server_resets_it_and_no_attempt_is_dropped() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
