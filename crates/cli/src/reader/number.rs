@@ -10,10 +10,12 @@ use troth_model::{Decimal, Type, Value};
 const CURRENCY_CODES: &str = "AED|ARS|AUD|BDT|BGN|BRL|CAD|CHF|CLP|CNY|COP|CZK|DKK|EGP|ETB|EUR|GBP|GHS|HKD|HUF|IDR|ILS|\
     INR|ISK|JOD|JPY|KES|KRW|LKR|MAD|MXN|MYR|NGN|NOK|NPR|NZD|PEN|PHP|PKR|PLN|RON|RSD|RUB|RWF|SAR|SEK|SGD|THB|TRY|TWD|TZS|\
     UAH|UGX|USD|VND|XAF|XOF|ZAR";
+/// Nor will any letters before a sign, since `5 K€` and `5 M$` are not 5. Neither is `5¢`.
+const CURRENCY_SIGNS: &str = r"(?:US|AU|CA|NZ|HK|SG|MX|NT|[ACRS])\$|(?:CN|JP)¥|(?:GB|E)£|[\p{Sc}--[¢￠₥]]";
 
 /// The digits, with the signs and the currency that may surround them.
 static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
-    let currency = format!(r"[A-Z]{{0,2}}\p{{Sc}}|{CURRENCY_CODES}");
+    let currency = format!("{CURRENCY_SIGNS}|{CURRENCY_CODES}");
     let pattern = format!(
         r"(?x) ^ (?<before> [-+−–(\s]* (?<currency>{currency})? [-+−–(\s]* )
         (?<digits> [.,]?[0-9] (?:[0-9.,'’\s]*[0-9])? \.? )
@@ -46,6 +48,10 @@ impl Numbers {
             let first = self.currency.get_or_insert_with(|| currency.as_str().into());
             ensure!(first == currency.as_str(), "{text:?} is in another currency than the amounts in {first} above");
         }
+        ensure!(
+            !(parts["digits"].ends_with('.') && parts["after"].trim_start().starts_with('-')),
+            "in {text:?}, the dash may be a minus sign or stand for no cents; write the decimal places"
+        );
         let around = [&parts["before"], &parts["after"]].concat();
         let around = self.currency.as_ref().map_or(around.clone(), |currency| around.replace(currency, ""));
         let is_negative = match String::from_iter(around.split_whitespace()).to_uppercase().as_str() {

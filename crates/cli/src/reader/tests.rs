@@ -188,6 +188,13 @@ fn a_date_is_read_only_if_its_order_is_known() {
 }
 
 #[test]
+fn no_multiple_passes_for_a_currency_and_no_dash_for_cents_passes_for_a_sign() {
+    let cases = "5 K€ => !is not a; 1,5 M€ => !is not a; MM$ 5 => !is not a; 50¢ => !is not a; US$5 => 5.00; R$ 5,50 => 5.50; \
+        CHF 12.- => !no cents; 12,- => !is not a; 12.00- => -12.00; 12- => -12.00";
+    expect_values("NUMERIC(9, 2)", "", cases);
+}
+
+#[test]
 fn a_time_without_an_offset_is_in_the_stated_zone() {
     let cases = "2026-07-01 12:30 AM => 2026-06-30T23:30:00Z; 1 Jan 2026, 1:02:03.5 pm => 2026-01-01T13:02:03.5Z; \
                  2026-07-01T12:00:00Z => 2026-07-01T12:00:00Z; 2026/07/01 12:00 -0500 => 2026-07-01T17:00:00Z; \
