@@ -3,10 +3,10 @@
 
 mod application;
 mod double_sign;
-#[cfg(test)]
-mod engine_tests;
 mod log;
 mod pacemaker;
+#[cfg(test)]
+mod tests;
 
 pub use double_sign::{handover::Handover, takeovers::takeover_at, vote_tracker::VoteTracker};
 #[cfg(test)]
