@@ -1,0 +1,53 @@
+//! The quota of processor time that this process's control group has, as a container's limit sets it.
+
+use std::{
+    fs::read_to_string,
+    path::{Path, PathBuf},
+};
+
+pub struct CpuQuota {
+    pub cores: f64,
+    stat: PathBuf,
+}
+
+impl CpuQuota {
+    /// Returns `None` if there is no quota. A container may see its own group as the root.
+    pub fn find() -> Option<Self> {
+        read_to_string("/proc/self/cgroup").ok()?.lines().find_map(|line| {
+            let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+            let root = match controllers {
+                "" => "/sys/fs/cgroup",
+                _ if controllers.split(',').any(|name| name == "cpu") => "/sys/fs/cgroup/cpu",
+                _ => return None,
+            };
+            Path::new(path).ancestors().find_map(|group| Self::of_group(&Path::new(root).join(group)))
+        })
+    }
+
+    /// How often the kernel has stopped the group because it had used up its quota.
+    pub fn throttled_periods(&self) -> Option<u64> {
+        read_to_string(&self.stat).ok()?.lines().find_map(|line| line.strip_prefix("nr_throttled ")?.parse().ok())
+    }
+
+    fn of_group(group: &Path) -> Option<Self> {
+        let read = |name| read_to_string(group.join(name)).ok();
+        let limit = read("cpu.max").or_else(|| Some(read("cpu.cfs_quota_us")? + &read("cpu.cfs_period_us")?))?;
+        let mut numbers = limit.split_whitespace().map(|word| word.parse::<u64>().ok());
+        Some(Self { cores: numbers.next()?? as f64 / numbers.next()?? as f64, stat: group.join("cpu.stat") })
+    }
+}
+
+#[test]
+fn quotas_are_read_from_both_versions_of_control_groups() {
+    let read = |files: &[(&str, &str)]| {
+        let group = tempfile::tempdir().unwrap();
+        for (name, text) in files.iter().chain(&[("cpu.stat", "nr_periods 9\nnr_throttled 7\n")]) {
+            std::fs::write(group.path().join(name), text).unwrap();
+        }
+        CpuQuota::of_group(group.path()).map(|quota| (quota.cores, quota.throttled_periods()))
+    };
+    assert_eq!(read(&[("cpu.max", "400000 100000\n")]), Some((4.0, Some(7))));
+    assert_eq!(read(&[("cpu.cfs_quota_us", "25000\n"), ("cpu.cfs_period_us", "50000\n")]), Some((0.5, Some(7))));
+    assert_eq!(read(&[("cpu.max", "max 100000\n")]), None);
+    assert_eq!(read(&[("cpu.cfs_quota_us", "-1\n"), ("cpu.cfs_period_us", "50000\n")]), None);
+}
