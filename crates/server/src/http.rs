@@ -172,7 +172,6 @@ pub fn serve(
     // A server that is catching up with a quorum would make a crowd's handshakes only to send it away.
     let must_shed = move || watched.take_full_link() || states.is_catching_up_with_quorum();
     let listener = listener.with_throttle(LinkThrottle::new(must_shed));
-    admission::cpu_throttle::start(&threads.desks, &service);
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));

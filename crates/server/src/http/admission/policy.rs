@@ -85,12 +85,6 @@ pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
 /// That share does not fall while it accepts fewer connections a second than this, since they cannot be what fills the link.
 pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 
-/// While its newest header is older than this and its quota of CPU runs out, a server gives less of that quota to serving.
-pub const HEADER_AGE_MAX: Duration = Duration::from_millis(1500);
-
-/// Serving keeps this share of the quota, so that neither heavy writes nor a stalled chain can shut clients out.
-pub const SERVING_SHARE_MIN: f64 = 0.25;
-
 /// The kernel's queue of connections. When a server dies its clients all turn to the others at once, and a connection
 /// that overflows this waits for a second.
 pub const BACKLOG: i32 = 4096;
