@@ -6,13 +6,15 @@ use axum::{
     http::{Method, StatusCode},
     response::IntoResponse,
 };
-use std::{io, pin::pin, sync::Arc};
+use std::{io, pin::pin, sync::Arc, time::Instant};
 use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
 
 use super::{
     admission::{
         address_prefix::AddressPrefix,
         connection_table::{ConnectionTable, Slot},
+        cpu_quota,
+        cpu_throttle::CpuThrottle,
         fair_queue::{Class, Source},
         listener::{self, Listener},
         scheduler::{Caller, Scheduler},
@@ -70,9 +72,10 @@ pub fn serve(
     begin_reading: &BeginReading,
     validators: Option<&Validators>,
 ) {
+    let (quota, count) = (cpu_quota::cores(), threads.len());
     let start = |runtime| {
         Arc::new(ServingThread {
-            scheduler: Scheduler::start(&runtime),
+            scheduler: Scheduler::start(&runtime, quota.map(|cores| CpuThrottle::new(cores, count, Instant::now()))),
             runtime,
             table: table.clone(),
             acceptor: listener.acceptor(),

@@ -53,7 +53,7 @@ fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
 }
 
 fn admission() -> Extension<Admission> {
-    let turns = Scheduler::start(&tokio::runtime::Handle::current());
+    let turns = Scheduler::start(&tokio::runtime::Handle::current(), None);
     Extension(Admission {
         validator: None,
         caller: Caller::new(&turns, Source::numbered(0)),

@@ -85,6 +85,15 @@ pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
 /// That share does not fall while it accepts fewer connections a second than this, since they cannot be what fills the link.
 pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 
+/// Under a quota of CPU, requests wait while the whole process uses more than this share of it.
+pub const QUOTA_SHARE_MAX: f64 = 0.95;
+
+/// The process may run this far ahead of that pace, which is enough to use its whole quota for half a second.
+pub const QUOTA_BURST: Duration = Duration::from_millis(25);
+
+/// The serving threads keep this share of the quota, so that neither heavy writes nor catching up can shut clients out.
+pub const SERVING_SHARE_MIN: f64 = 0.3;
+
 /// The kernel's queue of connections. When a server dies its clients all turn to the others at once, and a connection
 /// that overflows this waits for a second.
 pub const BACKLOG: i32 = 4096;

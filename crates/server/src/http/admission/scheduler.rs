@@ -16,12 +16,15 @@ use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot},
     task::yield_now,
+    time::sleep,
 };
 
 use super::{
+    cpu_throttle::{CpuThrottle, CpuTimes},
     fair_queue::{Class, FairQueue, Source},
     policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX},
 };
+use crate::usage::cpu_time;
 use troth_node::Refusal;
 
 pub struct Scheduler {
@@ -52,17 +55,22 @@ struct State {
 }
 
 impl Scheduler {
-    /// Gives turns on `thread` for as long as that runs.
-    pub fn start(thread: &Handle) -> Arc<Self> {
+    /// Gives turns on `thread` for as long as that runs. It has a `throttle` if the process has a quota of CPU.
+    pub fn start(thread: &Handle, throttle: Option<CpuThrottle>) -> Arc<Self> {
         let turns = Arc::new(Self { queue: FairQueue::new(), arrived: Notify::new(), reading: Mutex::default() });
-        thread.spawn(turns.clone().give());
+        thread.spawn(turns.clone().give(throttle));
         turns
     }
 
-    async fn give(self: Arc<Self>) {
+    async fn give(self: Arc<Self>, mut throttle: Option<CpuThrottle>) {
         loop {
             while self.queue.is_empty() {
                 self.arrived.notified().await;
+            }
+            let read_clocks = || CpuTimes { process: cpu_time(), thread: thread_time() };
+            if let Some(rest) = throttle.as_mut().and_then(|throttle| throttle.rest(Instant::now(), read_clocks)) {
+                // Meanwhile the thread still sends replies, and serves the callers that need no turn.
+                sleep(rest).await;
             }
             let now = Instant::now();
             // A caller whose turn is dropped takes that as a refusal.
