@@ -78,6 +78,10 @@ impl ServerSelector {
         self.standings.len()
     }
 
+    pub fn favourite(&self) -> Option<usize> {
+        self.favourite
+    }
+
     /// `place` says how often the request has asked a server and how it ranks it, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
     pub fn pick(&mut self, now: Duration, place: &dyn Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
@@ -119,7 +123,11 @@ impl ServerSelector {
     }
 
     pub fn may_hedge(&self, now: Duration) -> bool {
-        self.budget.has_hedge(now) && !self.is_overloaded(now) && !self.is_widespread(Cause::Chain, now)
+        self.budget.has_hedge(now) && !self.is_in_general_trouble(now)
+    }
+
+    fn is_in_general_trouble(&self, now: Duration) -> bool {
+        self.is_overloaded(now) || self.is_widespread(Cause::Chain, now)
     }
 
     /// Returns `pause`, give or take a quarter, so that clients that were refused together do not come back together.
@@ -128,16 +136,20 @@ impl ServerSelector {
     }
 
     /// An answer was late, but not late enough for a hedge to win, since that had to connect first. So the next query
-    /// hedges almost at once, and the budget is refilled for that.
-    ///
-    /// The favourite is still asked. If the fault lay in the link, it wins before the others have cost their servers
-    /// anything. Simply moving to another server would feed an overload with handshakes.
+    /// goes to two other servers at once, and the budget is refilled for that. The favourite is next if they fail.
     pub fn doubt_favourite(&mut self, now: Duration) {
         self.has_doubt = now >= self.no_doubt_until;
     }
 
-    /// Returns whether the query that begins `now` is the one after [`Self::doubt_favourite`].
+    /// Whether a query that begins `now` is the one after [`Self::doubt_favourite`]. In an overload no server would be
+    /// quicker, and handshakes would feed it.
+    pub fn has_doubt(&self, now: Duration) -> bool {
+        self.has_doubt && !self.is_in_general_trouble(now) && !self.budget.suspects_full_link()
+    }
+
+    /// The same, for a query that does begin.
     pub fn take_doubt(&mut self, now: Duration) -> bool {
+        self.has_doubt = self.has_doubt(now);
         if self.has_doubt {
             self.no_doubt_until = now + DOUBT_INTERVAL;
             self.budget.refill();
@@ -155,7 +167,7 @@ impl ServerSelector {
 
     /// Asks `server` first, unless something is held against it.
     pub fn suggest(&mut self, server: usize) {
-        self.favourite = Some(server);
+        (self.favourite, self.has_doubt) = (Some(server), false);
     }
 
     pub fn task_called(&mut self, server: usize) {

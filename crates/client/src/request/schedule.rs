@@ -11,15 +11,13 @@
 //! client's own link may have been down. See `docs/overload.md`.
 
 use crate::reaction::{Cause, Reaction, Situation};
-use crate::{Expected, Fault, Limits, selector::ServerSelector};
+use crate::{Call, Expected, Fault, Limits, selector::ServerSelector};
 use std::time::Duration;
 
 /// How long a server has to itself when there is no hedge.
 pub const TURN: Duration = Duration::from_millis(1500);
 /// The same once a query has gone to more than f servers, or was slow to connect. Through a full link a reply can take seconds.
 const QUERY_TURN: Duration = Duration::from_secs(5);
-/// When a server that is in doubt is hedged. See [`ServerSelector::doubt_favourite`].
-const DOUBTED_PATIENCE: Duration = Duration::from_millis(60);
 /// A reset may mean an overload. So a new client then puts off its third call, as far as its target of 600 ms allows.
 const RESET_GRACE: Duration = Duration::from_millis(40);
 /// One write in 22 draws two of three bad servers, and should still take under 4 s. So its second turn is short.
@@ -151,6 +149,14 @@ impl CallSchedule {
         is_due
     }
 
+    /// Whether the next call is one of the two that race for the place of a server in doubt.
+    pub fn is_race(&self, selector: &ServerSelector, now: Duration) -> bool {
+        match self.calls {
+            0 => self.expected == Expected::Short && selector.has_doubt(now),
+            calls => calls == 1 && self.has_doubt && self.is_hedge(now),
+        }
+    }
+
     pub fn is_late(&self, took: Duration) -> bool {
         took > self.patience
     }
@@ -163,8 +169,6 @@ impl CallSchedule {
     pub fn called(&mut self, selector: &mut ServerSelector, patience: Duration, unasked: usize, now: Duration) {
         if self.is_hedge(now) {
             selector.budget.spend(now);
-            // This call too may fall into a time when the client's link is down.
-            self.second_calls += u32::from(!self.is_bulk);
         }
         if self.calls == 0 && self.expected == Expected::Short {
             self.has_doubt = selector.take_doubt(now);
@@ -182,7 +186,7 @@ impl CallSchedule {
         }
         self.late_at = match self.calls {
             _ if unasked == 0 || self.expected == Expected::Held => self.owed_at,
-            1 if self.has_doubt => now + DOUBTED_PATIENCE,
+            1 if self.has_doubt => now,
             // If the first call failed at once, the second has time to answer alone.
             2 if self.may_double => self.first_late_at.max(now),
             _ => now.saturating_add(patience),
@@ -242,6 +246,8 @@ impl CallSchedule {
             _ => self.may_double &= cause != Cause::Nobody,
         }
         self.bytes_heard = 0;
+        // This call too may have fallen into a time when the client's link was down. One that had all its time outlasted that.
+        self.second_calls += u32::from(was_hedge && !self.is_bulk && now < self.began.saturating_add(Call::TIME_MAX));
         // A server puts a write ahead of the crowd, but only once it has a connection.
         let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.

@@ -48,7 +48,6 @@ fn hedges_are_earned_by_answers_and_not_by_time() {
 }
 
 #[test]
-#[should_panic(expected = "too many calls")]
 fn a_query_among_silent_servers_makes_fourteen_calls() {
     let calls = run(&mut Stage::new().client(SERVERS, 0), short_query(), |_, _| silent()).asked.len();
     assert!(calls <= SERVERS + 2, "too many calls: {calls}");

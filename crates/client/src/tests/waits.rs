@@ -98,22 +98,12 @@ fn among_honest_servers_hardly_a_call_is_wasted() {
 }
 
 #[test]
-#[should_panic(expected = "later queries wait too long: [Slow")]
 fn three_bad_servers_cost_one_more_try() {
-    assert_one_more_try(0);
-}
-
-#[test]
-fn three_bad_servers_cost_one_more_try_and_a_time_reading() {
-    assert_one_more_try(READING_MS);
-}
-
-fn assert_one_more_try(more_ms: u128) {
     use Kind::*;
     for kinds in [[Silent; 3], [Lying; 3], [Refusing; 3], [Slow; 3], [Silent, Lying, Refusing]] {
         let tally = simulate(&kinds);
         assert!(percentile(&tally.first, 99) <= 600, "new clients wait too long: {kinds:?}");
-        assert!(percentile(&tally.later, 99) <= 250 + more_ms, "later queries wait too long: {kinds:?}");
+        assert!(percentile(&tally.later, 99) <= 250, "later queries wait too long: {kinds:?}");
     }
 }
 
