@@ -172,7 +172,6 @@ impl CallSchedule {
         }
         if self.calls == 0 && self.expected == Expected::Short {
             self.has_doubt = selector.take_doubt(now);
-            self.may_double |= self.has_doubt;
         }
         self.calls += 1;
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
