@@ -262,20 +262,6 @@ impl CallSchedule {
         let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };
         self.owed_on_full_link_at = self.owed_on_full_link_at.min(now + long_turn);
         self.late_at = if reaction == Reaction::Hedge && unasked > 0 { now } else { self.owed_at };
-        // For a trial only: when a refused query makes its fifth and later calls, in milliseconds.
-        static TIMES: std::sync::LazyLock<Option<Vec<u64>>> = std::sync::LazyLock::new(|| {
-            Some(std::env::var("TROTH_CALLS").ok()?.split(',').map(|ms| ms.parse().unwrap()).collect())
-        });
-        if let Some(times) = &*TIMES
-            && self.is_plain_query()
-            && cause == Cause::Load
-            && reaction == Reaction::KeepSchedule
-            && self.calls >= 4
-        {
-            let at =
-                times.get(self.calls as usize - 4).map_or(self.deadline, |&ms| self.began + Duration::from_millis(ms));
-            (self.owed_at, self.late_at, self.owed_on_full_link_at) = (at.max(now), at.max(now), at.max(now));
-        }
     }
 
     /// There is nobody to call before `until`, or at all.
