@@ -170,11 +170,7 @@ pub fn serve(
     let acceptor = listener.acceptor();
     let (watched, states) = (service.status.clone(), service.states.clone());
     // A server that is catching up with a quorum would make a crowd's handshakes only to send it away.
-    let must_shed = move || {
-        watched.take_full_link() && !crate::http::admission::policy::is_off!("link")
-            || crate::http::admission::policy::is_off!("serve_behind") && states.is_behind()
-            || states.newest().is_err() && states.is_behind()
-    };
+    let must_shed = move || watched.take_full_link() || states.newest().is_err() && states.is_behind();
     let listener = listener.with_throttle(LinkThrottle::new(must_shed));
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =

@@ -72,8 +72,7 @@ pub fn serve(
     begin_reading: &BeginReading,
     validators: Option<&Validators>,
 ) {
-    let (quota, count) =
-        (cpu_quota::cores().filter(|_| !crate::http::admission::policy::is_off!("cpu")), threads.len());
+    let (quota, count) = (cpu_quota::cores(), threads.len());
     let start = |runtime| {
         Arc::new(ServingThread {
             scheduler: Scheduler::start(&runtime, quota.map(|cores| CpuThrottle::new(cores, count, Instant::now()))),

@@ -42,8 +42,8 @@ impl CpuThrottle {
     pub fn new(cores: f64, threads: usize, now: Instant) -> Self {
         let bucket = |cores| Bucket { cores, level: 0.0, used: Duration::ZERO };
         Self {
-            process: bucket(cores * super::policy::tuned("TROTH_QUOTA", QUOTA_SHARE_MAX)),
-            thread: bucket(cores * super::policy::tuned("TROTH_FLOOR", SERVING_SHARE_MIN) / threads as f64),
+            process: bucket(cores * QUOTA_SHARE_MAX),
+            thread: bucket(cores * SERVING_SHARE_MIN / threads as f64),
             looked_at: now,
         }
     }
@@ -62,9 +62,7 @@ impl Bucket {
     /// Takes the time `used` in all, and returns how long the bucket needs to get out of debt.
     fn charge(&mut self, used: Duration, elapsed: Duration) -> Duration {
         let spent = used.saturating_sub(std::mem::replace(&mut self.used, used));
-        static BURST: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| super::policy::tuned("TROTH_BURST", QUOTA_BURST.as_secs_f64()));
-        let burst = self.cores * *BURST;
+        let burst = self.cores * QUOTA_BURST.as_secs_f64();
         let level = self.level + self.cores * elapsed.as_secs_f64() - spent.as_secs_f64();
         self.level = level.clamp(-BURSTS_OWED_MAX * burst, burst);
         Duration::try_from_secs_f64(-self.level / self.cores).unwrap_or_default()
