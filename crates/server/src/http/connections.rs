@@ -6,14 +6,13 @@ use axum::{
     http::{Method, StatusCode},
     response::IntoResponse,
 };
-use std::{io, pin::pin, sync::Arc, time::Instant};
+use std::{io, pin::pin, sync::Arc};
 use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
 
 use super::{
     admission::{
         address_prefix::AddressPrefix,
         connection_table::{ConnectionTable, Slot},
-        cpu_quota,
         cpu_throttle::CpuThrottle,
         fair_queue::{Class, Source},
         listener::{self, Listener},
@@ -71,11 +70,11 @@ pub fn serve(
     handler: &Handler,
     begin_reading: &BeginReading,
     validators: Option<&Validators>,
+    throttle: Option<&CpuThrottle>,
 ) {
-    let (quota, count) = (cpu_quota::cores(), threads.len());
     let start = |runtime| {
         Arc::new(ServingThread {
-            scheduler: Scheduler::start(&runtime, quota.map(|cores| CpuThrottle::new(cores, count, Instant::now()))),
+            scheduler: Scheduler::start(&runtime, throttle.cloned()),
             runtime,
             table: table.clone(),
             acceptor: listener.acceptor(),

@@ -85,7 +85,11 @@ pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
 /// That share does not fall while it accepts fewer connections a second than this, since they cannot be what fills the link.
 pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 
-/// Under a quota of CPU, requests wait while the whole process uses more than this share of it.
+/// A server whose newest header is older than this puts the chain before waiting requests, and keeps that up for a while.
+pub const HEADER_AGE_MAX: Duration = Duration::from_secs(1);
+pub const CHAIN_FIRST_TIME: Duration = Duration::from_secs(5);
+
+/// Under a quota of CPU, requests then wait while the whole process uses more than this share of it.
 pub const QUOTA_SHARE_MAX: f64 = 0.95;
 
 /// The process may run this far ahead of that pace, which is enough to use its whole quota for half a second.
