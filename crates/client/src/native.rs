@@ -5,6 +5,7 @@ mod home;
 mod http;
 mod latency_cache;
 mod light_client;
+mod lingering;
 mod outbox;
 mod resolver;
 mod sending;

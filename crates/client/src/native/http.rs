@@ -5,14 +5,18 @@
 use super::{
     SetupError,
     hello::protocols_announcing,
+    lingering::{self, Lingering},
     servers::Watcher,
     sockets::{Abrupt, CALL_CONTEXT, WatchedConnector},
 };
-use crate::{Call, Fault};
+use crate::{Call, Fault, Question};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, Response, Uri, body::Incoming};
+use hyper::{
+    Request, Response, Uri,
+    body::{Body, Incoming},
+};
 use hyper_rustls::HttpsConnector;
 use hyper_util::{
     client::legacy,
@@ -35,7 +39,7 @@ use std::{
 };
 use tokio::time::timeout;
 use tower_service::Service;
-use troth_model::Reply;
+use troth_model::{Reply, SignedTransaction};
 
 /// Clones share their connections.
 #[derive(Clone, Debug)]
@@ -85,7 +89,11 @@ impl HttpClient {
     }
 
     pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
-        self.pool.request(request).await.map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
+        let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
+            && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
+        let response = self.pool.request(request);
+        let response = if is_small_write { Lingering::new(response).await } else { response.await };
+        response.map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
     }
 }
 

@@ -187,6 +187,10 @@ impl CallSchedule {
         if self.expected == Expected::Held && self.calls == 2 && self.may_double {
             self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
         }
+        // A write that was refused everywhere and has now got through must wait for a block like any other.
+        if self.is_write && unasked == 0 && selector.is_overloaded(now) {
+            self.owed_at = self.owed_at.max(now + patience.min(self.deadline.saturating_sub(now) / 2));
+        }
         self.late_at = match self.calls {
             _ if unasked == 0 || self.expected == Expected::Held => self.owed_at,
             1 if self.has_doubt => now,
