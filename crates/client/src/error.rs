@@ -63,6 +63,8 @@ pub struct Stall {
 impl Stall {
     /// No shorter gap between headers counts as a stall. Faulty leaders cause only shorter ones.
     pub const LENGTH_MIN: Duration = Duration::from_secs(10);
+    /// From this length on, a write stays with one server. By the other length it would have gone to nearly all.
+    pub const LENGTH_FOR_WRITES_MIN: Duration = Duration::from_secs(4);
 }
 
 #[derive(Debug)]

@@ -536,7 +536,13 @@ impl<Q: Question> RequestTask<Q> {
             }
             judged => judged?,
         };
-        let as_of = self.question_for(server).settle(&value)?;
+        let as_of = match question.settle(&value) {
+            Err(Fault::Pending) if question.writer().is_some() => {
+                self.stall = client.check_young_stall(&body, terms).map(Box::new);
+                return Err(Fault::Pending);
+            }
+            settled => settled?,
+        };
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
         let Attempt { called_at, page_halvings, .. } = self.attempts[place];

@@ -31,6 +31,7 @@ pub struct Status {
     far_behind: ArcSwapOption<Position>,
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
+    lacks_quorum: AtomicBool,
     was_link_full: AtomicBool,
     /// By validator, whether this one has a link to it. A mirror has none.
     links: Mutex<Vec<bool>>,
@@ -90,6 +91,11 @@ impl Status {
         self.cannot_stamp.load(Ordering::Relaxed)
     }
 
+    /// Whether headers are late, and too few validators to make a block have just answered this one.
+    pub fn lacks_quorum(&self) -> bool {
+        self.lacks_quorum.load(Ordering::Relaxed)
+    }
+
     /// The validators from which this one has heard nothing directly for two seconds.
     pub fn missing_links(&self) -> Vec<u16> {
         self.links().into_iter().filter(|(_, is_up)| !is_up).map(|(peer, _)| peer).collect()
@@ -123,6 +129,7 @@ impl Status {
         self.executed_view.store(executed_view, Ordering::Relaxed);
         self.note_silent_through(u64::MAX);
         self.note_yet_to_vote(true);
+        self.note_lacks_quorum(false);
         self.peers_signed.lock().clear();
     }
 
@@ -148,6 +155,10 @@ impl Status {
 
     pub(crate) fn note_far_behind(&self, position: Option<Position>) {
         self.far_behind.store(position.map(Arc::new));
+    }
+
+    pub(crate) fn note_lacks_quorum(&self, lacks_quorum: bool) {
+        self.lacks_quorum.store(lacks_quorum, Ordering::Relaxed);
     }
 
     pub(crate) fn note_full_link(&self) {

@@ -44,6 +44,13 @@ const SPACING: Duration = Duration::from_millis(100);
 const SPACING_LIFE: Duration = Duration::from_secs(10);
 /// For so long after a round has found no quorum, later ones prove the stall without waiting for one.
 const NO_QUORUM_LIFE: Duration = Duration::from_millis(500);
+/// It starts to look for a quorum this soon, so that the crowd need not wait when the proof is due. Each query that waited
+/// would hedge, which can fill the links over which the stamps must come.
+const WATCH_AFTER: Duration = Stall::LENGTH_FOR_WRITES_MIN.saturating_sub(round::QUORUM_WAIT);
+/// Until then, only one round in this time asks all peers.
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+/// The time between batches that prove a stall, each of which asks all peers.
+const STALL_SPACING: Duration = Duration::from_millis(50);
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
@@ -165,6 +172,7 @@ impl Timekeeper {
             } else {
                 // A lone client fills no link.
                 held_for = if batch.len() > 1 { SPACING.min(self.spacing_left) } else { Duration::ZERO };
+                held_for = held_for.max(STALL_SPACING.min(self.no_quorum_left));
                 self.begin_round(batch, &clock, &mut to_peers);
             }
             if !pause.is_terminated() {
@@ -182,8 +190,12 @@ impl Timekeeper {
         clock: &impl WallClock,
         to_peers: &mut impl Sender<PublicKey = PeerKey>,
     ) {
-        let mut round =
-            Round::new(self.epoch, batch, self.peers.plan(), now(clock), clock.current(), self.chain(clock));
+        let is_watching = |round: &Round| round.asks_all() && round.age < WATCH_INTERVAL;
+        let chain = match self.chain(clock) {
+            Chain::Watched if self.rounds.iter().any(is_watching) => Chain::CanMove,
+            chain => chain,
+        };
+        let mut round = Round::new(self.epoch, batch, self.peers.plan(), now(clock), clock.current(), chain);
         if let Some(stamp) = self.stamp(round.root(), clock) {
             round.add(stamp, &self.committee);
         }
@@ -195,12 +207,15 @@ impl Timekeeper {
         // In a committee of 3f + 1, the stamps of a proof would themselves be a quorum.
         let can_be_proven = TimeReading::shape(&self.committee, true).0 < self.committee.quorum();
         let certified = self.status.certified_time();
-        if !can_be_proven || certified == Timestamp(0) || now(clock).since(certified) < Stall::LENGTH_MIN {
+        let age = now(clock).since(certified);
+        if !can_be_proven || certified == Timestamp(0) || age < WATCH_AFTER {
             Chain::CanMove
-        } else if self.no_quorum_left.is_zero() {
-            Chain::InDoubt
-        } else {
+        } else if !self.no_quorum_left.is_zero() {
             Chain::LacksQuorum
+        } else if age < Stall::LENGTH_MIN {
+            Chain::Watched
+        } else {
+            Chain::InDoubt
         }
     }
 
@@ -220,6 +235,7 @@ impl Timekeeper {
                 ask(to_peers, &self.servers, rest, round.root());
             }
         }
+        self.status.note_lacks_quorum(!has_moved && !self.no_quorum_left.is_zero());
         let age_max = || (self.clock_check.longest_round_trip(clock) + ROUND_TRIP_MARGIN).min(AGE_MAX);
         self.rounds.retain(|round| match round.is_open() {
             true => round.age < USUAL_AGE_MAX || round.age < age_max(),

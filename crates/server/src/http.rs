@@ -341,9 +341,12 @@ async fn submit(
     drop(body); // Until now its lease stood for the transaction, which the mempool counts from here on.
     // The transaction is on its way to the others, which will have its receipt first.
     api.refuse_if_behind(flags.as_deref())?;
+    // The reading will then prove that, and so keep the client from taking the write to every other server.
+    let is_stalled = api.service.status.lacks_quorum() && matches!(freshness, Freshness::Nonce(_));
+    let receipt_wait = if is_stalled { Duration::ZERO } else { api.receipt_wait };
     let answer = async {
         tokio::select! {
-            settled = timeout_at(began + api.receipt_wait, settled) => settled.unwrap_or(Ok(()))?,
+            settled = timeout_at(began + receipt_wait, settled) => settled.unwrap_or(Ok(()))?,
             () = api.service.readings.stall(freshness) => {}
         }
         api.answer(request, &admission).await

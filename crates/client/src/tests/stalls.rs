@@ -83,3 +83,25 @@ fn a_write_stays_with_the_server_that_proves_a_stall_but_only_while_it_does() {
         assert_eq!(BTreeSet::from_iter(ran.asked).len(), 1 + usize::from(resumes));
     }
 }
+
+#[test]
+fn a_younger_stall_holds_a_write_only_if_more_than_2f_stamps_show_it() {
+    let stage = Stage::new();
+    let young = 5 * SECOND;
+    let readings: [(&[Duration], usize); 4] = [
+        (&[young; 7], 1),
+        (&[young; 6], SERVERS),
+        (&[young, young, young, SECOND, young, young, young], SERVERS),
+        (&[3 * SECOND; 7], SERVERS),
+    ];
+    for (ages, servers) in readings {
+        let limits = Limits { timeout: 4 * SECOND, life: Some(60 * SECOND), ..Limits::default() };
+        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+        let write = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
+        let pending = stage.reply(Script { table: receipts::TABLE, ..Script::at(1) });
+        let ran = run_from(young, &mut client, write, |call, now| {
+            soon(stage.date_with_ages(&call.body, pending.clone(), now.wall, ages))
+        });
+        assert_eq!(BTreeSet::from_iter(ran.asked).len(), servers, "{ages:?}");
+    }
+}

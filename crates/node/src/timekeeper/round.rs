@@ -12,7 +12,7 @@ use super::peers::Plan;
 /// How long a narrow stamp waits for better ones, if fewer than 2f + 1 servers answer.
 const RESERVE_TIME: Duration = Duration::from_millis(500);
 /// In a stall, validators that have not stamped within this time are taken to be away.
-const QUORUM_WAIT: Duration = Duration::from_secs(1);
+pub const QUORUM_WAIT: Duration = Duration::from_secs(1);
 
 /// The leaf of a client's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct StampRequest {
@@ -50,6 +50,8 @@ pub struct Round {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Chain {
     CanMove,
+    /// The newest header is late. Readings go on as usual, while this round finds out whether a quorum answers.
+    Watched,
     /// The newest header is old. Readings wait until it is known whether a quorum answers.
     InDoubt,
     LacksQuorum,
@@ -91,6 +93,10 @@ impl Round {
 
     pub fn root(&self) -> Hash {
         self.batch.hash()
+    }
+
+    pub fn asks_all(&self) -> bool {
+        self.chain != Chain::CanMove
     }
 
     pub fn is_open(&self) -> bool {

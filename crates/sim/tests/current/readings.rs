@@ -92,3 +92,23 @@ fn a_reading_proves_a_stall_only_once_it_is_long_and_while_enough_servers_can_si
         }
     });
 }
+
+#[test]
+fn a_crowd_never_waits_for_the_proof_of_a_stall() {
+    Simulation::run(3, 12, async |simulation| {
+        let service = simulation.service(0);
+        service.states.reached(Height(2)).await;
+        for server in 1..5 {
+            simulation.kill(server).await;
+        }
+        simulation.wait(2 * SECOND).await;
+        for _ in 0..30 {
+            let reading = service.readings.read_time(Nonce([0; 32]));
+            simulation.wait(SECOND * 2 / 5).await;
+            let reading = futures::FutureExt::now_or_never(reading).expect("the reading is late").unwrap();
+            if reading.header_age() >= 5 * SECOND {
+                assert!(reading.stamps.len() == 7 && service.status.lacks_quorum(), "{:?}", reading.header_age());
+            }
+        }
+    });
+}
