@@ -176,11 +176,7 @@ pub fn serve(
     let acceptor = listener.acceptor();
     let (watched, states) = (service.status.clone(), service.states.clone());
     // A server that is catching up with a quorum would make a crowd's handshakes only to send it away.
-    let must_shed = move || {
-        watched.take_full_link() && !crate::http::admission::policy::is_off!("link")
-            || crate::http::admission::policy::is_off!("serve_behind") && states.is_behind()
-            || states.newest().is_err() && states.is_behind()
-    };
+    let must_shed = move || watched.take_full_link() || states.newest().is_err() && states.is_behind();
     let listener = listener.with_throttle(LinkThrottle::new(must_shed));
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
@@ -205,11 +201,8 @@ pub fn serve(
     let readings = api.service.readings.clone();
     let begin_reading: BeginReading = Arc::new(move |nonce| EarlyReading::new(nonce, readings.read_time(nonce)));
     let states = api.service.states.clone();
-    let is_chain_late =
-        Arc::new(move || crate::http::admission::policy::is_off!("only_late") || is_header_late(&states));
-    let throttle = cpu_quota::cores()
-        .filter(|_| !crate::http::admission::policy::is_off!("cpu"))
-        .map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
+    let is_chain_late = Arc::new(move || is_header_late(&states));
+    let throttle = cpu_quota::cores().map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
     let (validators, throttle) = (validators.as_ref(), throttle.as_ref());
     connections::serve(listener, threads.desks, &table, &handler(api), &begin_reading, validators, throttle);
 }

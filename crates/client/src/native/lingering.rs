@@ -40,9 +40,6 @@ impl Future for Lingering {
 impl Drop for Lingering {
     fn drop(&mut self) {
         let (Some(response), Ok(runtime)) = (self.0.take(), Handle::try_current()) else { return };
-        if std::env::var("TROTH_OFF").is_ok_and(|off| off.contains("linger")) {
-            return;
-        }
         let read = async { Limited::new(response.await.ok()?.into_body(), BYTES_MAX).collect().await.ok() };
         runtime.spawn(async { timeout(TIME_MAX, read).await });
     }

@@ -188,11 +188,7 @@ impl CallSchedule {
             self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
         }
         // A write that was refused everywhere and has now got through must wait for a block like any other.
-        if self.is_write
-            && unasked == 0
-            && selector.is_overloaded(now)
-            && !std::env::var("TROTH_OFF").is_ok_and(|off| off.contains("write_turn"))
-        {
+        if self.is_write && unasked == 0 && selector.is_overloaded(now) {
             self.owed_at = self.owed_at.max(now + patience.min(self.deadline.saturating_sub(now) / 2));
         }
         self.late_at = match self.calls {
@@ -273,11 +269,7 @@ impl CallSchedule {
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
         self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
-        if is_shut_out
-            && reaction == Reaction::KeepSchedule
-            && self.is_plain_query()
-            && !std::env::var("TROTH_OFF").is_ok_and(|off| off.contains("young"))
-        {
+        if is_shut_out && reaction == Reaction::KeepSchedule && self.is_plain_query() {
             self.owed_at = self.call_again_when_shut_out(unasked, now);
         }
         let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };

@@ -63,11 +63,7 @@ impl Priority {
     }
 
     fn note_block(&mut self, took: Duration) {
-        self.urgent_blocks = if took > SLOW_BLOCK {
-            if std::env::var("TROTH_OFF").is_ok_and(|off| off.contains("urgent")) { 1 } else { BLOCKS_AFTER_SLOW }
-        } else {
-            self.urgent_blocks.saturating_sub(1)
-        };
+        self.urgent_blocks = if took > SLOW_BLOCK { BLOCKS_AFTER_SLOW } else { self.urgent_blocks.saturating_sub(1) };
     }
 }
 

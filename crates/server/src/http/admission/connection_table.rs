@@ -129,9 +129,7 @@ impl ConnectionTable {
     /// Waits briefly until a new connection may take a place for good. Returns false if it must be refused.
     pub async fn wait_for_room(&self) -> bool {
         let deadline = Instant::now() + WAIT_MAX;
-        while !crate::http::admission::policy::is_off!("churn")
-            && self.strangers.connections.is_churning(Instant::now())
-        {
+        while self.strangers.connections.is_churning(Instant::now()) {
             if Instant::now() >= deadline {
                 return false;
             }

@@ -53,7 +53,7 @@ impl CpuThrottle {
             is_chain_late,
             active_until: now,
             process: bucket(cores * QUOTA_SHARE_MAX),
-            thread: bucket(cores * super::policy::tuned("TROTH_FLOOR", SERVING_SHARE_MIN) / threads as f64),
+            thread: bucket(cores * SERVING_SHARE_MIN / threads as f64),
             looked_at: now,
         }
     }

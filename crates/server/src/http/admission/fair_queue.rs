@@ -85,14 +85,6 @@ impl Class {
     pub fn wait_max(self) -> Option<Duration> {
         match self {
             Self::Write => None,
-            Self::Blocks | Self::Query | Self::BusyConnection
-                if crate::http::admission::policy::is_off!("busy_reply") =>
-            {
-                None
-            }
-            Self::NewConnection if crate::http::admission::policy::is_off!("short_wait") => {
-                Some(Duration::from_millis(250))
-            }
             Self::Blocks | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
             Self::NewConnection => Some(WAIT_MAX),
         }
@@ -210,8 +202,7 @@ impl<T> FairQueue<T> {
 
 impl<T> State<T> {
     fn is_saturated(&self, now: Instant) -> bool {
-        let is_slow =
-            now.duration_since(self.busy_since) > SLOW_SATURATION && !crate::http::admission::policy::is_off!("slow");
+        let is_slow = now.duration_since(self.busy_since) > SLOW_SATURATION;
         !self.is_empty() && self.charged > if is_slow { SATURATION / 5 } else { SATURATION }
     }
 
@@ -259,7 +250,7 @@ impl<T> State<T> {
 
 fn take_next<T>(line: &mut Line<T>, now: Instant) -> Option<(Ticket, Waiting<T>)> {
     let (&(class, _), oldest) = line.first_key_value()?;
-    if now.duration_since(oldest.since) <= BURST || crate::http::admission::policy::is_off!("newest") {
+    if now.duration_since(oldest.since) <= BURST {
         return line.pop_first();
     }
     let (&newest, _) = line.range(..(class, u64::MAX)).next_back()?;

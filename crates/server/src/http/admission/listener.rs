@@ -136,15 +136,10 @@ impl Listener {
         }
         if !is_saturated && !newcomers.are_short_of_places() {
             sleep(RECHECK).await;
-        } else if !crate::http::admission::policy::is_off!("search")
-            && !self.has_bystanders()
-            && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL)
-        {
+        } else if !self.has_bystanders() && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL) {
             self.searched_at = Some(Instant::now());
         } else {
-            self.phase = Phase::Draining {
-                room: if crate::http::admission::policy::is_off!("drain") { 0 } else { newcomers.room_in_memory() },
-            };
+            self.phase = Phase::Draining { room: newcomers.room_in_memory() };
         }
         None
     }
@@ -178,11 +173,7 @@ impl Listener {
 
     fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
         let address_prefix = AddressPrefix::from(address);
-        if !crate::http::admission::policy::is_off!("frequent")
-            && self.has_bystanders()
-            && self.bystander != Some(address_prefix)
-            && newcomers.turns_away(address_prefix)
-        {
+        if self.has_bystanders() && self.bystander != Some(address_prefix) && newcomers.turns_away(address_prefix) {
             return false;
         }
         // A connection from this machine does not cross the link.
@@ -217,7 +208,7 @@ impl Listener {
         let now = Instant::now();
         self.flooders.retain(|_, found_at| now - *found_at <= FLOODER_MEMORY);
         self.flooders.extend(flooders.iter().map(|&flooder| (flooder, now)));
-        if !self.has_bystanders() || crate::http::admission::policy::is_off!("filter") {
+        if !self.has_bystanders() {
             flooders.clear();
         }
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();

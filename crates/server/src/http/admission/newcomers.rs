@@ -151,12 +151,7 @@ impl Counted<'_> {
     pub fn end_wait(self, is_served: bool) {
         let places_max = self.newcomers.places_max;
         let places = &mut self.newcomers.counts.lock().places;
-        *places = if is_served || crate::http::admission::policy::is_off!("places") {
-            *places + 1
-        } else {
-            places.saturating_sub(1).max(NEWCOMERS_MIN)
-        }
-        .min(places_max);
+        *places = if is_served { *places + 1 } else { places.saturating_sub(1).max(NEWCOMERS_MIN) }.min(places_max);
     }
 }
 

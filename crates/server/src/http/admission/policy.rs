@@ -133,18 +133,3 @@ pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
-
-/// For a trial only: whether `TROTH_OFF` names this mechanism.
-macro_rules! is_off {
-    ($name:literal) => {{
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("TROTH_OFF").is_ok_and(|off| off.split(',').any(|it| it == $name))
-        });
-        *OFF
-    }};
-}
-pub(crate) use is_off;
-
-pub fn tuned(name: &str, usual: f64) -> f64 {
-    std::env::var(name).map_or(usual, |text| text.parse().unwrap())
-}

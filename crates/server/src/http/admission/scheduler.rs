@@ -78,10 +78,7 @@ impl Scheduler {
             // A flood of bytes that never become requests makes each round of reading long. With one turn for each round,
             // it would starve everyone. The further turns go only to addresses that are within their share.
             let owed = mem::take(&mut *self.reading.lock()).div_duration_f32(READING_PER_TURN_MAX) as usize;
-            let mut turns = Vec::from_iter(
-                iter::from_fn(|| self.queue.pop_within_share(now))
-                    .take(if crate::http::admission::policy::is_off!("owed") { 0 } else { owed }),
-            );
+            let mut turns = Vec::from_iter(iter::from_fn(|| self.queue.pop_within_share(now)).take(owed));
             if turns.is_empty() {
                 turns.extend(self.queue.pop(now));
             }
@@ -197,11 +194,7 @@ impl Caller {
     pub fn class(&self) -> Class {
         let state = self.state.lock();
         let is_busy = state.rested_at > Instant::now() + ALLOWANCE * CONNECTIONS;
-        if is_busy && !crate::http::admission::policy::is_off!("busy_connection") && !state.is_exempt {
-            Class::BusyConnection
-        } else {
-            state.class
-        }
+        if is_busy && !state.is_exempt { Class::BusyConnection } else { state.class }
     }
 }
 
