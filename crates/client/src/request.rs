@@ -36,6 +36,9 @@ use troth_verify::{Rejection, Verified};
 const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
 /// During a proven stall, a write asks its server again after about this long.
 const STALL_PAUSE: Duration = Duration::from_secs(4);
+/// So many of those pauses take a young stall to [`Stall::LENGTH_MIN`]. Short gaps can recur while the chain moves, and a liar
+/// must not hold a write with each.
+const YOUNG_STALLS_MAX: u32 = 2;
 /// The speed of a probe is judged once its reply has been arriving for this long.
 const PROBE_MILLIS_MIN: u64 = 100;
 /// A page is cut off if it would take longer than this to arrive, unless it is as small as a slow link asks for.
@@ -69,6 +72,8 @@ pub struct RequestTask<Q> {
     stall: Option<Box<Stall>>,
     /// Whether the next call goes back to a server that has proven a stall.
     is_staying: bool,
+    /// How often a stall that was too young to end a query has held this write.
+    young_stalls: u32,
     /// Whether a reply has shown that the client's time reading will not do.
     needs_reading: bool,
     /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
@@ -234,6 +239,7 @@ impl<Q: Question> RequestTask<Q> {
             is_backlogged: false,
             stall: None,
             is_staying: false,
+            young_stalls: 0,
             needs_reading: false,
             unlinked: None,
             lagging: Vec::new(),
@@ -537,8 +543,9 @@ impl<Q: Question> RequestTask<Q> {
             judged => judged?,
         };
         let as_of = match question.settle(&value) {
-            Err(Fault::Pending) if question.writer().is_some() => {
+            Err(Fault::Pending) if question.writer().is_some() && self.young_stalls < YOUNG_STALLS_MAX => {
                 self.stall = client.check_young_stall(&body, terms).map(Box::new);
+                self.young_stalls += u32::from(self.stall.is_some());
                 return Err(Fault::Pending);
             }
             settled => settled?,

@@ -105,3 +105,19 @@ fn a_younger_stall_holds_a_write_only_if_more_than_2f_stamps_show_it() {
         assert_eq!(BTreeSet::from_iter(ran.asked).len(), servers, "{ages:?}");
     }
 }
+
+#[test]
+fn a_liar_cannot_hold_a_write_with_one_young_stall_after_another() {
+    let (stage, young) = (Stage::new(), 5 * SECOND);
+    let limits = Limits { life: Some(60 * SECOND), ..Limits::default() };
+    let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+    let write = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
+    let ran = run_from(young + SECOND, &mut client, write, |call, now| {
+        let height = (now.steady - young).as_millis() as u64 / 25;
+        let time = START.after(Duration::from_millis(25 * height));
+        let pending = stage.reply(Script { time, block_ms: 25, table: receipts::TABLE, ..Script::at(height) });
+        soon(stage.date_with_ages(&call.body, pending, now.wall, &[young; 7]))
+    });
+    assert!(ran.asked[..3] == [ran.asked[0]; 3] && ran.asked[3] != ran.asked[0], "{:?}", ran.asked);
+    assert_eq!(BTreeSet::from_iter(ran.asked).len(), SERVERS);
+}
