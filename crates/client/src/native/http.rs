@@ -92,7 +92,8 @@ impl HttpClient {
         let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
             && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
         let response = self.pool.request(request);
-        let response = if is_small_write { Lingering::new(response).await } else { response.await };
+        let response =
+            if is_small_write { Lingering::new(response, lingering::TIME_MAX).await } else { response.await };
         response.map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
     }
 }

@@ -14,16 +14,19 @@ use std::{
 };
 use tokio::{runtime::Handle, time::timeout};
 
-const TIME_MAX: Duration = Duration::from_secs(1);
+pub(super) const TIME_MAX: Duration = Duration::from_secs(1);
 /// A larger request or reply would cost more than a handshake.
 pub(super) const BYTES_MAX: usize = 16 << 10;
 
-/// A response that is still awaited and read for a moment if this is dropped.
-pub(super) struct Lingering(Option<ResponseFuture>);
+/// A response that is still awaited and read for `time_max` if this is dropped.
+pub(super) struct Lingering {
+    response: Option<ResponseFuture>,
+    time_max: Duration,
+}
 
 impl Lingering {
-    pub fn new(response: ResponseFuture) -> Self {
-        Self(Some(response))
+    pub fn new(response: ResponseFuture, time_max: Duration) -> Self {
+        Self { response: Some(response), time_max }
     }
 }
 
@@ -31,16 +34,54 @@ impl Future for Lingering {
     type Output = <ResponseFuture as Future>::Output;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
-        let response = ready!(self.0.as_mut().expect("it is not polled after its end").poll_unpin(context));
-        self.0 = None;
+        let response = ready!(self.response.as_mut().expect("it is not polled after its end").poll_unpin(context));
+        self.response = None;
         Poll::Ready(response)
     }
 }
 
 impl Drop for Lingering {
     fn drop(&mut self) {
-        let (Some(response), Ok(runtime)) = (self.0.take(), Handle::try_current()) else { return };
+        let (Some(response), Ok(runtime)) = (self.response.take(), Handle::try_current()) else { return };
         let read = async { Limited::new(response.await.ok()?.into_body(), BYTES_MAX).collect().await.ok() };
-        runtime.spawn(async { timeout(TIME_MAX, read).await });
+        let time_max = self.time_max;
+        runtime.spawn(async move { timeout(time_max, read).await });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use http_body_util::Empty;
+    use hyper_util::{client::legacy::Client, rt::TokioExecutor};
+    use tokio::{
+        io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+        net::TcpListener,
+    };
+
+    #[tokio::test]
+    async fn the_connection_of_a_dropped_call_serves_a_later_one() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let pool = Client::builder(TokioExecutor::new()).build_http::<Empty<bytes::Bytes>>();
+        let call = |path| {
+            tokio::spawn(Lingering::new(pool.get(format!("http://{address}/{path}").parse().unwrap()), Duration::MAX))
+        };
+
+        let first = call("first");
+        let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+        let mut lines = BufReader::new(reader).lines();
+        while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+        first.abort();
+        assert!(first.await.is_err());
+        writer.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok").await.unwrap();
+        // A call that comes before the reply has been read makes a connection of its own.
+        loop {
+            call("later");
+            tokio::select! {
+                line = lines.next_line() => return assert_eq!(line.unwrap().unwrap(), "GET /later HTTP/1.1"),
+                _ = listener.accept() => {}
+            }
+        }
     }
 }

@@ -31,6 +31,8 @@ const FIRST_ROUND: Duration = Duration::from_secs(20);
 const SECOND_CALLS: u32 = 2;
 /// A query whose connections are refused makes so many calls in its first seconds.
 const EARLY_CALLS: u32 = 12;
+/// A connection that was accepted and then reset has cost its server time, so it slows down after this many of those.
+const EARLY_RESETS_MAX: u32 = 4;
 /// It makes its last after so many tenths of the first round. An overload outlasts its cause by about that long.
 const LAST_CALL_TENTHS: u32 = 7;
 /// The time between further calls, once every server has been asked. The least is about one block.
@@ -61,6 +63,7 @@ pub(super) struct CallSchedule {
     /// Whether a call is being put off because a long reply is arriving.
     pub is_arriving: bool,
     calls: u32,
+    resets: u32,
     /// How many of [`SECOND_CALLS`] are still to come.
     second_calls: u32,
     has_asked_all: bool,
@@ -101,6 +104,7 @@ impl CallSchedule {
             bytes_heard: 0,
             is_arriving: false,
             calls: 0,
+            resets: 0,
             second_calls: if expected == Expected::Held { 0 } else { SECOND_CALLS },
             has_asked_all: false,
             faults: selector.faults as u32,
@@ -269,7 +273,9 @@ impl CallSchedule {
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
         self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
-        if is_shut_out && reaction == Reaction::KeepSchedule && self.is_plain_query() {
+        self.resets += u32::from(matches!(fault, Fault::Dropped));
+        if is_shut_out && reaction == Reaction::KeepSchedule && self.is_plain_query() && self.resets < EARLY_RESETS_MAX
+        {
             self.owed_at = self.call_again_when_shut_out(unasked, now);
         }
         let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };
