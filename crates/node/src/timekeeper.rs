@@ -51,6 +51,11 @@ const WATCH_AFTER: Duration = Stall::LENGTH_FOR_WRITES_MIN.saturating_sub(round:
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between batches that prove a stall, each of which asks all peers.
 const STALL_SPACING: Duration = Duration::from_millis(50);
+/// In a stall, the rounds of the last [`USUAL_AGE_MAX`] are all kept. So many nonces in those are a crowd.
+const CROWD_NONCES_MIN: usize = 128;
+/// A crowd gets the proof until the chain moves, or for so long after a quorum is back. Without it, each query would take
+/// its old header to three more servers, and could keep the chain from moving at all.
+const CROWD_PROOF_LIFE: Duration = Duration::from_secs(5);
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
@@ -104,6 +109,8 @@ pub struct Timekeeper {
     spacing_left: Duration,
     /// So does this. See [`NO_QUORUM_LIFE`].
     no_quorum_left: Duration,
+    /// And this. See [`CROWD_PROOF_LIFE`].
+    crowd_proof_left: Duration,
 }
 
 impl Timekeeper {
@@ -130,6 +137,7 @@ impl Timekeeper {
             rounds: VecDeque::new(),
             spacing_left: Duration::ZERO,
             no_quorum_left: Duration::ZERO,
+            crowd_proof_left: Duration::ZERO,
         })
     }
 
@@ -172,7 +180,7 @@ impl Timekeeper {
             } else {
                 // A lone client fills no link.
                 held_for = if batch.len() > 1 { SPACING.min(self.spacing_left) } else { Duration::ZERO };
-                held_for = held_for.max(STALL_SPACING.min(self.no_quorum_left));
+                held_for = held_for.max(STALL_SPACING.min(self.proof_left()));
                 self.begin_round(batch, &clock, &mut to_peers);
             }
             if !pause.is_terminated() {
@@ -210,7 +218,7 @@ impl Timekeeper {
         let age = now(clock).since(certified);
         if !can_be_proven || certified == Timestamp(0) || age < WATCH_AFTER {
             Chain::CanMove
-        } else if !self.no_quorum_left.is_zero() {
+        } else if !self.proof_left().is_zero() {
             Chain::LacksQuorum
         } else if age < Stall::LENGTH_MIN {
             Chain::Watched
@@ -219,9 +227,16 @@ impl Timekeeper {
         }
     }
 
+    /// For how long readings will go on proving a stall, unless the chain moves.
+    fn proof_left(&self) -> Duration {
+        self.no_quorum_left.max(self.crowd_proof_left)
+    }
+
     fn age_rounds(&mut self, beat: Duration, clock: &impl WallClock, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
         self.no_quorum_left = self.no_quorum_left.saturating_sub(beat);
         let has_moved = self.chain(clock) == Chain::CanMove;
+        self.crowd_proof_left = if has_moved { Duration::ZERO } else { self.crowd_proof_left.saturating_sub(beat) };
+        let has_crowd = !has_moved && self.rounds.iter().map(|round| round.nonces).sum::<usize>() >= CROWD_NONCES_MIN;
         for round in &mut self.rounds {
             round.age += beat;
             round.awaited().for_each(|(server, waited)| self.peers.still_silent(server, waited));
@@ -230,12 +245,15 @@ impl Timekeeper {
                 round.note_chain_can_move(&self.committee);
             } else if round.end_wait_for_quorum(&self.committee) {
                 self.no_quorum_left = NO_QUORUM_LIFE;
+                if has_crowd {
+                    self.crowd_proof_left = CROWD_PROOF_LIFE;
+                }
             }
             if let Some(rest) = round.widen() {
                 ask(to_peers, &self.servers, rest, round.root());
             }
         }
-        self.status.note_lacks_quorum(!has_moved && !self.no_quorum_left.is_zero());
+        self.status.note_lacks_quorum(!has_moved && !self.proof_left().is_zero());
         let age_max = || (self.clock_check.longest_round_trip(clock) + ROUND_TRIP_MARGIN).min(AGE_MAX);
         self.rounds.retain(|round| match round.is_open() {
             true => round.age < USUAL_AGE_MAX || round.age < age_max(),
@@ -275,8 +293,10 @@ impl Timekeeper {
     fn note_present(&mut self, root: Hash, peer: usize) {
         for round in self.rounds.iter_mut().filter(|round| round.root() == root) {
             if round.note_present(peer, &self.committee) {
-                round.note_chain_can_move(&self.committee);
                 self.no_quorum_left = Duration::ZERO;
+                if self.crowd_proof_left.is_zero() {
+                    round.note_chain_can_move(&self.committee);
+                }
             }
         }
     }

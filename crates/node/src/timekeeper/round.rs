@@ -26,6 +26,7 @@ pub struct Round {
     /// The sum of the beats that have ended since it began. So neither a step of the clock nor a stall of this server
     /// counts against its peers.
     pub age: Duration,
+    pub nonces: usize,
     /// By the monotonic clock.
     pub started: SystemTime,
     /// Who has not answered, and at what age each was asked. A round outlives its reading, to learn their pace.
@@ -46,7 +47,7 @@ pub struct Round {
 }
 
 /// Whether ordinary readings get 2f + 1 stamps, which prove a stall to their clients. They do only while too few validators
-/// answer to make a block. If enough do, the chain may move at any moment, and clients had better wait for it.
+/// answer to make a block. If enough do, the chain may move at any moment, and a few clients had better wait for it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Chain {
     CanMove,
@@ -71,12 +72,13 @@ impl Round {
         if chain != Chain::CanMove || wishes.iter().any(|wish| wish.is_strict) {
             first.append(&mut unasked);
         }
-        let wishes = wishes.into_iter().enumerate().collect();
+        let wishes = Vec::from_iter(wishes.into_iter().enumerate());
         let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
         let (stamps, reserves) = Default::default();
         Self {
             epoch,
             age: Duration::ZERO,
+            nonces: wishes.len(),
             started,
             awaited,
             unasked,
@@ -150,7 +152,11 @@ impl Round {
     pub fn note_present(&mut self, peer: usize, committee: &Committee) -> bool {
         let is_new = self.chain != Chain::CanMove && !self.present.contains(&peer);
         self.present.extend(is_new.then_some(peer));
-        is_new && self.present.len() + 1 >= committee.quorum()
+        is_new && self.has_quorum(committee)
+    }
+
+    fn has_quorum(&self, committee: &Committee) -> bool {
+        self.present.len() + 1 >= committee.quorum()
     }
 
     pub fn note_chain_can_move(&mut self, committee: &Committee) {
@@ -168,7 +174,7 @@ impl Round {
             // If there are too few stamps for a proof, an ordinary reading still tells the time.
             self.note_chain_can_move(committee);
         }
-        is_due
+        is_due && !self.has_quorum(committee)
     }
 
     fn grant(&mut self, committee: &Committee) {
