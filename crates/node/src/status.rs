@@ -32,7 +32,6 @@ pub struct Status {
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
     lacks_quorum: AtomicBool,
-    was_link_full: AtomicBool,
     /// By validator, whether this one has a link to it. A mirror has none.
     links: Mutex<Vec<bool>>,
 }
@@ -110,11 +109,6 @@ impl Status {
         self.silent_through.load(Ordering::Relaxed)
     }
 
-    /// Whether nearly all peers' stamps have been late at some moment since the last call.
-    pub fn take_full_link(&self) -> bool {
-        self.was_link_full.swap(false, Ordering::Relaxed)
-    }
-
     pub fn executed_blocks(&self) -> ExecutedBlocks {
         self.executed_blocks.clone()
     }
@@ -159,10 +153,6 @@ impl Status {
 
     pub(crate) fn note_lacks_quorum(&self, lacks_quorum: bool) {
         self.lacks_quorum.store(lacks_quorum, Ordering::Relaxed);
-    }
-
-    pub(crate) fn note_full_link(&self) {
-        self.was_link_full.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn note_missing_links(&self, validators: usize, missing: &[u16]) {

@@ -35,8 +35,6 @@ const LONG_BEAT: Duration = Duration::from_millis(20);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
 const SPARE_BATCHES_MAX: u32 = 8;
-/// A link on which stamps queue for longer than this is full.
-const QUEUEING_MAX: Duration = Duration::from_millis(140);
 /// Late stamps make each batch ask every peer, which fills the link further. So once they queue for this long, batches are
 /// spaced out for a while. On an empty link they can seem to queue for 50 ms, since round trips are measured in beats.
 const QUEUEING_TO_SPACE_OUT: Duration = Duration::from_millis(80);
@@ -263,9 +261,6 @@ impl Timekeeper {
         let queueing = self.peers.queueing();
         self.spacing_left =
             if queueing > QUEUEING_TO_SPACE_OUT { SPACING_LIFE } else { self.spacing_left.saturating_sub(beat) };
-        if queueing > QUEUEING_MAX {
-            self.status.note_full_link();
-        }
     }
 
     /// Returns what to say in reply.

@@ -59,8 +59,8 @@ use admission::{
     cpu_quota,
     cpu_throttle::CpuThrottle,
     fair_queue::{Class, Source},
-    link_throttle::LinkThrottle,
     policy::HEADER_AGE_MAX,
+    start_throttle::StartThrottle,
 };
 use early_reading::{BeginReading, EarlyReading};
 use encoded::EncodedRequest;
@@ -174,10 +174,9 @@ pub fn serve(
     let (validators, forwarder) = validator.unzip();
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
-    let (watched, states) = (service.status.clone(), service.states.clone());
-    // A server that is catching up with a quorum would make a crowd's handshakes only to send it away.
-    let must_shed = move || watched.take_full_link() || states.newest().is_err() && states.is_behind();
-    let listener = listener.with_throttle(LinkThrottle::new(must_shed));
+    let states = service.states.clone();
+    let is_catching_up = move || states.newest().is_err() && states.is_behind();
+    let listener = listener.with_throttle(StartThrottle::new(is_catching_up));
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));

@@ -54,7 +54,7 @@ pub struct ConnectionCounts {
     pub accepted: u64,
     /// Those that were closed to make room for others. If this grows, the server needs more memory or more open files.
     pub evicted: u64,
-    /// Those that were reset before their handshake, because the processor, the link or the table had no room for them.
+    /// Those that were reset before their handshake, because the processor or the table had no room for them.
     pub refused: u64,
     /// For how long the port has refused all new connections. Those are not counted.
     #[serde(default)]

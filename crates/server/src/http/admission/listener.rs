@@ -13,10 +13,10 @@ use tokio::{net::TcpStream, task::coop::consume_budget, time::sleep};
 
 use super::{
     address_prefix::AddressPrefix,
-    link_throttle::LinkThrottle,
     newcomers::Newcomers,
     policy::{BYSTANDER_MEMORY, FLOODER_MEMORY, PAUSE_MIN, SEARCH_INTERVAL, SEARCH_TIME, THROTTLE_STEP},
     port::Port,
+    start_throttle::StartThrottle,
     syn_filter,
 };
 use crate::tls::Acceptor;
@@ -41,7 +41,7 @@ pub struct Listener {
     bystander: Option<AddressPrefix>,
     /// When it last began to act as if there were a bystander. A paused port would never hear of one.
     searched_at: Option<Instant>,
-    throttle: LinkThrottle,
+    throttle: StartThrottle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,7 +68,7 @@ impl Listener {
             bystander_seen_at: None,
             bystander: None,
             searched_at: None,
-            throttle: LinkThrottle::new(|| false),
+            throttle: StartThrottle::new(|| false),
         })
     }
 
@@ -76,7 +76,7 @@ impl Listener {
         Self { acceptor, ..self }
     }
 
-    pub fn with_throttle(self, throttle: LinkThrottle) -> Self {
+    pub fn with_throttle(self, throttle: StartThrottle) -> Self {
         Self { throttle, ..self }
     }
 
@@ -176,7 +176,7 @@ impl Listener {
         if self.has_bystanders() && self.bystander != Some(address_prefix) && newcomers.turns_away(address_prefix) {
             return false;
         }
-        // A connection from this machine does not cross the link.
+        // An operator on this machine must still get its status.
         if !address.to_canonical().is_loopback() && !self.throttle.admits() {
             return false;
         }

@@ -79,10 +79,10 @@ pub const BYSTANDER_MEMORY: Duration = Duration::from_secs(2);
 pub const SEARCH_TIME: Duration = Duration::from_millis(100);
 pub const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
-/// While its link is full, a server admits an ever smaller share of the attempts to connect, and revises it this often.
+/// While it catches up after a start, a server admits an ever smaller share of the attempts to connect, and revises it this often.
 pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
 
-/// That share does not fall while it accepts fewer connections a second than this, since they cannot be what fills the link.
+/// That share does not fall while it accepts fewer connections a second than this, since they take little of its time.
 pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 
 /// A server whose newest header is older than this puts the chain before waiting requests, and keeps that up for a while.

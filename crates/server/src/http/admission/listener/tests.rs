@@ -60,8 +60,8 @@ async fn a_connection_inherits_its_options_from_the_listener() {
 }
 
 #[tokio::test]
-async fn while_the_link_is_full_most_connections_are_refused_unless_they_are_local() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(LinkThrottle::new(|| true));
+async fn while_it_catches_up_most_connections_are_refused_unless_they_are_local() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(StartThrottle::new(|| true));
     let newcomers = Newcomers::new(ENOUGH);
     let start = Instant::now();
     let admitted = Vec::from_iter((1..=50).map(|step| {

@@ -1,7 +1,6 @@
-//! Decides what share of new connections is reset while this server's link is full, or while it catches up after a start.
+//! Decides what share of new connections is reset while this server catches up with a quorum after a start.
 //!
-//! A full link leaves the server's threads idle, and shows only in the round trips to its peers. A visit takes about 60
-//! packets, and a reset connection four. So this keeps the link's queue short, and the validators' own messages on time.
+//! It would otherwise make a crowd's handshakes only to send it away, and lack the time to catch up.
 
 use std::time::Instant;
 
@@ -13,21 +12,20 @@ const INCREASE: f64 = 1.075;
 /// It must be able to grow back within seconds.
 const ADMITTED_MIN: f64 = 0.001;
 
-pub struct LinkThrottle {
-    must_shed: Box<dyn Fn() -> bool + Send + Sync>,
+pub struct StartThrottle {
+    is_catching_up: Box<dyn Fn() -> bool + Send + Sync>,
     admitted: f64,
     /// Connections that it has accepted. Each counts for about a second.
     recent: f64,
     stepped_at: Instant,
 }
 
-impl LinkThrottle {
-    /// `must_shed` is about the time since it was last called.
-    pub fn new(must_shed: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { must_shed: Box::new(must_shed), admitted: 1.0, recent: 0.0, stepped_at: Instant::now() }
+impl StartThrottle {
+    pub fn new(is_catching_up: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_catching_up: Box::new(is_catching_up), admitted: 1.0, recent: 0.0, stepped_at: Instant::now() }
     }
 
-    /// Whether the link has room for a connection that has just arrived.
+    /// Whether to take a connection that has just arrived.
     pub fn admits(&mut self) -> bool {
         let admits = !self.is_active() || rand::random_bool(self.admitted);
         self.recent += f64::from(admits);
@@ -46,7 +44,7 @@ impl LinkThrottle {
         }
         self.stepped_at = now;
         self.recent *= (-elapsed.as_secs_f64()).exp();
-        let is_too_many = (self.must_shed)() && self.recent > THROTTLE_CONNECTIONS_MIN;
+        let is_too_many = (self.is_catching_up)() && self.recent > THROTTLE_CONNECTIONS_MIN;
         self.admitted = (self.admitted * if is_too_many { DECREASE } else { INCREASE }).clamp(ADMITTED_MIN, 1.0);
     }
 }
@@ -56,7 +54,7 @@ mod tests {
     use super::*;
 
     /// Runs for that many steps, in each of which `attempts` are made. Returns how many the last one accepts.
-    fn run(throttle: &mut LinkThrottle, steps: u32, attempts: f64) -> f64 {
+    fn run(throttle: &mut StartThrottle, steps: u32, attempts: f64) -> f64 {
         for _ in 0..steps {
             throttle.recent += attempts * throttle.admitted;
             throttle.step(throttle.stepped_at + THROTTLE_STEP);
@@ -65,12 +63,12 @@ mod tests {
     }
 
     #[test]
-    fn a_full_link_holds_back_a_crowd_but_never_everyone_and_not_for_long() {
-        let mut throttle = LinkThrottle::new(|| true);
+    fn a_start_holds_back_a_crowd_but_never_everyone_and_not_for_long() {
+        let mut throttle = StartThrottle::new(|| true);
         assert_eq!(run(&mut throttle, 100, 0.5), 0.5, "a few clients are not held back");
         assert!(run(&mut throttle, 20, 100.0) < 5.0);
         assert!((0.3..3.0).contains(&run(&mut throttle, 300, 100.0)));
-        throttle.must_shed = Box::new(|| false);
+        throttle.is_catching_up = Box::new(|| false);
         assert_eq!(run(&mut throttle, 100, 100.0), 100.0);
     }
 }
