@@ -29,12 +29,6 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 const FIRST_ROUND: Duration = Duration::from_secs(20);
 /// A query keeps time for so many further calls. They go to servers that were busy, or else to those asked first.
 const SECOND_CALLS: u32 = 2;
-/// A query whose connections are refused makes so many calls in its first seconds.
-const EARLY_CALLS: u32 = 12;
-/// A connection that was accepted and then reset has cost its server time, so it slows down after this many of those.
-const EARLY_RESETS_MAX: u32 = 4;
-/// It makes its last after so many tenths of the first round. An overload outlasts its cause by about that long.
-const LAST_CALL_TENTHS: u32 = 7;
 /// The time between further calls, once every server has been asked. The least is about one block.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -63,7 +57,6 @@ pub(super) struct CallSchedule {
     /// Whether a call is being put off because a long reply is arriving.
     pub is_arriving: bool,
     calls: u32,
-    resets: u32,
     /// How many of [`SECOND_CALLS`] are still to come.
     second_calls: u32,
     has_asked_all: bool,
@@ -104,7 +97,6 @@ impl CallSchedule {
             bytes_heard: 0,
             is_arriving: false,
             calls: 0,
-            resets: 0,
             second_calls: if expected == Expected::Held { 0 } else { SECOND_CALLS },
             has_asked_all: false,
             faults: selector.faults as u32,
@@ -260,9 +252,8 @@ impl CallSchedule {
         // This call too may have fallen into a time when the client's link was down. One that had all its time outlasted that.
         let was_lost = cause == Cause::Silence && now < self.began.saturating_add(Call::TIME_MAX);
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
-        let is_shut_out = matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // A server puts a write ahead of the crowd, but only once it has a connection.
-        let is_write_shut_out = self.is_write && is_shut_out;
+        let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.
         let is_third_busy = self.calls > 2 && matches!(fault, Fault::Refused { status: 429, .. });
         let reaction = cause.reaction(Situation {
@@ -273,33 +264,9 @@ impl CallSchedule {
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
         self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
-        self.resets += u32::from(matches!(fault, Fault::Dropped));
-        if is_shut_out && reaction == Reaction::KeepSchedule && self.is_plain_query() && self.resets < EARLY_RESETS_MAX
-        {
-            self.owed_at = self.call_again_when_shut_out(unasked, now);
-        }
         let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };
         self.owed_on_full_link_at = self.owed_on_full_link_at.min(now + long_turn);
         self.late_at = if reaction == Reaction::Hedge && unasked > 0 { now } else { self.owed_at };
-    }
-
-    /// When a query calls next, if more than f servers have refused its connections.
-    ///
-    /// A server cannot tell an old query's connection from a new one's, and refusing either costs it no time. So a query makes
-    /// most of its calls while it is young. Its donor is then still waiting, and those that an overload leaves behind do not
-    /// crowd out the next.
-    fn call_again_when_shut_out(&self, unasked: usize, now: Duration) -> Duration {
-        if unasked > 0 || self.calls < EARLY_CALLS {
-            return self.owed_at.min(now + BACKOFF_MIN.max((now - self.began) / 3));
-        }
-        let last_call_at = self.began + (self.turns_end - self.began) * LAST_CALL_TENTHS / 10;
-        match last_call_at
-            .saturating_sub(now)
-            .checked_div((EARLY_CALLS + SECOND_CALLS).saturating_sub(self.calls).max(self.second_calls))
-        {
-            Some(pause) => now + pause.max(BACKOFF_MIN),
-            None => self.owed_at.max(self.turns_end),
-        }
     }
 
     /// There is nobody to call before `until`, or at all.
