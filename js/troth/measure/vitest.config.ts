@@ -1,3 +1,3 @@
 import { defineConfig } from "vitest/config";
 
-export default defineConfig({ test: { include: ["measure/page.ts"], testTimeout: 600_000 } });
+export default defineConfig({ test: { include: ["measure/{page,new-clients}.ts"], testTimeout: 600_000 } });
