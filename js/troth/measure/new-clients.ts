@@ -51,7 +51,7 @@ async function report(name: string, time: (text: string) => Promise<number>) {
   let begun = 0;
   const work = async () => {
     while (begun++ < CLIENTS) {
-      took.push(await time(`SELECT * FROM entries WHERE party = ${begun % 50} ORDER BY at DESC LIMIT 100`));
+      took.push(await time(`SELECT * FROM entries WHERE party = 'donor-${begun % 50}' ORDER BY at DESC LIMIT 100`));
     }
   };
   await Promise.all(Array.from({ length: AT_ONCE }, work));

@@ -1,6 +1,7 @@
 //! Real servers make readings, 80 ms apart in simulated time.
 
 use crate::*;
+use futures_util::FutureExt;
 use troth_model::{Height, Nonce};
 use troth_node::Refusal;
 use troth_sim::Simulation;
@@ -94,21 +95,26 @@ fn a_reading_proves_a_stall_only_once_it_is_long_and_while_enough_servers_can_si
 }
 
 #[test]
-fn a_crowd_never_waits_for_the_proof_of_a_stall() {
+fn a_crowd_gets_the_proof_of_a_stall_without_waiting_and_until_the_chain_moves() {
     Simulation::run(3, 12, async |simulation| {
         let service = simulation.service(0);
         service.states.reached(Height(2)).await;
-        for server in 1..5 {
-            simulation.kill(server).await;
-        }
-        simulation.wait(2 * SECOND).await;
-        for _ in 0..30 {
-            let reading = service.readings.read_time(Nonce([0; 32]));
-            simulation.wait(SECOND * 2 / 5).await;
-            let reading = futures::FutureExt::now_or_never(reading).expect("the reading is late").unwrap();
-            if reading.header_age() >= 5 * SECOND {
-                assert!(reading.stamps.len() == 7 && service.status.lacks_quorum(), "{:?}", reading.header_age());
+        let mut age = Duration::ZERO;
+        for step in 0..60 {
+            for server in 1..5 {
+                match step {
+                    0 => simulation.cut_off(server).await,
+                    35 => simulation.reconnect(server).await,
+                    _ => {}
+                }
             }
+            let mut crowd = Vec::from_iter((0..50).map(|n| service.readings.read_time(Nonce([n + step; 32]))));
+            simulation.wait(SECOND * 2 / 5).await;
+            let reading = crowd.remove(0).now_or_never().expect("the reading is late").unwrap();
+            age = reading.header_age();
+            assert!(age < 5 * SECOND || reading.stamps.len() == 7, "no proof after {age:?}");
+            assert!(service.status.lacks_quorum() || !(15..35).contains(&step));
         }
+        assert!(age < 3 * SECOND && !service.status.lacks_quorum());
     });
 }
