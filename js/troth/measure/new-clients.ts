@@ -23,9 +23,9 @@ test.runIf(NETWORK)("new clients in Chromium", async () => {
   const browser = await chromium.launch({ executablePath: findChromium(), args: ["--ignore-certificate-errors"] });
   onTestFinished(() => browser.close());
   const network = readFileSync(NETWORK, "utf8");
-  await report("Chromium", async (text) => {
+  await report("Chromium", async (donor) => {
     const page = await site.open(browser);
-    const took = await page.evaluate(ask, { network, text });
+    const took = await page.evaluate(ask, { network, donor });
     await page.close();
     return took;
   });
@@ -34,10 +34,11 @@ test.runIf(NETWORK)("new clients in Chromium", async () => {
 test.runIf(NETWORK)("new native clients", async () => {
   const homes = mkdtempSync(join(tmpdir(), "troth-js-"));
   onTestFinished(() => rmSync(homes, { recursive: true }));
-  await report("native", async (text) => {
+  await report("native", async (donor) => {
+    const text = `SELECT * FROM entries WHERE party = ${donor} ORDER BY at DESC LIMIT 100`;
     const options = ["--network", NETWORK, "--home", mkdtempSync(join(homes, "home-")), "--format", "json"];
     const began = performance.now();
-    const child = spawn(TROTH, ["sql", ...options, text], { stdio: ["ignore", "pipe", "ignore"] });
+    const child = spawn(TROTH, ["sql", ...options, "-c", text], { stdio: ["ignore", "pipe", "ignore"] });
     const ended = once(child, "close");
     await Promise.race([once(createInterface(child.stdout), "line"), ended]);
     const took = performance.now() - began;
@@ -46,12 +47,12 @@ test.runIf(NETWORK)("new native clients", async () => {
   });
 });
 
-async function report(name: string, time: (text: string) => Promise<number>) {
+async function report(name: string, time: (donor: number) => Promise<number>) {
   const took: number[] = [];
   let begun = 0;
   const work = async () => {
     while (begun++ < CLIENTS) {
-      took.push(await time(`SELECT * FROM entries WHERE party = 'donor-${begun % 50}' ORDER BY at DESC LIMIT 100`));
+      took.push(await time(begun % 50));
     }
   };
   await Promise.all(Array.from({ length: AT_ONCE }, work));
@@ -61,10 +62,10 @@ async function report(name: string, time: (text: string) => Promise<number>) {
 }
 
 /** Runs in the page. Its time leaves out the loading of the client. */
-async function ask(given: { network: string; text: string }) {
+async function ask(given: { network: string; donor: number }) {
   const troth = (window as unknown as { troth: typeof import("../src/browser.js") }).troth;
   const client = await troth.connect(given.network);
   const began = performance.now();
-  await client.query(given.text);
+  await client.query(troth.sql`SELECT * FROM entries WHERE party = ${given.donor} ORDER BY at DESC LIMIT 100`);
   return performance.now() - began;
 }
