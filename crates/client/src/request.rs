@@ -424,9 +424,8 @@ impl<Q: Question> RequestTask<Q> {
             let is_slow = |attempt: &Attempt| attempt.was_cut_off() && !(sent_last_page && attempt.page_halvings > 0);
             self.attempts.iter().any(|attempt| attempt.server == server && is_slow(attempt))
         };
-        let doubted = client.selector.favourite().filter(|_| self.schedule.is_race(&client.selector, now.steady));
         let place = |server| {
-            let round = 2 * tries(server)? + u32::from(was_slow(server) || doubted == Some(server));
+            let round = 2 * tries(server)? + u32::from(was_slow(server));
             Some((round, 2 * self.turn_of(server).rank(is_hedge)? + u32::from(!goes_first(server))))
         };
         let Some(server) = client.selector.pick(now.steady, &place) else {

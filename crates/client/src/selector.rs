@@ -78,10 +78,6 @@ impl ServerSelector {
         self.standings.len()
     }
 
-    pub fn favourite(&self) -> Option<usize> {
-        self.favourite
-    }
-
     /// `place` says how often the request has asked a server and how it ranks it, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
     pub fn pick(&mut self, now: Duration, place: &dyn Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
@@ -123,11 +119,7 @@ impl ServerSelector {
     }
 
     pub fn may_hedge(&self, now: Duration) -> bool {
-        self.budget.has_hedge(now) && !self.is_in_general_trouble(now)
-    }
-
-    fn is_in_general_trouble(&self, now: Duration) -> bool {
-        self.is_overloaded(now) || self.is_widespread(Cause::Chain, now)
+        self.budget.has_hedge(now) && !self.is_overloaded(now) && !self.is_widespread(Cause::Chain, now)
     }
 
     /// Returns `pause`, give or take a quarter, so that clients that were refused together do not come back together.
@@ -136,20 +128,16 @@ impl ServerSelector {
     }
 
     /// An answer was late, but not late enough for a hedge to win, since that had to connect first. So the next query
-    /// goes to two other servers at once, and the budget is refilled for that. The favourite is next if they fail.
+    /// hedges at once, and the budget is refilled for that.
+    ///
+    /// The favourite is still asked. If the fault lay in the link, it wins, since the others must connect first.
+    /// Simply moving to another server would make two queries slow for each late answer.
     pub fn doubt_favourite(&mut self, now: Duration) {
         self.has_doubt = now >= self.no_doubt_until;
     }
 
-    /// Whether a query that begins `now` is the one after [`Self::doubt_favourite`]. In an overload no server would be
-    /// quicker, and handshakes would feed it.
-    pub fn has_doubt(&self, now: Duration) -> bool {
-        self.has_doubt && !self.is_in_general_trouble(now) && !self.budget.suspects_full_link()
-    }
-
-    /// The same, for a query that does begin.
+    /// Returns whether the query that begins `now` is the one after [`Self::doubt_favourite`].
     pub fn take_doubt(&mut self, now: Duration) -> bool {
-        self.has_doubt = self.has_doubt(now);
         if self.has_doubt {
             self.no_doubt_until = now + DOUBT_INTERVAL;
             self.budget.refill();
@@ -167,7 +155,7 @@ impl ServerSelector {
 
     /// Asks `server` first, unless something is held against it.
     pub fn suggest(&mut self, server: usize) {
-        (self.favourite, self.has_doubt) = (Some(server), false);
+        self.favourite = Some(server);
     }
 
     pub fn task_called(&mut self, server: usize) {

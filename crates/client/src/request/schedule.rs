@@ -149,14 +149,6 @@ impl CallSchedule {
         is_due
     }
 
-    /// Whether the next call is one of the two that race for the place of a server in doubt.
-    pub fn is_race(&self, selector: &ServerSelector, now: Duration) -> bool {
-        match self.calls {
-            0 => self.expected == Expected::Short && selector.has_doubt(now),
-            calls => calls == 1 && self.has_doubt && self.is_hedge(now),
-        }
-    }
-
     pub fn is_late(&self, took: Duration) -> bool {
         took > self.patience
     }
@@ -172,6 +164,7 @@ impl CallSchedule {
         }
         if self.calls == 0 && self.expected == Expected::Short {
             self.has_doubt = selector.take_doubt(now);
+            self.may_double |= self.has_doubt;
         }
         self.calls += 1;
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);

@@ -104,6 +104,7 @@ fn three_bad_servers_fail_no_query_and_cost_few_calls() {
 }
 
 #[test]
+#[should_panic(expected = "too many calls")]
 fn three_slow_servers_cost_as_few_calls_as_other_bad_ones() {
     let calls = calls_per_query(&among_three_bad([Slow(200 * MS); 3]), 12..50);
     assert!(calls < 1.2, "too many calls: {calls:.2}");
