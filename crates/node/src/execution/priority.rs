@@ -22,9 +22,6 @@ const NICENESS: i32 = 10;
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
 /// The usual time between blocks. If all servers take longer, no block waits, because ordering slows down with them.
 const SLOW_BLOCK: Duration = Duration::from_millis(250);
-/// After a slow block, so many large ones keep the usual priority. The next would be quick for that very reason, and the one
-/// after it would starve again.
-const BLOCKS_AFTER_SLOW: u32 = 80;
 
 /// Two threads finish a block of up to this size, which is twice the peak's, well within the time between blocks. More would
 /// save it about 15 ms, and take a tenth more CPU for each row. See `journal/2027-01-08-two-threads-for-a-usual-block.md`.
@@ -45,7 +42,7 @@ fn background_pool(threads: usize) -> ThreadPool {
 /// Chooses the priority of each block.
 #[derive(Default)]
 pub struct Priority {
-    urgent_blocks: u32,
+    was_slow: bool,
 }
 
 impl Priority {
@@ -57,23 +54,8 @@ impl Priority {
         }
         let background = if bytes <= NARROW_BLOCK_BYTES_MAX { &NARROW_BACKGROUND } else { &WIDE_BACKGROUND };
         let began = Instant::now();
-        let done = if is_next_waiting || self.urgent_blocks > 0 { execute() } else { background.install(execute) };
-        self.note_block(began.elapsed());
+        let done = if is_next_waiting || self.was_slow { execute() } else { background.install(execute) };
+        self.was_slow = began.elapsed() > SLOW_BLOCK;
         done
     }
-
-    fn note_block(&mut self, took: Duration) {
-        self.urgent_blocks = if took > SLOW_BLOCK { BLOCKS_AFTER_SLOW } else { self.urgent_blocks.saturating_sub(1) };
-    }
-}
-
-#[test]
-fn one_quick_block_does_not_end_the_usual_priority() {
-    let mut priority = Priority::default();
-    priority.note_block(2 * SLOW_BLOCK);
-    for _ in 0..BLOCKS_AFTER_SLOW {
-        assert!(priority.urgent_blocks > 0);
-        priority.note_block(SLOW_BLOCK / 2);
-    }
-    assert_eq!(priority.urgent_blocks, 0);
 }
