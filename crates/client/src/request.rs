@@ -550,7 +550,7 @@ impl<Q: Question> RequestTask<Q> {
             settled => settled?,
         };
 
-        // A server that was called with the winner, or after it, has not had its chance to be late.
+        // A server that was called with the winner, or after it, has not had its chance to be late, unless it was in doubt.
         let Attempt { called_at, page_halvings, .. } = self.attempts[place];
         if self.schedule.expected == Expected::Short && self.attempts.iter().any(|attempt| attempt.is_hedge) {
             if self.schedule.is_late(now.steady - called_at) {
@@ -562,7 +562,10 @@ impl<Q: Question> RequestTask<Q> {
         }
         // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
         self.attempts[place].fault.take_if(|fault| fault.is_blameless());
-        self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
+        let outraced = self.first_server.filter(|&first| self.schedule.has_doubt && first != server);
+        self.attempts.retain(|attempt| {
+            attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at || outraced == Some(attempt.server)
+        });
         let failures = self.failures(client, now);
         if self.schedule.expected == Expected::Short {
             client.selector.timed(

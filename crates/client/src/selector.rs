@@ -155,7 +155,7 @@ impl ServerSelector {
 
     /// Asks `server` first, unless something is held against it.
     pub fn suggest(&mut self, server: usize) {
-        self.favourite = Some(server);
+        (self.favourite, self.has_doubt) = (Some(server), false);
     }
 
     pub fn task_called(&mut self, server: usize) {
