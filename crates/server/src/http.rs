@@ -175,7 +175,7 @@ pub fn serve(
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
     let states = service.states.clone();
-    let is_catching_up = move || states.newest().is_err() && states.is_behind();
+    let is_catching_up = move || states.is_catching_up_with_quorum();
     let listener = listener.with_throttle(StartThrottle::new(is_catching_up));
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
