@@ -73,7 +73,7 @@ async fn while_it_catches_up_most_connections_are_refused_unless_they_are_local(
 }
 
 #[tokio::test]
-async fn the_listener_throttles_a_full_link_by_itself_and_open_connections_still_work() {
+async fn the_listener_throttles_a_start_by_itself_and_open_connections_still_work() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(StartThrottle::new(|| true));
     let newcomers = Newcomers::new(ENOUGH);
     let mut earlier = TcpStream::connect(listener.address()).unwrap();
