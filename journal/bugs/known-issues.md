@@ -16,13 +16,10 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
 - **C4: if only liars are in reach, they can draw an answer out for minutes.** The answer is right and states its age, and `--max-answer-age` bounds that. Test: `a_liar_that_alone_is_in_reach`.
 - **K11: a network cannot start again from copies of folders that hold no whole state, or no block.** A state's file that is copied while it changes can be torn, and a state alone gives the engine nowhere to begin.
   [`troth backup`](../../docs/backups.md) has neither problem. One whole state and one log, even of different servers and times, [are enough](../../docs/restoring.md#if-no-backup-is-sound). Test: `a_backup_without_any_block_will_do`.
-- **L1: a crowd that gets no answers can keep the servers' links full,** because each unanswered query must try all twelve servers. The full peak collapsed with three servers down when it was last run on separate machines, which was before the fix.
-  Since then we have only [runs on one machine](../2027-01-08-measurements-up-to-the-first-release.md#the-collapse-since-its-fixes), at a fiftieth of the peak or less, with narrow links and native clients. There, three crashes failed no request, and nor did a stall of the chain for 6 s.
-  But a stall of 10 s or more started the collapse in all five runs, with links that had been under half full. So does a load that the links cannot bear. It then stops writes too, and lasts as long as the load.
-  The scenario `near-capacity` holds with its links up to 97% busy, and a server notices a full link only if its peers' messages share it. Test: `a_query_that_no_server_answers_takes_no_more_packets`.
-- **The fix of L1 lengthens some waits.** A new client sends no hedged requests, so a silent server costs it 5 s, and three in a row 10 s. The last of twelve servers is asked after 17 s, and has only the rest of the timeout.
-  In the model of a crowd, at 0.6 of the capacity, some queries time out for 3 to 6 minutes after an overload or an outage, where waits were normal after 8 to 15 s. Tests: `three_bad_servers_cost_one_more_try` (two), `three_bad_servers_leave_the_waits_near`,
-  `an_overload_is_no_worse_for_hedging`, `with_a_time_reading_in_each_query_the_recovery`, `unfinished_replies_do_not_add_up`.
+- **L1: a crowd that gets no answers can keep the servers' links full,** because each unanswered query must try all twelve servers. [On narrow links](../2027-01-08-prove-a-stall-before-the-crowd-waits.md), three crashes and stalls of 20 and 60 s no longer start that.
+  A load that the links cannot bear does, and so did a stall that ended after 10 s. It then stops writes too, and lasts as long as the load. Test: `a_query_that_no_server_answers_takes_no_more_packets`.
+- **The fix of L1 lengthens some waits.** The last of twelve servers is asked after 17 s, and has only the rest of the timeout.
+  In the model of a crowd, at 0.6 of the capacity, waits are normal [24 to 34 s](../2027-01-08-the-models-old-limits.md) after an overload or an outage. Tests: `an_overload_is_no_worse_for_hedging`, `the_crowd_that_an_outage_leaves` (two), `with_a_time_reading_in_each_query_the_recovery`, `unfinished_replies_do_not_add_up`.
 - **L2: a server that cannot execute `limits.work_per_s` can still fall behind,** if the load exceeds what it can do. Its clients are answered, but if another server crashes, writes wait until it has caught up.
   The chain cannot slow down further for it, or a liar could stop the peak from being carried. Lower the setting to what the slowest machine executes. Test: `a_crash_does_not_stop_writes_beside_a_machine_below`.
 - **P15: when more than f disks turn slow at once, requests can time out although no server is faulty.** Rounds are lost until their timeouts have grown, and each takes four syncs in a row.
@@ -44,8 +41,7 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
   Tests: `a_row_that_only_decimals_rule_out`, `a_row_between_33_keys`.
 - **The fix of K33 makes `troth disk recover` wait for good if all servers stopped before the network's first block was final,** and more than f have lost their `data`. No write can have been confirmed by then,
   so `troth disk vouch --despite-lost-votes` on those ends the wait and loses nothing. Test: `two_servers_without_data_recover_before_the_first_block`.
-- **The fix of J1 makes queries miss their targets for waits,** since each now waits for a time reading. In the client's models the p99 is 154 to 159 ms, not 150, and up to 546 ms with three bad servers.
-  Tests: `healthy_servers_cause_no_hedges`, `three_bad_servers_leave_the_waits`, `the_crowd_that_an_outage_leaves`, `among_honest_servers_hardly_a_call`.
+- **The fix of J1 makes queries miss their target for waits just after three servers turn bad,** since each now waits for a time reading. In the client's model the p99 is up to 540 ms, not 250. Test: `three_bad_servers_leave_the_waits_within`.
 - **K9: `troth verify --max-age` refuses an answer that was saved before most servers were down at once,** because nothing can show how long that lasted. Among four servers, so may one restart beside a liar.
   Test: `an_answer_that_was_saved_before_all_servers_restarted`.
 - **The fix of K9 makes a client with `--cached` ask a server for the time once in every `--max-age`,** where it asked once in 5 minutes. Test: `a_reading_lasts_five_minutes`.
