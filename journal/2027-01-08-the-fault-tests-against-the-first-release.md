@@ -49,7 +49,7 @@ A new test again shows that the listener steps it, and that an open connection w
 | Tests of imports and of damaged scripts | They pass `--skip-bad-lines` or use a pipe, to go on after an error as before | this |
 | Python's test of a task that is cancelled before it runs | An expected failure. Now any statement from another task must fail | this |
 
-## Tests of this round that were changed later
+## Newer tests that were changed later
 
 | Test | Change | Verdict of this review |
 |---|---|---|
