@@ -7,13 +7,13 @@ The three commits that moved and renamed files removed no test and no number. Of
 
 ## Looser, and not restored
 
-[Quick failover](2027-01-08-quick-failover.md) asks a second and a third server within 600 ms, which no client within the old limits can do.
-Each old limit stays as a test that is expected to fail. In exchange, the bound on a new client's wait among three silent servers fell from 10.6 s to 600 ms.
+[Quick failover](2027-01-08-quick-failover.md) asks a second and a third server within 600 ms, and that takes more calls.
+Each old limit stays as a test, and three of those are expected to fail. In exchange, the bound on a new client's wait among three silent servers fell from 10.6 s to 600 ms.
 
 | Test at ca92e14 | Then | Now |
 |---|---|---|
 | `full_queues_do_not_make_new_clients_call_more_servers` | under 1.5 calls if replies take 1 s | 3 calls. The old bound holds at 300 ms |
-| `however_an_overload_shows_a_query_makes_few_calls_early_and_fourteen_in_all` | 14 calls among silent servers | 16 |
+| `however_an_overload_shows_a_query_makes_few_calls_early_and_fourteen_in_all` | 14 calls among silent servers | 16. Since 177dcb06 a second test holds a short query to 14 again |
 | `spare_calls_are_earned_by_answers_and_not_by_time` | 13 calls for 12 late queries, 30 s apart | 15 calls, 2 s apart |
 | `three_bad_servers_fail_no_query_and_only_silent_ones_cost_whole_turns` | 1.2 calls for each query | 1.3 among three slow servers |
 
@@ -26,6 +26,7 @@ It now begins at the end of that log, so in some runs it begins later than at ca
 
 `while_the_link_is_full_most_attempts_are_dropped_and_open_connections_still_work` was replaced by a test that steps the throttle itself.
 A new test again shows that the listener steps it, and that an open connection works meanwhile. No unit test has the throttle refuse a real connection, since it now exempts its own machine.
+127c507f then removed the throttle on full links, so both tests cover only a server that is catching up.
 
 ## Changed or replaced, and as strict
 
@@ -57,6 +58,9 @@ A new test again shows that the listener steps it, and that an open connection w
 | `an_import_goes_on_from_a_record_of_version_1` (7b439465) | A strict read checks its staging | As strict. No promise lets an ordinary read see another client's write at once |
 | The app's test of typed text (ac91557b) | It waits until Back has closed the form | Stricter, since the text must now outlive the form |
 | The repair of an earlier epoch's state (9b1a702a) | Its relay also passes blocks and proofs of epochs | As strict. Rows still have only one path |
+| `large_blocks_get_around_a_missing_link` (f4f8ab74) | It waits 250 ms before its last read | As strict. Its limit is taken before that |
+| The golden state sync that was interrupted (fe5dfbcf) | The peers start first | As strict. It has the same assertions |
+| `scripts/overload stall` | Writes of the last second before the pause may fail | One second more lenient. Those writes meet the stall, like the ones that it excused already |
 
 ## Other tests that were dropped or loosened
 
