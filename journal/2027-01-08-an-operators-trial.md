@@ -1,6 +1,6 @@
 # An operator's trial of the packages, the alerts and the backups
 
-An independent review followed the documents as a new operator would. Every figure is from one machine of 32 cores, whose load average was 200 to 1,500 from other work. So the outcomes count, and the times say little.
+An independent review followed the documents as a new operator would. Every figure is from one machine of 32 cores, whose load average was mostly 200 to 1,500 from other work. So the outcomes count, and the times say little.
 
 ## Packages
 
@@ -47,8 +47,10 @@ Each run offered 5,000 rows a second, took a backup and updated it twice. It the
 | 4 | 300,000 | 1,324 | 79 MB in 12 s | 31 MB in 14 s, and 28 MB in 9 s |
 | 4 | 300,000 | 1,488 | 81 MB in 20 s | 53 MB in 15 s, and 29 MB in 10 s |
 | 1 | 100,000 | 4,142 | 40 MB in 7 s | 42 MB in 11 s, and 61 MB in 18 s |
+| 4 | 300,000 | 4,993 | 88 MB in 1.5 s | 59 MB in 1.3 s, and 59 MB in 1.4 s |
 
-**None of these runs carried the whole load.** The validators got under two cores between them, and four were already slow before the first backup. So the runs do not show what a backup costs the writes.
+**Only the last run carried the whole load.** In the others the validators got under two cores between them, and each network of four was already slow before its first backup.
+The last had the final build of 0.2.0 and a much quieter machine. No request failed, the p99 of writes was 438 ms, and each restore took 1.3 to 1.4 s. The last three runs kept their data in memory, and no run had a large state.
 
 After each restore, the entries and the funds as of the backup's height were the same as before, row for row. The first run was cut short there. In the others, so were the receipts, a separate writer found exactly those of its rows
 that had been confirmed up to that height, and a new write committed. A client that had seen a later block timed out while the new history was shorter than its own, and reported the fork in the one run where it was longer.
