@@ -29,3 +29,19 @@ All 94 now fail a test. The limit of 1,024 tables and the limits on a regular ex
 
 One test and two recordings met a chain that stood still for over 10 s. The load average was between 500 and 1,400, and one `fsync` of one byte took up to 15 s when we timed it after the last of them.
 The failed test's archive was then started 22 times with no gap of over 2 s, and the recording succeeded on a file system in memory. So the disk is the likely cause, but that is not proven.
+
+## On the released code
+
+Execution and saving were made faster after the first recording. The released code recorded the same twelve chains, byte for byte. Its stores differed, so those and the archives were recorded again.
+The tests of the archives also pass with the clock five years ahead.
+
+`golden/check_upgrade.py` then took twelve servers from ca92e14 to the release, once in each way, on loopback on a shared machine.
+
+| Way | Confirmed writes, all kept | Longest time without one |
+|---|--:|--:|
+| After `SIGTERM` | 72 | 2.5 s |
+| After `SIGKILL` | 30 | 3.2 s |
+| One server every 4 s | 270 | 27.2 s |
+| With one restored from an old backup | 87 | 3.3 s |
+
+In the third, neither release has a quorum for the 20 s from the fourth stop to the ninth start.
