@@ -63,10 +63,7 @@ impl OnConflict {
         found: Vec<Row>,
         statements: &mut Vec<Statement>,
     ) -> Result<Vec<Row>, ValueError> {
-        let (mut holders, mut written, table) = (Holders::new(), Vec::new(), plan.table_id);
-        for (place, row) in found.iter().enumerate() {
-            holders.extend(self.keys(row).map(|key| (key, Some(place))));
-        }
+        let (mut holders, mut written, table) = (self.holders(&found), Vec::new(), plan.table_id);
         for values in proposed {
             let mut row = with_hidden(values);
             let holder = self.keys(&row).find_map(|key| holders.get(&key).copied());
@@ -95,6 +92,34 @@ impl OnConflict {
         Ok(written)
     }
 
+    /// Turns each of the `proposed` rows that updated one of the `replaced` into the row that it wrote.
+    /// A value that needs the block's time becomes a placeholder.
+    pub(super) fn repeat_updates(
+        &self,
+        plan: &WritePlan,
+        proposed: &mut [Row],
+        replaced: &[Row],
+    ) -> Result<(), ValueError> {
+        let Some(update) = &self.update else { return Ok(()) };
+        let mut holders = self.holders(replaced);
+        for row in proposed {
+            let Some(place) = self.keys(row).find_map(|key| *holders.get(&key)?) else { continue };
+            let old = &replaced[place];
+            let Some(set) = update.set_for(plan, &[&old[..], row].concat())? else { continue };
+            *row = plan.updated(old, &set)?;
+            for (column, _) in set.iter().filter(|(_, value)| value.mentions(ColumnId::NOW)) {
+                row[column.index()] = Value::PLACEHOLDER;
+            }
+            self.keys(old).for_each(|key| _ = holders.remove(&key));
+        }
+        Ok(())
+    }
+
+    pub(super) fn sets_an_arbiter(&self) -> bool {
+        let is_in_arbiter = |column| self.arbiters.iter().any(|key| key.contains(column));
+        self.update.iter().flat_map(|update| &update.set).any(|(column, _)| is_in_arbiter(column))
+    }
+
     pub(super) fn sets_to_now(&self, column: ColumnId) -> bool {
         self.update.iter().flat_map(|update| &update.set).any(|(to, assignment)| {
             *to == column && matches!(assignment, Assignment::ByValidators(value) if value.mentions(ColumnId::NOW))
@@ -108,6 +133,14 @@ impl OnConflict {
             Assignment::ByValidators(expression) => expression.mentions(column),
         };
         self.update.iter().any(|update| reads(&update.filter, column) || update.set.iter().any(is_reading))
+    }
+
+    fn holders(&self, found: &[Row]) -> Holders {
+        let mut holders = Holders::new();
+        for (place, row) in found.iter().enumerate() {
+            holders.extend(self.keys(row).map(|key| (key, Some(place))));
+        }
+        holders
     }
 
     fn keys(&self, row: &Row) -> impl Iterator<Item = (usize, Vec<Value>)> {

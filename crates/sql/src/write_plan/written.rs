@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use troth_model::{ColumnId, Condition, Datum, Statement, Value, Version, Versions};
 
-use super::{Row, WritePlan, as_rows, with_hidden};
+use super::{OnConflict, Row, WritePlan, as_rows, with_hidden};
 use crate::{Plan, ValueError};
 
 impl WritePlan {
@@ -12,7 +12,11 @@ impl WritePlan {
     /// transaction that committed as `version`.
     pub fn read_of_written(&self, version: Version) -> Plan {
         let mark = if let Statement::Delete { .. } = self.statement { ColumnId::UNTIL } else { ColumnId::SINCE };
-        self.reading(Condition::equal(mark, version.0.into()), Versions::All)
+        let marked = |column| Condition::equal(column, version.0.into());
+        if self.key_changing_conflict().is_some() {
+            return self.reading(Condition::Or(vec![marked(mark), marked(ColumnId::UNTIL)]), Versions::All);
+        }
+        self.reading(marked(mark), Versions::All)
     }
 
     pub fn returned_by_commit(&self, found: Vec<Vec<Datum>>) -> Result<Vec<Vec<Datum>>, ValueError> {
@@ -20,15 +24,27 @@ impl WritePlan {
         // The statement saw each while it was live.
         rows.iter_mut().for_each(|row| row[ColumnId::UNTIL.index()] = Value::Null);
         if let Statement::Insert { rows: proposed, .. } = &self.statement {
-            rows = self.in_order_of(proposed, rows);
+            let mut expected = Vec::from_iter(proposed.iter().map(|values| with_hidden(values)));
+            if let Some(conflict) = self.key_changing_conflict() {
+                // Each replaced row has a successor, so the newest version is that of this write.
+                let since = ColumnId::SINCE.index();
+                let version = rows.iter().map(|row| row[since].clone()).max();
+                let replaced = Vec::from_iter(rows.extract_if(.., |row| Some(&row[since]) != version.as_ref()));
+                conflict.repeat_updates(self, &mut expected, &replaced)?;
+            }
+            rows = self.in_order_of(&expected, rows);
         }
         self.returned(&rows)
     }
 
+    /// If `DO UPDATE` assigns to the key on which rows conflict, only the replaced rows link written rows to proposed ones.
+    fn key_changing_conflict(&self) -> Option<&OnConflict> {
+        self.on_conflict.as_ref().filter(|conflict| conflict.sets_an_arbiter())
+    }
+
     /// Programs match returned rows to inserted ones by their place. A row is recognised by the values that were given for it,
     /// or else by the key on which it conflicted. Among rows that are alike, ids rise.
-    fn in_order_of(&self, proposed: &[Vec<Value>], mut rows: Vec<Row>) -> Vec<Row> {
-        let proposed = Vec::from_iter(proposed.iter().map(|values| with_hidden(values)));
+    fn in_order_of(&self, proposed: &[Row], mut rows: Vec<Row>) -> Vec<Row> {
         let given = |row: &Row| -> Vec<usize> {
             (ColumnId::HIDDEN..row.len()).filter(|&n| !self.table.columns[n].is_placeholder(row[n].cell())).collect()
         };

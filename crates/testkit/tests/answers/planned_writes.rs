@@ -139,3 +139,22 @@ fn what_only_validators_know_is_returned_after_the_commit() {
     assert_eq!(returned("UPDATE notes SET n = n + 1 WHERE id = 1 RETURNING n", "UPDATE notes SET n = 0"), "9");
     assert_eq!(returned("DELETE FROM notes WHERE id = 4 RETURNING words", "DELETE FROM notes"), "y");
 }
+
+#[test]
+fn an_upsert_that_changes_its_conflict_key_returns_rows_in_the_proposed_order() {
+    let by_id = "(id) VALUES (3), (9), (1), (2) ON CONFLICT (id) DO UPDATE SET";
+    let by_shelf =
+        "VALUES (7, 'al', 3), (8, 'bo', 1), (9, 'al', 1) ON CONFLICT (owner, shelf) DO UPDATE SET shelf = NULL";
+    for (upsert, ids) in [
+        (format!("{by_id} id = jars.id + 100"), "103; 9; 101; 102"),
+        (format!("{by_id} id = jars.shelf * 10 WHERE jars.id > 1"), "30; 9; 20"),
+        ("(id) VALUES (2), (2), (1) ON CONFLICT (id) DO UPDATE SET id = -jars.id".into(), "-2; 2; -1"),
+        (by_shelf.into(), "3; 8; 1"),
+        (format!("{by_shelf}, seen = now()"), "3; 8; 1"),
+    ] {
+        let mut chain = TestChain::new(SCHEMA);
+        commit(&mut chain, 0, "INSERT INTO jars VALUES (1, 'al', 1), (2, 'al', 2), (3, 'al', 3)");
+        let sql = format!("INSERT INTO jars {upsert} RETURNING id");
+        assert_eq!(returned(&mut chain, &sql, "UPDATE jars SET coins = 1"), ids, "{sql}");
+    }
+}
