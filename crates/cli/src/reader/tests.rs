@@ -303,3 +303,62 @@ fn a_damaged_workbook_never_gives_other_rows() {
         assert!(found == rows || is_refused, "byte {place}: {found:#?}");
     }
 }
+
+/// Each sheet is given as the XML of its rows.
+fn ods(sheets: &[String]) -> Vec<u8> {
+    let sheet = |(n, rows)| format!(r#"<table:table table:name="s{n}">{rows}</table:table>"#);
+    let mut archive = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+    for (name, part) in [
+        ("mimetype", "application/vnd.oasis.opendocument.spreadsheet"),
+        ("META-INF/manifest.xml", "<manifest:manifest/>"),
+        ("content.xml", &String::from_iter(sheets.iter().enumerate().map(sheet))),
+    ] {
+        archive.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
+        std::io::Write::write_all(&mut archive, part.as_bytes()).unwrap();
+    }
+    archive.finish().unwrap().into_inner()
+}
+
+fn ods_rows(count: u32, cells: &[(u32, &str)]) -> String {
+    let cells = String::from_iter(cells.iter().map(|(count, text)| {
+        let start = format!(r#"<table:table-cell table:number-columns-repeated="{count}""#);
+        match *text {
+            "" => format!("{start}/>"),
+            _ => format!(r#"{start} office:value-type="string"><text:p>{text}</text:p></table:table-cell>"#),
+        }
+    }));
+    format!(r#"<table:table-row table:number-rows-repeated="{count}">{cells}</table:table-row>"#)
+}
+
+#[test]
+fn an_ods_workbook_is_measured_before_it_is_expanded() {
+    let read = |sheets: &[String]| read("v TEXT PRIMARY KEY", "", ods(sheets));
+    let header = ods_rows(1, &[(1, "v"), (16_383, "")]);
+    // LibreOffice fills a formatted sheet with empty cells, up to its edges.
+    let padded = header.clone() + &ods_rows(2, &[(1, "a &amp; b")]) + &ods_rows(1_048_573, &[(16_384, "")]);
+    expect(read(&[padded]), &["a & b", "a & b"]);
+
+    let far_away = |rows, columns| ods_rows(rows, &[(1, "")]) + &ods_rows(1, &[(columns, ""), (1, "a")]);
+    for (rows, complaint) in [
+        (ods_rows(1_000_000, &[(90, "a")]), "!over 10 million cells"),
+        (far_away(1_000_000, 89), "!over 10 million cells"),
+        (far_away(1_048_575, 1), "!over 1048576 rows"),
+        (far_away(1, 16_384), "!16384 columns"),
+        (ods_rows(1_000_000, &[(1, &"a".repeat(300))]), "!over 256 MiB"),
+        (ods_rows(10_000, &[(1, r#"<text:s text:c="30000"/>"#)]), "!over 256 MiB"),
+        (ods_rows(1, &[(1, &format!("<table:table>{header}</table:table>"))]), "!holds a table"),
+    ] {
+        expect(read(&[header.clone() + &rows]), &[complaint]);
+    }
+    expect(read(&vec![ods_rows(1_000_000, &[(4, "a")]); 3]), &["!over 10 million cells"]);
+}
+
+#[test]
+fn the_last_cell_of_an_xlsx_sheet_makes_one_bad_line() {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    for (row, column, text) in [(0, 0, "v"), (1, 0, "a"), (1_048_575, 16_383, "b")] {
+        sheet.write(row, column, text).unwrap();
+    }
+    expect(read("v TEXT PRIMARY KEY", "", workbook.save_to_buffer().unwrap()), &["a", "!right of the last column"]);
+}

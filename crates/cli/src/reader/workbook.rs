@@ -2,6 +2,8 @@
 //!
 //! A cell is read by its value and not as it is shown, so its numbers and dates are never ambiguous.
 
+mod ods_size;
+
 use super::{
     Options,
     record::{Form, Record},
@@ -73,6 +75,8 @@ pub fn pad(record: &mut Record, width: usize) {
     record.fields.resize(width.max(record.filled_len()), (0..0, Form::Nothing));
 }
 
+/// Refuses an archive that is damaged or too large.
+///
 /// The library stops reading each part before its checksum, so it could take damaged digits for sound ones.
 fn check_archive(file: &File) -> Result<()> {
     let mut start = [0; 4];
@@ -85,6 +89,9 @@ fn check_archive(file: &File) -> Result<()> {
     for part in 0..archive.len() {
         room -= io::copy(&mut archive.by_index(part)?.take(room), &mut io::sink())?;
         ensure!(room > 0, "it unpacks to over {} GiB; save the sheet as CSV", UNPACKED_BYTES_MAX >> 30);
+    }
+    if let Some(part) = archive.index_for_name("content.xml") {
+        ods_size::check(io::BufReader::new(archive.by_index(part)?))?;
     }
     Ok(())
 }

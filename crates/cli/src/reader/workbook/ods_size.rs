@@ -1,0 +1,98 @@
+//! Measures an ods workbook before the library opens it.
+//!
+//! A few bytes of ods can repeat a row or a cell millions of times, and the library expands every sheet in memory.
+
+use super::COLUMNS_MAX;
+use anyhow::{Context, Result, bail, ensure};
+use quick_xml::{
+    Reader,
+    events::{BytesStart, Event},
+};
+use std::io::BufRead;
+
+/// The library drops any further rows without an error, as it does columns beyond [`COLUMNS_MAX`].
+const ROWS_MAX: u64 = 1 << 20;
+const CELLS_MAX: u64 = 10_000_000;
+const TEXT_BYTES_MAX: u64 = 256 << 20;
+
+/// `content` is the archive's content.xml. Each sheet counts as the rectangle from A1 to its last row and column with a value.
+pub fn check(content: impl BufRead) -> Result<()> {
+    let mut xml = Reader::from_reader(content);
+    xml.config_mut().expand_empty_elements = true;
+    let (mut buffer, mut cell_buffer) = (Vec::new(), Vec::new());
+    let (mut earlier_cells, mut text_bytes) = (0, 0u64);
+    let (mut height, mut width) = (0, 0);
+    let (mut row, mut column, mut row_repeats) = (0, 0, 1);
+    loop {
+        buffer.clear();
+        match xml.read_event_into(&mut buffer)? {
+            Event::Start(tag) if tag.name().0 == "table:table-row" => {
+                row_repeats = count(&tag, "table:number-rows-repeated")?;
+                (row, column) = (row + row_repeats, 0);
+            }
+            Event::Start(tag) if is_cell(tag.name().0) => {
+                let repeats = count(&tag, "table:number-columns-repeated")?;
+                column += repeats;
+                let Some(bytes) = read_cell(&mut xml, &tag, &mut cell_buffer)? else { continue };
+                (height, width) = (row, width.max(column));
+                ensure!(
+                    height <= ROWS_MAX && width <= COLUMNS_MAX as u64,
+                    "a sheet has over {ROWS_MAX} rows or {COLUMNS_MAX} columns; save the sheet as CSV"
+                );
+                ensure!(
+                    earlier_cells + height * width <= CELLS_MAX,
+                    "its sheets span over {} million cells; save the sheet as CSV or xlsx",
+                    CELLS_MAX / 1_000_000
+                );
+                text_bytes = text_bytes.saturating_add(bytes.saturating_mul(repeats * row_repeats));
+                ensure!(
+                    text_bytes <= TEXT_BYTES_MAX,
+                    "its cells hold over {} MiB of text; save the sheet as CSV",
+                    TEXT_BYTES_MAX >> 20
+                );
+            }
+            Event::End(tag) if tag.name().0 == "table:table" => {
+                earlier_cells += height * width;
+                (height, width, row) = (0, 0, 0);
+            }
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+    }
+}
+
+/// Reads to the end of the cell that `start` opens. Returns about how many bytes of text it holds, or `None` if it has no value.
+fn read_cell(xml: &mut Reader<impl BufRead>, start: &BytesStart, buffer: &mut Vec<u8>) -> Result<Option<u64>> {
+    let (mut has_value, mut bytes) = (false, 0);
+    for attribute in start.attributes() {
+        let attribute = attribute?;
+        let is_content = attribute.key.0.ends_with("value") || attribute.key.0 == "table:formula";
+        has_value |= is_content || attribute.key.0.ends_with(":value-type");
+        if is_content {
+            bytes += attribute.value.len() as u64;
+        }
+    }
+    loop {
+        buffer.clear();
+        bytes += match xml.read_event_into(buffer)? {
+            // The library could take the end of the inner table for that of the sheet.
+            Event::Start(tag) if is_cell(tag.name().0) => bail!("a cell holds a table; save the sheet as CSV"),
+            Event::Start(tag) if tag.name().0 == "text:s" => count(&tag, "text:c")?,
+            Event::Text(text) => text.len() as u64,
+            Event::End(tag) if is_cell(tag.name().0) => return Ok(has_value.then_some(bytes)),
+            Event::Eof => bail!("it ends inside a cell"),
+            _ => 1,
+        };
+    }
+}
+
+fn is_cell(name: &str) -> bool {
+    matches!(name, "table:table-cell" | "table:covered-table-cell")
+}
+
+/// How often an element stands. It is below 2^32, so no sum over an archive's elements overflows.
+fn count(tag: &BytesStart, name: &str) -> Result<u64> {
+    let Some(attribute) = tag.try_get_attribute(name)? else { return Ok(1) };
+    let count: u32 = attribute.value.parse().with_context(|| format!("its {name} is no count"))?;
+    Ok(count.max(1).into())
+}
