@@ -93,7 +93,7 @@ impl Transaction {
         }
         let Looked { rows, reads, writes, rows_written } = looked?;
         reads.into_iter().for_each(|reads| self.note(reads));
-        self.intent.statements.extend(writes);
+        self.intent.statements.extend(writes.into_iter().map(with_count_mark));
         Ok((rows, rows_written))
     }
 
@@ -336,11 +336,24 @@ pub fn rejection(reason: &Reason) -> Problem {
     let is_count = |side: &Sample| matches!(side, Sample::Integer(n) if (COUNT_MARK.into()..(COUNT_MARK + (1 << 40)).into()).contains(n));
     match reason {
         Reason::GuardFailed { found } if is_count(&found.left) && is_count(&found.right) => {
-            let changed = "rejected: another write has changed how many rows an UPDATE or DELETE touches";
+            let changed = "rejected: another write has changed how many rows an UPDATE or DELETE touches, \
+                           or has taken an id that an INSERT returned";
             Problem::new("40001", changed).hint("begin again")
         }
         _ => Problem::rejected(reason),
     }
+}
+
+/// Marks the guards with which a planned write checks the ids that it foresaw. They fail only if another write took an id first.
+fn with_count_mark(planned: Statement) -> Statement {
+    if let Statement::Guard(Guard { figures, claim }) = &planned
+        && let [(table, Figure { condition, measure: None })] = &figures[..]
+        && let Claim { left: Expression::Column(_), comparison: Comparison::Equal, right } = claim
+        && let Expression::Value(Value::Int(count @ 0..)) = *right
+    {
+        return guard(*table, condition.clone(), count as u64);
+    }
+    planned
 }
 
 fn guard(table: TableId, condition: Condition, count: u64) -> Statement {
@@ -349,4 +362,36 @@ fn guard(table: TableId, condition: Condition, count: u64) -> Statement {
     let right = marked(count as i64);
     let claim = Claim { left, comparison: Comparison::Equal, right };
     Statement::Guard(Guard { figures: vec![(table, Figure { condition, measure: None })], claim })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use troth_client::Session;
+    use troth_model::Ending;
+    use troth_testkit::{Ran, TestChain};
+
+    /// The rival must be in the same block, which a test cannot arrange on real servers.
+    #[test]
+    fn an_id_that_is_taken_without_a_trace_is_a_conflict_and_a_second_try_commits() {
+        let mut chain = TestChain::new("CREATE TABLE notes (id BIGSERIAL PRIMARY KEY, n INT);");
+        let attempt = |chain: &mut TestChain| {
+            let mut session = Session::default();
+            chain.run(&mut session, "BEGIN").unwrap();
+            chain.run(&mut session, "INSERT INTO notes (n) VALUES (1) RETURNING id").unwrap();
+            let Ok(Ran::Commit(body)) = chain.run(&mut session, "COMMIT") else { panic!("it did not commit") };
+            let statements = body.statements.into_iter().map(with_count_mark).collect();
+            chain.sign(&TestChain::key(0), TransactionBody { statements, ..body })
+        };
+        let rival = ["INSERT INTO notes (n) VALUES (2)", "DELETE FROM notes"].map(|sql| chain.statements(sql)).concat();
+        let both = [chain.sign(&TestChain::key(1), rival), attempt(&mut chain)];
+        chain.commit(&both);
+        let ending = chain.receipt(both[1].id()).unwrap().ending;
+        let Ending::Rejected(reason) = ending else { panic!("{ending:?}") };
+        assert_eq!(rejection(&reason).code, "40001");
+
+        let again = [attempt(&mut chain)];
+        chain.commit(&again);
+        assert_eq!(chain.receipt(again[0].id()).unwrap().ending, Ending::Committed);
+    }
 }
