@@ -12,16 +12,26 @@ The fuzzer found no fault in the product. Reading the code, and inputs that were
 | An import stored `5 K€`, `5 M$` and `5¢` as 5 | Only known letters may precede a currency's sign, and cents are refused |
 | A reversal could [precede its entry](2027-01-08-closed-books.md#reversals) | It names its entry's date |
 | Each of the proxy's clients could gather 512 MiB for a compound query | Answers share 1 GiB beyond 32 MiB each |
+| An ods file of about a kilobyte that repeats a cell 90 million times aborted `--load` under a cap of 1.5 GB | Over 10 million cells or 256 MiB of text are refused, in under a second |
+| A transaction that foresaw an identity failed with P0004 if another took that id and deleted its row at once, so a driver did not retry it | The proxy marks those guards as it does its guards on counts, and reports 40001 |
+| If a lone upsert changed the very key on which it conflicts, `RETURNING` gave the right rows in another order than PostgreSQL | Such an upsert also reads the rows that it replaced, which link the written rows to the proposed ones |
 
 A strict read would also have mended the upsert, with no receipt. But a client is strict for all its reads or for none.
 For the memory, a queue of compound queries would have held up the small subqueries of ordinary programs. So it is counted between pages, and what one page's evaluation takes is still bounded only for each client.
 
+The library expands an ods sheet before Troth sees it, and its own limit of 100 million cells cannot be set. So Troth measures the XML in a pass of its own.
+A streaming reader would need no limit, but would repeat the library's reading of cells. An xlsx sheet is streamed, and a value in its very last cell makes one bad line.
+
+The proxy could have ordered an upsert's rows from the read that preceded its commit. But an SDK's `returned` has only the statement and the transaction's id, so the order comes from the history.
+
 ## What was left
 
-- `2603041230` may mean 12:30 on 4 March 2026, and is stored as unix seconds in 2052. The documented rule for ten digits demands that.
-- An ods file of about a kilobyte that repeats a cell 90 million times aborted `--load` under a cap of 1.5 GB. The library expands the sheet before Troth sees it.
-- If a lone upsert changes the very key on which it conflicts, `RETURNING` gives the right rows in another order than PostgreSQL.
-- A transaction that foresaw an identity fails with P0004 in place of 40001 if another took that id and deleted its row at once. Nothing wrong is stored, but a driver does not retry it.
+[The limits](../docs/limits.md) list each of these.
+
+- `2603041230` may mean 12:30 on 4 March 2026, and is stored as unix seconds in 2052. The documented rule takes every number of ten digits that has no leading zero and no reading as `YYYYMMDDHH`. Refusing `YYMMDDHHMM` too would refuse ordinary times, such as `1801011200` in January 2027. Refusing only those in the far future would break the rule as well.
+- An ods file at the limits, with 10 million cells of 26 letters each, took 1.3 GB. One of as many numbers took 0.7 GB, and still aborted under `ulimit -d` of 1.5 GB, which also counts memory that is only reserved.
+- By the library's source, an xls or xlsb sheet is expanded to as many as 100 million cells. No such file was tried.
+- Outside the proxy, the lost race for an identity is still a rejection and not an abort, since the receipt says so.
 
 ## What held
 
