@@ -20,7 +20,14 @@ const BY_CONSTRAINT = new Map<string | undefined, Refusal>([
   ["entries_pkey", { words: "Another entry has the number that this phone drew. Record this one as a new entry." }],
 ]);
 
+/** These pass with time, or when the charity changes the key's scope. */
+const BY_CODE = new Map<string | undefined, string>([
+  ["over_quota", "Your charity has used up its storage for now."],
+  ["write_out_of_scope", "This phone's key may not record entries. Ask your charity to allow that."],
+  ["key_expired", "This phone's key has expired. Ask your charity to extend it."],
+  ["key_over_quota", "This phone has used up its share of your charity's storage. Wait, or ask for a larger share."],
+]);
+
 export function refusalOf({ constraint, code }: Progress & { status: "refused" }): Refusal {
-  if (code === "over_quota") return { words: "Your charity has used up its storage for now.", resend: "same" };
-  return BY_CONSTRAINT.get(constraint) ?? { resend: "same" };
+  return BY_CONSTRAINT.get(constraint) ?? { words: BY_CODE.get(code), resend: "same" };
 }
