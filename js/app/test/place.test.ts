@@ -1,0 +1,47 @@
+// Going back keeps the place.
+
+import { expect, type Page } from "@playwright/test";
+import { expectChecked, site, test } from "./phone";
+
+const WAYS_BACK = {
+  "the browser's Back": (page: Page) => page.goBack(),
+  "the page's own link": (page: Page) => page.locator(".back", { hasText: "Fund 7" }).press("Enter"),
+};
+
+for (const [way, goBack] of Object.entries(WAYS_BACK)) {
+  test(`${way} returns from an entry to the same filter, rows and position`, async ({ page }) => {
+    const [view, rows] = [`${site}/app/#/fund/7?kind=payment&order=oldest`, page.locator(".entries a")];
+    await page.goto(view);
+    await expectChecked(page);
+    await page.getByRole("button", { name: "Show more" }).press("Enter");
+    await expect(rows).toHaveCount(50);
+    await expectChecked(page);
+    await rows.nth(40).evaluate((row) => row.scrollIntoView({ block: "center" }));
+    await rows.nth(40).press("Enter");
+    await expect(page.locator(".figure")).toBeInViewport();
+
+    await goBack(page);
+    await expect(page).toHaveURL(view);
+    await expect(rows).toHaveCount(50);
+    await expect(rows.nth(40)).toBeInViewport();
+  });
+}
+
+test("the list of funds keeps its place on the way back, and starts afresh from its tab", async ({ page }) => {
+  const rows = page.locator(".rows a:has(.fund)");
+  await page.goto(`${site}/app/`);
+  await expectChecked(page);
+  await page.getByRole("button", { name: "Show more" }).press("Enter");
+  await expect(rows.nth(30)).toContainText("balance");
+  await rows.nth(30).evaluate((row) => row.scrollIntoView({ block: "center" }));
+  await rows.nth(30).press("Enter");
+  await expect(page.locator(".balance")).toBeVisible();
+  await page.goBack();
+  await expect(rows.nth(30)).toBeInViewport();
+
+  await rows.nth(30).press("Enter");
+  await expect(page.locator(".balance")).toBeVisible();
+  await page.locator(".tabs").getByRole("link", { name: "Funds" }).press("Enter");
+  await expect(rows).toHaveCount(20);
+  await expect(rows.first()).toBeInViewport();
+});
