@@ -47,6 +47,12 @@ Ten faults, none in what is verified, and each now has a test. Most came from tr
 in a link, a fund's name and id, a memo. So staff name their charity before the key is made, the file beside the app comes before a link's, and a name
 never stands without its numbers. A rival who saw each new key could still claim it first, until [grants needed a proof](2027-01-05-a-grant-needs-proof-of-possession.md).
 
+## Following a fund, and going back
+Following is the donor's choice. Subscribing on every fund's page was rejected: it needs `rest.wasm`, which a donor's views otherwise do not, and polls every 0.75 s where a view refreshes every 15 s.
+News does not restart the view's question, since on a busy fund no answer would ever finish. Neither option was measured.
+
+Going back asks again and then scrolls. A kept answer would show sooner, but would need its own rules for when it is current.
+
 ## The first answer
 `npm run measure` opens the demo's link in Chromium slowed 6 times. Its link of 150 ms and 1.6 Mbit/s is made of TCP proxies, so a new
 connection costs a round trip. There is no DNS, TLS or slow start, and the servers are not apart, so a real phone will wait longer.

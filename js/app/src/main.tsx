@@ -3,6 +3,7 @@ import { App, Loading } from "./app";
 import { firstAnswer } from "./checked";
 import { findDemo } from "./demo";
 import { ignoreDoubleTaps } from "./double-tap";
+import { startFollowing } from "./following";
 import { route } from "./route";
 import { startSending } from "./staff/outbox";
 import { invitationIn, refresh, start, trusted } from "./trust";
@@ -25,6 +26,7 @@ async function main() {
     problem = error;
   }
 
+  if (trusted) startFollowing();
   render(<App problem={problem} />, root);
 
   // The rest would only take the link and the processor from the first answer.

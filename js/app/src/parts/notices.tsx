@@ -1,4 +1,5 @@
 import { useCell } from "../cell";
+import { followed } from "../following";
 import { fork, lies } from "../lies";
 import { href, parseRoute, route } from "../route";
 import { download } from "../save";
@@ -6,12 +7,14 @@ import { isRefused } from "../staff/outbox";
 import { kept } from "../staff/store";
 import { moved, successor, trusted } from "../trust";
 import { count } from "../words";
+import { FundNews } from "./follow";
 import { Icon } from "./icon";
 
 export function Notices() {
   const [caught, evidence, next] = [useCell(lies), useCell(fork)?.evidence, useCell(successor)];
   const [hasMoved, { path }] = [useCell(moved), useCell(route)];
   const refused = useCell(kept)?.slips.filter(isRefused).length ?? 0;
+  const funds = useCell(followed);
   return (
     <>
       <div role="alert" class="alerts">
@@ -62,6 +65,9 @@ export function Notices() {
             </div>
           </div>
         )}
+        {funds.map((one) => (
+          <FundNews key={`${one.fund}`} {...one} />
+        ))}
       </div>
       {hasMoved && path !== "/network" && (
         <p class="notice">

@@ -2,6 +2,7 @@ import { useCell } from "../cell";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { Chart } from "../parts/chart";
+import { FollowButton } from "../parts/follow";
 import { whose } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
@@ -15,7 +16,8 @@ export function FundView({ id }: { id: bigint }) {
     ledger.overview(ask, id),
   );
   const { fund, totals = [] } = checked.answer?.value.above ?? {};
-  const time = checked.answer?.warrants[0]?.time;
+  const warrant = checked.answer?.warrants[0];
+  const time = warrant?.time;
 
   return (
     <Page
@@ -44,6 +46,7 @@ export function FundView({ id }: { id: bigint }) {
               </div>
             </dl>
             <Chart totals={totals} now={monthOf(time)} view={here} />
+            <FollowButton fund={id} height={warrant.asOf} />
             {element}
           </>
         )}
