@@ -4,9 +4,10 @@ use crate::specimen::{INSIDER, TEST_CHAIN, WRITES, execute, signed};
 use troth_model::{Datum, SignedTransaction};
 use troth_sql::{Command, Splitter};
 use troth_testkit::forgery::specimen::QUESTIONS;
-use troth_verify::{Answer, AnswerBudget};
+use troth_verify::{Answer, AnswerBudget, Rejection};
 
-const MORE: [&str; 3] = [
+const MORE: [&str; 4] = [
+    "SELECT * FROM entries AS OF '2022-01-15' WHERE fund = 7",
     "EXPLAIN SELECT CASE WHEN amount > $1 THEN abs(amount) ELSE coalesce(fund, 0) END AS x FROM entries ORDER BY x",
     "SELECT round(AVG(amount), 2), COUNT(DISTINCT memo) FROM entries, funds f WHERE fund = f.id HAVING SUM(id) > 0",
     "BEGIN; /* a */ SELECT at::date, date_trunc('week', at), \"id\" % 2 FROM entries WHERE memo NOT LIKE $2 ESCAPE '!'; -- b",
@@ -15,7 +16,8 @@ const MORE: [&str; 3] = [
 fn complete(mut answer: Answer) {
     while let Some(query) = answer.next_query() {
         let Ok(reply) = TEST_CHAIN.reply(query) else { return };
-        if answer.accept(INSIDER.check(query, &reply).unwrap()).is_err() {
+        let checked = INSIDER.check(query, &reply);
+        if matches!(checked, Err(Rejection::BeforeFounding)) || answer.accept(checked.unwrap()).is_err() {
             return;
         }
     }
