@@ -1,6 +1,6 @@
 # Ordinary failures on twelve servers, and storms on new seeds
 
-**No run lost a write, gave a wrong answer or showed a double vote. But four of 14 runs on real servers broke a promise of time, and we made fewer runs than we had planned.**
+**No run lost a write, gave a wrong answer or showed a double vote. But five of 18 runs on real servers broke a promise of time, and we made fewer runs than we had planned.**
 
 ## Real servers
 
@@ -31,6 +31,19 @@ The plan was three runs of `one-slow-disk` and ten of `slow-disks`, for which th
 - In both failures of `grown-timeouts`, blocks came within 2 s of the correction. On seed 581637 no server logged a grown timeout. On seed 243873 they grew only about 10 s later, while even status calls took up to 0.9 s, and a separate check on that machine stalled in the same seconds.
 - The first `paused-quorum` made no block in the 10 s before its first pause either. Its logs were not kept, so that is unexplained. We repeated the seed to get logs, and it then made 29 there.
 - In the repeat, the first mirror crawled for two minutes, and the second follows it. Mirrors of two other checks, which were pinned to the same three cores, froze in the same two minutes.
+
+### On a quieter machine
+
+An independent check then ran these once each on the final build, f676edd1.
+
+| Scenario | Seed | Result |
+|---|--:|---|
+| `grown-timeouts` | 396072 | Held. 39 blocks in 10 s |
+| `paused-quorum` | 128177 | Held. 39 blocks in 10 s, before the pauses and after both kinds |
+| `slow-disks` | 203154 | Held |
+| `one-slow-disk` | 855294 | **Broke promise 10.** No block came in the 10 s after the kills, and the longest gap between headers was 11.6 s. 0 of 35,525 requests failed, and the slowest took 19.5 s |
+
+The last is a real miss, and is open. It was found after the code was frozen, and we did not trace it. A round still takes four syncs in a row, and we suspect that the first rounds after the kills are lost until the timeouts have grown.
 
 ## Storms
 
