@@ -68,7 +68,16 @@ Each run had ten minutes and 512 MB. **The machine's load was 150 to 600 on 32 c
 | `memory` | 4,897,769 | `votes` | 99,744 |
 | `workbook` | 9,613 | | |
 
-Three had less: `network` 8.5 minutes, `forgery` 6, and `request` about 4, until it met a mistake in the target itself. `answer`, `block`, `certificate` and `sql` ran only for seconds.
+The other seven had their ten minutes later, on the same build of the product, which lacks the fixes for ods files, identities and `RETURNING`.
+
+| Target | Inputs | Target | Inputs |
+|---|---:|---|---:|
+| `answer` | 215,136 | `network` | 7,546,041 |
+| `block` | 7,972,025 | `request` | 6,173,627 |
+| `certificate` | 2,907,042 | `sql` | 1,036,751 |
+| `forgery` | 541,743 | | |
+
+Two first stopped on a mistake in the target itself, and their counts are of a whole run after its repair. `request` assumed that a scan's table exists, and `sql` that no query asks about a time before the founding.
 Three earlier runs ended on the limit of 10 s for an input. Those inputs take under 0.2 s of CPU, so the later runs allowed 100 s.
 
 Not fuzzed: `ALTER TYPE`, which came later; xls and xlsb files; a backup that holds a block; notices of missing links; and the record of the newest block. The fuzzed states are too small for paged crowns, or for an index of several chunks.
