@@ -42,7 +42,7 @@ Runs on this machine differ by up to a quarter. So the validators of one network
 An update took 574, 602 and 614 µs before, and 493, 516 and 525 after. That build still wrote out a patched base.
 The last build took 504, 526 and 509 against 591, 611 and 607, so leaving that out gained nothing measurable.
 
-[The one-machine benchmark](../docs/performance.md#on-one-machine) took 203, 195 and 192 s of the servers' CPU, in turn with 287, 277 and 273 for `ca92e14`, on a quiet machine.
+[The one-machine benchmark](2027-01-08-the-figures-of-the-second-release.md#on-one-machine) took 203, 195 and 192 s of the servers' CPU, in turn with 287, 277 and 273 for `ca92e14`, on a quiet machine.
 That is 70%, where [the last comparison](2027-01-08-the-servers-cpu-against-the-release.md) had 83%.
 
 With writes alone, we have no clean comparison with `ca92e14`. In three pairs of 10 s on the eight cores, with a load that verified everything, it took 36.8, 36.0 and 36.4 s, and this build 33.8, 35.7 and 30.7.
