@@ -1,4 +1,4 @@
-# The reference run with a pause of the port
+# The reference run
 
 ## The question
 
@@ -9,6 +9,10 @@ A third run asks whether memory or the processor is the limit, by giving the sec
 A fourth asks whether the six indexes for audits are what the cap cannot bear.
 The later runs ask whether cheaper saves and a table that refuses newcomers, which each help on one machine, carry the peak on slower disks and links,
 whether a loan of memory that can be recalled is enough, and whether validators that return catch up. The last three measure the released code, with more load machines so that a slow one matters less.
+
+## The answer
+
+**The released code passed three times in a row,** with no failed request. [Those runs](#the-released-code) come last, after the eight that led to them.
 
 ## The first four runs
 
@@ -80,3 +84,21 @@ An empty cell was not kept, and the results of run 7 were lost before they were 
 - **In run 8 they caught up in about 135 s,** on quicker hosts and with fewer handshakes. We cannot tell those two causes apart. Most survivors took 2.6 to 3.3 cores. One on a slow host reached its quota, refused 200 connections a second, and kept up with the chain.
 - **The late load machines of run 8** began 1% of their requests over 0.4, 5 and 11 s late, and the others at most 26 ms. All but 763 of the failures were requests that one of them could not send, for want of a socket.
 - **The tails filled their share after about 420 s,** loan included. A save then went from 0.12 to 0.24 s, and the writes to the disk from 17 to 35 MB a second. Both then stayed level for the last 150 s. A run of ten minutes cannot show that they stay so.
+
+## The released code
+
+Runs 9 to 11 had a release build of f676edd1. Beside run 8's code, it has [cheaper misses](2027-01-08-cheaper-misses-under-the-cap.md), [reading ahead](2027-01-08-catching-up-on-four-cores.md) and [pacing within the quota](2027-01-08-stay-within-the-quota.md).
+[Performance](../docs/performance.md#twelve-machines-in-three-sites) has their figures. These were the only runs of that build, and every load machine counts in them.
+
+- We started 28 load machines, and gave back the two that were slowest at hashing before any run. No server was replaced. No load machine was then more than 94 ms late.
+- **These hosts were quicker than run 8's.** The first state took 91 to 124 s to build, against 103 to 158. So the runs do not show what the last changes gained, or that this code passes on the hosts of runs 5 and 6.
+- Runs 9 and 10 shared a seed, and run 11 had a new one. Run 9 was lean, and the others verified every answer.
+- Run 9 had the worst healthy p99, of 140 and 271 ms. Its host took up to three of server 1's eight cores away during that phase, which is the likely cause.
+- The threads for cold reads were nearly idle, where they had taken 0.4 of a core. A save grew less once the tails were full, from 0.13 to 0.20 s on the busiest server.
+- The slowest single query of run 10 took 5.9 s, on a new connection.
+
+## What to try next
+
+1. Run an hour on 100M rows with their history. Nothing here shows how saves behave after the tenth minute.
+2. A validator that returns still lets about 10,000 visitors connect while it can only refuse them.
+3. Repeat the run with three slow or lying servers in place of dead ones, and with one large transaction that recalls the loan.
