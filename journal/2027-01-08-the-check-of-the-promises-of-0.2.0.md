@@ -199,7 +199,8 @@ A timeout, a refusal or an `unknown` breaks no promise if it overlaps a fault of
 
 In the two runs of `evolution`, writes paused for 0.4 to 1.1 s at a boundary, and a phone paid about 1,515 bytes for each epoch.
 
-Three fixes came after f676edd1, so no run had them: d5099ac8 to `RETURNING`, a4089ce2 to an error code of the proxy, and d1cc93a0 to workbooks.
+Three fixes came after f676edd1, so none of those runs had them: d5099ac8 to `RETURNING`, a4089ce2 to an error code of the proxy, and d1cc93a0 to workbooks.
+Five scenarios then ran once on 1658454e, which has them, and every promise held: `quick` 275314, `proxy-statements` 55986, `proxy-faults` 13612, `damaged-imports` 518192 and `interrupted-imports` 443354. The tables do not count these.
 
 ## What was made stricter
 
