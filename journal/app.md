@@ -51,7 +51,7 @@ never stands without its numbers. A rival who saw each new key could still claim
 Following is the donor's choice. Subscribing on every fund's page was rejected: it needs `rest.wasm`, which a donor's views otherwise do not, and polls every 0.75 s where a view refreshes every 15 s.
 News does not restart the view's question, since on a busy fund no answer would ever finish. Neither option was measured.
 
-Going back asks again and then scrolls. A kept answer would show sooner, but would need its own rules for when it is current.
+Going back once asked again and then scrolled (6145ccee), since a kept answer would need its own rules for when it is current. It was taken back, because on a busy machine the list of funds once failed to scroll. Our guess is that a late effect of the page that was left used up the one scroll.
 
 ## The first answer
 `npm run measure` opens the demo's link in Chromium slowed 6 times. Its link of 150 ms and 1.6 Mbit/s is made of TCP proxies, so a new

@@ -1,6 +1,5 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { linkBack } from "../place";
 import type { Route } from "../route";
 import { Icon } from "./icon";
 import { ShareButton } from "./share";
@@ -33,7 +32,7 @@ export function Page({ title, about, back, share, children }: Props) {
   return (
     <>
       {back && (
-        <a class="back" {...linkBack(back[0])}>
+        <a class="back" href={back[0]}>
           <Icon name="left" />
           <bdi>{back[1]}</bdi>
         </a>

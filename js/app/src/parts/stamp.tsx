@@ -4,7 +4,6 @@ import type { Progress, Warrant } from "troth";
 import { useCell } from "../cell";
 import { type Checked, checkAgain, epoch, isIdle, judge } from "../checked";
 import { grouped } from "../money";
-import { restoreScroll } from "../place";
 import { ago, count, moment, trouble } from "../words";
 import { Icon } from "./icon";
 
@@ -18,9 +17,6 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
   }, []);
 
   const { status, ageMs, error, warrants } = judge(of);
-  useEffect(() => {
-    if (status === "current") restoreScroll();
-  });
   const why = !navigator.onLine ? "This phone is offline." : error ? trouble(error) : "";
   const whyOld = why || (isIdle() ? "Checking has paused to save data, as nobody is using this page." : "");
   const spoken = {

@@ -6,7 +6,6 @@ import { draftOf, type Fields } from "../draft";
 import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { money, signedMoney } from "../money";
-import { useLimit } from "../place";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
 import { count, day } from "../words";
@@ -43,8 +42,9 @@ export function useStatement<Above>(
   const subject = JSON.stringify([where]);
 
   // A longer list is asked for whole, so that it is one answer at one height, with no gap between its pages.
-  const [limit, setLimit] = useLimit("entries", PAGE_ROWS);
-  const [revisionLimit, setRevisionLimit] = useLimit("revisions", FIRST_REVISIONS);
+  const [longer, setLonger] = useState({ subject, limit: PAGE_ROWS });
+  const limit = longer.subject === subject ? longer.limit : PAGE_ROWS;
+  const [revisionLimit, setRevisionLimit] = useState(FIRST_REVISIONS);
   const [totalled, setTotalled] = useState("");
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
 
@@ -136,7 +136,7 @@ export function useStatement<Above>(
       {isRead && !shown && <p class="card empty">Waiting for proof of these entries…</p>}
       {shown && (shown.rows.length ? <Entries {...shown} marks={rowMarks} /> : <NoEntries past={past} />)}
       {shown?.hasMore && (
-        <button type="button" class="wide" onClick={() => setLimit(2 * shown.rows.length)}>
+        <button type="button" class="wide" onClick={() => setLonger({ subject, limit: 2 * shown.rows.length })}>
           Show more
         </button>
       )}

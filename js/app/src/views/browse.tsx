@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { draftOf } from "../draft";
@@ -8,7 +9,6 @@ import { FundLabel } from "../parts/fund-label";
 import { Icon } from "../parts/icon";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
-import { useLimit } from "../place";
 import { href, route } from "../route";
 import { searchFunds } from "../search";
 import { count } from "../words";
@@ -109,7 +109,7 @@ interface ListProps {
 
 /** The names come first, and the balances a round trip later. */
 function FundList({ find, subject, whenEmpty }: ListProps) {
-  const [limit, setLimit] = useLimit("funds", PAGE_FUNDS);
+  const [limit, setLimit] = useState(PAGE_FUNDS);
   const checked = useChecked<{ funds: ledger.Fund[]; hasMore: boolean; balances?: Map<bigint, string> }>(
     async (ask, show) => {
       const all = await find(ask, limit + 1);
