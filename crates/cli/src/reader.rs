@@ -5,6 +5,7 @@
 
 #[cfg(test)]
 mod against_postgres;
+mod compact_times;
 mod csv;
 mod field;
 pub mod fuzzing;
@@ -25,6 +26,7 @@ pub use mapping::Mapping;
 pub use options::Options;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use field::Field;
 use ids::Ids;
 use input::Input;
 use layout::Layout;
@@ -150,6 +152,13 @@ impl<'a> Rows<'a> {
     /// The places of the columns that the file or its mapping fills.
     pub fn filled_places(&self) -> Vec<usize> {
         self.layout.fields.iter().map(|field| field.place).chain(self.ids.iter().map(|ids| ids.place)).collect()
+    }
+
+    /// Call it after the last row. It refuses the file for a doubt that only a whole column raises.
+    pub fn check_columns(&self) -> Result<()> {
+        let check =
+            |field: &Field| field.compact_times.check().with_context(|| format!("column {}", field.column.name));
+        self.layout.fields.iter().try_for_each(check)
     }
 
     /// Tells what has been passed over so far.

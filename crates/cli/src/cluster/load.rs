@@ -85,6 +85,7 @@ impl Source<'_> {
         let rows = Rows::open(progress.wrap_read(self.file), self.table.1, &self.mapping, &std::env::temp_dir());
         let mut rows = rows.map_err(|error| anyhow!("{path}, {error:#}"))?;
         pour(&mut rows, self.table, genesis, interrupt).with_context(|| format!("{path}, line {}", rows.line()))?;
+        rows.check_columns().with_context(|| path.to_string())?;
         progress.suspend(|| rows.notes().iter().for_each(|note| show::note(&format!("{path}: {note}"))));
         Ok(())
     }

@@ -133,6 +133,7 @@ impl Source {
             unreadable_lines += u64::from(row.is_err());
             spool.push(&Line { group: rows.line(), number: rows.line(), stage: 0, row }).with_context(cannot_copy)?;
         };
+        rows.check_columns()?;
         let last_line = rows.line();
         let notes = rows.notes();
         drop(rows);

@@ -2,6 +2,7 @@
 
 use super::{
     Options,
+    compact_times::CompactTimes,
     mapping::{Rule, Text},
     number::Numbers,
     record::{Form, Record, find_name},
@@ -17,6 +18,7 @@ pub struct Field<'a> {
     pub column: &'a Column,
     /// The record's fields for the rule's `from`, and then for its `minus`.
     pub sources: Vec<usize>,
+    pub compact_times: CompactTimes,
     rule: &'a Rule,
     options: &'a Options,
     numbers: Numbers,
@@ -43,6 +45,7 @@ impl<'a> Field<'a> {
             place,
             column,
             sources,
+            compact_times: CompactTimes::default(),
             rule,
             options,
             numbers: Numbers::new(&column.kind, rule.multiply, options.decimal),
@@ -87,6 +90,9 @@ impl<'a> Field<'a> {
             self.sources.iter().try_for_each(|&source| self.numbers.check_unit(record.str(source)?))?;
             self.numbers.fit(if self.rule.absolute { absolute(amount) } else { amount }, &text)?
         } else {
+            if kind.is_time() && !self.options.unix_seconds {
+                self.compact_times.see(text.trim());
+            }
             parse(&text, kind, self.options)?
         };
         Ok(Some(value))

@@ -68,6 +68,35 @@ fn a_number_is_unix_seconds_if_it_cannot_be_a_date_or_on_request() {
 }
 
 #[test]
+fn a_column_of_dates_without_separators_is_not_taken_for_unix_seconds() {
+    let mut site = Site::new();
+    site.write("schema.sql", SCHEMA);
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    let import = |options: &[&str]| site.run(&[&args("times.csv"), options].concat());
+    for (times, form) in [
+        ("2603041230", "YYMMDDhhmm"),
+        ("2503261230 3103990915", "DDMMYYhhmm"),
+        ("1503041230 1503050900 1503091745 1503110000 1504012359 1512310101", "YYMMDDhhmm"),
+        ("1013261230 1014260900 1115261745 1116260000 1217262359 1231260101", "MMDDYYhhmm"),
+        ("2503202612", "DDMMYYYYhh"),
+    ] {
+        write_times(&site, "at", 0, &Vec::from_iter(times.split(' ')));
+        for output in [load(&site), import(&[]), import(&["--skip-bad-lines"])] {
+            output.expect_complaint(&["column at", form, "--unix-seconds"]);
+        }
+    }
+    assert_eq!(site.rows("SELECT count(*) FROM entries"), json!([[0]]));
+    assert_eq!(import(&["--unix-seconds"]).code, 0);
+    // The first is a unix time of 2027, and the last shows that its column holds no dates.
+    for (first_id, times) in [(1, &["1801011200"][..]), (2, &["2603041230", "2603049999"])] {
+        write_times(&site, "at", first_id, times);
+        assert_eq!(import(&[]).code, 0);
+    }
+    let stored = [[2503202612u32], [1801011200], [2603041230], [2603049999]];
+    assert_eq!(site.rows("SELECT at FROM entries ORDER BY id"), json!(stored));
+}
+
+#[test]
 fn decimals_dates_uuids_and_fractions_of_a_second_are_read_and_shown_exactly() {
     let mut site = Site::new();
     let columns = "id UUID PRIMARY KEY, amount NUMERIC(18, 2), due DATE, code CHAR(3), at TIMESTAMPTZ";
