@@ -140,9 +140,9 @@ impl Import<'_> {
         input.ensure_unchanged()?;
         let Self { light_client, bar, .. } = self;
         let network = light_client.network();
-        let mut sender = Sender { light_client, network, key, table: self.id, bar, window: Window::default() };
+        let sender = Sender { light_client, network, key, table: self.id, bar, window: Window::default() };
         if !old_batches.is_empty() {
-            migration::settle(&old_batches, &mut progress, &mut sender).await?;
+            migration::settle(&old_batches, &mut progress, &sender).await?;
             progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
         }
         // A finished import needs no plan, and the table's rules may have changed since it made one.

@@ -15,7 +15,9 @@ use troth_model::{Height, Version};
 
 /// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
 const BATCH_MAX: Size = Size { rows: 1500, bytes: 200 << 10 };
-/// The file is read on while there are at most so many batches. The last is still being filled.
+/// What a batch takes of the link beyond its rows.
+const BATCH_OVERHEAD: usize = TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
+/// The file is read on while at most so many batches are unsigned. The last is still being filled.
 const BATCHES_AHEAD: usize = 8;
 /// Each holds a connection.
 const ROUND_MAX: usize = 256;
@@ -43,6 +45,9 @@ pub struct Progress {
     /// A round then has only batches of one stage.
     #[borsh(skip)]
     pub keeps_order: bool,
+    /// That of the rounds that were settled while a later one was on its way.
+    #[borsh(skip)]
+    last_commit: Option<Version>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -91,7 +96,7 @@ impl Progress {
     }
 
     pub fn wants_more(&self) -> bool {
-        self.batches.len() <= BATCHES_AHEAD
+        self.batches.len() - self.signed_batches() <= BATCHES_AHEAD
     }
 
     /// Takes the next group of the file, unless an earlier run did. Returns the sound lines that are skipped with it.
@@ -121,10 +126,33 @@ impl Progress {
     /// The batches to send next: those that an earlier run signed, or else as many groups as `window_bytes` allow.
     ///
     /// Those that were sent together must be settled together, since a later one may have ended before an earlier one.
-    pub fn round(&mut self, window_bytes: usize) -> impl Iterator<Item = &mut Batch> {
-        let signed = self.batches.iter().rposition(|batch| batch.signed.is_some());
-        let count = signed.map_or_else(|| self.split_after(window_bytes), |last| last + 1);
-        self.batches.iter_mut().take(count)
+    pub fn round(&mut self, window_bytes: usize) -> &mut [Batch] {
+        let count = match self.signed_batches() {
+            0 => self.split_after(window_bytes),
+            signed => signed,
+        };
+        &mut self.batches[..count]
+    }
+
+    /// The batches that may be sent while the signed ones are on their way. All of them together fit in `window_bytes`.
+    pub fn further_round(&mut self, window_bytes: usize) -> &mut [Batch] {
+        let (signed, mut used) = (self.signed_batches(), 0);
+        let fitting = self.batches[..self.ready_batches()].iter().take_while(|batch| {
+            used += BATCH_OVERHEAD + batch.groups.iter().map(|group| group.size().bytes).sum::<usize>();
+            used <= window_bytes
+        });
+        let end = fitting.count().max(signed);
+        &mut self.batches[signed..end]
+    }
+
+    fn signed_batches(&self) -> usize {
+        self.batches.iter().rposition(|batch| batch.signed.is_some()).map_or(0, |last| last + 1)
+    }
+
+    /// How many of the first batches are complete, and may be on their way together.
+    fn ready_batches(&self) -> usize {
+        let is_filling = !self.wants_more() && self.batches.last().is_some_and(|last| last.open_size.is_some());
+        self.independent_batches().min(ROUND_MAX).min(self.batches.len() - usize::from(is_filling))
     }
 
     /// How many of the first batches may commit in any order. Stages count on every line before them being stored.
@@ -138,11 +166,10 @@ impl Progress {
 
     /// Returns how many batches fit in `bytes`, after splitting the first that does not. At least one group is taken.
     fn split_after(&mut self, bytes: usize) -> usize {
-        let is_filling = !self.wants_more() && self.batches.last().is_some_and(|last| last.open_size.is_some());
-        let most = self.independent_batches().min(ROUND_MAX).min(self.batches.len() - usize::from(is_filling));
+        let most = self.ready_batches();
         let mut used = 0;
         for (place, batch) in self.batches.iter_mut().enumerate().take(most) {
-            used += TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
+            used += BATCH_OVERHEAD;
             let overflowing = batch.groups.iter().position(|group| {
                 used += group.size().bytes;
                 used > bytes
@@ -161,14 +188,14 @@ impl Progress {
         most
     }
 
-    /// Takes the fate of each batch of the round.
+    /// Takes the fates of the first batches. Unless all of these committed, they must be those of every signed batch.
     ///
     /// A group may need those before it, as a payment needs a donation. So its rejection stands only if all of them had
     /// been settled by then.
     pub fn settle(&mut self, fates: Vec<Fate>) -> Vec<BadLine> {
         let mut batches = std::mem::take(&mut self.batches).into_iter();
         let mut bad = Vec::new();
-        let mut last_commit = None;
+        let mut last_commit = self.last_commit;
         for (fate, Batch { groups, .. }) in fates.into_iter().zip(&mut batches) {
             match fate {
                 Fate::Committed(version) => {
@@ -183,6 +210,7 @@ impl Progress {
             }
         }
         self.batches.extend(batches);
+        self.last_commit = last_commit.filter(|_| self.signed_batches() > 0);
         bad
     }
 

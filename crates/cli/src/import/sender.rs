@@ -12,7 +12,7 @@ use super::{
 };
 use crate::show;
 use anyhow::{Result, bail, ensure};
-use futures_util::future;
+use futures_util::{TryStreamExt, future, stream::FuturesOrdered};
 use indicatif::ProgressBar;
 use std::{
     cell::Cell,
@@ -24,6 +24,8 @@ use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement,
 
 /// So many rounds in a row in which everything expired mean that the network is taking no writes.
 const IDLE_ROUNDS_MAX: u32 = 3;
+/// The validators execute one round while the receipts of the other come back and the next is signed and ordered.
+const ROUNDS_AT_ONCE: usize = 2;
 
 pub struct Sender<'a> {
     pub light_client: &'a LightClient,
@@ -35,21 +37,33 @@ pub struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    pub async fn send_all(&mut self, mut groups: Groups, progress: &mut Progress, record: &Record) -> Result<()> {
+    pub async fn send_all(&self, mut groups: Groups, progress: &mut Progress, record: &Record) -> Result<()> {
         let mut idle_rounds = 0;
+        let mut on_their_way = FuturesOrdered::new();
         loop {
-            while progress.wants_more()
-                && let Some(group) = groups.read()?
+            while on_their_way.len() < ROUNDS_AT_ONCE {
+                while progress.wants_more()
+                    && let Some(group) = groups.read()?
+                {
+                    progress.take(group).into_iter().try_for_each(|line| print(self.bar, line))?;
+                }
+                let next = if on_their_way.is_empty() { Progress::round } else { Progress::further_round };
+                let round = self.sign(next(progress, self.window.bytes())).await?;
+                // Nothing is sent before this, and every bad line so far has been printed.
+                record.store(progress)?;
+                if round.is_empty() {
+                    break;
+                }
+                on_their_way.push_back(async move { self.send(&round).await });
+            }
+            let Some((mut fates, mut over_quota)) = on_their_way.try_next().await? else { return Ok(()) };
+            // A batch that did not commit is sent again, and nothing after it may be on its way then.
+            while !fates.iter().all(|fate| matches!(fate, Fate::Committed(_)))
+                && let Some((later_fates, later_over_quota)) = on_their_way.try_next().await?
             {
-                progress.take(group).into_iter().try_for_each(|line| print(self.bar, line))?;
+                fates.extend(later_fates);
+                over_quota = later_over_quota.or(over_quota);
             }
-            let round = self.sign_round(progress).await?;
-            // Nothing is sent before this, and every bad line so far has been printed.
-            record.store(progress)?;
-            if round.is_empty() {
-                return Ok(());
-            }
-            let (fates, over_quota) = self.send(&round).await?;
             idle_rounds = if fates.iter().all(|fate| *fate == Fate::Expired) { idle_rounds + 1 } else { 0 };
             progress.settle(fates).into_iter().try_for_each(|line| print(self.bar, line))?;
             self.bar.set_message(show::count(progress.imported, "row"));
@@ -63,9 +77,9 @@ impl Sender<'_> {
         }
     }
 
-    async fn sign_round(&self, progress: &mut Progress) -> Result<Vec<SignedTransaction>> {
+    async fn sign(&self, batches: &mut [Batch]) -> Result<Vec<SignedTransaction>> {
         let mut round = Vec::new();
-        for Batch { groups, signed, .. } in progress.round(self.window.bytes()) {
+        for Batch { groups, signed, .. } in batches {
             let transaction = match signed {
                 Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
                 None => {
@@ -80,7 +94,7 @@ impl Sender<'_> {
     }
 
     /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.
-    pub async fn send(&mut self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
+    pub async fn send(&self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
         let over_quota = Cell::new(None);
         let fate = async |transaction| match self.light_client.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {

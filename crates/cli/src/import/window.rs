@@ -3,7 +3,7 @@
 //! Transactions that share a slow link all arrive late. The client would then send each to further servers too, and the
 //! copies would fill the link. So the window starts small, and grows only to what the link has been seen to carry.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 /// It takes about two seconds at 256 kbit/s.
 const BYTES_MIN: usize = 64 << 10;
@@ -14,11 +14,11 @@ pub const TRANSACTION_OVERHEAD: usize = 4 << 10;
 /// A transaction's signature and other fields take less than this beyond its rows.
 pub const ENVELOPE_BYTES: usize = 256;
 
-pub struct Window(usize);
+pub struct Window(Cell<usize>);
 
 impl Default for Window {
     fn default() -> Self {
-        Self(BYTES_MIN)
+        Self(BYTES_MIN.into())
     }
 }
 
@@ -27,14 +27,14 @@ impl Window {
     pub const TIME: Duration = Duration::from_secs(3);
 
     pub fn bytes(&self) -> usize {
-        self.0
+        self.0.get()
     }
 
     /// How many transactions of these sizes to send at once, which is at least one, and what they take of the link.
     pub fn fit(&self, sizes: impl Iterator<Item = usize>) -> (usize, usize) {
         let (mut count, mut bytes) = (0, 0);
         for size in sizes.map(|size| size + TRANSACTION_OVERHEAD) {
-            if count > 0 && bytes + size > self.0 {
+            if count > 0 && bytes + size > self.bytes() {
                 break;
             }
             (count, bytes) = (count + 1, bytes + size);
@@ -43,18 +43,18 @@ impl Window {
     }
 
     /// The receipts of `bytes` came after `took`. That includes the wait for a block, so the link is at least this quick.
-    pub fn carried(&mut self, bytes: usize, took: Duration) {
+    pub fn carried(&self, bytes: usize, took: Duration) {
         let proven = (bytes as u128 * Self::TIME.as_millis() / took.as_millis().max(1)) as usize;
         // One slow flight may be the fault of a server or a leader, so it at most halves the window.
-        let least = if took > Self::TIME { self.0 / 2 } else { self.0 };
-        self.0 = proven.max(least).clamp(BYTES_MIN, BYTES_MAX);
+        let least = if took > Self::TIME { self.bytes() / 2 } else { self.bytes() };
+        self.0.set(proven.max(least).clamp(BYTES_MIN, BYTES_MAX));
     }
 }
 
 #[test]
 fn the_window_settles_at_what_the_link_carries() {
     for (bytes_per_second, flights) in [(32_000, 1), (125_000, 4), (10_000_000, 2)] {
-        let mut window = Window::default();
+        let window = Window::default();
         for flight in 0..20 {
             let upload = Duration::from_secs(1) * window.bytes() as u32 / bytes_per_second;
             assert!(upload <= Window::TIME);

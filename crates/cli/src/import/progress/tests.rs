@@ -38,7 +38,7 @@ fn a_line_that_was_rejected_before_an_earlier_one_committed_is_tried_again() {
     assert_eq!(bad_lines(vec![rejected(2), Fate::Committed(Version(4)), rejected(3), rejected(5)]), [2]);
     assert!(bad_lines(vec![Fate::Expired, rejected(6)]).is_empty());
     assert_eq!(bad_lines(vec![Fate::Committed(Version(7)), rejected(8)]), [5]);
-    assert_eq!((progress.imported, progress.bad, progress.round(usize::MAX).count()), (2, 2, 0));
+    assert_eq!((progress.imported, progress.bad, progress.round(usize::MAX).len()), (2, 2, 0));
 }
 
 #[test]
@@ -58,9 +58,7 @@ fn rounds_of_any_size_take_each_line_once_and_in_order() {
                 fates.push(Fate::Committed(Version(1)));
             }
             // A run that resumes with another window sends the same round.
-            assert!(
-                !fates.is_empty() && [0, usize::MAX].map(|bytes| progress.round(bytes).count()) == [fates.len(); 2]
-            );
+            assert!(!fates.is_empty() && [0, usize::MAX].map(|bytes| progress.round(bytes).len()) == [fates.len(); 2]);
             progress.settle(fates);
         }
         assert!(sent.into_iter().eq(1..=4500));
@@ -75,11 +73,46 @@ fn only_batches_of_one_stage_share_a_round_and_only_until_a_line_is_bad() {
             progress.take(Gathered { stage: u64::from(line > 4000), ..single(line) });
         }
         for &batches in expected {
-            assert_eq!(progress.round(usize::MAX).count(), batches);
+            assert_eq!(progress.round(usize::MAX).len(), batches);
             progress.settle((0..batches).map(|_| Fate::Committed(Version(1))).collect());
         }
         assert_eq!(progress.imported, 9000);
     }
+}
+
+fn sign(round: &mut [Batch]) -> usize {
+    round.iter_mut().for_each(|batch| assert!(batch.signed.replace(Vec::new()).is_none()));
+    round.len()
+}
+
+#[test]
+fn a_further_round_stays_within_the_stage_and_the_window() {
+    let batch_bytes = BATCH_OVERHEAD + BATCH_MAX.rows * single(1).readable.size().bytes;
+    for (stage_batches, window_batches, expected) in
+        [(99, 99, [8, 8]), (11, 99, [8, 3]), (99, 10, [8, 2]), (5, 99, [5, 0])]
+    {
+        let mut progress = Progress { keeps_order: true, ..Progress::default() };
+        let rounds = [Progress::round, Progress::further_round].map(|round| {
+            while progress.wants_more() {
+                let stage = progress.last_group / (stage_batches * BATCH_MAX.rows as u64);
+                progress.take(Gathered { stage, ..single(progress.last_group + 1) });
+            }
+            sign(round(&mut progress, window_batches * batch_bytes))
+        });
+        assert_eq!(rounds, expected);
+        // A run that resumes sends both.
+        assert_eq!(progress.round(0).len(), rounds[0] + rounds[1]);
+    }
+}
+
+#[test]
+fn a_line_that_was_rejected_before_an_earlier_round_committed_is_tried_again() {
+    let batches = Vec::from([2, 3].map(|line| Batch::closed(vec![single(line).readable])));
+    let mut progress = Progress { batches, ..Progress::default() };
+    assert_eq!(sign(progress.round(usize::MAX)), 2);
+    assert_eq!(progress.settle(vec![Fate::Committed(Version(5))]), []);
+    assert_eq!(progress.settle(vec![Fate::Rejected(Version(4), "no".into())]), []);
+    assert_eq!(progress.settle(vec![Fate::Rejected(Version(6), "no".into())]), [BadLine { line: 3, why: "no".into() }]);
 }
 
 /// Imports lines of an entry, an amount, a fund and a memo, where each entry must sum to 0.
@@ -110,7 +143,7 @@ fn import_double_entries(lines: &[String], more_rules: &str, window_bytes: usize
         {
             assert_eq!(progress.take(group), []);
         }
-        let Some(batch) = progress.round(window_bytes).next() else { break };
+        let Some(batch) = progress.round(window_bytes).first() else { break };
         let rows = Vec::from_iter(batch.groups.iter().flat_map(|group| &group.rows));
         let bytes = borsh::object_length(&rows).unwrap();
         assert!(rows.len() <= BATCH_MAX.rows && bytes <= window_bytes.min(BATCH_MAX.bytes + 1000));
