@@ -112,9 +112,11 @@ impl Transaction {
         let (catalogue, mut draft) = (ledger.catalogue(), TransactionBuilder::default());
         let seen = writes_seen_by(&command, &self.intent.statements);
         let (seen_count, mut rows_written) = (seen.len(), 0);
+        // A write that shows no rows need not wait for a time reading: if a later height would differ, the commit aborts.
+        let is_pinned = is_repeatable || matches!(&command, Command::PlannedWrite(plan) if plan.headings.is_empty());
         draft.run(Command::Write(seen), &catalogue)?;
         let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
-        let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
+        let pin = self.intent.reads.as_ref().filter(|_| is_pinned).map(|reads| reads.height);
         let rows = ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
             rows_written = reading.rows_written().unwrap_or(0);
             draft.finish(reading)
