@@ -55,7 +55,13 @@ pub fn evaluate(
     catalogue: &Catalogue,
     memory_bytes: usize,
 ) -> Result<Vec<Vec<Datum>>, EvaluationError> {
-    let compound = Arc::new(Compound { root, common, catalogue: catalogue.clone(), uses_now: false });
+    let compound = Arc::new(Compound {
+        root,
+        common,
+        catalogue: catalogue.clone(),
+        dialect: crate::Dialect::default(),
+        uses_now: false,
+    });
     // This type shows integers and bytes as they are.
     let headings = vec![Heading { name: String::new(), kind: Kind::WholeNumeric }; width];
     match Evaluation::new(compound, Timestamp::default()).resume(&headings, memory_bytes)? {

@@ -66,7 +66,7 @@ pub use write_plan::{ResolvedWrite, WritePlan};
 ///
 /// Its proofs fit only the scans that were asked then. So if a query that the last release accepted is to give other scans,
 /// raise this, and keep the old choice for answers that record a lower number.
-pub const PLANNER_VERSION: u32 = 2;
+pub const PLANNER_VERSION: u32 = 3;
 
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
@@ -113,18 +113,24 @@ pub enum Zone {
 }
 
 /// A version of Troth's SQL. Text that was stored, such as the query of a saved answer, is read in its own version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Dialect {
     V1,
     /// Reserves the words that begin and end transactions, and takes `AS OF` a second for its end rather than its start.
-    #[default]
     V2,
+    /// Means the same as `V2`, but asks scans for more: totals of multiples of a column, and conditions in other units.
+    #[default]
+    V3,
 }
 
 impl Dialect {
     /// The dialect of a saved answer that records this [`PLANNER_VERSION`].
     pub fn of_planner(version: u32) -> Self {
-        if version < 2 { Self::V1 } else { Self::V2 }
+        match version {
+            ..2 => Self::V1,
+            2 => Self::V2,
+            _ => Self::V3,
+        }
     }
 }
 

@@ -84,6 +84,9 @@ pub struct Aggregate {
     /// Which measures of a scan's totals stand in for the argument. A mean has two: the sum, then the count.
     /// If the argument is a `CASE`, they stand in only for those of its values that are not constants.
     pub measures: Range<usize>,
+    /// If the measures are of a column within the argument, that column's slot. They are its least and its greatest, and for a
+    /// sum or a mean also its sum and its count.
+    pub measured_slot: Option<usize>,
     /// The separator of a concatenation, or the fraction of a percentile.
     pub parameter: Formula,
     /// Only for [`Function::Sorted`].
@@ -203,6 +206,7 @@ impl Aggregate {
             distinct: false,
             filter,
             measures: 0..0,
+            measured_slot: None,
             parameter: Formula::NULL,
             order: Vec::new(),
         }

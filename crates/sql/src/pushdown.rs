@@ -5,14 +5,16 @@ mod filters;
 mod fixed_point;
 mod join;
 mod lower;
+mod monotone;
 mod order;
 mod page;
 mod spellings;
 mod totals;
+mod units;
 
 use troth_model::{ColumnId, Query, Rules, Scan, Table, wire};
 
-use crate::Plan;
+use crate::{Dialect, Plan};
 
 pub use fixed_point::{aligned, as_cell, for_servers};
 pub use join::NoKey;
@@ -47,14 +49,20 @@ pub fn rereads_tables(plan: &Plan, catalogue: &troth_model::Catalogue) -> bool {
 }
 
 /// `tables` holds each source's table.
-pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules) -> Result<(), NoKey> {
+pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules, dialect: Dialect) -> Result<(), NoKey> {
+    if dialect >= Dialect::V3 && units::may_apply(plan) {
+        units::use_columns(plan);
+    }
     join::place_conditions(plan, &mut tables)?;
     totals::distinct_as_groups(plan);
     order::want_rows(plan, &tables);
     if rules.has_banded_totals {
         filters::skip_uncounted_rows(plan);
     }
-    totals::want_groups(plan, &tables, rules);
+    if dialect >= Dialect::V3 {
+        totals::count_rows_for_values(plan, &tables);
+    }
+    totals::want_groups(plan, &tables, rules, dialect);
     totals::want_windows(plan);
     Ok(())
 }

@@ -14,6 +14,7 @@ pub struct Compound {
     pub(crate) root: Relation,
     pub(crate) common: Vec<CommonTable>,
     pub catalogue: Catalogue,
+    pub(crate) dialect: crate::Dialect,
     pub uses_now: bool,
 }
 

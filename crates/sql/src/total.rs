@@ -43,6 +43,12 @@ impl Total {
             return Ok(0);
         }
         let argument = aggregate.argument.chosen(row)?;
+        if let (Some(group), Some(slot)) = (group, aggregate.measured_slot)
+            && !matches!(argument, Formula::Constant(_))
+        {
+            let tallies = &group.tallies[aggregate.measures.clone()];
+            return self.take_in_tallies_of_slot(aggregate.function, argument, row, slot, tallies).map(|()| 0);
+        }
         if let Some(group) = group.filter(|_| !aggregate.measures.is_empty())
             && let (Formula::Slot(_), scale) = argument.unscaled()
         {
@@ -72,6 +78,38 @@ impl Total {
         }
         self.count_in(times)?;
         self.take_in(aggregate.function, value).map(|()| seen_bytes)
+    }
+
+    /// Adds a group in which `argument` only rises or only falls with the column in `slot`. See [`Aggregate::measured_slot`].
+    #[inline(never)]
+    fn take_in_tallies_of_slot(
+        &mut self,
+        function: Function,
+        argument: &Formula,
+        row: &[impl Clone + Into<Operand>],
+        slot: usize,
+        tallies: &[Tally],
+    ) -> Result<(), ValueError> {
+        let mut row = Vec::from_iter(row.iter().cloned().map(Into::into));
+        let mut value_at = |formula: &Formula, cell: Operand| {
+            row[slot] = cell;
+            formula.evaluate(&row)
+        };
+        let [Tally::Min(least), Tally::Max(greatest), sum_and_count @ ..] = tallies else {
+            unreachable!("a verified group has the tallies that its scan asks for")
+        };
+        // If any row overflows, one of these does.
+        let ends = [value_at(argument, least.clone().into())?, value_at(argument, greatest.clone().into())?];
+        match *sum_and_count {
+            _ if ends[0].is_null() => Ok(()),
+            [Tally::Sum(Some(sum)), Tally::Count(count)] => {
+                let mut unbounded = argument.clone();
+                unbounded.ignore_errors_of_rows();
+                self.count_in(count)?;
+                self.take_in(function, value_at(&unbounded, Operand::Int(sum))?)
+            }
+            _ => ends.into_iter().try_for_each(|end| self.take_in(function, end)),
+        }
     }
 
     pub fn result(&self, aggregate: &Aggregate) -> Result<Operand, ValueError> {

@@ -83,11 +83,12 @@ impl<'a> Binder<'a> {
         self.nesting().mentions.check()?;
         let Nesting { as_of, uses_now, sources, common, .. } = *self.nesting.take().expect("it was set above");
         if let Relation::Select(block) = &root
-            && let Some(plan) = block.flattened(catalogue)
+            && let Some(plan) = block.flattened(catalogue, self.dialect)
         {
             return Ok(Plan { as_of, headings, ..plan });
         }
-        let compound = Some(Arc::new(Compound { root, common, catalogue: catalogue.clone(), uses_now }));
+        let compound =
+            Some(Arc::new(Compound { root, common, catalogue: catalogue.clone(), dialect: self.dialect, uses_now }));
         Ok(Plan { as_of, sources, headings, compound, ..Plan::EMPTY })
     }
 

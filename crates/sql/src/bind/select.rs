@@ -54,7 +54,13 @@ impl<'a> Binder<'a> {
         for (source, named) in plan.sources.iter_mut().zip(&self.tables) {
             source.reads_versions = named.is_dated || named.shows_all_versions;
         }
-        if pushdown::push(&mut plan, self.tables.iter().map(|named| named.table).collect(), catalogue.rules()).is_err()
+        if pushdown::push(
+            &mut plan,
+            self.tables.iter().map(|named| named.table).collect(),
+            catalogue.rules(),
+            self.dialect,
+        )
+        .is_err()
         {
             return Ok(None);
         }

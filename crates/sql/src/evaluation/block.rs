@@ -67,7 +67,9 @@ impl Evaluation {
         };
         block.formulas_mut().into_iter().for_each(|formula| formula.substitute(&in_first));
         block.plan.aggregation.is_none()
-            && block.flattened(&self.compound.catalogue).is_some_and(|plan| self.is_lookup(&plan))
+            && block
+                .flattened(&self.compound.catalogue, self.compound.dialect)
+                .is_some_and(|plan| self.is_lookup(&plan))
     }
 
     /// Keeps the rows that meet all the `conditions`. A subquery is asked only about the rows that are still left.

@@ -44,8 +44,8 @@ impl Evaluation {
     /// A list that is too long to send is asked for in parts, if an index can look its values up and the parts' rows simply
     /// add up. Otherwise the scan takes the range of its values, and the client applies the list.
     fn plans_for(&self, block: &Block) -> Option<Vec<Plan>> {
-        let catalogue = &self.compound.catalogue;
-        if let Some(plan) = block.flattened(catalogue) {
+        let (catalogue, dialect) = (&self.compound.catalogue, self.compound.dialect);
+        if let Some(plan) = block.flattened(catalogue, dialect) {
             return Some(vec![plan]);
         }
         let mut conditions = block.plan.filter.clone().conjuncts();
@@ -71,7 +71,7 @@ impl Evaluation {
         let with = |last: Option<Formula>| {
             let plan =
                 Plan { filter: Formula::And(conditions.iter().cloned().chain(last).collect()), ..block.plan.clone() };
-            Block { plan, from: block.from.clone(), distinct_on: block.distinct_on }.flattened(catalogue)
+            Block { plan, from: block.from.clone(), distinct_on: block.distinct_on }.flattened(catalogue, dialect)
         };
         let Some((key, list)) = split else { return Some(vec![with(None)?]) };
         let longest = list.chunks(1).map(list_bytes).max().unwrap_or(1);
@@ -150,6 +150,6 @@ impl crate::Compound {
         let filter = wanted.unwrap_or(Formula::Or(Vec::new()));
         let plan = Plan { filter, outputs: vec![Formula::Slot(headers::TIME_MS.index())], ..Plan::EMPTY };
         let from = Origin::Table(Source::new(headers::TABLE, table, 0).into(), None).into();
-        Block { from, plan, distinct_on: 0 }.flattened(&self.catalogue).expect("it is a plain lookup")
+        Block { from, plan, distinct_on: 0 }.flattened(&self.catalogue, self.dialect).expect("it is a plain lookup")
     }
 }

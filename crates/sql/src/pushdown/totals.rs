@@ -6,8 +6,8 @@
 
 use troth_model::{Bucket, ColumnId, Grouping, Measure, Period, Rules, Table, Totals, sorting};
 
-use super::{Lowering, filters};
-use crate::{Aggregate, Aggregation, Formula, Function, Plan, Source};
+use super::{Lowering, filters, monotone};
+use crate::{Aggregate, Aggregation, Dialect, Formula, Function, Operand, Plan, Source};
 
 /// `SELECT DISTINCT a, b` is `GROUP BY a, b`, which summaries can answer.
 pub fn distinct_as_groups(plan: &mut Plan) {
@@ -22,12 +22,30 @@ pub fn distinct_as_groups(plan: &mut Plan) {
     plan.distinct = false;
 }
 
+/// A count of a column that is never NULL needs no summary of that column.
+pub fn count_rows_for_values(plan: &mut Plan, tables: &[&Table]) {
+    let Some(aggregation) = &mut plan.aggregation else { return };
+    for (source, table) in plan.sources.iter().zip(tables) {
+        for count in &mut aggregation.aggregates {
+            let column = Lowering(source.slots.clone()).cell(&count.argument);
+            let is_never_null = |column: ColumnId| column.index() >= ColumnId::HIDDEN && !table.columns[column.index()].nullable;
+            if count.function == Function::Count && !count.distinct && column.is_some_and(is_never_null) {
+                count.argument = match source.join.keys.first() {
+                    // Both are NULL just where the join has found no row.
+                    Some((key, _)) if source.join.left => Formula::Slot(source.slots.start + key.index()),
+                    _ => Formula::Constant(Operand::Int(1)),
+                };
+            }
+        }
+    }
+}
+
 /// One source at most is grouped: that with the most to add up, and of equals the last.
-pub fn want_groups(plan: &mut Plan, tables: &[&Table], rules: &Rules) {
+pub fn want_groups(plan: &mut Plan, tables: &[&Table], rules: &Rules, dialect: Dialect) {
     let Some(aggregation) = &plan.aggregation else { return };
     let candidates = plan.sources.iter().zip(tables).enumerate().filter_map(|(n, (source, table))| {
         let mut aggregates = aggregation.aggregates.clone();
-        let totals = totals_for(source, plan, &aggregation.keys, &mut aggregates, rules);
+        let totals = totals_for(source, plan, &aggregation.keys, &mut aggregates, rules, dialect);
         let is_grouped_by = |&column: &ColumnId| totals.group_by.contains(&Grouping { column, bucket: Bucket::Value });
         // Groups of one row each would gain nothing.
         (!table.primary_key.iter().all(is_grouped_by)).then_some((n, totals, aggregates))
@@ -55,7 +73,14 @@ pub fn want_windows(plan: &mut Plan) {
     }
 }
 
-fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [Aggregate], rules: &Rules) -> Totals {
+fn totals_for(
+    source: &Source,
+    plan: &Plan,
+    keys: &[Formula],
+    aggregates: &mut [Aggregate],
+    rules: &Rules,
+    dialect: Dialect,
+) -> Totals {
     let (mut totals, lowering) = (Totals::default(), Lowering(source.slots.clone()));
     let mut read = |formula: &Formula| group_by_what_is_read(formula, &lowering, rules, &mut totals.group_by);
     keys.iter().chain([&plan.filter]).for_each(&mut read);
@@ -72,9 +97,16 @@ fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [
             Formula::Case(parts) if rules.has_banded_totals => only_column_of(filters::branches(parts).1, &lowering),
             argument => lowering.cell(argument),
         };
-        match (measure(aggregate, column, &mut totals.measures), &aggregate.argument) {
-            (false, argument) => read(argument),
-            (true, argument) => filters::branches(argument.parts()).0.for_each(&mut read),
+        if measure(aggregate, column, &mut totals.measures) {
+            filters::branches(aggregate.argument.parts()).0.for_each(&mut read);
+        } else if dialect >= Dialect::V3
+            && rules.has_banded_totals
+            && !aggregate.argument.unscaled().0.parts().is_empty()
+            && let Some(fixed) = monotone::measure(aggregate, &lowering, &mut totals.measures)
+        {
+            fixed.iter().for_each(&mut read);
+        } else {
+            read(&aggregate.argument);
         }
     }
     totals

@@ -4,11 +4,11 @@ use troth_model::{Catalogue, Versions};
 
 use crate::callee::Callee;
 use crate::relation::{Block, Bound, FrameUnit, Input, Origin, WindowFunction};
-use crate::{Aggregate, Formula, Function, Plan, Window, pushdown};
+use crate::{Aggregate, Dialect, Formula, Function, Plan, Window, pushdown};
 
 impl Block {
     /// The plan has been pushed down, and its scans fit in a request.
-    pub fn flattened(&self, catalogue: &Catalogue) -> Option<Plan> {
+    pub fn flattened(&self, catalogue: &Catalogue, dialect: Dialect) -> Option<Plan> {
         let mut plan = self.plan.clone();
         add_sources(&self.from, &mut plan)?;
         let mut aggregates = plan.aggregation.iter().flat_map(|groups| &groups.aggregates);
@@ -39,7 +39,7 @@ impl Block {
             return None;
         }
         let tables = plan.sources.iter().map(|source| catalogue.table(source.scan.table)).collect::<Option<_>>()?;
-        pushdown::push(&mut plan, tables, catalogue.rules()).ok()?;
+        pushdown::push(&mut plan, tables, catalogue.rules(), dialect).ok()?;
         Some(plan).filter(|plan| pushdown::fits_in_request(plan) && !pushdown::rereads_tables(plan, catalogue))
     }
 }

@@ -1,10 +1,12 @@
 //! Openhand's schema answers audit questions beyond the six classes without sending the rows that they cover.
 
 use troth_database::Budget;
+use troth_sql::{Command, Dialect};
 use troth_testkit::{
     TestChain, openhand,
     workload::{Ledger, Scale},
 };
+use troth_verify::{Answer, AnswerBudget};
 
 const COUNTRIES: &str = include_str!("../../../../examples/openhand/countries.sql");
 
@@ -145,6 +147,79 @@ fn aggregates_with_filter_or_case_come_from_summaries() {
         let bytes = bytes_if_same(&test_chain, sql, &without_indexes(sql));
         assert!(bytes < 6_000, "{bytes} bytes for {sql}");
     }
+}
+
+/// The rows of `sql` as `dialect` plans it, or why it fails, and the bytes that it took.
+fn planned_by(dialect: Dialect, test_chain: &TestChain, sql: &str) -> (Result<String, String>, usize) {
+    let Ok(Command::Select(plan)) = troth_sql::parse_in(dialect, sql, &[], test_chain.catalogue()) else {
+        panic!("{sql} is no query")
+    };
+    let (mut answer, mut rows, mut bytes) = (Answer::new(plan, AnswerBudget::default()), String::new(), 0);
+    while let Some(query) = answer.next_query().cloned() {
+        let reply = test_chain.reply(&query).unwrap();
+        bytes += reply.len();
+        if let Err(error) = answer.accept(test_chain.check(&query, &reply).unwrap()) {
+            return (Err(error.to_string()), bytes);
+        }
+        rows.extend(answer.take_rows().iter().flatten().map(|datum| format!("{datum}|")));
+    }
+    (Ok(rows), bytes)
+}
+
+/// The planner of saved answers of version 2 works these out row by row.
+#[test]
+fn signs_factors_and_other_units_do_not_hide_a_column_from_the_indexes() {
+    let test_chain = ledger(openhand::SCHEMA);
+    for question in [
+        "sum(CASE kind WHEN 'donation' THEN amount ELSE -amount END) FROM entries WHERE fund = 0",
+        "avg(amount * CASE WHEN kind = 'donation' THEN 1 END), sum(0.01 * amount) FROM entries WHERE fund = 0",
+        "sum(abs(amount)), min(-amount), max(at::date) FROM entries WHERE fund = 0",
+        "count(id), count(memo) FROM entries WHERE fund = 0",
+        "f.name, count(e.id), sum(-amount) FROM funds f LEFT JOIN entries e ON fund = f.id AND fund = 0 \
+         WHERE f.id < 2 GROUP BY 1",
+        "(SELECT sum(-amount) FROM entries WHERE fund = 0)",
+        "id, round(amount / 100.0, 2) AS pounds FROM entries WHERE fund = 0 ORDER BY pounds DESC LIMIT 3",
+        "count(*) FROM entries WHERE fund = 0 AND amount / 100.0 >= 1000 AND 5000.005 > amount * 0.01",
+    ] {
+        let [(expected, bytes_of_rows), (rows, bytes)] =
+            [Dialect::V2, Dialect::V3].map(|dialect| planned_by(dialect, &test_chain, &format!("SELECT {question}")));
+        assert_eq!(rows.unwrap(), expected.unwrap(), "{question}");
+        assert!(bytes < 10_000 && bytes_of_rows > 100_000, "{bytes} of {bytes_of_rows} bytes for {question}");
+    }
+}
+
+#[test]
+fn they_round_and_overflow_as_they_do_row_by_row() {
+    let numbers = "NULL 0 1 -1 99 100 -12345 99999999999 999999999999 1000000000001 99999999999999995 \
+                   4611686018427387904 9223372036854775807 -9223372036854775807 -9223372036854775808";
+    let numbers = Vec::from_iter(numbers.split(' '));
+    let mut test_chain = TestChain::new("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT, d NUMERIC(18, 2), k INT);");
+    let row = |id: usize| {
+        let (n, k) = (numbers[id / 3], ["1", "1", ["-2", "NULL"][id % 2]][id % 3]);
+        format!("({id}, {n}, ({n})::bigint / 10 * 0.01, {k})")
+    };
+    let rows = Vec::from_iter((0..3 * numbers.len()).map(row)).join(", ");
+    assert_eq!(test_chain.write(0, &format!("INSERT INTO t VALUES {rows}")), troth_model::Ending::Committed);
+
+    let mut questions = Vec::new();
+    for formula in
+        ["-?", "? * 2", "k * ?", "? * ?", "abs(?)", "? * 0.50", "round(?, -1)", "CASE k WHEN 1 THEN -? ELSE 7 END"]
+    {
+        questions.extend(["sum", "avg", "min", "max"].map(|function| format!("{function}({formula}) FROM t WHERE")));
+    }
+    for bound in ["0", "0.99", "0.995", "-123.45", "999999999.99", "9999999999.99", "1000000000000000"] {
+        questions.extend(["<", "=", ">="].map(|sign| format!("count(*) FROM t WHERE ? / 100.0 {sign} {bound} AND")));
+    }
+    let mut failures = 0;
+    for (question, column) in questions.iter().flat_map(|question| ["n", "d"].map(|column| (question, column))) {
+        for end in 0..=numbers.len() {
+            let sql = format!("SELECT {} id < {}", question.replace('?', column), 3 * end);
+            let [expected, found] = [Dialect::V2, Dialect::V3].map(|dialect| planned_by(dialect, &test_chain, &sql).0);
+            assert_eq!(found, expected, "{sql}");
+            failures += usize::from(found.is_err());
+        }
+    }
+    assert!((20..200).contains(&failures), "{failures} failed");
 }
 
 #[test]
