@@ -36,6 +36,8 @@ pub struct Session<'a> {
     transaction: Transaction,
     /// Whether a simple query has ended in `;`.
     has_sent_semicolon: bool,
+    /// Whether psql sent its latest statement with a `;`. The COPY that its `\copy` sends has none.
+    is_in_psql_script: bool,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -100,6 +102,7 @@ impl<'a> Session<'a> {
             settings,
             transaction,
             has_sent_semicolon: false,
+            is_in_psql_script: false,
         }
     }
 
@@ -145,7 +148,8 @@ impl<'a> Session<'a> {
         if self.settings.get("application_name").is_ok_and(|name| name == "psql") {
             let mut splitter = Splitter::new();
             splitter.push(sql);
-            if splitter.next_statement().is_some() {
+            self.is_in_psql_script = splitter.next_statement().is_some();
+            if self.is_in_psql_script {
                 self.has_sent_semicolon = true;
             } else if (self.has_sent_semicolon && troth_sql::is_write(sql))
                 || (self.ledger.key().is_ok() && troth_sql::changes_every_row(sql))
@@ -153,6 +157,18 @@ impl<'a> Session<'a> {
                 return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off")
                     .hint("if it is whole, add `;`"));
             }
+        }
+        Ok(())
+    }
+
+    /// Refuses the data of a COPY in a script of psql's if it stops within a line, since the last value may be cut short.
+    fn check_copy_not_cut_off(&self, data: &[u8]) -> Checked<()> {
+        if self.is_in_psql_script && !matches!(data, [] | [.., b'\n' | b'\r']) {
+            return Err(Problem::new(
+                "22P04",
+                "the data of this COPY ends within a line, so the script may be cut off",
+            )
+            .hint("if it is whole, add a line end"));
         }
         Ok(())
     }

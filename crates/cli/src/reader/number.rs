@@ -13,6 +13,9 @@ const CURRENCY_CODES: &str = "AED|ARS|AUD|BDT|BGN|BRL|CAD|CHF|CLP|CNY|COP|CZK|DK
 /// Nor will any letters before a sign, since `5 K€` and `5 M$` are not 5. Neither is `5¢`.
 const CURRENCY_SIGNS: &str = r"(?:US|AU|CA|NZ|HK|SG|MX|NT|[ACRS])\$|(?:CN|JP)¥|(?:GB|E)£|[\p{Sc}--[¢￠₥]]";
 
+/// A spreadsheet shows a longer number rounded, with an exponent, and saves it so as CSV.
+const SPREADSHEET_DIGITS: usize = 11;
+
 /// The digits, with the signs and the currency that may surround them.
 static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
     let currency = format!("{CURRENCY_SIGNS}|{CURRENCY_CODES}");
@@ -51,6 +54,10 @@ impl Numbers {
         ensure!(
             !(parts["digits"].ends_with('.') && parts["after"].trim_start().starts_with('-')),
             "in {text:?}, the dash may be a minus sign or stand for no cents; write the decimal places"
+        );
+        ensure!(
+            !(parts["before"].ends_with(char::is_alphabetic) && parts["digits"].starts_with(['.', ','])),
+            "in {text:?}, the mark may end the currency's code or begin the decimals; remove it, or write a 0 before it"
         );
         let around = [&parts["before"], &parts["after"]].concat();
         let around = self.currency.as_ref().map_or(around.clone(), |currency| around.replace(currency, ""));
@@ -96,8 +103,9 @@ impl Numbers {
         let number = Decimal::parse(text).ok_or_else(|| self.no_number(text))?;
         // 7E+00 has all its digits, and 1.23457E+11 may not.
         let written = text.bytes().take_while(|byte| !byte.is_ascii_alphabetic()).filter(u8::is_ascii_digit).count();
+        let length = number.digits.unsigned_abs().to_string().len();
         ensure!(
-            !self.kind.is_integer() || number.digits.unsigned_abs().to_string().len() <= written,
+            length <= written || !self.kind.is_integer() && length <= SPREADSHEET_DIGITS,
             "{text:?} has an exponent, so a spreadsheet may have rounded it; write all its digits"
         );
         Ok(number)

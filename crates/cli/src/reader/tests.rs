@@ -177,7 +177,8 @@ fn money_goes_in_a_column_of_whole_numbers_only_with_its_unit() {
 fn a_date_is_read_only_if_its_order_is_known() {
     let cases = "2026/3/4 => 2026-03-04; 4 Mar 2026 => 2026-03-04; Wed, March 4th, 2026 => 2026-03-04; \
                  04MAR2026 => 2026-03-04; 1 August 2026 => 2026-08-01; 03/04/2026 => !--dates dmy; 25/04/2026 => !--dates dmy; \
-                 4-Mar-26 => !--dates; 46085 => !--dates serial; 20260304 => !--dates; 4 Mai 2026 => !English";
+                 4-Mar-26 => !--dates; 46085 => !--dates serial; 20260304 => !--dates; 4 Mai 2026 => !English; \
+                 March 10-12 => !--dates mdy; 4 Mar 0930 => !no year; 4 Mar 2026 9:00-11:00 => !span of time";
     expect_values("DATE", "", cases);
     let cases = "03/04/2026 => 2026-04-03; 3.4.26 => 2026-04-03; 4-Mar-99 => 1999-03-04; 04032026 => 2026-03-04; \
                  2026-03-04 => 2026-03-04; 03/25/2026 => !--dates right; 20120304 => !order; 4032026 => !may be a date";
@@ -190,7 +191,8 @@ fn a_date_is_read_only_if_its_order_is_known() {
 #[test]
 fn no_multiple_passes_for_a_currency_and_no_dash_for_cents_passes_for_a_sign() {
     let cases = "5 K€ => !is not a; 1,5 M€ => !is not a; MM$ 5 => !is not a; 50¢ => !is not a; US$5 => 5.00; R$ 5,50 => 5.50; \
-        CHF 12.- => !no cents; 12,- => !is not a; 12.00- => -12.00; 12- => -12.00";
+        CHF 12.- => !no cents; 12,- => !is not a; KES.500 => !currency's code; $.50 => 0.50; 1.23457E+11 => !rounded; \
+        12.00- => -12.00; 12- => -12.00";
     expect_values("NUMERIC(9, 2)", "", cases);
 }
 
@@ -351,6 +353,17 @@ fn an_ods_workbook_is_measured_before_it_is_expanded() {
         expect(read(&[header.clone() + &rows]), &[complaint]);
     }
     expect(read(&vec![ods_rows(1_000_000, &[(4, "a")]); 3]), &["!over 10 million cells"]);
+}
+
+#[test]
+fn an_ods_formula_that_was_never_computed_is_not_an_empty_cell() {
+    for (content, expected) in [("", "!never computed"), ("<text:p/>", "a|NULL")] {
+        let formula =
+            format!(r#"<table:table-cell table:formula="of:=[.C2]">{content}</table:table-cell></table:table-row>"#);
+        let rows =
+            ods_rows(1, &[(1, "v"), (1, "n")]) + &ods_rows(1, &[(1, "a")]).replace("</table:table-row>", &formula);
+        expect(read("v TEXT PRIMARY KEY, n INT", "", ods(&[rows])), &[expected]);
+    }
 }
 
 #[test]

@@ -115,6 +115,11 @@ fn from_parts(parts: &Captures, order: Option<Dates>) -> Result<String> {
         (hour @ 1..=12, Some(half)) => hour % 12 + if half.eq_ignore_ascii_case("p") { 12 } else { 0 },
         _ => bail!("has an hour that does not go with AM or PM: write it as 2026-03-01 13:00"),
     };
+    let may_be_span = |offset: &str| offset.starts_with('-') && offset.contains(':') && parts["rest"].len() == 3;
+    ensure!(
+        part("zone").is_some() || !part("offset").is_some_and(may_be_span),
+        "may end in a span of time or in an offset: write it as 2026-03-01T09:00:00-05:00"
+    );
     let offset = part("offset").or(part("zone").map(|_| "Z")).unwrap_or("");
     Ok(format!("{date}T{hour:02}{}{offset}", &parts["rest"]))
 }
@@ -125,6 +130,9 @@ fn from_parts(parts: &Captures, order: Option<Dates>) -> Result<String> {
 fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<String> {
     let is_name = |part: &str| part.starts_with(char::is_alphabetic);
     let (year, month, day) = match stated {
+        None if is_name(first) && third.len() < 4 => {
+            bail!("gives its month by name, but the last number may not be the year; give --dates mdy if it is")
+        }
         _ if is_name(first) => (third, first, second),
         _ if first.len() == 4 => (first, second, third),
         _ if is_name(second) && third.len() == 4 => (third, second, first),
@@ -140,7 +148,7 @@ fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<Stri
     let named = || MONTHS.iter().position(|name| name.starts_with(&month.to_lowercase())).map(|place| place + 1);
     let month = month.parse().ok().or_else(named).context("has no English name of a month: write it as 2026-03-01")?;
     let year = match (year.len(), year.parse::<u16>()) {
-        (4, Ok(year)) => year,
+        (4, Ok(year @ 1000..)) => year,
         (2, Ok(year)) => year + if year < 69 { 2000 } else { 1900 },
         _ => bail!("has no year of two or four digits where one is expected"),
     };

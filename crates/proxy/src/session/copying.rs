@@ -53,6 +53,9 @@ impl Session<'_> {
     ) -> Checked<Progress> {
         self.ledger.warrant = NO_WARRANT.into();
         self.transaction.has_run = true;
+        if options.format != copy::Format::Binary {
+            self.check_copy_not_cut_off(data)?;
+        }
         let (zone, mut catalogue) = (insert.zone_in(self.settings.zone()), self.ledger.catalogue());
         let (mut target, mut all_rows, mut bytes) = (None, Vec::new(), 0);
         copy::decode(data, options, columns, |row| {

@@ -28,7 +28,8 @@ pub fn count_rows_for_values(plan: &mut Plan, tables: &[&Table]) {
     for (source, table) in plan.sources.iter().zip(tables) {
         for count in &mut aggregation.aggregates {
             let column = Lowering(source.slots.clone()).cell(&count.argument);
-            let is_never_null = |column: ColumnId| column.index() >= ColumnId::HIDDEN && !table.columns[column.index()].nullable;
+            let is_never_null =
+                |column: ColumnId| column.index() >= ColumnId::HIDDEN && !table.columns[column.index()].nullable;
             if count.function == Function::Count && !count.distinct && column.is_some_and(is_never_null) {
                 count.argument = match source.join.keys.first() {
                     // Both are NULL just where the join has found no row.

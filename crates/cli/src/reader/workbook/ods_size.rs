@@ -63,15 +63,17 @@ pub fn check(content: impl BufRead) -> Result<()> {
 
 /// Reads to the end of the cell that `start` opens. Returns about how many bytes of text it holds, or `None` if it has no value.
 fn read_cell(xml: &mut Reader<impl BufRead>, start: &BytesStart, buffer: &mut Vec<u8>) -> Result<Option<u64>> {
-    let (mut has_value, mut bytes) = (false, 0);
+    let (mut has_value, mut has_formula, mut bytes) = (false, false, 0);
     for attribute in start.attributes() {
         let attribute = attribute?;
-        let is_content = attribute.key.0.ends_with("value") || attribute.key.0 == "table:formula";
-        has_value |= is_content || attribute.key.0.ends_with(":value-type");
-        if is_content {
+        let (is_value, is_formula) = (attribute.key.0.ends_with("value"), attribute.key.0 == "table:formula");
+        has_value |= is_value || attribute.key.0.ends_with(":value-type");
+        has_formula |= is_formula;
+        if is_value || is_formula {
             bytes += attribute.value.len() as u64;
         }
     }
+    let bytes_of_tag = bytes;
     loop {
         buffer.clear();
         bytes += match xml.read_event_into(buffer)? {
@@ -79,7 +81,12 @@ fn read_cell(xml: &mut Reader<impl BufRead>, start: &BytesStart, buffer: &mut Ve
             Event::Start(tag) if is_cell(tag.name().0) => bail!("a cell holds a table; save the sheet as CSV"),
             Event::Start(tag) if tag.name().0 == "text:s" => count(&tag, "text:c")?,
             Event::Text(text) => text.len() as u64,
-            Event::End(tag) if is_cell(tag.name().0) => return Ok(has_value.then_some(bytes)),
+            Event::End(tag) if is_cell(tag.name().0) => {
+                // The library would take it for an empty cell.
+                let is_uncomputed = has_formula && !has_value && bytes == bytes_of_tag;
+                ensure!(!is_uncomputed, "it has a formula that was never computed; save it again from a spreadsheet");
+                return Ok((has_value || has_formula).then_some(bytes));
+            }
             Event::Eof => bail!("it ends inside a cell"),
             _ => 1,
         };

@@ -70,3 +70,15 @@ fn scripts_from_windows_run_as_clean_ones() {
     assert_eq!(psql_file(&site, &proxy, script).ok(), "BEGIN\nUPDATE 1\nCOMMIT\n");
     assert_eq!(proxy.psql(script).ok(), "BEGIN\nUPDATE 1\nCOMMIT\n");
 }
+
+#[test]
+fn a_dump_that_is_cut_off_within_a_row_stores_no_part_of_it() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    let script = "COPY funds (id, charity, budget) FROM stdin;\n900\t0\t2500\n";
+    for end in script.find('\n').unwrap()..script.len() {
+        psql_file(&site, &proxy, &script[..end]);
+    }
+    assert_nothing_was_sent(&site);
+    assert_eq!(psql_file(&site, &proxy, &format!("{script}\\.\n")).ok(), "COPY 1\n");
+}
