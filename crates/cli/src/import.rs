@@ -124,7 +124,7 @@ impl Import<'_> {
         let (mut progress, old_batches) = match stored {
             Stored::Nothing => Default::default(),
             Stored::V1(old) => old.upgrade(),
-            Stored::V2(progress) => (progress, Vec::new()),
+            Stored::V2(progress) => (progress.resumed(), Vec::new()),
         };
         // That is how version 1 read the first part of the file.
         mapping.options.verbatim |= progress.settled_by_v1.up_to > 0;

@@ -83,6 +83,11 @@ impl Batch {
 }
 
 impl Progress {
+    /// The record does not say when the settled rounds committed, so a rejection of the stored one is tried again.
+    pub fn resumed(self) -> Self {
+        Self { last_commit: (self.signed_batches() > 0).then_some(Version(i64::MAX)), ..self }
+    }
+
     pub fn has_begun(&self) -> bool {
         self.last_group > 0 || self.settled_by_v1.up_to > 0
     }

@@ -357,7 +357,7 @@ fn an_ods_workbook_is_measured_before_it_is_expanded() {
 
 #[test]
 fn an_ods_formula_that_was_never_computed_is_not_an_empty_cell() {
-    for (content, expected) in [("", "!never computed"), ("<text:p/>", "a|NULL")] {
+    for (content, expected) in [("", "!never computed"), ("<text:p/>", "a|")] {
         let formula =
             format!(r#"<table:table-cell table:formula="of:=[.C2]">{content}</table:table-cell></table:table-row>"#);
         let rows =

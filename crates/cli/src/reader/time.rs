@@ -148,7 +148,7 @@ fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<Stri
     let named = || MONTHS.iter().position(|name| name.starts_with(&month.to_lowercase())).map(|place| place + 1);
     let month = month.parse().ok().or_else(named).context("has no English name of a month: write it as 2026-03-01")?;
     let year = match (year.len(), year.parse::<u16>()) {
-        (4, Ok(year @ 1000..)) => year,
+        (4, Ok(year)) if year >= 1000 || !is_name(first) && !is_name(second) => year,
         (2, Ok(year)) => year + if year < 69 { 2000 } else { 1900 },
         _ => bail!("has no year of two or four digits where one is expected"),
     };

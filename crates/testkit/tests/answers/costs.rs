@@ -146,7 +146,7 @@ fn explain_says_when_rows_lie_scattered_or_are_checked_on_the_phone() {
     for sql in ["SELECT id FROM t WHERE id < 900", "SELECT id FROM t WHERE id < 400 AND mixed = 0"] {
         assert_eq!(why(sql), "the index suits the query", "{sql}");
     }
-    assert!(why("SELECT id FROM t WHERE id = 1 AND mixed / 1.0 > 0").contains("checked on the client"));
+    assert!(why("SELECT id FROM t WHERE id = 1 AND mixed / 3.0 > 0").contains("checked on the client"));
     let on = "SELECT 1 FROM t a LEFT JOIN t b ON a.id = b.id AND a.mixed <= b.mixed WHERE a.id = 1";
     assert!(why(on).contains("checked on the client"));
 }

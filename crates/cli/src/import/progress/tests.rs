@@ -95,7 +95,7 @@ fn a_further_round_stays_within_the_stage_and_the_window() {
         let rounds = [Progress::round, Progress::further_round].map(|round| {
             while progress.wants_more() {
                 let stage = progress.last_group / (stage_batches * BATCH_MAX.rows as u64);
-                progress.take(Gathered { stage, ..single(progress.last_group + 1) });
+                progress.take(Gathered { stage, number: progress.last_group + 1, ..single(1) });
             }
             sign(round(&mut progress, window_batches * batch_bytes))
         });

@@ -75,7 +75,7 @@ fn scripts_from_windows_run_as_clean_ones() {
 fn a_dump_that_is_cut_off_within_a_row_stores_no_part_of_it() {
     let site = Site::openhand(1);
     let proxy = Proxy::start(&site, &KEY);
-    let script = "COPY funds (id, charity, budget) FROM stdin;\n900\t0\t2500\n";
+    let script = "COPY funds (id, charity, budget) FROM stdin;\n900\t1\t2500\n";
     for end in script.find('\n').unwrap()..script.len() {
         psql_file(&site, &proxy, &script[..end]);
     }
