@@ -63,6 +63,8 @@ pub struct Stall {
 impl Stall {
     /// No shorter gap between headers counts as a stall. Faulty leaders cause only shorter ones.
     pub const LENGTH_MIN: Duration = Duration::from_secs(10);
+    /// The greatest age of a header that a validator signs while it finds a quorum. It is too young to prove a stall.
+    pub const CAPPED_AGE: Duration = Self::LENGTH_MIN.saturating_sub(Duration::from_millis(1));
     /// From this length on, a write stays with one server. By the other length it would have gone to nearly all.
     pub const LENGTH_FOR_WRITES_MIN: Duration = Duration::from_secs(4);
 }

@@ -10,7 +10,13 @@ mod round;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::{Fuse, FusedFuture, FutureExt};
-use std::{collections::VecDeque, iter, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    iter,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use tokio::sync::mpsc;
 use troth_client::Stall;
 use troth_model::{
@@ -26,7 +32,7 @@ use crate::{
 use peers::Peers;
 pub use readings::Readings;
 pub use round::StampRequest;
-use round::{Chain, Round};
+use round::{CAPPED_AGE_MS, Chain, Round};
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
@@ -109,6 +115,8 @@ pub struct Timekeeper {
     no_quorum_left: Duration,
     /// And this. See [`CROWD_PROOF_LIFE`].
     crowd_proof_left: Duration,
+    /// By the monotonic clock. Beats stop while no client asks, and those counts with them.
+    last_beat: SystemTime,
 }
 
 impl Timekeeper {
@@ -136,6 +144,7 @@ impl Timekeeper {
             spacing_left: Duration::ZERO,
             no_quorum_left: Duration::ZERO,
             crowd_proof_left: Duration::ZERO,
+            last_beat: SystemTime::UNIX_EPOCH,
         })
     }
 
@@ -257,6 +266,7 @@ impl Timekeeper {
             true => round.age < USUAL_AGE_MAX || round.age < age_max(),
             false => round.age < USUAL_AGE_MAX && round.awaited().next().is_some(),
         });
+        self.last_beat = clock.current();
         self.peers.age(beat);
         let queueing = self.peers.queueing();
         self.spacing_left =
@@ -333,9 +343,18 @@ impl Timekeeper {
     /// A clock that is known to be wrong stamps nothing: with f liars, its stamp could pass an old header off as current.
     fn stamp(&self, root: Hash, clock: &impl WallClock) -> Option<Stamp> {
         let (time, coverage) = self.clock_check.time_to_sign(self.status.executed_view(), clock)?;
-        let header_age_ms = time.since(self.status.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
+        let header_age_ms = self.header_age_ms(time, clock);
         let signature = self.key.sign(&self.domain.message(root, time, header_age_ms, coverage));
         Some(Stamp { server: self.number, time, header_age_ms, coverage, signature })
+    }
+
+    /// Returns the age to sign, which shows a stall only while this server itself finds no quorum. Otherwise a faulty server
+    /// could collect a proof just before the chain moves again, and end queries that honest servers would answer.
+    fn header_age_ms(&self, time: Timestamp, clock: &impl WallClock) -> u16 {
+        let age_ms = time.since(self.status.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
+        let lacks_links = || self.status.missing_links().len() + self.committee.quorum() > self.servers.len();
+        let is_proving = || self.proof_left() > elapsed(clock, self.last_beat);
+        if age_ms <= CAPPED_AGE_MS || is_proving() || lacks_links() { age_ms } else { CAPPED_AGE_MS }
     }
 }
 

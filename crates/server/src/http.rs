@@ -492,7 +492,7 @@ impl Api {
     /// would end the client's query. `published` leaves out the time of a suspension, and so tells the two apart.
     fn refuse_if_just_woken(&self, reading: &TimeReading) -> Result<(), Refusal> {
         // A mirror that starts during a real stall publishes an old header.
-        if self.forwarder.is_none() || reading.header_age() < Stall::LENGTH_MIN {
+        if self.forwarder.is_none() || reading.header_age() < Stall::CAPPED_AGE {
             return Ok(());
         }
         let newest = self.service.states.newest()?;

@@ -3,6 +3,7 @@
 //! It is a reading of the client's own nonce with 2f + 1 stamps, each of which says that its validator has known no new
 //! header for [`Stall::LENGTH_MIN`], and for longer than the client allows. More than f of those validators are
 //! honest, and no header is certified without one of them. So faulty servers can neither forge the proof nor replay it.
+//! Honest validators sign such an age only while they find no quorum, so nobody can collect it as the chain resumes either.
 //!
 //! A write is only held up by the proof, so for that [`Stall::LENGTH_FOR_WRITES_MIN`] is enough.
 

@@ -30,7 +30,7 @@ impl Readings {
 
     /// Ends if a reading for this request shows that the chain has stalled, and otherwise never.
     pub async fn stall(&self, freshness: Freshness) {
-        let shows_stall = |reading: TimeReading| reading.header_age() >= Stall::LENGTH_MIN;
+        let shows_stall = |reading: TimeReading| reading.header_age() >= Stall::CAPPED_AGE;
         match freshness {
             Freshness::Nonce(nonce) if self.read_time(nonce).await.is_ok_and(shows_stall) => {}
             _ => std::future::pending().await,

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::oneshot;
+use troth_client::Stall;
 use troth_model::{Committee, Hash, Stamp, TimeReading, Timestamp, Tree};
 
 use super::peers::Plan;
@@ -13,6 +14,7 @@ use super::peers::Plan;
 const RESERVE_TIME: Duration = Duration::from_millis(500);
 /// In a stall, validators that have not stamped within this time are taken to be away.
 pub const QUORUM_WAIT: Duration = Duration::from_secs(1);
+pub const CAPPED_AGE_MS: u16 = Stall::CAPPED_AGE.as_millis() as u16;
 
 /// The leaf of a client's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct StampRequest {
@@ -177,14 +179,24 @@ impl Round {
         is_due && !self.has_quorum(committee)
     }
 
+    /// A capped stamp, as from a validator that has just come back, would spoil the proof for a crowd. Returns the others,
+    /// unless over `spare` are capped, so that there can be no proof.
+    fn uncapped_stamps(&self, spare: usize) -> Option<Vec<Stamp>> {
+        let uncapped = Vec::from_iter(self.stamps.iter().filter(|stamp| stamp.header_age_ms != CAPPED_AGE_MS).cloned());
+        (self.stamps.len() - uncapped.len() <= spare).then_some(uncapped)
+    }
+
     fn grant(&mut self, committee: &Committee) {
         for is_strict in [false, true] {
             if !is_strict && self.chain == Chain::InDoubt {
                 continue;
             }
-            let (needed, spread_max) = TimeReading::shape(committee, is_strict || self.chain == Chain::LacksQuorum);
+            let is_proof = !is_strict && self.chain == Chain::LacksQuorum;
+            let (needed, spread_max) = TimeReading::shape(committee, is_strict || is_proof);
+            let uncapped = is_proof.then(|| self.uncapped_stamps(committee.0.len() - needed)).flatten();
+            let usable = uncapped.as_ref().unwrap_or(&self.stamps);
             let agree = |stamps: &&[Stamp]| stamps[needed - 1].time.since(stamps[0].time) <= spread_max;
-            let Some(mut stamps) = self.stamps.windows(needed).find(agree).map(<[Stamp]>::to_vec) else { continue };
+            let Some(mut stamps) = usable.windows(needed).find(agree).map(<[Stamp]>::to_vec) else { continue };
             stamps.sort_by_key(|stamp| stamp.server);
             for (position, wish) in self.wishes.extract_if(.., |(_, wish)| wish.is_strict == is_strict) {
                 drop(wish.reading.send(TimeReading::new(self.epoch, &self.batch, position, stamps.clone()))); // The client may have left.

@@ -4,7 +4,7 @@ use crate::*;
 use futures_util::FutureExt;
 use troth_model::{Height, Nonce};
 use troth_node::Refusal;
-use troth_sim::Simulation;
+use troth_sim::{NetworkFault, Simulation};
 use troth_verify::TrustAnchor;
 
 /// Sends `count` nonces to server 0 at once, and checks the readings. Returns how long they took.
@@ -116,5 +116,30 @@ fn a_crowd_gets_the_proof_of_a_stall_without_waiting_and_until_the_chain_moves()
             assert!(service.status.lacks_quorum() || !(15..35).contains(&step));
         }
         assert!(age < 3 * SECOND && !service.status.lacks_quorum());
+    });
+}
+
+/// A faulty server gets what a strict reading gets: 2f + 1 stamps for a client's nonce, whenever it likes.
+#[test]
+fn no_proof_of_a_stall_can_be_collected_once_a_quorum_is_back() {
+    Simulation::run(3, 12, async |simulation| {
+        let service = simulation.service(0);
+        service.states.reached(Height(2)).await;
+        let collect = async |n| service.readings.read_time_strictly(Nonce([n; 32])).await.unwrap().header_age();
+        for server in 1..5 {
+            simulation.cut_off(server).await;
+        }
+        simulation.wait(12 * SECOND).await;
+        assert!(collect(0).await >= 10 * SECOND);
+
+        simulation.meddle(Some(NetworkFault::NoVotes));
+        for server in 1..5 {
+            simulation.reconnect(server).await;
+        }
+        simulation.wait(SECOND).await;
+        for n in 1..10 {
+            let age = collect(n).await;
+            assert!((9 * SECOND..10 * SECOND).contains(&age), "the stamps show {age:?}");
+        }
     });
 }
