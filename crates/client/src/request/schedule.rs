@@ -20,6 +20,8 @@ pub const TURN: Duration = Duration::from_millis(1500);
 const QUERY_TURN: Duration = Duration::from_secs(5);
 /// A reset may mean an overload. So a new client then puts off its third call, as far as its target of 600 ms allows.
 const RESET_GRACE: Duration = Duration::from_millis(40);
+/// If the reply may be long, a new client's second call has this lead over its third. A near server has begun to send by then.
+const LONG_REPLY_LEAD: Duration = Duration::from_millis(50);
 /// One write in 22 draws two of three bad servers, and should still take under 4 s. So its second turn is short.
 const SECOND_WRITE_TURN: Duration = Duration::from_millis(1200);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
@@ -102,12 +104,7 @@ impl CallSchedule {
             faults: selector.faults as u32,
             is_bulk: limits.undated,
             is_write: false,
-            may_double: match expected {
-                Expected::Short => !selector.is_connected(now),
-                // Two at once would each take twice as long.
-                Expected::Long => false,
-                Expected::Held => true,
-            },
+            may_double: expected == Expected::Held || !selector.is_connected(now),
             upload: Duration::ZERO,
             hedging: limits.hedging,
             has_doubt: false,
@@ -131,6 +128,8 @@ impl CallSchedule {
         if now < self.next() {
             return false;
         }
+        // Two long replies at once would each take twice as long. But most answers that may be long are not.
+        self.may_double &= self.expected != Expected::Long || self.bytes_heard == 0 && !self.is_bulk;
         let is_arriving = std::mem::take(&mut self.bytes_heard) >= ARRIVING_BYTES_MIN;
         self.is_arriving = self.expected == Expected::Long && is_arriving && now < self.half_time;
         if self.is_arriving {
@@ -184,6 +183,7 @@ impl CallSchedule {
             _ if unasked == 0 || self.expected == Expected::Held => self.owed_at,
             1 if self.has_doubt => now,
             // If the first call failed at once, the second has time to answer alone.
+            2 if self.may_double && self.expected == Expected::Long => self.first_late_at.max(now + LONG_REPLY_LEAD),
             2 if self.may_double => self.first_late_at.max(now),
             _ => now.saturating_add(patience),
         };
@@ -239,6 +239,10 @@ impl CallSchedule {
         match fault {
             Fault::WasIdle => self.calls = self.calls.saturating_sub(1),
             Fault::Dropped => self.first_late_at = self.first_late_at.saturating_add(RESET_GRACE),
+            // A true reply takes as long as this lie did, so the second could not come before the third call is due.
+            _ if fault.is_lie() && self.is_plain_query() && self.is_late(2 * now.saturating_sub(self.began)) => {
+                self.first_late_at = now;
+            }
             _ => self.may_double &= cause != Cause::Nobody,
         }
         self.bytes_heard = 0;
