@@ -3,7 +3,7 @@
 //! Every reply proves the catalogue under its header, so a client learns of a change with its next answer. Until then it
 //! reads SQL by an older catalogue. That is sound, because a catalogue only grows and its numbers keep their meaning.
 
-use crate::{LightClientOn, Platform};
+use crate::{Error, Fault, LightClientOn, Platform};
 use std::time::Duration;
 use troth_model::{Datum, Hash, PublicKey, Signer};
 use troth_sql::{Command, SqlError};
@@ -21,7 +21,9 @@ impl<D: Platform> LightClientOn<D> {
         if !parsed.as_ref().is_err_and(SqlError::may_be_outdated) && !shows_schema && !troth_sql::is_proposal(sql) {
             return parsed;
         }
-        self.refresh_catalogue().await;
+        // A name must not be called unknown only because the servers are slow.
+        let timeout = self.limits().timeout;
+        self.refresh_catalogue_within(if parsed.is_err() { timeout } else { timeout.min(REFRESH_TIME_MAX) }).await;
         troth_sql::parse(sql, parameters, &self.catalogue())
     }
 
@@ -33,8 +35,18 @@ impl<D: Platform> LightClientOn<D> {
     /// Asks for a small answer about the present, which brings the newest catalogue. If no server answers within a few
     /// seconds, the client keeps the catalogue that it has.
     pub async fn refresh_catalogue(&self) {
-        let timeout = self.limits().timeout.min(REFRESH_TIME_MAX);
-        let task = crate::RequestTask::within(timeout, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
-        _ = self.run(task).await;
+        self.refresh_catalogue_within(self.limits().timeout.min(REFRESH_TIME_MAX)).await;
+    }
+
+    /// It goes on beyond [`REFRESH_TIME_MAX`] only if some server may be in reach.
+    async fn refresh_catalogue_within(&self, timeout: Duration) {
+        let is_offline = |fault: &Fault| matches!(fault, Fault::NotConnected(_) | Fault::Unreachable(_));
+        for part in [timeout.min(REFRESH_TIME_MAX), timeout.saturating_sub(REFRESH_TIME_MAX)] {
+            let task = crate::RequestTask::within(part, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
+            match self.run(task).await {
+                Err(Error::Timeout(failures)) if !failures.0.iter().all(|failure| is_offline(&failure.fault)) => {}
+                _ => return,
+            }
+        }
     }
 }

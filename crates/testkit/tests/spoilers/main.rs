@@ -12,3 +12,4 @@ mod round_trips;
 mod scripted;
 mod second_opinions;
 mod slow_cursors;
+mod slow_schema;
