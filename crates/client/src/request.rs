@@ -29,7 +29,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Freshness, Height, Nonce, Reply, Request, Timestamp};
+use troth_model::{Freshness, Height, Nonce, Query, Reply, Request, Timestamp};
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
@@ -74,6 +74,9 @@ pub struct RequestTask<Q> {
     is_staying: bool,
     /// How often a stall that was too young to end a query has held this write.
     young_stalls: u32,
+    /// Whether this write is proven to have ended, by a reply that came too late to be accepted. Further calls then ask only
+    /// for its receipt. On a slow link each copy of it would take so long that its reply came too late again.
+    has_ended: bool,
     /// Whether a reply has shown that the client's time reading will not do.
     needs_reading: bool,
     /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
@@ -240,6 +243,7 @@ impl<Q: Question> RequestTask<Q> {
             stall: None,
             is_staying: false,
             young_stalls: 0,
+            has_ended: false,
             needs_reading: false,
             unlinked: None,
             lagging: Vec::new(),
@@ -456,8 +460,8 @@ impl<Q: Question> RequestTask<Q> {
         let is_first = earlier.is_none();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
         // An honest page can exceed its server's share. Once all others have had their turns, only that server is left.
-        let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
-        let is_last_left = fault == Some(Fault::OverShare) && !is_hedge && self.attempts.iter().all(has_had_its_turn);
+        let is_last_left =
+            fault == Some(Fault::OverShare) && !is_hedge && self.attempts.iter().all(|other| other.has_had_turn(now));
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
         let page_halvings = self.routes.get(server).map_or(self.page_halvings, |route| route.page_halvings);
         // The replies that it overlaps may be liars', and leave it a fraction of the link.
@@ -480,7 +484,11 @@ impl<Q: Question> RequestTask<Q> {
         });
 
         let nonce = if let Freshness::Nonce(nonce) = request.freshness { Some(nonce) } else { None };
-        let body = if shared.is_some() { Vec::new() } else { self.question_for(server).encode(request) };
+        let (path, body) = match shared {
+            Some(_) => (Q::PATH, Vec::new()),
+            None if self.has_ended => (Query::PATH, request.encode()),
+            None => (Q::PATH, self.question_for(server).encode(request)),
+        };
         let least_patience = client.limits.patience.max(if self.is_link_slow { TURN } else { Duration::ZERO });
         let patience = match self.schedule.expected {
             Expected::Short | Expected::Long => {
@@ -506,7 +514,7 @@ impl<Q: Question> RequestTask<Q> {
         if std::mem::take(&mut self.is_staying) {
             self.schedule.rest(Some(now.steady + patience));
         }
-        let target = shared.unwrap_or_else(|| [Q::PATH, mark].concat());
+        let target = shared.unwrap_or_else(|| [path, mark].concat());
         // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
@@ -539,6 +547,15 @@ impl<Q: Question> RequestTask<Q> {
                 self.stall = client.check_stall(&question.query(), &body, terms, &fault).map(Box::new);
                 return Err(fault);
             }
+            Err(fault @ (Fault::Overtaken | Fault::Unlinked(_))) if question.writer().is_some() && !self.has_ended => {
+                if client.check_outcome(question, &body, terms).is_ok() {
+                    self.has_ended = true;
+                    self.schedule.expect_upload(Duration::ZERO);
+                    // This server has the receipt, and its connection is open.
+                    self.attempts[place].tries = 0;
+                }
+                return Err(fault);
+            }
             judged => judged?,
         };
         let as_of = match question.settle(&value) {
@@ -560,6 +577,8 @@ impl<Q: Question> RequestTask<Q> {
                 client.selector.budget.refill();
             }
         }
+        let has_had_turn = |attempt: &&Attempt| attempt.server == server || attempt.has_had_turn(now);
+        let had_turns = self.attempts.iter().filter(has_had_turn).map(|attempt| attempt.server).collect();
         // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
         self.attempts[place].fault.take_if(|fault| fault.is_blameless());
         let outraced = self.first_server.filter(|&first| self.schedule.has_doubt && first != server);
@@ -600,7 +619,7 @@ impl<Q: Question> RequestTask<Q> {
             },
             proofs,
             wasted_bytes: self.bytes_heard.saturating_sub(body.len() as u64),
-            call: WinningCall { took: now.steady - called_at, page_halvings },
+            call: WinningCall { took: now.steady - called_at, page_halvings, had_turns },
         })
     }
 
@@ -714,6 +733,10 @@ fn upload_time(body: &[u8]) -> Duration {
 }
 
 impl Attempt {
+    fn has_had_turn(&self, now: Now) -> bool {
+        self.fault.is_some() || self.called_at + TURN <= now.steady
+    }
+
     fn was_cut_off(&self) -> bool {
         matches!((&self.fault, self.is_probe), (Some(Fault::TooSlow), _) | (Some(Fault::Silent), true))
     }

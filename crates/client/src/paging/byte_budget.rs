@@ -266,7 +266,7 @@ impl ByteBudget {
     }
 
     /// Only a page that is cut off makes pages smaller. So one quick page undoes whatever slow liars have done.
-    fn fit_pages(&mut self, WinningCall { mut took, page_halvings }: WinningCall, server: usize) {
+    fn fit_pages(&mut self, &WinningCall { mut took, page_halvings, .. }: &WinningCall, server: usize) {
         if self.link_halvings.is_some() || page_halvings > self.of(server).memory_halvings {
             let mut halvings = page_halvings;
             while halvings > 0 && took <= PAGE_TIME / 2 {
@@ -342,7 +342,7 @@ impl ByteBudget {
     pub fn record(&mut self, reply: &Accepted<Verified<ScanResults>>, Timing { took, is_stalling }: Timing) {
         self.waste(reply.wasted_bytes, &reply.warrant.failures, took);
         (self.page_took, self.last_sender) = (took, Some(reply.warrant.server));
-        self.fit_pages(reply.call, reply.warrant.server);
+        self.fit_pages(&reply.call, reply.warrant.server);
         let share = self.of(reply.warrant.server);
         share.sent_bytes += reply.warrant.wire_bytes;
         share.sent_millis += reply.call.took.as_millis() as u64;

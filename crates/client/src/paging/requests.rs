@@ -53,7 +53,7 @@ impl PagedQuery {
         if (!may_overlap || self.shares.is_slow()) && !self.requests.is_empty() {
             return Ok(None);
         }
-        let timeout = self.time.begin_page(timeout, client.selector.servers())?;
+        let timeout = self.time.begin_page(timeout, client.selector.servers(), self.shares.has_met_slow_link())?;
         let faults = client.certifier.trust().committee().faults();
         let usual_turns = self.shares.turns(client.selector.servers(), faults)?;
         let place = |server| self.shares.is_untried(server).then_some((0, 0));

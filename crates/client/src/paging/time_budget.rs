@@ -9,6 +9,9 @@
 //!
 //! The same goes for servers that fail. A page may be small, on a slow link or from a liar, and then cannot earn back the
 //! time that it took to find a server that sends it.
+//!
+//! That free time serves to find an honest server, which completes a small answer at once. So once every server has had a
+//! turn, an answer that has not shown itself to be long has only its timeout.
 
 use crate::{Accepted, Error, Failure, Failures, Fault, request::TURN};
 use std::{mem, ops::Range, time::Duration};
@@ -33,6 +36,13 @@ pub(super) struct TimeBudget {
     servers: u32,
     /// Each server that has sent a page, and how much longer its pages took than they earned.
     wasted: Vec<(usize, Duration)>,
+    /// Whether each server has sent a page, failed, or let a whole turn pass.
+    has_had_turn: Vec<bool>,
+    /// How long all pages have taken, and what they have earned.
+    waited: Duration,
+    earned: Duration,
+    /// Within a write, each page is given only what is left of it.
+    first_timeout: Duration,
 }
 
 /// How one page went.
@@ -44,14 +54,21 @@ pub(super) struct Timing {
 
 impl TimeBudget {
     /// Returns how long the page may take.
-    pub fn begin_page(&mut self, timeout: Duration, servers: usize) -> Result<Duration, Error> {
+    pub fn begin_page(&mut self, timeout: Duration, servers: usize, is_link_slow: bool) -> Result<Duration, Error> {
         self.servers = servers as u32;
         self.turn = TURN.min(timeout / TURNS_PER_TIMEOUT_MIN);
-        if self.used >= timeout {
+        self.has_had_turn.resize(servers, false);
+        self.first_timeout = self.first_timeout.max(timeout);
+        let mut left = timeout.saturating_sub(self.used);
+        if self.earned < timeout / 2 && !is_link_slow {
+            let search = if self.has_had_turn.contains(&false) { self.turn * self.servers } else { Duration::ZERO };
+            left = left.min(self.first_timeout.saturating_sub(self.waited).max(search));
+        }
+        if left.is_zero() {
             let stalled = |&(server, _): &(usize, Duration)| Failure { server, fault: Fault::Stalled };
             return Err(Error::Timeout(Failures(self.wasted.iter().map(stalled).collect())));
         }
-        Ok(timeout - self.used)
+        Ok(left)
     }
 
     pub fn end_page(
@@ -71,6 +88,11 @@ impl TimeBudget {
             // An honest first page may be spent on finding out that the index does not suit the order.
             None => time_for(reply.warrant.wire_bytes),
         };
+        self.waited += waited;
+        self.earned = self.earned.saturating_add(earned);
+        for (server, has_had_turn) in self.has_had_turn.iter_mut().enumerate() {
+            *has_had_turn |= reply.call.had_turns.contains(&server);
+        }
 
         let wasted = match place {
             Some(place) => &mut self.wasted[place].1,

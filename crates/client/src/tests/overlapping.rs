@@ -2,12 +2,12 @@
 
 use super::stage::*;
 use crate::{
-    Client, Event, Now, RequestTask, Step,
+    Call, Client, Event, Now, RequestTask, Step,
     request::{Route, Turn},
 };
 use std::time::Duration;
 use troth_model::{
-    Cursor, Height, Order, Query, Reply, SecretKey, Sort, Timestamp,
+    Cursor, Height, Order, Query, Reply, SecretKey, Sort, Statement, TableId, Timestamp,
     proof::PieceHead,
     system::{keys, receipts},
     wire,
@@ -257,4 +257,43 @@ fn a_write_that_is_still_pending_holds_up_no_query() {
     assert!(matches!(write.step(&mut client, later, returned(0, Ok(pending))), Step::Wait { .. }));
     let step = RequestTask::new(query(), &client, later).step(&mut client, later, Event::Wake);
     assert!(matches!(step, Step::Wait { call: Some(_), .. }), "the query waits for the write");
+}
+
+/// A large write's first reply comes at `height`, after a query has been answered at height 5. Returns the write's next call,
+/// and whether a current reply to that ends it.
+fn write_after_a_late_reply(height: u64, has_ended: bool) -> (Call, bool) {
+    let (stage, start, later) = (Stage::new(), now(Duration::ZERO), now(Duration::from_secs(3)));
+    let mut client = stage.awake_client();
+    let insert = Statement::Insert { table: TableId(3), rows: vec![vec!["x".repeat(60_000).as_str().into()]] };
+    // A proof that it has expired stands in for a receipt.
+    let signed_at = if has_ended { Timestamp(0) } else { START };
+    let signed = client.sign(&SecretKey::from_seed([0; 32]), vec![insert], signed_at, [0; 16]).unwrap();
+    let mut write = RequestTask::new(signed, &client, start);
+    let Step::Wait { call: Some(first), .. } = write.step(&mut client, start, Event::Wake) else { panic!() };
+    run(&mut client, query(), |_, _| stage.honest(5)).result.unwrap();
+
+    let reply = |call: &Call, height| {
+        let receipt = stage.reply(Script { table: receipts::TABLE, ..Script::at(height) });
+        returned(call.server, Ok(stage.date(&call.body, receipt, later.wall)))
+    };
+    let Step::Wait { call: Some(second), .. } = write.step(&mut client, later, reply(&first, height)) else { panic!() };
+    let is_done = matches!(write.step(&mut client, later, reply(&second, 10)), Step::Done(Ok(_)));
+    (second, is_done)
+}
+
+/// An import's batches share a slow link, so their receipts come blocks apart. Copies of those batches would fill the link.
+#[test]
+fn a_write_whose_receipt_was_overtaken_or_unlinked_is_not_uploaded_again() {
+    for height in [3, 9] {
+        let (call, is_done) = write_after_a_late_reply(height, true);
+        assert!(call.server == 0 && call.target.starts_with("/v1/query") && call.body.len() < 500 && is_done);
+    }
+}
+
+#[test]
+fn a_liar_cannot_keep_a_write_from_the_others_with_a_late_reply_that_lacks_the_receipt() {
+    for height in [3, 9] {
+        let (call, _) = write_after_a_late_reply(height, false);
+        assert!(call.server != 0 && call.target.starts_with("/v1/submit") && call.body.len() > 60_000);
+    }
 }

@@ -173,6 +173,14 @@ impl Client {
         Ok((answer, age, catalogue))
     }
 
+    /// Checks that the reply in `body`, which was not accepted, would have settled `question`. The client learns nothing by it.
+    pub(crate) fn check_outcome(&self, question: &impl Question, body: &[u8], terms: &Terms) -> Result<(), Fault> {
+        let reply = Reply::decode(body).map_err(Rejection::from)?;
+        let header = self.certify_current(&reply, terms)?;
+        let catalogue = terms.catalogue_of(&header, reply.catalogue)?;
+        question.settle(&question.check(&header, &catalogue, reply.proofs)?).map(drop)
+    }
+
     /// Takes in proofs of epochs, which were asked for from `epoch` on. They count even if the rest of their reply does not.
     ///
     /// A rival to a proof that was known before is ignored, or retired keys could stop every client with a fork.

@@ -22,11 +22,13 @@ pub struct Accepted<T> {
 }
 
 /// The call that brought an accepted reply.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct WinningCall {
     pub took: Duration,
     /// See [`troth_model::Request::page_halvings`].
     pub page_halvings: u8,
+    /// Its server, and those that had failed or had a whole turn by the time that it won.
+    pub had_turns: Vec<usize>,
 }
 
 impl<T> Accepted<Verified<T>> {

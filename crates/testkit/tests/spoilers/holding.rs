@@ -188,6 +188,46 @@ fn a_liar_that_alone_is_in_reach_cannot_hold_a_small_total_unless_the_caller_bou
     assert!(took <= 3 * Limits::default().timeout, "the answer was held for {took:?}, and was then {age:?} old");
 }
 
+/// Each of three liars sends one true page of 20 rows, at its time in `pages_at`, and is silent after that. Server 3 is
+/// honest, and any further ones are silent. Returns how the query ended, and when.
+fn among_sparing_liars(servers: usize, seed: u64, pages_at: [u32; 3]) -> (Result<(), Error>, Duration) {
+    let pages_at = pages_at.map(|tenths| tenths * SECOND / 10);
+    let first = CHAIN.at(Duration::ZERO);
+    let stage = Stage::new(&first, seed, |server, request, now| match pages_at.get(server) {
+        Some(&at) if now < at => {
+            Response::after(at - now, unwanted_rows(&first, request, first.header().time, 20).unwrap())
+        }
+        _ if server == 3 => Response::after(ROUND_TRIP, first.serve(request, first.header().time).unwrap()),
+        _ => Response { takes: SECOND, body: Err(Fault::Silent), wire_bytes: Some(0) },
+    });
+    let phone =
+        stage.phone(&first, servers, Limits { timeout: 12 * SECOND, max_age: Duration::MAX, ..Limits::default() });
+    let ending = stage.run(phone.select(plan(&first, &format!("{LARGE_PAYMENTS} ORDER BY at LIMIT 20"))));
+    (ending.map(drop), stage.elapsed())
+}
+
+/// In tenths of a second.
+const PAGE_TIMES: [[u32; 3]; 6] =
+    [[30, 999, 999], [999, 55, 999], [14, 28, 42], [30, 60, 90], [80, 90, 100], [119, 133, 147]];
+
+#[test]
+fn a_few_true_rows_buy_liars_no_time_beyond_the_timeout() {
+    for pages_at in PAGE_TIMES {
+        let (ending, took) = among_sparing_liars(3, 0, pages_at);
+        assert!(matches!(ending, Err(Error::Timeout(_))) && took <= 12 * SECOND, "{pages_at:?}: {took:?}, {ending:?}");
+    }
+}
+
+#[test]
+fn nor_do_they_use_up_the_time_before_the_only_honest_server_is_asked() {
+    for pages_at in PAGE_TIMES {
+        for (servers, seed) in (0..24).flat_map(|seed| [(4, seed), (12, seed)]) {
+            let (ending, took) = among_sparing_liars(servers, seed, pages_at);
+            assert!(ending.is_ok(), "{pages_at:?} among {servers}, seed {seed}: {took:?}, {ending:?}");
+        }
+    }
+}
+
 #[test]
 fn a_caller_can_bound_the_age_of_a_finished_answer() {
     for sql in [SMALL_TOTAL, LARGE_PAYMENTS] {
