@@ -1,10 +1,12 @@
 //! Proving a query, scan by scan. This mirrors `troth_verify::verify`.
 
 mod frontier;
+mod judge;
 mod piece;
 mod plan;
 mod prune;
 mod quote;
+mod ranges;
 mod search;
 mod trie;
 

@@ -119,6 +119,16 @@ impl<'a> ProofWriter<'a> {
         Ok(())
     }
 
+    /// The same, for a caller that codes the summary itself. `code` is given the least values of the summary before.
+    #[inline]
+    pub fn write_sealed_by(
+        &mut self,
+        seal: &[u8],
+        code: impl FnOnce(&mut [i64], &mut Vec<u8>),
+    ) -> Result<(), Malformed> {
+        self.begin_sealed(seal).map(|_| code(&mut self.neighbour, self.out))
+    }
+
     /// Returns the seal's summary, which is still to be written.
     #[inline]
     fn begin_sealed<'s>(&mut self, seal: &'s [u8]) -> Result<Reader<'s>, Malformed> {

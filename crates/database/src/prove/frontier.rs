@@ -2,10 +2,11 @@
 
 use super::{
     Budget,
+    judge::{Judge, Scope},
     trie::{Stop, Trie},
 };
 use std::{cmp::Reverse, collections::BinaryHeap};
-use troth_model::{Cursor, Match, Need, Order, Rank, Requirement, Summary, proof};
+use troth_model::{Cursor, Need, Order, Rank, Requirement, proof};
 use troth_trie::{Node, Opened};
 use typed_arena::Arena;
 
@@ -17,9 +18,9 @@ pub struct Frontier<'t, 'a> {
     arena: &'a Arena<Rank<'t>>,
     /// For each, what no row below it comes before; and its place in `survey`.
     heap: BinaryHeap<Reverse<(Ranks<'a>, usize)>>,
-    summary: Summary<'t>,
-    /// The index that it was last read from.
-    summary_index: u8,
+    judge: Judge<'t>,
+    /// Whether the order is that of the scan's limit, which [`Trie::ranges`] can rank by.
+    is_order_of_limit: bool,
     pub survey: Survey<'t>,
     /// How many rows lie below them all.
     pub rows: u64,
@@ -34,7 +35,8 @@ pub struct Survey<'t>(pub Vec<Reached<'t>>);
 #[derive(Clone, Copy)]
 pub struct Reached<'t> {
     pub node: Node<'t>,
-    pub in_piece: Match,
+    pub scope: Scope,
+    /// It is 0 for a node that stays sealed.
     pub rows: u64,
     /// Which of the tries it is in.
     pub trie: usize,
@@ -63,11 +65,12 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
         arena: &'a Arena<Rank<'t>>,
     ) -> Result<Self, Stop> {
         let (heap, survey) = (BinaryHeap::with_capacity(32), Survey(Vec::with_capacity(128)));
-        let (summary, spent) = (Summary::default(), Budget { nodes: 0, bytes: 0 });
+        let (judge, spent) = (Judge::default(), Budget { nodes: 0, bytes: 0 });
+        let is_order_of_limit = requirement.scan.rows.iter().any(|rows| rows.limit.is_some() && rows.order == *order);
         let mut frontier =
-            Self { tries, requirement, order, arena, heap, summary, summary_index: 0, survey, rows: 0, spent };
+            Self { tries, requirement, order, arena, heap, judge, is_order_of_limit, survey, rows: 0, spent };
         for (n, trie) in tries.iter().enumerate() {
-            trie.top.map(|top| frontier.reach(n, top, Match::Some)).transpose()?;
+            trie.top.map(|top| frontier.reach(n, top, Scope::UNKNOWN)).transpose()?;
         }
         Ok(frontier)
     }
@@ -89,41 +92,39 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
     }
 
     pub fn open(&mut self, place: usize) -> Result<(), Stop> {
-        let Reached { trie, node, in_piece, .. } = self.survey.0[place];
+        let Reached { trie, node, scope, .. } = self.survey.0[place];
         match self.tries[trie].open(node)? {
             Opened::Row(bytes) => self.spent.bytes += bytes.len(),
             Opened::Branch { left, right, .. } => {
                 self.survey.0[place].finding = Finding::Opened(self.survey.0.len());
-                self.reach(trie, left, in_piece)?;
-                self.reach(trie, right, in_piece)?;
+                self.reach(trie, left, scope)?;
+                self.reach(trie, right, scope)?;
             }
         }
         Ok(())
     }
 
-    /// `above` is how much of the node's parent lies in the piece.
-    fn reach(&mut self, trie: usize, node: Node<'t>, above: Match) -> Result<(), Stop> {
+    /// `above` is the scope of the node's parent.
+    fn reach(&mut self, n: usize, node: Node<'t>, above: Scope) -> Result<(), Stop> {
+        let trie = &self.tries[n];
         self.spent.nodes += proof::weight(node.seal());
-        // Another index's bounds would linger on the columns that this one does not summarise.
-        let index = self.tries[trie].part.index;
-        if std::mem::replace(&mut self.summary_index, index) != index {
-            self.summary = Summary::default();
-        }
-        self.tries[trie].read(node, self.requirement, &mut self.summary)?;
-        let summary = &self.summary;
-        let in_piece =
-            if above == Match::All { above } else { self.tries[trie].part.in_piece(self.requirement, summary) };
-        let mut reached =
-            Reached { node, in_piece, rows: summary.count, trie, last_lead: i64::MAX, finding: Finding::Nothing };
-        if matches!(
-            self.requirement.need_given(in_piece, self.tries[trie].layout, summary),
-            Need::Nothing | Need::Summary
-        ) {
+        let (scope, need) = self.judge.judge(trie, self.requirement, node, above)?;
+        let mut reached = Reached { node, scope, rows: 0, trie: n, last_lead: i64::MAX, finding: Finding::Nothing };
+        if matches!(need, Need::Nothing | Need::Summary) {
             self.spent.bytes += node.seal().len();
         } else {
-            let first = self.arena.alloc_extend(self.order.0.iter().map(|sort| sort.ranks(summary).0));
+            let first = if let Some(ranges) = trie.ranges.as_ref().filter(|_| self.is_order_of_limit) {
+                let summary = self.judge.packed(trie, node)?;
+                reached.rows = summary.count();
+                reached.last_lead = ranges.ranks(summary).next().map_or(i64::MAX, |(_, last)| last);
+                self.arena.alloc_extend(ranges.ranks(summary).map(|(first, _)| Rank::Int(first)))
+            } else {
+                let summary = self.judge.decoded(trie, self.requirement, node)?;
+                reached.rows = summary.count;
+                reached.last_lead = self.order.0.first().map_or(i64::MAX, |sort| sort.ranks(summary).1.lead());
+                self.arena.alloc_extend(self.order.0.iter().map(|sort| sort.ranks(summary).0))
+            };
             self.heap.push(Reverse((Ranks::new(first), self.survey.0.len())));
-            reached.last_lead = self.order.0.first().map_or(i64::MAX, |sort| sort.ranks(summary).1.lead());
             self.rows += reached.rows;
         }
         self.survey.0.push(reached);

@@ -6,6 +6,7 @@
 use super::{
     Budget,
     frontier::{Finding, Reached, Survey},
+    judge::{Judge, Scope},
     piece::Gathered,
     trie::{Stop, Trie},
 };
@@ -29,8 +30,8 @@ pub struct Pruning<'a> {
 #[derive(Clone, Copy)]
 struct Ahead<'a> {
     node: Node<'a>,
-    /// How much of it lies in the piece, if that is known.
-    in_piece: Option<Match>,
+    /// That of the node itself, or of one above it.
+    scope: Scope,
     finding: Finding,
 }
 
@@ -42,10 +43,10 @@ impl<'a> Pruning<'a> {
             self.left.nodes = self.left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;
             return Ok(self.writer.write(proof::Node::Empty)?);
         };
-        let known = |&Reached { node, in_piece, finding, .. }| Ahead { node, in_piece: Some(in_piece), finding };
-        let (mut ahead, mut summary) = (Vec::with_capacity(64), Summary::default());
-        ahead.push(surveyed.map_or(Ahead { node: top, in_piece: None, finding: Finding::Nothing }, known));
-        while let Some(Ahead { node, mut in_piece, finding }) = ahead.pop() {
+        let known = |&Reached { node, scope, finding, .. }| Ahead { node, scope, finding };
+        let (mut ahead, mut judge) = (Vec::with_capacity(64), Judge::default());
+        ahead.push(surveyed.map_or(Ahead { node: top, scope: Scope::UNKNOWN, finding: Finding::Nothing }, known));
+        while let Some(Ahead { node, mut scope, finding }) = ahead.pop() {
             let (need, shown) = match finding {
                 // The search opens nothing that lies wholly after the last row.
                 Finding::Opened(left) => {
@@ -53,10 +54,9 @@ impl<'a> Pruning<'a> {
                     ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
                     continue;
                 }
-                _ if in_piece == Some(Match::None) => {
-                    self.spend(proof::weight(node.seal()))?;
-                    self.writer.write(proof::Node::Sealed(node.seal()))?;
-                    continue;
+                _ if scope.in_piece == Match::None => {
+                    judge.skip();
+                    (Need::Nothing, 0)
                 }
                 Finding::AllShown => (Need::Everything, 0),
                 Finding::Shown(rows @ 1..) => {
@@ -65,16 +65,18 @@ impl<'a> Pruning<'a> {
                     (if is_whole { Need::Everything } else { Need::Open }, rows)
                 }
                 Finding::Shown(0) | Finding::Nothing => {
-                    trie.read(node, requirement, &mut summary)?;
-                    let in_piece = *in_piece.get_or_insert_with(|| trie.part.in_piece(requirement, &summary));
-                    (requirement.need_given(in_piece, trie.layout, &summary), 0)
+                    let need;
+                    (scope, need) = judge.judge(trie, requirement, node, scope)?;
+                    (need, 0)
                 }
             };
             match need {
-                Need::Nothing => self.seal(node, &summary)?,
-                Need::Summary => {
-                    self.gather_group(&summary);
-                    self.seal(node, &summary)?;
+                Need::Nothing | Need::Summary => {
+                    if need == Need::Summary && self.gathered.is_some() {
+                        self.gather_group(judge.decoded(trie, requirement, node)?);
+                    }
+                    self.spend(proof::weight(node.seal()))?;
+                    judge.seal(trie, node, &mut self.writer)?;
                 }
                 Need::Everything => trie.visit_all(node, |weight, row| self.show(weight, row))?,
                 Need::Open => match trie.open(node)? {
@@ -82,19 +84,13 @@ impl<'a> Pruning<'a> {
                     Opened::Branch { left, right, .. } => {
                         self.show(proof::weight(node.seal()), None)?;
                         let on_left = if shown == 0 { 0 } else { Summary::count_in(trie.walk.summary(left))? };
-                        let in_piece = in_piece.filter(|&in_piece| in_piece == Match::All);
-                        let child = |node, shown| Ahead { node, in_piece, finding: Finding::Shown(shown) };
+                        let child = |node, shown| Ahead { node, scope, finding: Finding::Shown(shown) };
                         ahead.extend([child(right, shown >> on_left), child(left, shown & !(u64::MAX << on_left))]);
                     }
                 },
             }
         }
         Ok(())
-    }
-
-    fn seal(&mut self, node: Node, summary: &Summary) -> Result<(), Stop> {
-        self.spend(proof::weight(node.seal()))?;
-        Ok(self.writer.write_sealed(node.seal(), summary)?)
     }
 
     /// Writes a leaf with its `row`, or a branch.

@@ -38,7 +38,7 @@ pub fn last_within_limit<'t>(
     {
         frontier.stay_within(budget)?;
         let comes_first = frontier.first().is_none_or(|next| first.last_lead < next.lead);
-        if first.in_piece == Match::All && first.rows < best.vacancies() && comes_first {
+        if first.scope.in_piece == Match::All && first.rows < best.vacancies() && comes_first {
             // Its rows are all on the page, and none is the last. Counting them is enough.
             best.room -= first.rows;
             frontier.survey.0[place].finding = Finding::AllShown;
@@ -52,7 +52,9 @@ pub fn last_within_limit<'t>(
                 frontier.spent.bytes += bytes.len();
                 row::read_columns(columns, &mut Reader(bytes), &mut row)?;
                 requirement.view_row(&mut row);
-                if first.in_piece == Match::All || tries[first.trie].part.place(requirement, &row) != Place::Outside {
+                if first.scope.in_piece == Match::All
+                    || tries[first.trie].part.place(requirement, &row) != Place::Outside
+                {
                     let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
                     best.offer(Candidate {
                         ranks: Ranks::new(arena.alloc_extend(ranks)),

@@ -1,9 +1,10 @@
 //! The tries that one piece covers, opened within a limit on memory.
 
+use super::ranges::Ranges;
 use crate::State;
 use std::{cell::Cell, rc::Rc};
 use troth_model::{Era, Layout, Malformed, Part, Requirement, Summary, wire::Reader};
-use troth_trie::{Node, Opened, StoreError, Walk};
+use troth_trie::{Node, Opened, PackedSummary, StoreError, Walk};
 
 /// Why one attempt at a piece ended early.
 pub enum Stop {
@@ -17,6 +18,10 @@ pub struct Trie<'a> {
     pub top: Option<Node<'a>>,
     pub layout: &'a Layout,
     pub part: &'a Part,
+    /// Whether its summaries can be read as a [`PackedSummary`].
+    pub is_packed: bool,
+    /// The scan in its quicker form, if it has one in this trie.
+    pub ranges: Option<Ranges>,
     era: Era,
     pub position: usize,
     /// How many more bytes the piece's tries may open.
@@ -40,7 +45,10 @@ impl<'a> Trie<'a> {
                 let position = state.0.schema.trie_number(requirement.scan.table, part.index, era);
                 let (walk, top) = (state.walk(position), state.0.roots[position].node());
                 let layout = walk.shape().layout();
-                tries.push(Self { layout, walk, top, part, era, position, room: room.clone(), counted: 0.into() });
+                let is_packed = PackedSummary::suits(layout);
+                let ranges = (is_packed && era == Era::Live).then(|| Ranges::new(requirement, part, layout)).flatten();
+                let (room, counted) = (room.clone(), 0.into());
+                tries.push(Self { layout, walk, top, part, is_packed, ranges, era, position, room, counted });
             }
         }
         tries
