@@ -80,6 +80,9 @@ pub struct ProofWriter<'a> {
 }
 
 impl<'a> ProofWriter<'a> {
+    /// Most rows are no longer than this.
+    pub const PADDED_ROW_BYTES: usize = 96;
+
     pub fn new(layout: &'a Layout, out: &'a mut Vec<u8>) -> Self {
         Self { layout, neighbour: smallvec![0; layout.slots.len()], out, kinds_at: 0, nodes: 0 }
     }
@@ -105,6 +108,42 @@ impl<'a> ProofWriter<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Writes so many branches, and then the row that is the first `length` of `padded`. Their numbers and lengths vary at
+    /// random, so this writes more bytes than it needs to and takes some back, which is quicker than a mispredicted jump.
+    #[inline(always)]
+    pub fn write_branches_and_row(&mut self, mut branches: usize, padded: &[u8], length: usize) {
+        const BRANCHES_AT_ONCE: usize = 24;
+        while branches > BRANCHES_AT_ONCE || self.nodes == 0 && branches > 0 {
+            self.begin(1);
+            branches -= 1;
+        }
+        if self.nodes == 0 {
+            self.begin(2);
+        } else {
+            let in_last_byte = (self.nodes - 1) % 4 + 1;
+            let kinds =
+                (0x5555_5555_5555_5555u64 & !(u64::MAX << (2 * branches)) | 2 << (2 * branches)) << (2 * in_last_byte);
+            let (start, new_bytes) = (self.out.len(), (in_last_byte + branches) / 4);
+            self.out[self.kinds_at] |= kinds as u8;
+            self.out.extend_from_slice(&(kinds >> 8).to_le_bytes());
+            self.out.truncate(start + new_bytes);
+            self.kinds_at = std::hint::select_unpredictable(new_bytes > 0, start + new_bytes - 1, self.kinds_at);
+            self.nodes += branches + 1;
+        }
+        let end = self.out.len() + length;
+        match padded.first_chunk::<{ ProofWriter::PADDED_ROW_BYTES }>() {
+            Some(chunk) if length <= chunk.len() => self.out.extend_from_slice(chunk),
+            _ => self.write_long_row(&padded[..length]),
+        }
+        self.out.truncate(end);
+    }
+
+    /// If this were inlined, the compiler would merge both copies into one of a variable length.
+    #[inline(never)]
+    fn write_long_row(&mut self, row: &[u8]) {
+        self.out.extend_from_slice(row);
     }
 
     /// Writes a [`Node::Sealed`] whose `summary` has just been judged, without decoding it again.

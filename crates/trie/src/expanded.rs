@@ -13,13 +13,34 @@ use crate::{
     run::{self, BASE_PAGE_ROWS, Item},
 };
 use smallvec::SmallVec;
-use troth_model::Malformed;
+use troth_model::{Malformed, proof::ProofWriter};
 
 pub struct Expanded {
     pub nodes: Nodes,
     /// One more entry follows the last row, to say where that ends.
     rows: Box<[Row]>,
+    /// Padding follows the last row.
     row_bytes: Box<[u8]>,
+}
+
+/// A row that can be read and copied in pieces of a fixed length, which takes no branch.
+#[derive(Clone, Copy)]
+pub struct PaddedRow<'a> {
+    padded: &'a [u8],
+    length: usize,
+}
+
+impl<'a> PaddedRow<'a> {
+    #[inline(always)]
+    pub fn bytes(self) -> &'a [u8] {
+        &self.padded[..self.length]
+    }
+
+    /// The row and whatever follows it. There are at least [`ProofWriter::PADDED_ROW_BYTES`].
+    #[inline(always)]
+    pub fn padded(self) -> &'a [u8] {
+        self.padded
+    }
 }
 
 struct Row {
@@ -48,7 +69,7 @@ impl Expanded {
 
     #[inline]
     pub fn root(&self) -> NodeRef<'_> {
-        self.nodes.root(0)
+        self.nodes.root()
     }
 
     /// The seal of the base, if this is the top of a segment that has one.
@@ -65,15 +86,13 @@ impl Expanded {
 
     /// The rows below a node, each with the number of branches that come just before it in pre-order. This needs no
     /// hashing. It returns `None` if some of the rows are in another part.
-    #[inline]
-    pub fn pre_order<'p>(&'p self, node: NodeRef<'p>) -> Option<impl ExactSizeIterator<Item = (u16, &'p [u8])>> {
-        let rows = self.rows_below(node);
-        let [_, later @ .., _] = rows else { return None };
+    #[inline(always)]
+    pub fn pre_order(&self, node: NodeRef) -> Option<impl ExactSizeIterator<Item = (u16, PaddedRow<'_>)> + use<'_>> {
+        let rows = Some(self.rows_below(node)).filter(|rows| rows.len() > 1)?;
         prefetch::start_of(self.bytes_of(rows));
-        // The first row's own count includes branches above the node. A subtree has one branch fewer than it has rows.
-        let before_first = later.len() as u16 - later.iter().map(|row| row.branches).sum::<u16>();
-        let branches = move |n, row: &Row| if n == 0 { before_first } else { row.branches };
-        Some(rows.windows(2).enumerate().map(move |(n, row)| (branches(n, &row[0]), self.bytes_of(row))))
+        // The first row's own count includes branches above the node.
+        let mut above = node.left_turns();
+        Some(rows.windows(2).map(move |row| (row[0].branches - std::mem::take(&mut above), self.padded(row))))
     }
 
     #[inline]
@@ -104,14 +123,22 @@ impl Expanded {
         &self.row_bytes[rows[0].start as usize..rows[rows.len() - 1].start as usize]
     }
 
+    /// The row of the first of two entries.
+    #[inline(always)]
+    fn padded(&self, row: &[Row]) -> PaddedRow<'_> {
+        PaddedRow { padded: &self.row_bytes[row[0].start as usize..], length: (row[1].start - row[0].start) as usize }
+    }
+
     fn new(nodes: Nodes, items: &[Item]) -> Self {
-        let mut row_bytes = Vec::with_capacity(items.iter().map(|item| item.row.len()).sum());
+        const PADDING: [u8; ProofWriter::PADDED_ROW_BYTES] = [0; _];
+        let mut row_bytes = Vec::with_capacity(items.iter().map(|item| item.row.len()).sum::<usize>() + PADDING.len());
         let mut rows = Vec::with_capacity(items.len() + 1);
         for item in items {
             rows.push(Row { start: row_bytes.len() as u32, fork: item.fork, branches: 0 });
             row_bytes.extend_from_slice(item.row);
         }
         rows.push(Row { start: row_bytes.len() as u32, fork: 0, branches: 0 });
+        row_bytes.extend_from_slice(&PADDING);
         // Each fork is a branch, whose leftmost row is the nearest earlier one with a lesser fork.
         let mut lesser = Vec::with_capacity(32);
         for (n, item) in items.iter().enumerate().skip(1) {

@@ -1,11 +1,11 @@
-//! Reading a few fields of a summary of integers, without decoding the others.
+//! Reading a few fields of a summary or a row, without decoding the others.
 //!
 //! A summary is about twenty varints, and judging a node needs two or four of them. One vector comparison finds where they
 //! all end, so the others are skipped without being loaded. [`Layout::read`] defines the bytes.
 
-use crate::varint;
+use crate::{PaddedRow, varint};
 use troth_model::{
-    Layout, Malformed,
+    ColumnId, Layout, Malformed,
     wire::{self, Reader},
 };
 
@@ -42,7 +42,7 @@ impl PackedSummary {
     }
 
     /// Replaces what this held. `layout` must [suit](Self::suits).
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self, layout: &Layout, summary: &[u8]) -> Result<(), Malformed> {
         self.length = summary.len();
         self.bytes.get_mut(..summary.len()).ok_or(Malformed("summary"))?.copy_from_slice(summary);
@@ -131,6 +131,39 @@ impl PackedSummary {
 impl Default for PackedSummary {
     fn default() -> Self {
         Self { bytes: [0; _], length: 0, count: 0, slots: Default::default() }
+    }
+}
+
+/// The start of an encoded row, and where its first columns are.
+pub struct PackedRow<'a> {
+    bytes: &'a [u8; WINDOW_BYTES + varint::ROOM_BYTES],
+    /// A bit for each column that is not NULL.
+    present: u64,
+    starts: [u8; PackedRow::COLUMNS_MAX],
+}
+
+impl<'a> PackedRow<'a> {
+    pub const COLUMNS_MAX: usize = 16;
+
+    /// The row's first `columns` must all be integers. `None` if they are too long to be read in this way.
+    #[inline(always)]
+    pub fn new(row: PaddedRow<'a>, columns: usize) -> Option<Self> {
+        let bytes = row.padded().first_chunk()?;
+        let present = Reader(bytes).varint().ok()?;
+        let (mut ends, mut starts) = (ends_in(bytes.first_chunk()?), [0; Self::COLUMNS_MAX]);
+        for (column, start) in starts.get_mut(..columns)?.iter_mut().enumerate() {
+            *start = ends.trailing_zeros() as u8 + 1;
+            ends &= ends.wrapping_sub(present >> column & 1);
+        }
+        (ends != 0).then_some(Self { bytes, present, starts })
+    }
+
+    /// The value in one of those columns, unless it is NULL.
+    #[inline(always)]
+    pub fn integer(&self, column: ColumnId) -> Option<i64> {
+        let start = usize::from(self.starts[column.index()]) % WINDOW_BYTES;
+        let number = varint::read(&mut Reader(&self.bytes[start..][..varint::ROOM_BYTES])).ok();
+        number.map(wire::from_zigzag).filter(|_| self.present >> column.index() & 1 == 1)
     }
 }
 

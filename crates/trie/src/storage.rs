@@ -231,7 +231,7 @@ impl Access<'_> {
             return Ok(nodes);
         }
         let nodes = base.page(self.shape, page)?;
-        if nodes.root(0).seal() != page.seal() {
+        if nodes.root().seal() != page.seal() {
             return Err(self.damaged());
         }
         self.storage.cache.insert(key, Cached::Page(nodes.clone()));

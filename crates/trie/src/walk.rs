@@ -8,14 +8,13 @@ use crate::{
     CombEffort, Root, Shape, Storage, StoreError,
     comb::{Comb, OpenComb},
     crown::{Pins, Tree},
-    expanded::{Expanded, Kind, NodeRef, Nodes},
+    expanded::{Expanded, Kind, NodeRef, Nodes, PaddedRow},
     read_budget,
     run::BASE_PAGE_ROWS,
     segment::Segment,
     storage::Access,
     with_stack,
 };
-use smallvec::{SmallVec, smallvec};
 use std::{
     cell::{Cell, OnceCell},
     sync::Arc,
@@ -38,6 +37,8 @@ pub struct Walk<'a> {
     crown_pages: Pins,
     opened_bytes: Cell<usize>,
     branches_opened: Cell<usize>,
+    /// Whether every node of the trie weighs 1.
+    is_light: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +57,15 @@ pub enum Opened<'a> {
     Branch { left: Node<'a>, right: Node<'a> },
 }
 
+/// Nodes that follow each other in pre-order: either one branch, or any number of branches and then a leaf.
+#[derive(Clone, Copy)]
+pub struct Stretch<'a> {
+    pub branches: usize,
+    pub row: Option<PaddedRow<'a>>,
+    /// The [`proof::weight`] of them all.
+    pub weight: usize,
+}
+
 impl Root {
     /// The top of the trie, or `None` if it has no rows.
     pub fn node(&self) -> Option<Node<'_>> {
@@ -65,13 +75,22 @@ impl Root {
 
 impl<'a> Node<'a> {
     /// The node's hash and summary. Knowing them takes no read.
-    #[inline]
+    #[inline(always)]
     pub fn seal(self) -> &'a [u8] {
         match self.0 {
             Place::Crown(tree) => tree.label().seal,
             Place::Link { open, link, .. } => open.links.seal(link),
             Place::Side { open, link, .. } => open.links.side_seal(link),
             Place::InSegment { node, .. } => node.seal(),
+        }
+    }
+
+    /// Whether the node is a branch whose children are at hand.
+    #[inline(always)]
+    fn is_branch(self) -> bool {
+        match self.0 {
+            Place::InSegment { node, .. } => node.kind() == Kind::Branch,
+            place => matches!(place, Place::Crown(Tree::Branch(_)) | Place::Link { .. }),
         }
     }
 
@@ -128,6 +147,7 @@ impl<'a> Walk<'a> {
             crown_pages: Pins::default(),
             opened_bytes: Cell::new(0),
             branches_opened: Cell::new(0),
+            is_light: proof::is_always_light(shape.layout()),
         }
     }
 
@@ -152,40 +172,51 @@ impl<'a> Walk<'a> {
         seal::summary(node.seal())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn open<'n>(&'n self, mut node: Node<'n>) -> Result<Opened<'n>, StoreError> {
         loop {
             match node.0 {
+                Place::InSegment { segment, part, node } if node.kind() == Kind::Branch => {
+                    let ([left, right], child) =
+                        (node.children(), |node| Node(Place::InSegment { segment, part, node }));
+                    return Ok(Opened::Branch { left: child(left), right: child(right) });
+                }
+                Place::InSegment { part, node, .. } if node.kind() == Kind::Row => {
+                    return Ok(Opened::Row(part.row(node)));
+                }
                 Place::Crown(Tree::Branch(branch)) => {
                     if self.branches_opened.replace(self.branches_opened.get() + 1).is_multiple_of(BRANCHES_PER_PAGE) {
                         read_budget::enter_page()?;
                     }
-                    branch.iter().for_each(Tree::prefetch);
-                    let [left, right] = branch.each_ref().map(|child| Node(Place::Crown(child)));
-                    return Ok(Opened::Branch { left, right });
+                    let [left, right] = &**branch;
+                    left.prefetch();
+                    right.prefetch();
+                    return Ok(Opened::Branch { left: Node(Place::Crown(left)), right: Node(Place::Crown(right)) });
                 }
-                Place::Crown(Tree::Segment(segment)) => {
-                    node = self.keep(segment, self.access.open_segment(segment)?)?
-                }
-                Place::Crown(Tree::Page(page)) => {
-                    let (top, memory_bytes) = self.crown_pages.open(self.access, page)?;
-                    self.count_opened(memory_bytes)?;
-                    node = Node(Place::Crown(top));
-                }
-                Place::Crown(Tree::Comb(comb)) => node = self.open_comb(comb)?,
                 Place::Link { comb, open, link } => return Ok(open_link(comb, open, link)),
-                Place::Side { open, link, .. } => node = self.open_side(open, link)?,
-                Place::InSegment { segment, part, node: at } => match at.kind() {
-                    Kind::Row => return Ok(Opened::Row(part.row(at))),
-                    Kind::Branch => {
-                        let [left, right] = at.children().map(|node| Node(Place::InSegment { segment, part, node }));
-                        return Ok(Opened::Branch { left, right });
-                    }
-                    Kind::Page => node = self.open_page(segment, part, at)?,
-                    Kind::Base => node = self.keep(segment, self.access.open_base(segment, at.seal())?)?,
-                },
+                _ => node = self.enter(node)?,
             }
         }
+    }
+
+    /// A node that stands for something stored gives way to the top of that. Any other is returned as it is.
+    fn enter<'n>(&'n self, node: Node<'n>) -> Result<Node<'n>, StoreError> {
+        Ok(match node.0 {
+            Place::Crown(Tree::Segment(segment)) => self.keep(segment, self.access.open_segment(segment)?)?,
+            Place::Crown(Tree::Page(page)) => {
+                let (top, memory_bytes) = self.crown_pages.open(self.access, page)?;
+                self.count_opened(memory_bytes)?;
+                Node(Place::Crown(top))
+            }
+            Place::Crown(Tree::Comb(comb)) => self.open_comb(comb)?,
+            Place::Side { open, link, .. } => self.open_side(open, link)?,
+            Place::InSegment { segment, part, node: at } => match at.kind() {
+                Kind::Page => self.open_page(segment, part, at)?,
+                Kind::Base => self.keep(segment, self.access.open_base(segment, at.seal())?)?,
+                Kind::Row | Kind::Branch => node,
+            },
+            Place::Crown(Tree::Branch(_)) | Place::Link { .. } => node,
+        })
     }
 
     /// Visits a subtree in pre-order, giving each node's [`proof::weight`], and its row if it is a leaf.
@@ -195,27 +226,39 @@ impl<'a> Walk<'a> {
         top: Node<'n>,
         mut visit: impl FnMut(usize, Option<&'n [u8]>) -> Result<(), E>,
     ) -> Result<(), E> {
-        // If every node weighs 1, no seal is needed, and pages need not be hashed.
-        let is_light = proof::is_always_light(self.shape().layout());
-        let mut ahead: SmallVec<[Node; 16]> = smallvec![top];
-        while let Some(node) = ahead.pop() {
-            if is_light
-                && let Place::InSegment { part, node, .. } = node.0
+        self.visit_stretches(top, |Stretch { branches, row, weight }| {
+            let weight = weight / (branches + usize::from(row.is_some()));
+            (0..branches).try_for_each(|_| visit(weight, None))?;
+            row.map_or(Ok(()), |row| visit(weight, Some(row.bytes())))
+        })
+    }
+
+    /// The same in fewer steps. The nodes of a stretch all have the same weight.
+    #[inline(always)]
+    pub fn visit_stretches<'n, E: From<StoreError>>(
+        &'n self,
+        top: Node<'n>,
+        mut visit: impl FnMut(Stretch<'n>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut next, mut later) = (Some(top), Vec::new());
+        while let Some(node) = next.take().or_else(|| later.pop()) {
+            // If every node weighs 1, no seal is needed, and pages need not be hashed.
+            if let Place::InSegment { part, node, .. } = node.0
+                && (self.is_light || node.kind() == Kind::Row)
                 && let Some(rows) = part.pre_order(node)
             {
                 (0..rows.len() / BASE_PAGE_ROWS).try_for_each(|_| read_budget::enter_page())?;
+                let leaf_weight = proof::weight(node.seal());
                 for (branches, row) in rows {
-                    (0..branches).try_for_each(|_| visit(1, None))?;
-                    visit(1, Some(row))?;
+                    let branches = usize::from(branches);
+                    visit(Stretch { branches, row: Some(row), weight: branches + leaf_weight })?;
                 }
-                continue;
-            }
-            match self.open(node)? {
-                Opened::Row(row) => visit(proof::weight(node.seal()), Some(row))?,
-                Opened::Branch { left, right } => {
-                    visit(proof::weight(node.seal()), None)?;
-                    ahead.extend([right, left]);
-                }
+            } else if !node.is_branch() {
+                next = Some(self.enter(node)?);
+            } else if let Opened::Branch { left, right } = self.open(node)? {
+                visit(Stretch { branches: 1, row: None, weight: proof::weight(node.seal()) })?;
+                later.push(right);
+                next = Some(left);
             }
         }
         Ok(())
@@ -231,7 +274,7 @@ impl<'a> Walk<'a> {
         let nodes = self.access.open_page(base, page)?;
         self.count_opened(nodes.memory_bytes())?;
         nodes.prefetch();
-        let node = self.pages.alloc(nodes).root(page.rows().start);
+        let node = self.pages.alloc(nodes).root_at(page);
         Ok(Node(Place::InSegment { segment, part: base, node }))
     }
 

@@ -39,7 +39,7 @@ impl Scope {
 
 impl<'t> Judge<'t> {
     /// `above` is the scope of the node itself, or of any node above it.
-    #[inline]
+    #[inline(always)]
     pub fn judge(
         &mut self,
         trie: &Trie,

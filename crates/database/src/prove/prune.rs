@@ -15,7 +15,7 @@ use troth_model::{
     proof::{self, ProofWriter},
     row,
 };
-use troth_trie::{Node, Opened, ReadBudget};
+use troth_trie::{Node, Opened, ReadBudget, Stretch};
 
 pub struct Pruning<'a> {
     pub trie: &'a Trie<'a>,
@@ -78,7 +78,7 @@ impl<'a> Pruning<'a> {
                     self.spend(proof::weight(node.seal()))?;
                     judge.seal(trie, node, &mut self.writer)?;
                 }
-                Need::Everything => trie.visit_all(node, |weight, row| self.show(weight, row))?,
+                Need::Everything => self.show_all(node)?,
                 Need::Open => match trie.open(node)? {
                     Opened::Row(row) => self.show(proof::weight(node.seal()), Some(row))?,
                     Opened::Branch { left, right, .. } => {
@@ -91,6 +91,20 @@ impl<'a> Pruning<'a> {
             }
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn show_all(&mut self, top: Node<'a>) -> Result<(), Stop> {
+        self.trie.visit_stretches(
+            top,
+            #[inline(always)]
+            |Stretch { branches, row, weight }| {
+                let Some(row) = row else { return self.show(weight, None) };
+                self.spend(weight)?;
+                self.writer.write_branches_and_row(branches, row.padded(), row.bytes().len());
+                if self.gathered.is_some() { self.gather_row(row.bytes()) } else { Ok(()) }
+            },
+        )
     }
 
     /// Writes a leaf with its `row`, or a branch.

@@ -6,10 +6,8 @@
 use super::judge::Scope;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
-use troth_model::{
-    ColumnId, Comparison, Condition, Cursor, Layout, Match, Measure, Need, Part, Requirement, Sort, Value,
-};
-use troth_trie::PackedSummary;
+use troth_model::{ColumnId, Comparison, Condition, Cursor, Match, Measure, Need, Part, Requirement, Sort, Value};
+use troth_trie::{PackedRow, PackedSummary, PaddedRow, Shape};
 
 pub struct Ranges {
     /// At most one for each slot.
@@ -18,24 +16,27 @@ pub struct Ranges {
     sorts: SmallVec<[(Sort, usize); 4]>,
     /// What the totals need of a subtree that lies wholly in the piece, if that does not depend on its summary.
     need_of_totals: Option<Need>,
+    /// How many columns a row has up to the last that is tested or sorted by, if those are all integers.
+    packed_columns: Option<usize>,
 }
 
 /// The values from `least` to `greatest`. It is empty if conditions contradict each other.
 struct Range {
+    column: ColumnId,
     slot: usize,
     least: i64,
     greatest: i64,
 }
 
 impl Ranges {
-    /// `None` if the scan is of another kind. `layout` is that of live rows, and [suits](PackedSummary::suits).
-    pub fn new(requirement: &Requirement, part: &Part, layout: &Layout) -> Option<Self> {
-        let scan = requirement.scan;
+    /// `None` if the scan is of another kind. The trie holds live rows, and its layout [suits](PackedSummary::suits).
+    pub fn new(requirement: &Requirement, part: &Part, shape: &Shape) -> Option<Self> {
+        let (scan, layout) = (requirement.scan, shape.layout());
         let slot_of = |column: ColumnId| layout.slots.iter().position(|slot| slot.column == column);
         let mut ranges = SmallVec::<[Range; 4]>::new();
         let mut add = |conjunct: &Condition| {
             let Condition::Compare(column, comparison, Value::Int(value)) = *conjunct else { return None };
-            let new = Range::new(slot_of(column)?, comparison, value)?;
+            let new = Range::new(column, slot_of(column)?, comparison, value)?;
             match ranges.iter_mut().find(|range| range.slot == new.slot) {
                 Some(old) => (old.least, old.greatest) = (old.least.max(new.least), old.greatest.min(new.greatest)),
                 None => ranges.push(new),
@@ -55,24 +56,60 @@ impl Ranges {
         let need_of_totals = scan.totals.as_ref().map_or(Some(Need::Nothing), |totals| {
             (totals.group_by.is_empty() && totals.measures.iter().all(is_in_summary)).then_some(Need::Summary)
         });
-        are_all_ranges.then_some(Self { ranges, sorts: sorts.map(with_slot).collect::<Option<_>>()?, need_of_totals })
+        let sorts: SmallVec<_> = sorts.map(with_slot).collect::<Option<_>>()?;
+        let used = ranges.iter().map(|range| range.column).chain(sorts.iter().map(|(sort, _): &(Sort, _)| sort.column));
+        let columns = &shape.table.columns[..used.map(|column| column.index() + 1).max().unwrap_or(0)];
+        let packed_columns = columns.iter().all(|column| !column.kind.holds_bytes()).then_some(columns.len());
+        are_all_ranges.then_some(Self { ranges, sorts, need_of_totals, packed_columns })
+    }
+
+    /// `None` if the row has to be decoded to be tested and ranked.
+    #[inline(always)]
+    pub fn packed_row<'r>(&self, row: PaddedRow<'r>) -> Option<PackedRow<'r>> {
+        PackedRow::new(row, self.packed_columns?)
+    }
+
+    /// Whether a row lies in the piece, given the scope of a node above it.
+    #[inline(always)]
+    pub fn selects(&self, row: &PackedRow, above: Scope) -> bool {
+        self.unsettled(above)
+            .all(|(_, range)| row.integer(range.column).is_some_and(|n| (range.least <= n) & (n <= range.greatest)))
+    }
+
+    /// The row's rank in each sort.
+    #[inline(always)]
+    pub fn ranks_of_row(&self, row: &PackedRow) -> impl ExactSizeIterator<Item = i64> {
+        self.sorts.iter().map(
+            #[inline(always)]
+            |(sort, _)| {
+                let value = row.integer(sort.column).expect("a sorted column has no NULLs");
+                if sort.descending { !value } else { value }
+            },
+        )
+    }
+
+    /// Each range that `scope` leaves open, with its number.
+    #[inline(always)]
+    fn unsettled(&self, scope: Scope) -> impl Iterator<Item = (u32, &Range)> {
+        let (mut bits, ranges) = (scope.unsettled, &self.ranges[..]);
+        std::iter::from_fn(move || {
+            let n = bits.trailing_zeros();
+            bits &= bits.wrapping_sub(1);
+            Some((n, ranges.get(n as usize)?))
+        })
     }
 
     /// How much of a node lies in the piece, given that of a node above it.
     #[inline]
     pub fn scope(&self, summary: &PackedSummary, above: Scope) -> Scope {
-        let mut unsettled = above.unsettled & ((1 << self.ranges.len()) - 1);
-        let mut untested = unsettled;
-        while untested != 0 {
-            let n = untested.trailing_zeros();
-            untested &= untested - 1;
-            let range = &self.ranges[n as usize];
+        let mut unsettled = 0;
+        for (n, range) in self.unsettled(above) {
             let Some((least, greatest)) = summary.bounds(range.slot) else { return Scope::of(Match::None) };
             if (greatest < range.least) | (least > range.greatest) {
                 return Scope::of(Match::None);
             }
             let is_settled = (least >= range.least) & (greatest <= range.greatest) & !summary.has_nulls(range.slot);
-            unsettled &= !(u32::from(is_settled) << n);
+            unsettled |= u32::from(!is_settled) << n;
         }
         Scope { in_piece: if unsettled == 0 { Match::All } else { Match::Some }, unsettled }
     }
@@ -124,7 +161,7 @@ impl Ranges {
 }
 
 impl Range {
-    fn new(slot: usize, comparison: Comparison, value: i64) -> Option<Self> {
+    fn new(column: ColumnId, slot: usize, comparison: Comparison, value: i64) -> Option<Self> {
         let (least, greatest) = match comparison {
             Comparison::Less => (i64::MIN, value.checked_sub(1)?),
             Comparison::LessOrEqual => (i64::MIN, value),
@@ -133,6 +170,6 @@ impl Range {
             Comparison::Greater => (value.checked_add(1)?, i64::MAX),
             Comparison::NotEqual => return None,
         };
-        Some(Self { slot, least, greatest })
+        Some(Self { column, slot, least, greatest })
     }
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use std::collections::BinaryHeap;
 use troth_model::{
-    ColumnId, Cursor, Match, Order, Place, Requirement,
+    ColumnId, Cursor, Match, Order, Place, Rank, Requirement,
     row::{self, Cells},
     wire::Reader,
 };
@@ -45,26 +45,33 @@ pub fn last_within_limit<'t>(
         } else if first.rows > FEW_ROWS {
             frontier.open(place)?;
         } else {
-            let mut ordinal = 0;
-            tries[first.trie].visit_all(first.node, |_, bytes| {
-                frontier.spent.nodes += 1;
-                let Some(bytes) = bytes else { return Ok(()) };
-                frontier.spent.bytes += bytes.len();
-                row::read_columns(columns, &mut Reader(bytes), &mut row)?;
-                requirement.view_row(&mut row);
-                if first.scope.in_piece == Match::All
-                    || tries[first.trie].part.place(requirement, &row) != Place::Outside
-                {
-                    let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
-                    best.offer(Candidate {
-                        ranks: Ranks::new(arena.alloc_extend(ranks)),
-                        place: place as u32,
-                        ordinal,
-                    });
-                }
-                ordinal += 1;
-                frontier.stay_within(budget)
-            })?;
+            let (trie, mut ordinal) = (&tries[first.trie], 0);
+            trie.visit_stretches(
+                first.node,
+                #[inline(always)]
+                |stretch| {
+                    frontier.spent.nodes += stretch.branches + usize::from(stretch.row.is_some());
+                    let Some(padded) = stretch.row else { return Ok(()) };
+                    frontier.spent.bytes += padded.bytes().len();
+                    let candidate = |ranks| Candidate { ranks: Ranks::new(ranks), place: place as u32, ordinal };
+                    if let Some(ranges) = &trie.ranges
+                        && let Some(row) = ranges.packed_row(padded)
+                    {
+                        if best.may_take(ranges.ranks_of_row(&row).next()) && ranges.selects(&row, first.scope) {
+                            best.offer(candidate(arena.alloc_extend(ranges.ranks_of_row(&row).map(Rank::Int))));
+                        }
+                    } else {
+                        row::read_columns(columns, &mut Reader(padded.bytes()), &mut row)?;
+                        requirement.view_row(&mut row);
+                        if first.scope.in_piece == Match::All || trie.part.place(requirement, &row) != Place::Outside {
+                            let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
+                            best.offer(candidate(arena.alloc_extend(ranks)));
+                        }
+                    }
+                    ordinal += 1;
+                    frontier.stay_within(budget)
+                },
+            )?;
         }
     }
     for Candidate { place, ordinal, .. } in &best.rows {
@@ -97,6 +104,12 @@ impl<'a> Best<'a> {
     /// `None` while there is room for more.
     fn last(&self) -> Option<Ranks<'a>> {
         self.rows.peek().map(|last| last.ranks).filter(|_| self.vacancies() == 0)
+    }
+
+    /// Whether a row with this [`Rank::lead`] could be among the first.
+    #[inline(always)]
+    fn may_take(&self, lead: Option<i64>) -> bool {
+        self.last().zip(lead).is_none_or(|(last, lead)| lead <= last.lead)
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use super::ranges::Ranges;
 use crate::State;
 use std::{cell::Cell, rc::Rc};
 use troth_model::{Era, Layout, Malformed, Part, Requirement, Summary, wire::Reader};
-use troth_trie::{Node, Opened, PackedSummary, StoreError, Walk};
+use troth_trie::{Node, Opened, PackedSummary, StoreError, Stretch, Walk};
 
 /// Why one attempt at a piece ended early.
 pub enum Stop {
@@ -46,7 +46,8 @@ impl<'a> Trie<'a> {
                 let (walk, top) = (state.walk(position), state.0.roots[position].node());
                 let layout = walk.shape().layout();
                 let is_packed = PackedSummary::suits(layout);
-                let ranges = (is_packed && era == Era::Live).then(|| Ranges::new(requirement, part, layout)).flatten();
+                let ranges =
+                    (is_packed && era == Era::Live).then(|| Ranges::new(requirement, part, walk.shape())).flatten();
                 let (room, counted) = (room.clone(), 0.into());
                 tries.push(Self { layout, walk, top, part, is_packed, ranges, era, position, room, counted });
             }
@@ -54,27 +55,36 @@ impl<'a> Trie<'a> {
         tries
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, Stop> {
         let opened = self.walk.open(node)?;
         self.count_opened().map(|()| opened)
     }
 
-    /// [`Walk::visit_all`], within the limit on memory.
-    #[inline]
-    pub fn visit_all<'n>(
+    /// [`Walk::visit_stretches`], within the limit on memory.
+    #[inline(always)]
+    pub fn visit_stretches<'n>(
         &'n self,
         top: Node<'n>,
-        mut visit: impl FnMut(usize, Option<&'n [u8]>) -> Result<(), Stop>,
+        mut visit: impl FnMut(Stretch<'n>) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
-        self.walk.visit_all(top, |weight, row| self.count_opened().and_then(|()| visit(weight, row)))
+        self.walk.visit_stretches(
+            top,
+            #[inline(always)]
+            |stretch| {
+                self.count_opened()?;
+                visit(stretch)
+            },
+        )
     }
 
-    #[inline]
+    #[inline(always)]
     fn count_opened(&self) -> Result<(), Stop> {
         let opened_bytes = self.walk.opened_bytes();
-        let room = self.room.get().checked_sub(opened_bytes - self.counted.replace(opened_bytes));
-        self.room.set(room.ok_or(Stop::OverBudget)?);
+        if opened_bytes > self.counted.get() {
+            let room = self.room.get().checked_sub(opened_bytes - self.counted.replace(opened_bytes));
+            self.room.set(room.ok_or(Stop::OverBudget)?);
+        }
         Ok(())
     }
 

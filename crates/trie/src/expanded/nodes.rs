@@ -28,6 +28,8 @@ pub struct NodeRef<'a> {
     bytes: &'a [u8],
     /// The position in the part of the first row below the node.
     first_row: u16,
+    /// How many branches of the part above the node have the same first row.
+    left_turns: u16,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,10 +61,15 @@ impl Nodes {
         Ok(builder.finish())
     }
 
-    /// `first_row` is the position of the subtree's first row in its part.
     #[inline]
-    pub fn root(&self, first_row: u16) -> NodeRef<'_> {
-        NodeRef { bytes: &self.0, first_row }
+    pub fn root(&self) -> NodeRef<'_> {
+        NodeRef { bytes: &self.0, first_row: 0, left_turns: 0 }
+    }
+
+    /// The root of a page's nodes, in the place of the closed `page`.
+    #[inline]
+    pub fn root_at(&self, page: NodeRef) -> NodeRef<'_> {
+        NodeRef { bytes: &self.0, first_row: page.first_row, left_turns: page.left_turns }
     }
 
     #[inline]
@@ -93,16 +100,22 @@ impl<'a> NodeRef<'a> {
     }
 
     #[inline]
+    pub fn left_turns(self) -> u16 {
+        self.left_turns
+    }
+
+    #[inline(always)]
     pub fn seal(self) -> &'a [u8] {
         &self.bytes[HEADER_BYTES..][..u32::from_le_bytes(self.field(4)) as usize]
     }
 
     /// The children of a branch.
-    #[inline]
+    #[inline(always)]
     pub fn children(self) -> [Self; 2] {
-        let left = Self { bytes: &self.bytes[HEADER_BYTES + self.seal().len()..], ..self };
+        let left =
+            Self { bytes: &self.bytes[HEADER_BYTES + self.seal().len()..], left_turns: self.left_turns + 1, ..self };
         let left_bytes = u32::from_le_bytes(self.field(8)) as usize;
-        [left, Self { bytes: &left.bytes[left_bytes..], first_row: left.rows().end }]
+        [left, Self { bytes: &left.bytes[left_bytes..], first_row: left.rows().end, left_turns: 0 }]
     }
 
     #[inline]
