@@ -10,9 +10,9 @@ pub use nodes::{Kind, NodeRef, Nodes};
 
 use crate::{
     Shape, prefetch,
-    run::{self, BASE_PAGE_ROWS, Item},
+    run::{self, Item},
 };
-use smallvec::SmallVec;
+use std::sync::{Arc, OnceLock, Weak};
 use troth_model::{Malformed, proof::ProofWriter};
 
 pub struct Expanded {
@@ -21,7 +21,12 @@ pub struct Expanded {
     rows: Box<[Row]>,
     /// Padding follows the last row.
     row_bytes: Box<[u8]>,
+    /// The cache owns them, so a reader that holds an evicted base does not hold the pages that others have opened.
+    pages: Option<Weak<OpenedPages>>,
 }
+
+/// The nodes of each closed page of a base, once some reader has opened it.
+pub type OpenedPages = [OnceLock<Nodes>];
 
 /// A row that can be read and copied in pieces of a fixed length, which takes no branch.
 #[derive(Clone, Copy)]
@@ -51,20 +56,37 @@ struct Row {
 }
 
 impl Expanded {
-    /// A base, in which the pages that have a stored seal stay closed.
-    pub fn base(shape: &Shape, items: &[Item]) -> Result<Self, Malformed> {
-        Ok(Self::new(Nodes::down_to_pages(shape, items)?, items))
+    /// A base with its pages closed, and the place for those that get opened.
+    pub fn base(shape: &Shape, items: &[Item]) -> Result<(Self, Arc<OpenedPages>), Malformed> {
+        let (nodes, closed) = Nodes::down_to_pages(shape, items)?;
+        let pages = Arc::from_iter((0..closed).map(|_| OnceLock::new()));
+        Ok((Self { pages: Some(Arc::downgrade(&pages)), ..Self::new(nodes, items) }, pages))
     }
 
     /// A tail with all of its nodes, beside its base if `base_seal` is not empty.
     pub fn top(shape: &Shape, base_seal: &[u8], items: &[Item]) -> Result<Self, Malformed> {
-        Ok(Self::new(Nodes::down_to_rows(shape, base_seal, items)?, items))
+        Ok(Self::new(Nodes::down_to_rows(shape, base_seal, items.iter().copied())?, items))
     }
 
     /// All the nodes of one page of this base.
     pub fn page(&self, shape: &Shape, page: NodeRef) -> Result<Nodes, Malformed> {
         let items = self.rows_below(page).windows(2).map(|row| Item::new(self.bytes_of(row), row[0].fork));
-        Nodes::down_to_rows(shape, &[], &SmallVec::<[_; BASE_PAGE_ROWS]>::from_iter(items))
+        Nodes::down_to_rows(shape, &[], items)
+    }
+
+    /// `None` unless this is a base that is in the cache.
+    #[inline]
+    pub fn opened_pages(&self) -> Option<Arc<OpenedPages>> {
+        self.pages.as_ref()?.upgrade()
+    }
+
+    /// Starts to fetch all that a reader needs before it gets to a page or a row.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.nodes.prefetch();
+        if let Some(pages) = self.pages.as_ref().map(Weak::as_ptr) {
+            prefetch::range(pages.cast(), pages.len() * size_of::<OnceLock<Nodes>>());
+        }
     }
 
     #[inline]
@@ -146,6 +168,6 @@ impl Expanded {
             rows[lesser.last().copied().unwrap_or(0)].branches += 1;
             lesser.push(n);
         }
-        Self { nodes, rows: rows.into(), row_bytes: row_bytes.into() }
+        Self { nodes, rows: rows.into(), row_bytes: row_bytes.into(), pages: None }
     }
 }

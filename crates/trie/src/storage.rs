@@ -2,6 +2,7 @@
 //!
 //! Whatever enters the cache has been hashed up to its seal, and is used only for that seal, so nothing is ever stale. A top
 //! or a base is filed under its segment's place in the trie, so that it replaces the version before it.
+//! The pages of a base that have been opened are part of its entry, so reaching one takes no look-up.
 //! A base is hashed from the stored seals of its pages, so until a page is opened, its rows have only a checksum.
 //! The cache also holds, briefly, the images of the segments that a block is about to change.
 
@@ -9,7 +10,7 @@ use crate::{
     Shape, Store, StoreError,
     comb::{Comb, Links},
     crown::{OpenPage, Tree},
-    expanded::{Expanded, NodeRef, Nodes},
+    expanded::{Expanded, NodeRef, Nodes, OpenedPages},
     file::{Extent, File, Location, Pointer},
     journal::Recovered,
     lock, read_budget,
@@ -72,7 +73,6 @@ pub(crate) struct Access<'a> {
 enum Part {
     Top,
     Base,
-    Page,
     Links,
     CrownPage,
     Image,
@@ -80,8 +80,12 @@ enum Part {
 
 #[derive(Clone)]
 enum Cached {
-    Part(Arc<Expanded>),
-    Page(Nodes),
+    Part {
+        part: Arc<Expanded>,
+        _pages: Option<Arc<OpenedPages>>,
+        /// An entry's weight must not change, so it is replaced whenever a page is opened.
+        memory_bytes: usize,
+    },
     Links(Arc<Links>),
     /// Its key is where the page is, since two pages with one hash may keep their rows in different places.
     CrownPage(OpenPage),
@@ -90,6 +94,17 @@ enum Cached {
         bytes: ImageBytes,
         _image: Weak<Image>,
     },
+}
+
+/// A top, or a base with the place for its pages.
+type NewPart = (Expanded, Option<Arc<OpenedPages>>);
+
+impl Cached {
+    fn part(part: Arc<Expanded>, pages: Option<Arc<OpenedPages>>) -> Self {
+        let all = pages.as_deref().unwrap_or_default();
+        let opened_bytes: usize = all.iter().filter_map(|page| page.get()).map(Nodes::memory_bytes).sum();
+        Self::Part { memory_bytes: part.memory_bytes() + size_of_val(all) + opened_bytes, part, _pages: pages }
+    }
 }
 
 impl MemoryBudget {
@@ -205,7 +220,7 @@ impl Access<'_> {
             let contents = segment.contents().with_spilled_tail(self)?;
             if let Some(tail) = contents.tail.resident() {
                 let (base_seal, items) = tail.read()?;
-                return Ok(Expanded::top(self.shape, base_seal, &items)?);
+                return Ok((Expanded::top(self.shape, base_seal, &items)?, None));
             }
             let loaded = contents.load(self)?;
             let tail = loaded.tail()?.ok_or_else(|| self.damaged())?;
@@ -214,7 +229,7 @@ impl Access<'_> {
             if !base_seal.is_empty() {
                 self.cached(Part::Base, segment, base_seal, || self.expand_base(&loaded))?;
             }
-            Ok(Expanded::top(self.shape, base_seal, &items)?)
+            Ok((Expanded::top(self.shape, base_seal, &items)?, None))
         })
     }
 
@@ -224,17 +239,22 @@ impl Access<'_> {
         })
     }
 
-    pub fn open_page(self, base: &Expanded, page: NodeRef) -> Result<Nodes, StoreError> {
+    pub fn open_page(self, segment: &Segment, base: &Arc<Expanded>, page: NodeRef) -> Result<Nodes, StoreError> {
         read_budget::enter_page()?;
-        let key = (self.shape.id, Part::Page, seal::hash(page.seal()));
-        if let Some(Cached::Page(nodes)) = self.storage.cache.get(&key) {
-            return Ok(nodes);
+        let pages = base.opened_pages();
+        if let Some(nodes) = pages.as_ref().and_then(|pages| pages[page.page_number()].get()) {
+            nodes.prefetch();
+            return Ok(nodes.clone());
         }
         let nodes = base.page(self.shape, page)?;
         if nodes.root().seal() != page.seal() {
             return Err(self.damaged());
         }
-        self.storage.cache.insert(key, Cached::Page(nodes.clone()));
+        if pages.as_ref().is_some_and(|pages| pages[page.page_number()].set(nodes.clone()).is_ok()) {
+            // This counts as no further use of the base, and fails only if that has just been evicted.
+            let key = (self.shape.id, Part::Base, place_of(segment));
+            drop(self.storage.cache.replace(key, Cached::part(base.clone(), pages), true));
+        }
         Ok(nodes)
     }
 
@@ -320,12 +340,13 @@ impl Access<'_> {
         (self.shape.id, Part::Image, address)
     }
 
-    fn expand_base(self, loaded: &Loaded) -> Result<Expanded, StoreError> {
+    fn expand_base(self, loaded: &Loaded) -> Result<NewPart, StoreError> {
         let items = loaded.base(self.shape)?;
         if items.is_empty() {
             return Err(self.damaged());
         }
-        Ok(Expanded::base(self.shape, &items)?)
+        let (base, pages) = Expanded::base(self.shape, &items)?;
+        Ok((base, Some(pages)))
     }
 
     #[inline]
@@ -334,20 +355,22 @@ impl Access<'_> {
         part: Part,
         segment: &Segment,
         seal: &[u8],
-        expand: impl FnOnce() -> Result<Expanded, StoreError>,
+        expand: impl FnOnce() -> Result<NewPart, StoreError>,
     ) -> Result<Arc<Expanded>, StoreError> {
         read_budget::enter_page()?;
         let key = (self.shape.id, part, place_of(segment));
-        if let Some(Cached::Part(expanded)) = self.storage.cache.get(&key)
-            && expanded.root().seal() == seal
-        {
-            return Ok(expanded);
+        if let Some(Cached::Part { part, .. }) = self.storage.cache.get(&key) {
+            part.prefetch();
+            if part.root().seal() == seal {
+                return Ok(part);
+            }
         }
-        let expanded = Arc::new(expand()?);
+        let (expanded, pages) = expand()?;
+        let expanded = Arc::new(expanded);
         if expanded.root().seal() != seal {
             return Err(self.damaged());
         }
-        self.storage.cache.insert(key, Cached::Part(expanded.clone()));
+        self.storage.cache.insert(key, Cached::part(expanded.clone(), pages));
         Ok(expanded)
     }
 
@@ -370,8 +393,7 @@ struct ByMemory;
 impl<K> Weighter<K, Cached> for ByMemory {
     fn weight(&self, _: &K, cached: &Cached) -> u64 {
         let bytes = match cached {
-            Cached::Part(expanded) => expanded.memory_bytes(),
-            Cached::Page(nodes) => nodes.memory_bytes(),
+            Cached::Part { memory_bytes, .. } => *memory_bytes,
             Cached::Links(links) => links.memory_bytes(),
             Cached::CrownPage(page) => page.memory_bytes,
             Cached::Image { bytes, .. } => bytes.0.capacity(),

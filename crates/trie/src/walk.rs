@@ -49,7 +49,7 @@ enum Place<'a> {
     Crown(&'a Tree),
     Link { comb: &'a Comb, open: &'a OpenComb, link: u16 },
     Side { comb: &'a Comb, open: &'a OpenComb, link: u16 },
-    InSegment { segment: &'a Segment, part: &'a Expanded, node: NodeRef<'a> },
+    InSegment { segment: &'a Segment, part: &'a Arc<Expanded>, node: NodeRef<'a> },
 }
 
 pub enum Opened<'a> {
@@ -267,13 +267,12 @@ impl<'a> Walk<'a> {
     fn open_page<'n>(
         &'n self,
         segment: &'n Segment,
-        base: &'n Expanded,
+        base: &'n Arc<Expanded>,
         page: NodeRef,
     ) -> Result<Node<'n>, StoreError> {
         base.prefetch_rows(page);
-        let nodes = self.access.open_page(base, page)?;
+        let nodes = self.access.open_page(segment, base, page)?;
         self.count_opened(nodes.memory_bytes())?;
-        nodes.prefetch();
         let node = self.pages.alloc(nodes).root_at(page);
         Ok(Node(Place::InSegment { segment, part: base, node }))
     }
@@ -305,8 +304,7 @@ impl<'a> Walk<'a> {
 
     fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Result<Node<'n>, StoreError> {
         self.count_opened(part.memory_bytes())?;
-        part.nodes.prefetch();
-        let part = &**self.opened.alloc(part);
+        let part = &*self.opened.alloc(part);
         Ok(Node(Place::InSegment { segment, part, node: part.root() }))
     }
 }

@@ -4,13 +4,12 @@
 //! node = u16(kind) u16(rows below) u32(length of the seal) u32(length of the left subtree) seal left? right?
 //! ```
 //!
-//! This form is never stored. It holds no rows and no positions of rows, so every base that has a page can share its nodes.
+//! This form is never stored. A closed page has its number in the place of a left subtree's length.
 
 use crate::{
     Shape, prefetch,
-    run::{self, Item},
+    run::Item,
     seals::{SealBatch, SealId},
-    with_stack,
 };
 use smallvec::{SmallVec, smallvec};
 use std::{iter, ops::Range, sync::Arc};
@@ -43,18 +42,46 @@ pub enum Kind {
 }
 
 impl Nodes {
-    /// A base, in which the pages that have a stored seal stay closed.
-    pub fn down_to_pages(shape: &Shape, items: &[Item]) -> Result<Self, Malformed> {
-        let mut builder = Builder::new(shape, true);
-        builder.subtree(items)?;
-        Ok(builder.finish())
+    /// A base, whose pages stay closed unless they are single rows. It also returns how many are closed.
+    pub fn down_to_pages(shape: &Shape, mut items: &[Item]) -> Result<(Self, usize), Malformed> {
+        let (mut builder, mut closed) = (Builder::new(shape), 0);
+        while let Some(first) = items.first() {
+            items.split_off(..usize::from(first.page_rows)).filter(|page| !page.is_empty()).ok_or(Malformed("page"))?;
+            builder.join_before(first.fork)?;
+            if first.page_rows == 1 {
+                builder.leaf(first)?;
+            } else {
+                let seal = builder.seals.known(first.page_seal);
+                builder.push(
+                    first.fork,
+                    Planned { kind: Kind::Page, rows: first.page_rows, seal, left_bytes: closed },
+                    0,
+                );
+                closed += 1;
+            }
+        }
+        builder.join_before(0)?;
+        Ok((builder.finish(), closed as usize))
     }
 
     /// A page or a tail with all of its nodes, beside a base if `base_seal` is not empty.
-    pub fn down_to_rows(shape: &Shape, base_seal: &[u8], items: &[Item]) -> Result<Self, Malformed> {
-        let mut builder = Builder::new(shape, false);
-        let base = (!base_seal.is_empty()).then(|| builder.closed(Kind::Base, 0, base_seal));
-        let rows = builder.subtree(items)?;
+    pub fn down_to_rows<'r>(
+        shape: &Shape,
+        base_seal: &[u8],
+        items: impl Iterator<Item = Item<'r>>,
+    ) -> Result<Self, Malformed> {
+        let mut builder = Builder::new(shape);
+        if !base_seal.is_empty() {
+            let seal = builder.seals.known(base_seal);
+            builder.push(0, Planned { kind: Kind::Base, rows: 0, seal, left_bytes: 0 }, 0);
+        }
+        let base = builder.subtrees.pop();
+        for item in items {
+            builder.join_before(item.fork)?;
+            builder.leaf(&item)?;
+        }
+        builder.join_before(0)?;
+        let rows = builder.subtrees.pop().ok_or(Malformed("run: it has no rows"))?;
         if let Some(base) = base {
             builder.branch(0, base, rows)?;
         }
@@ -109,6 +136,12 @@ impl<'a> NodeRef<'a> {
         &self.bytes[HEADER_BYTES..][..u32::from_le_bytes(self.field(4)) as usize]
     }
 
+    /// How many closed pages of its base come before this one.
+    #[inline]
+    pub fn page_number(self) -> usize {
+        u32::from_le_bytes(self.field(8)) as usize
+    }
+
     /// The children of a branch.
     #[inline(always)]
     pub fn children(self) -> [Self; 2] {
@@ -124,11 +157,14 @@ impl<'a> NodeRef<'a> {
     }
 }
 
+/// Makes a trie from its leaves, which come from left to right.
 struct Builder<'a> {
     seals: SealBatch<'a>,
     /// In post-order, because a branch can be sealed only after its children.
-    nodes: SmallVec<[Planned; 64]>,
-    keeps_pages_closed: bool,
+    nodes: Vec<Planned>,
+    /// Those that have no parent yet. Their forks ascend from the second on.
+    subtrees: Vec<Subtree>,
+    bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -137,56 +173,65 @@ struct Planned {
     rows: u16,
     seal: SealId,
     left_bytes: u32,
-    /// The length of the node and all that are below it.
-    subtree_bytes: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Subtree {
+    /// That of its first row.
+    fork: u16,
+    rows: u16,
+    seal: SealId,
+    /// The length of all its nodes.
+    bytes: u32,
 }
 
 impl<'a> Builder<'a> {
     #[inline]
-    fn new(shape: &'a Shape, keeps_pages_closed: bool) -> Self {
-        Self { seals: SealBatch::new(shape), nodes: SmallVec::new(), keeps_pages_closed }
+    fn new(shape: &'a Shape) -> Self {
+        Self { seals: SealBatch::new(shape), nodes: Vec::with_capacity(80), subtrees: Vec::with_capacity(16), bytes: 0 }
     }
 
-    fn subtree(&mut self, items: &[Item]) -> Result<Planned, Malformed> {
-        if let [only] = items {
-            let seal = self.seals.leaf(only.row)?;
-            return Ok(self.push(Kind::Row, 1, seal, [0, 0]));
-        }
-        if self.keeps_pages_closed
-            && let Some(seal) = run::stored_seal(items)
+    /// Makes the branches that are complete once a leaf with this fork comes next. With 0, that is all of them.
+    #[inline(always)]
+    fn join_before(&mut self, fork: u16) -> Result<(), Malformed> {
+        while let [.., left, right] = self.subtrees[..]
+            && right.fork >= fork
         {
-            return Ok(self.closed(Kind::Page, items.len(), seal));
+            self.subtrees.truncate(self.subtrees.len() - 2);
+            self.branch(left.rows + right.rows, left, right)?;
         }
-        let (left, right) = run::split(items);
-        with_stack(|| {
-            let left = self.subtree(left)?;
-            let right = self.subtree(right)?;
-            self.branch(items.len(), left, right)
-        })
+        Ok(())
     }
 
-    fn closed(&mut self, kind: Kind, rows: usize, seal: &[u8]) -> Planned {
-        let seal = self.seals.known(seal);
-        self.push(kind, rows, seal, [0, 0])
+    #[inline(always)]
+    fn leaf(&mut self, item: &Item) -> Result<(), Malformed> {
+        let seal = self.seals.leaf(item.row)?;
+        self.push(item.fork, Planned { kind: Kind::Row, rows: 1, seal, left_bytes: 0 }, 0);
+        Ok(())
     }
 
-    fn branch(&mut self, rows: usize, left: Planned, right: Planned) -> Result<Planned, Malformed> {
+    #[inline(always)]
+    fn branch(&mut self, rows: u16, left: Subtree, right: Subtree) -> Result<(), Malformed> {
         let seal = self.seals.branch(left.seal, right.seal)?;
-        Ok(self.push(Kind::Branch, rows, seal, [left.subtree_bytes, right.subtree_bytes]))
+        self.push(
+            left.fork,
+            Planned { kind: Kind::Branch, rows, seal, left_bytes: left.bytes },
+            left.bytes + right.bytes,
+        );
+        Ok(())
     }
 
-    #[inline]
-    fn push(&mut self, kind: Kind, rows: usize, seal: SealId, [left_bytes, right_bytes]: [u32; 2]) -> Planned {
-        let subtree_bytes = (HEADER_BYTES + self.seals.seal(seal).len()) as u32 + left_bytes + right_bytes;
-        let node = Planned { kind, rows: rows as u16, seal, left_bytes, subtree_bytes };
+    #[inline(always)]
+    fn push(&mut self, fork: u16, node: Planned, bytes_below: u32) {
+        let own_bytes = HEADER_BYTES + self.seals.seal(node.seal).len();
+        self.bytes += own_bytes;
         self.nodes.push(node);
-        node
+        self.subtrees.push(Subtree { fork, rows: node.rows, seal: node.seal, bytes: own_bytes as u32 + bytes_below });
     }
 
     fn finish(mut self) -> Nodes {
         self.seals.hash();
-        let length = self.nodes.last().map_or(0, |root| root.subtree_bytes as usize);
-        let mut buffer: Arc<[u8]> = iter::repeat_n(0, length).collect();
+        let mut buffer: Arc<[u8]> = iter::repeat_n(0, self.bytes).collect();
         let bytes = Arc::get_mut(&mut buffer).expect("the buffer is not shared yet");
         // Going backwards meets a branch, then its right subtree, and then its left one.
         let mut starts: SmallVec<[usize; 16]> = smallvec![0];
