@@ -7,6 +7,7 @@ mod plan;
 mod prune;
 mod quote;
 mod ranges;
+mod ranks;
 mod search;
 mod trie;
 

@@ -84,6 +84,7 @@ impl Expanded {
     #[inline]
     pub fn prefetch(&self) {
         self.nodes.prefetch();
+        prefetch::range(self.rows.as_ptr().cast(), size_of_val(&*self.rows));
         if let Some(pages) = self.pages.as_ref().map(Weak::as_ptr) {
             prefetch::range(pages.cast(), pages.len() * size_of::<OnceLock<Nodes>>());
         }

@@ -48,22 +48,24 @@ impl PackedSummary {
         self.bytes.get_mut(..summary.len()).ok_or(Malformed("summary"))?.copy_from_slice(summary);
         self.count = Reader(summary).varint()?;
         let mut fields = Varints::new(&self.bytes);
-        fields.skip_if(true);
+        fields.skip();
         for (slot, found) in layout.slots.iter().zip(&mut self.slots) {
             let mut values = self.count;
             if slot.nullable {
                 values = values.saturating_sub(varint::read(&mut Reader(fields.ahead()))?);
-                fields.skip_if(true);
+                fields.skip();
             }
             let least_start = fields.position as u16;
             if values > 0 {
-                fields.skip_if(true);
+                fields.skip();
             }
             let (least_end, has_span) = (fields.position as u16, values > 1);
             if has_span {
-                let has_sum = slot.summed & (fields.ahead()[0] != 0);
-                fields.skip_if(true);
-                fields.skip_if(has_sum);
+                let has_sum = slot.summed && fields.ahead()[0] != 0;
+                fields.skip();
+                if has_sum {
+                    fields.skip();
+                }
             }
             *found = SlotFields { least_start, least_end, has_span, has_nulls: values < self.count };
         }
@@ -134,36 +136,35 @@ impl Default for PackedSummary {
     }
 }
 
-/// The start of an encoded row, and where its first columns are.
+/// The start of a live row, whose first columns are integers.
 pub struct PackedRow<'a> {
     bytes: &'a [u8; WINDOW_BYTES + varint::ROOM_BYTES],
-    /// A bit for each column that is not NULL.
-    present: u64,
-    starts: [u8; PackedRow::COLUMNS_MAX],
+    ends: u64,
 }
 
 impl<'a> PackedRow<'a> {
-    pub const COLUMNS_MAX: usize = 16;
-
-    /// The row's first `columns` must all be integers. `None` if they are too long to be read in this way.
+    /// The table's first `columns` must all be integers. `None` if one besides `_until` is NULL, or if they are too long.
     #[inline(always)]
     pub fn new(row: PaddedRow<'a>, columns: usize) -> Option<Self> {
-        let bytes = row.padded().first_chunk()?;
-        let present = Reader(bytes).varint().ok()?;
-        let (mut ends, mut starts) = (ends_in(bytes.first_chunk()?), [0; Self::COLUMNS_MAX]);
-        for (column, start) in starts.get_mut(..columns)?.iter_mut().enumerate() {
-            *start = ends.trailing_zeros() as u8 + 1;
-            ends &= ends.wrapping_sub(present >> column & 1);
-        }
-        (ends != 0).then_some(Self { bytes, present, starts })
+        let bytes: &[u8; _] = row.padded().first_chunk()?;
+        let present = Reader(bytes).varint().ok()? ^ 1 << ColumnId::UNTIL.index();
+        let row = Self { bytes, ends: ends_in(bytes.first_chunk()?) };
+        (present.trailing_ones() as usize >= columns && row.ends_after(columns) != 0).then_some(row)
     }
 
-    /// The value in one of those columns, unless it is NULL.
+    /// The value in one of those columns, other than `_until`.
     #[inline(always)]
-    pub fn integer(&self, column: ColumnId) -> Option<i64> {
-        let start = usize::from(self.starts[column.index()]) % WINDOW_BYTES;
-        let number = varint::read(&mut Reader(&self.bytes[start..][..varint::ROOM_BYTES])).ok();
-        number.map(wire::from_zigzag).filter(|_| self.present >> column.index() & 1 == 1)
+    pub fn integer(&self, column: ColumnId) -> i64 {
+        // The first varint says which columns are present, and `_until` has none.
+        let start = self.ends_after(column.index().saturating_sub(1)).trailing_zeros() as usize + 1;
+        let number = varint::read(&mut Reader(&self.bytes[start % WINDOW_BYTES..][..varint::ROOM_BYTES]));
+        wire::from_zigzag(number.unwrap_or(0))
+    }
+
+    /// The ends of all but so many varints.
+    #[inline(always)]
+    fn ends_after(&self, varints: usize) -> u64 {
+        (0..varints).fold(self.ends, |ends, _| ends & ends.wrapping_sub(1))
     }
 }
 
@@ -188,14 +189,13 @@ impl<'a> Varints<'a> {
     }
 
     #[inline(always)]
-    fn skip_if(&mut self, is_present: bool) {
+    fn skip(&mut self) {
         if self.ends == 0 {
             std::hint::cold_path();
             (self.ends, self.window_start) = (ends_in(self.ahead()), self.position);
         }
-        let next = self.window_start + self.ends.trailing_zeros() as usize + 1;
-        self.position = std::hint::select_unpredictable(is_present, next, self.position);
-        self.ends &= self.ends.wrapping_sub(is_present.into());
+        self.position = self.window_start + self.ends.trailing_zeros() as usize + 1;
+        self.ends &= self.ends.wrapping_sub(1);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reading a trie a node at a time. A reader sees only branches and rows, and not where the segments begin.
 
+mod held;
 mod uncached;
 
 pub(crate) use uncached::PostOrder;
@@ -15,12 +16,10 @@ use crate::{
     storage::Access,
     with_stack,
 };
-use std::{
-    cell::{Cell, OnceCell},
-    sync::Arc,
-};
+use held::Held;
+use smallvec::SmallVec;
+use std::{cell::Cell, sync::Arc};
 use troth_model::{proof, seal};
-use typed_arena::Arena;
 
 /// A read budget counts this many branches of the crown as one page.
 const BRANCHES_PER_PAGE: usize = 16;
@@ -30,10 +29,10 @@ const SIDE_BYTES: usize = 256;
 /// Keeps alive the parts of segments that one reader has opened, so that nodes can be plain references.
 pub struct Walk<'a> {
     access: Access<'a>,
-    opened: Arena<Arc<Expanded>>,
-    pages: Arena<Nodes>,
-    /// Few walks meet a comb, so the others do not pay for these arenas.
-    of_combs: OnceCell<(Arena<OpenComb>, Arena<Segment>)>,
+    opened: Held<Arc<Expanded>, 16>,
+    pages: Held<Nodes, 16>,
+    combs: Held<OpenComb, 0>,
+    sides: Held<Segment, 0>,
     crown_pages: Pins,
     opened_bytes: Cell<usize>,
     branches_opened: Cell<usize>,
@@ -141,9 +140,10 @@ impl<'a> Walk<'a> {
         let access = Access { shape, storage };
         Self {
             access,
-            opened: Arena::with_capacity(32),
-            pages: Arena::with_capacity(32),
-            of_combs: OnceCell::new(),
+            opened: Held::default(),
+            pages: Held::default(),
+            combs: Held::default(),
+            sides: Held::default(),
             crown_pages: Pins::default(),
             opened_bytes: Cell::new(0),
             branches_opened: Cell::new(0),
@@ -240,7 +240,7 @@ impl<'a> Walk<'a> {
         top: Node<'n>,
         mut visit: impl FnMut(Stretch<'n>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (mut next, mut later) = (Some(top), Vec::new());
+        let (mut next, mut later) = (Some(top), SmallVec::<[Node; 8]>::new());
         while let Some(node) = next.take().or_else(|| later.pop()) {
             // If every node weighs 1, no seal is needed, and pages need not be hashed.
             if let Place::InSegment { part, node, .. } = node.0
@@ -273,28 +273,24 @@ impl<'a> Walk<'a> {
         base.prefetch_rows(page);
         let nodes = self.access.open_page(segment, base, page)?;
         self.count_opened(nodes.memory_bytes())?;
-        let node = self.pages.alloc(nodes).root_at(page);
+        let node = self.pages.hold(nodes).root_at(page);
         Ok(Node(Place::InSegment { segment, part: base, node }))
     }
 
     fn open_comb<'n>(&'n self, comb: &'n Comb) -> Result<Node<'n>, StoreError> {
         (0..usize::from(comb.spine().facts.links).div_ceil(BRANCHES_PER_PAGE))
             .try_for_each(|_| read_budget::enter_page())?;
-        let open = self.arenas_of_combs().0.alloc(comb.open(self.access)?);
+        let open = self.combs.hold(comb.open(self.access)?);
         self.count_opened(open.links.memory_bytes())?;
         Ok(Node(Place::Link { comb, open, link: open.links.top() }))
     }
 
     fn open_side<'n>(&'n self, open: &OpenComb, link: u16) -> Result<Node<'n>, StoreError> {
         let rows_bytes_before = open.rows_memory_bytes();
-        let side = self.arenas_of_combs().1.alloc(open.side(link)?);
+        let side = self.sides.hold(open.side(link)?);
         let part = self.access.open_segment(side)?;
         self.count_opened(SIDE_BYTES + side.label().seal.len() + open.rows_memory_bytes() - rows_bytes_before)?;
         self.keep(side, part)
-    }
-
-    fn arenas_of_combs(&self) -> &(Arena<OpenComb>, Arena<Segment>) {
-        self.of_combs.get_or_init(|| (Arena::with_capacity(4), Arena::with_capacity(4)))
     }
 
     fn count_opened(&self, bytes: usize) -> Result<(), StoreError> {
@@ -304,7 +300,7 @@ impl<'a> Walk<'a> {
 
     fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Result<Node<'n>, StoreError> {
         self.count_opened(part.memory_bytes())?;
-        let part = &*self.opened.alloc(part);
+        let part = self.opened.hold(part);
         Ok(Node(Place::InSegment { segment, part, node: part.root() }))
     }
 }

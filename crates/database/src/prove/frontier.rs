@@ -3,19 +3,18 @@
 use super::{
     Budget,
     judge::{Judge, Scope},
+    ranks::{Ranker, Ranks},
     trie::{Stop, Trie},
 };
 use std::{cmp::Reverse, collections::BinaryHeap};
-use troth_model::{Cursor, Need, Order, Rank, Requirement, proof};
+use troth_model::{Need, Rank, Requirement, proof};
 use troth_trie::{Node, Opened};
-use typed_arena::Arena;
 
 /// The subtrees that a proof would open, which have been reached but not yet opened.
 pub struct Frontier<'t, 'a> {
     tries: &'t [Trie<'t>],
     requirement: &'a Requirement<'a>,
-    order: &'a Order,
-    arena: &'a Arena<Rank<'t>>,
+    ranker: &'a Ranker<'t, 'a>,
     /// For each, what no row below it comes before; and its place in `survey`.
     heap: BinaryHeap<Reverse<(Ranks<'a>, usize)>>,
     judge: Judge<'t>,
@@ -61,14 +60,13 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
     pub fn new(
         tries: &'t [Trie<'t>],
         requirement: &'a Requirement<'a>,
-        order: &'a Order,
-        arena: &'a Arena<Rank<'t>>,
+        ranker: &'a Ranker<'t, 'a>,
     ) -> Result<Self, Stop> {
-        let (heap, survey) = (BinaryHeap::with_capacity(32), Survey(Vec::with_capacity(128)));
+        let (heap, survey) = (BinaryHeap::with_capacity(64), Survey(Vec::with_capacity(320)));
         let (judge, spent) = (Judge::default(), Budget { nodes: 0, bytes: 0 });
-        let is_order_of_limit = requirement.scan.rows.iter().any(|rows| rows.limit.is_some() && rows.order == *order);
-        let mut frontier =
-            Self { tries, requirement, order, arena, heap, judge, is_order_of_limit, survey, rows: 0, spent };
+        let is_order_of_limit =
+            requirement.scan.rows.iter().any(|rows| rows.limit.is_some() && rows.order == *ranker.order);
+        let mut frontier = Self { tries, requirement, ranker, heap, judge, is_order_of_limit, survey, rows: 0, spent };
         for (n, trie) in tries.iter().enumerate() {
             trie.top.map(|top| frontier.reach(n, top, Scope::UNKNOWN)).transpose()?;
         }
@@ -106,7 +104,7 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
 
     /// `above` is the scope of the node's parent.
     fn reach(&mut self, n: usize, node: Node<'t>, above: Scope) -> Result<(), Stop> {
-        let trie = &self.tries[n];
+        let (trie, sorts) = (&self.tries[n], &self.ranker.order.0);
         self.spent.nodes += proof::weight(node.seal());
         let (scope, need) = self.judge.judge(trie, self.requirement, node, above)?;
         let mut reached = Reached { node, scope, rows: 0, trie: n, last_lead: i64::MAX, finding: Finding::Nothing };
@@ -116,15 +114,18 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
             let first = if let Some(ranges) = trie.ranges.as_ref().filter(|_| self.is_order_of_limit) {
                 let summary = self.judge.packed(trie, node)?;
                 reached.rows = summary.count();
-                reached.last_lead = ranges.ranks(summary).next().map_or(i64::MAX, |(_, last)| last);
-                self.arena.alloc_extend(ranges.ranks(summary).map(|(first, _)| Rank::Int(first)))
+                reached.last_lead = sorts.first().map_or(i64::MAX, |_| ranges.ranks(summary, 0).1);
+                self.ranker.ranks(
+                    #[inline(always)]
+                    |sort| Rank::Int(ranges.ranks(summary, sort).0),
+                )
             } else {
                 let summary = self.judge.decoded(trie, self.requirement, node)?;
                 reached.rows = summary.count;
-                reached.last_lead = self.order.0.first().map_or(i64::MAX, |sort| sort.ranks(summary).1.lead());
-                self.arena.alloc_extend(self.order.0.iter().map(|sort| sort.ranks(summary).0))
+                reached.last_lead = sorts.first().map_or(i64::MAX, |sort| sort.ranks(summary).1.lead());
+                self.ranker.ranks(|sort| sorts[sort].ranks(summary).0)
             };
-            self.heap.push(Reverse((Ranks::new(first), self.survey.0.len())));
+            self.heap.push(Reverse((first, self.survey.0.len())));
             self.rows += reached.rows;
         }
         self.survey.0.push(reached);
@@ -135,24 +136,5 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
 impl<'t> Survey<'t> {
     pub fn top(&self, trie: usize) -> Option<&Reached<'t>> {
         self.0.iter().take(trie + 1).find(|reached| reached.trie == trie)
-    }
-}
-
-/// A place in an order. Most comparisons are settled by `lead`, which never contradicts `all`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ranks<'a> {
-    pub lead: i64,
-    pub all: &'a [Rank<'a>],
-}
-
-impl<'a> Ranks<'a> {
-    #[inline]
-    pub fn new(all: &'a [Rank<'a>]) -> Self {
-        Self { lead: all.first().copied().map_or(i64::MIN, Rank::lead), all }
-    }
-
-    pub fn cursor(self, order: &Order) -> Cursor {
-        let position = order.0.iter().zip(self.all).map(|(sort, &rank)| sort.cell(rank).to_value());
-        Cursor { order: order.clone(), position: position.collect() }
     }
 }

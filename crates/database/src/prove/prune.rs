@@ -10,6 +10,7 @@ use super::{
     piece::Gathered,
     trie::{Stop, Trie},
 };
+use smallvec::SmallVec;
 use troth_model::{
     Match, Need, Place, Requirement, Summary, Value,
     proof::{self, ProofWriter},
@@ -44,7 +45,7 @@ impl<'a> Pruning<'a> {
             return Ok(self.writer.write(proof::Node::Empty)?);
         };
         let known = |&Reached { node, scope, finding, .. }| Ahead { node, scope, finding };
-        let (mut ahead, mut judge) = (Vec::with_capacity(64), Judge::default());
+        let (mut ahead, mut judge) = (SmallVec::<[Ahead; 48]>::new(), Judge::default());
         ahead.push(surveyed.map_or(Ahead { node: top, scope: Scope::UNKNOWN, finding: Finding::Nothing }, known));
         while let Some(Ahead { node, mut scope, finding }) = ahead.pop() {
             let (need, shown) = match finding {

@@ -72,20 +72,17 @@ impl Ranges {
     /// Whether a row lies in the piece, given the scope of a node above it.
     #[inline(always)]
     pub fn selects(&self, row: &PackedRow, above: Scope) -> bool {
-        self.unsettled(above)
-            .all(|(_, range)| row.integer(range.column).is_some_and(|n| (range.least <= n) & (n <= range.greatest)))
+        self.unsettled(above).all(
+            #[inline(always)]
+            |(_, range)| (range.least..=range.greatest).contains(&row.integer(range.column)),
+        )
     }
 
-    /// The row's rank in each sort.
+    /// The row's rank in one of the scan's sorts.
     #[inline(always)]
-    pub fn ranks_of_row(&self, row: &PackedRow) -> impl ExactSizeIterator<Item = i64> {
-        self.sorts.iter().map(
-            #[inline(always)]
-            |(sort, _)| {
-                let value = row.integer(sort.column).expect("a sorted column has no NULLs");
-                if sort.descending { !value } else { value }
-            },
-        )
+    pub fn rank_of_row(&self, row: &PackedRow, sort: usize) -> i64 {
+        let (sort, _) = self.sorts[sort];
+        if sort.descending { !row.integer(sort.column) } else { row.integer(sort.column) }
     }
 
     /// Each range that `scope` leaves open, with its number.
@@ -130,23 +127,20 @@ impl Ranges {
         }
     }
 
-    /// For each sort, the ranks that no row of `summary` comes before and after.
-    #[inline]
-    pub fn ranks(&self, summary: &PackedSummary) -> impl ExactSizeIterator<Item = (i64, i64)> {
-        self.sorts.iter().map(
-            #[inline(always)]
-            |&(sort, slot)| {
-                let (least, greatest) = summary.bounds(slot).expect("a sorted column has no NULLs");
-                if sort.descending { (!greatest, !least) } else { (least, greatest) }
-            },
-        )
+    /// The ranks in one of the scan's sorts that no row of `summary` comes before and after.
+    #[inline(always)]
+    pub fn ranks(&self, summary: &PackedSummary, sort: usize) -> (i64, i64) {
+        let (sort, slot) = self.sorts[sort];
+        let (least, greatest) = summary.bounds(slot).expect("a sorted column has no NULLs");
+        if sort.descending { (!greatest, !least) } else { (least, greatest) }
     }
 
     /// How many rows of `summary` come no later than `last`, which is a row's position in the scan's order.
     #[inline]
     fn up_to(&self, last: &Cursor, summary: &PackedSummary) -> Match {
         let (mut start, mut end) = (Ordering::Equal, Ordering::Equal);
-        for ((first_rank, last_rank), limit) in self.ranks(summary).zip(last.ranks()) {
+        for (sort, limit) in last.ranks().enumerate() {
+            let (first_rank, last_rank) = self.ranks(summary, sort);
             (start, end) = (start.then(first_rank.cmp(&limit.lead())), end.then(last_rank.cmp(&limit.lead())));
             if start.is_ne() & end.is_ne() {
                 break;

@@ -2,7 +2,8 @@
 
 use super::{
     Budget,
-    frontier::{Finding, Frontier, Ranks, Survey},
+    frontier::{Finding, Frontier, Survey},
+    ranks::{Ranker, Ranks},
     trie::{Stop, Trie},
 };
 use std::collections::BinaryHeap;
@@ -11,7 +12,6 @@ use troth_model::{
     row::{self, Cells},
     wire::Reader,
 };
-use typed_arena::Arena;
 
 /// It is quicker to read this many rows than to find a way among their summaries.
 const FEW_ROWS: u64 = 16;
@@ -29,15 +29,15 @@ pub fn last_within_limit<'t>(
     let unused = (ColumnId::HIDDEN..columns.len()).rev().take_while(|&n| !requirement.mentions(ColumnId(n as u8)));
     let columns = &columns[..columns.len() - unused.count()];
 
-    let (arena, mut row) = (Arena::with_capacity(512), Cells::new());
-    let mut frontier = Frontier::new(tries, requirement, order, &arena)?;
+    let (ranker, mut row) = (Ranker::new(order, tries.iter().all(|trie| trie.ranges.is_some())), Cells::new());
+    let mut frontier = Frontier::new(tries, requirement, &ranker)?;
     let mut best = Best { room: limit.max(1), rows: BinaryHeap::with_capacity(128) };
     while frontier.rows >= best.vacancies()
         && let Some((ranks, place, first)) = frontier.pop()
         && best.last().is_none_or(|last| ranks <= last)
     {
         frontier.stay_within(budget)?;
-        let comes_first = frontier.first().is_none_or(|next| first.last_lead < next.lead);
+        let comes_first = frontier.first().is_none_or(|next| first.last_lead < next.lead());
         if first.scope.in_piece == Match::All && first.rows < best.vacancies() && comes_first {
             // Its rows are all on the page, and none is the last. Counting them is enough.
             best.room -= first.rows;
@@ -53,19 +53,21 @@ pub fn last_within_limit<'t>(
                     frontier.spent.nodes += stretch.branches + usize::from(stretch.row.is_some());
                     let Some(padded) = stretch.row else { return Ok(()) };
                     frontier.spent.bytes += padded.bytes().len();
-                    let candidate = |ranks| Candidate { ranks: Ranks::new(ranks), place: place as u32, ordinal };
+                    let candidate = |ranks| Candidate { ranks, place: place as u32, ordinal };
                     if let Some(ranges) = &trie.ranges
                         && let Some(row) = ranges.packed_row(padded)
                     {
-                        if best.may_take(ranges.ranks_of_row(&row).next()) && ranges.selects(&row, first.scope) {
-                            best.offer(candidate(arena.alloc_extend(ranges.ranks_of_row(&row).map(Rank::Int))));
+                        let lead = order.0.first().map_or(i64::MIN, |_| ranges.rank_of_row(&row, 0));
+                        if best.last().is_none_or(|last| lead <= last.lead()) && ranges.selects(&row, first.scope) {
+                            let rank = |sort| Rank::Int(if sort == 0 { lead } else { ranges.rank_of_row(&row, sort) });
+                            best.offer(candidate(ranker.ranks(rank)));
                         }
                     } else {
                         row::read_columns(columns, &mut Reader(padded.bytes()), &mut row)?;
                         requirement.view_row(&mut row);
                         if first.scope.in_piece == Match::All || trie.part.place(requirement, &row) != Place::Outside {
-                            let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
-                            best.offer(candidate(arena.alloc_extend(ranks)));
+                            let rank = |sort: usize| order.0[sort].rank(row::cell(&row, order.0[sort].column));
+                            best.offer(candidate(ranker.ranks(rank)));
                         }
                     }
                     ordinal += 1;
@@ -79,7 +81,7 @@ pub fn last_within_limit<'t>(
         let others = if let Finding::Shown(rows) = *finding { rows } else { 0 };
         *finding = Finding::Shown(others | 1 << ordinal);
     }
-    Ok((best.last().map(|last| last.cursor(order)), frontier.survey))
+    Ok((best.last().map(|last| ranker.cursor(last)), frontier.survey))
 }
 
 /// The first rows of those that were offered, as many as there is room for.
@@ -104,12 +106,6 @@ impl<'a> Best<'a> {
     /// `None` while there is room for more.
     fn last(&self) -> Option<Ranks<'a>> {
         self.rows.peek().map(|last| last.ranks).filter(|_| self.vacancies() == 0)
-    }
-
-    /// Whether a row with this [`Rank::lead`] could be among the first.
-    #[inline(always)]
-    fn may_take(&self, lead: Option<i64>) -> bool {
-        self.last().zip(lead).is_none_or(|(last, lead)| lead <= last.lead)
     }
 
     #[inline]
@@ -141,13 +137,13 @@ pub fn end_of_piece(
     }
     let seen =
         requirement.scan.after.iter().filter(|seen| seen.order == *order).max_by(|a, b| a.ranks().cmp(b.ranks()));
-    let arena = Arena::new();
-    let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, requirement, order, &arena)?, None);
+    let ranker = Ranker::new(order, false);
+    let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, requirement, &ranker)?, None);
     // Catching up may have reached many single rows, which then cost no further node.
     let mut rows = 0;
     while let Some((ranks, place, reached)) = frontier.pop() {
         let spent = frontier.spent;
-        if seen.is_none_or(|seen| ranks.all.iter().copied().gt(seen.ranks())) {
+        if seen.is_none_or(|seen| ranker.each(ranks).gt(seen.ranks())) {
             let opened_bytes: usize = tries.iter().map(|trie| trie.walk.opened_bytes()).sum();
             let (before, opened_before) = *spent_catching_up.get_or_insert((spent, opened_bytes));
             rows += usize::from(reached.rows == 1);
@@ -156,7 +152,7 @@ pub fn end_of_piece(
                 || 2 * (spent.bytes - before.bytes) > budget.bytes
                 || opened_bytes - opened_before > opened_bytes_max
             {
-                return Some(ranks.cursor(order)).filter(Cursor::is_well_formed).map(Some).ok_or(Stop::OverBudget);
+                return Some(ranker.cursor(ranks)).filter(Cursor::is_well_formed).map(Some).ok_or(Stop::OverBudget);
             }
         } else if 2 * spent.nodes > limit.nodes || 2 * spent.bytes > limit.bytes {
             return Err(Stop::OverBudget);

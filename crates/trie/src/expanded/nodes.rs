@@ -161,9 +161,9 @@ impl<'a> NodeRef<'a> {
 struct Builder<'a> {
     seals: SealBatch<'a>,
     /// In post-order, because a branch can be sealed only after its children.
-    nodes: Vec<Planned>,
+    nodes: SmallVec<[Planned; 96]>,
     /// Those that have no parent yet. Their forks ascend from the second on.
-    subtrees: Vec<Subtree>,
+    subtrees: SmallVec<[Subtree; 16]>,
     bytes: usize,
 }
 
@@ -188,7 +188,7 @@ struct Subtree {
 impl<'a> Builder<'a> {
     #[inline]
     fn new(shape: &'a Shape) -> Self {
-        Self { seals: SealBatch::new(shape), nodes: Vec::with_capacity(80), subtrees: Vec::with_capacity(16), bytes: 0 }
+        Self { seals: SealBatch::new(shape), nodes: SmallVec::new(), subtrees: SmallVec::new(), bytes: 0 }
     }
 
     /// Makes the branches that are complete once a leaf with this fork comes next. With 0, that is all of them.
