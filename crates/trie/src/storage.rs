@@ -27,9 +27,9 @@ use std::{
 };
 use troth_model::{Hash, Malformed, TrieId, seal, wire};
 
-/// The share of the cache for parts that were asked for twice. A part that a block changes gets a new hash, so newcomers
-/// need far more room than the usual 3%.
-const PROVEN_SHARE: f64 = 0.6;
+/// The share of the cache for parts that were asked for twice. A part keeps its standing when a block changes it. The rest
+/// must hold what a query or a block has read until it has used it.
+const PROVEN_SHARE: f64 = 0.85;
 const USUAL_PART_BYTES: u64 = 8 << 10;
 
 pub struct Storage {
