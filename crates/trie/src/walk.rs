@@ -11,7 +11,6 @@ use crate::{
     crown::{Pins, Tree},
     expanded::{Expanded, Kind, NodeRef, Nodes, PaddedRow},
     read_budget,
-    run::BASE_PAGE_ROWS,
     segment::Segment,
     storage::Access,
     with_stack,
@@ -23,6 +22,8 @@ use troth_model::{proof, seal};
 
 /// A read budget counts this many branches of the crown as one page.
 const BRANCHES_PER_PAGE: usize = 16;
+/// The same for the rows of a subtree that is visited whole, which are neither judged nor hashed.
+const COPIED_ROWS_PER_PAGE: usize = 96;
 /// The node that is made for a side of a comb, apart from its seal.
 const SIDE_BYTES: usize = 256;
 
@@ -247,7 +248,7 @@ impl<'a> Walk<'a> {
                 && (self.is_light || node.kind() == Kind::Row)
                 && let Some(rows) = part.pre_order(node)
             {
-                (0..rows.len() / BASE_PAGE_ROWS).try_for_each(|_| read_budget::enter_page())?;
+                (0..rows.len() / COPIED_ROWS_PER_PAGE).try_for_each(|_| read_budget::enter_page())?;
                 let leaf_weight = proof::weight(node.seal());
                 for (branches, row) in rows {
                     let branches = usize::from(branches);
