@@ -234,3 +234,26 @@ impl<'a, 'r> ProofReader<'a, 'r> {
         if self.kinds >> 2 == 0 { Ok(()) } else { Err(Malformed("proof: nodes follow its end")) }
     }
 }
+
+#[test]
+fn branches_and_a_row_written_together_are_the_bytes_of_their_nodes() {
+    let (layout, padded) = (Layout { slots: Vec::new() }, Vec::from_iter(1..=200));
+    for (before, branches) in (0..5).flat_map(|before| (0..60).map(move |branches| (before, branches))) {
+        let [together, singly] = [true, false].map(|is_together| {
+            let mut out = vec![0xff];
+            let mut writer = ProofWriter::new(&layout, &mut out);
+            (0..before).for_each(|_| writer.write(Node::Branch).unwrap());
+            for length in [1, ProofWriter::PADDED_ROW_BYTES, ProofWriter::PADDED_ROW_BYTES + 1] {
+                if is_together {
+                    writer.write_branches_and_row(branches, &padded, length);
+                } else {
+                    (0..branches).for_each(|_| writer.write(Node::Branch).unwrap());
+                    writer.write(Node::Row(&padded[..length])).unwrap();
+                }
+            }
+            drop(writer);
+            out
+        });
+        assert_eq!(together, singly);
+    }
+}

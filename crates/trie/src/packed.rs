@@ -228,3 +228,73 @@ fn ends_without_vectors(window: &[u8; WINDOW_BYTES]) -> u64 {
         |word| ((!u64::from_le_bytes(word) & 0x8080_8080_8080_8080).wrapping_mul(0x2_0408_1020_4081) >> 56) as u8;
     u64::from_le_bytes(std::array::from_fn(|n| of_word(window.as_chunks().0[n])))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::prelude::*;
+    use troth_model::{
+        Cell, Slot, Summary,
+        proof::{Node, ProofWriter},
+        seal::HASH_BYTES,
+    };
+
+    /// The summary of a few rows, some of whose columns have one value throughout.
+    fn random_summary(layout: &Layout, random: &mut StdRng) -> Vec<u8> {
+        let shifts = Vec::from_iter(layout.slots.iter().map(|_| random.random_range(-30..90i32).max(0) as u32));
+        let mut of_row = |_| {
+            let cell = |(slot, &shift): (&Slot, _)| match slot.nullable && random.random() {
+                true => Cell::Null,
+                false => Cell::Int(random.random::<i64>().checked_shr(shift).unwrap_or(7)),
+            };
+            let mut summary = Vec::new();
+            layout.summarise(&Vec::from_iter(layout.slots.iter().zip(&shifts).map(cell)), &mut summary);
+            summary
+        };
+        let merge = |left: Vec<u8>, right: Vec<u8>| {
+            let mut both = Vec::new();
+            layout.merge(&left, &right, &mut both).unwrap();
+            both
+        };
+        (0..=shifts[0] % 7).map(&mut of_row).reduce(merge).unwrap()
+    }
+
+    #[test]
+    fn a_packed_summary_has_the_bounds_and_the_coding_that_clients_work_out() {
+        let (mut random, mut packed) = (StdRng::seed_from_u64(1), PackedSummary::default());
+        for slots in (1..=SLOTS_MAX as u8).cycle().take(500) {
+            let slot =
+                |n| Slot { column: ColumnId(n), nullable: random.random(), bytes_kept: None, summed: random.random() };
+            let layout = Layout { slots: (2..2 + slots).map(slot).collect() };
+            assert!(PackedSummary::suits(&layout) && layout.summary_bytes_max() < SUMMARY_BYTES_MAX);
+            let (mut proof, mut expected, mut decoded) = (Vec::new(), Vec::new(), Summary::default());
+            let [mut writer, mut plain_writer] = [&mut proof, &mut expected].map(|out| ProofWriter::new(&layout, out));
+            let summaries = Vec::from_iter((0..10).map(|_| random_summary(&layout, &mut random)));
+            for summary in &summaries {
+                packed.read(&layout, summary).unwrap();
+                layout.read(&mut Reader(summary), &mut decoded).unwrap();
+                assert_eq!(packed.count(), decoded.count);
+                for (n, slot) in layout.slots.iter().enumerate() {
+                    let bounds = decoded.bounds(slot.column).unwrap();
+                    assert_eq!(packed.bounds(n), bounds.least.int().zip(bounds.greatest.int()));
+                    assert_eq!(packed.has_nulls(n), bounds.nulls > 0);
+                }
+                let seal = [&[0; HASH_BYTES], &summary[..]].concat();
+                writer.write_sealed_by(&seal, |neighbour, out| packed.code_for_proof(neighbour, out)).unwrap();
+                plain_writer.write(Node::Sealed(&seal)).unwrap();
+            }
+            drop((writer, plain_writer));
+            assert_eq!(proof, expected);
+        }
+    }
+
+    #[test]
+    fn every_processor_finds_the_same_ends() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..1000 {
+            let window: [u8; WINDOW_BYTES] = random.random();
+            let expected = window.iter().rev().fold(0, |ends, &byte| ends << 1 | u64::from(byte < 0x80));
+            assert_eq!([ends_in(&window), ends_without_vectors(&window)], [expected; 2]);
+        }
+    }
+}

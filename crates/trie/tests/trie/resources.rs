@@ -56,6 +56,24 @@ fn an_update_reads_its_segment_once_even_if_the_tail_is_parked() {
 }
 
 #[test]
+fn the_pages_that_readers_open_count_against_the_cache() {
+    let cached_bytes = |cache_bytes| {
+        let mut world = World::new(MemoryBudget::of_cache(cache_bytes));
+        world.block(Vec::from_iter((0..4096).map(|id| world.insert(id, 1))));
+        world.save().unwrap();
+        for key in world.state.rows[0].keys() {
+            world.state.roots[0].find(&world.shapes[0], &world.storage, key).unwrap();
+        }
+        let with_closed_pages = world.storage.cache_stats().bytes;
+        world.read_all(&world.state).unwrap();
+        (with_closed_pages, world.storage.cache_stats().bytes)
+    };
+    let (closed, opened) = cached_bytes(1 << 30);
+    assert!(opened > closed + 4096 * 32, "each row has a hash, but {closed} bytes became {opened}");
+    assert!(cached_bytes(closed).1 <= closed);
+}
+
+#[test]
 fn tails_stay_within_the_memory_budget_and_a_start_must_have_room_for_the_last_save() {
     let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000, lent_bytes: 0 };
     let mut unlimited = World::new(MemoryBudget::of_cache(0));
