@@ -4,6 +4,7 @@
 
 mod network;
 mod platform;
+mod promise;
 mod reading;
 mod rows;
 mod values;
@@ -14,12 +15,12 @@ mod writing;
 use futures_util::future::{Either, select};
 use js_sys::Promise;
 use platform::{Host, Script};
+use promise::Settled;
 use std::{pin::pin, rc::Rc, sync::Arc, time::Duration};
 use troth_client::{Certifier, LightClientOn, Limits};
 use troth_model::Hash;
 use values::{Thrown, invalid};
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::JsFuture;
 
 #[wasm_bindgen]
 #[derive(Clone)]
@@ -90,7 +91,7 @@ impl Core {
 
 /// Drops `work`, and with it every call under way, once `cancelled` settles.
 async fn unless<T>(cancelled: Promise, work: impl Future<Output = T>) -> Result<T, Thrown> {
-    match select(pin!(work), JsFuture::from(cancelled)).await {
+    match select(pin!(work), Settled::new(cancelled)).await {
         Either::Left((done, _)) => Ok(done),
         Either::Right(_) => Err(invalid("cancelled")),
     }

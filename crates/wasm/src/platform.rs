@@ -1,5 +1,6 @@
 //! JavaScript's clocks, `fetch` and storage, as a [`Platform`].
 
+use crate::promise::Settled;
 use crate::values::field;
 use futures_util::future::{Either, select};
 use js_sys::{JSON, Promise, Uint8Array};
@@ -16,7 +17,6 @@ use troth_client::{
 };
 use troth_model::Timestamp;
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::JsFuture;
 
 #[wasm_bindgen]
 extern "C" {
@@ -157,8 +157,8 @@ fn refusal(status: u16, body: &[u8]) -> Fault {
 }
 
 impl Running {
-    fn next(&self) -> JsFuture {
-        self.0.next().into()
+    fn next(&self) -> Settled {
+        Settled::new(self.0.next())
     }
 }
 

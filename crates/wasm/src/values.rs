@@ -1,7 +1,7 @@
 //! Rust's values as JavaScript's. `js/troth/src/types.ts` has their types.
 
 use js_sys::{Array, Date, Object, Reflect};
-use std::fmt::Display;
+use std::{cell::RefCell, fmt::Display};
 use troth_client::{Error, Failure, Outcome, Unsent, Warrant};
 use troth_model::{Datum, Ending, TransactionId, Type};
 use troth_sql::{Heading, Kind};
@@ -15,13 +15,22 @@ extern "C" {
     /// An object of our own, so setting a field cannot throw. This takes one call into JavaScript, and `Reflect` two.
     type Fields;
     #[wasm_bindgen(method, indexing_setter)]
-    fn set(this: &Fields, name: &str, value: &JsValue);
+    fn set(this: &Fields, name: &JsValue, value: &JsValue);
 }
 
-pub fn object(fields: &[(&str, JsValue)]) -> JsValue {
+pub fn object(fields: &[(&'static str, JsValue)]) -> JsValue {
     let object: Fields = Object::new().unchecked_into();
-    fields.iter().for_each(|(name, value)| object.set(name, value));
+    fields.iter().for_each(|(name, value)| object.set(&interned(name), value));
     object.into()
+}
+
+/// Each new string takes a call of the browser's `TextDecoder`, and an answer has about seventy that are constant.
+fn interned(text: &'static str) -> JsValue {
+    thread_local!(static STRINGS: RefCell<Vec<(&'static str, JsValue)>> = const { RefCell::new(Vec::new()) });
+    STRINGS.with_borrow_mut(|strings| match strings.iter().find(|(known, _)| std::ptr::eq(*known, text)) {
+        Some((_, string)) => string.clone(),
+        None => strings.push_mut((text, text.into())).1.clone(),
+    })
 }
 
 /// `undefined` if there is none.
@@ -54,7 +63,7 @@ pub fn column(Heading { name, kind, .. }: &Heading) -> JsValue {
         Kind::Of(Type::Bytes) => "bytes",
         Kind::Of(Type::Numeric { .. }) | Kind::Numeric | Kind::Float => "decimal",
     };
-    object(&[("name", name.into()), ("type", kind.into())])
+    object(&[("name", name.into()), ("type", interned(kind))])
 }
 
 fn date(unix_ms: f64) -> JsValue {

@@ -1,5 +1,6 @@
 //! A transaction, from its statements to its outcome. Its key stays with WebCrypto.
 
+use crate::promise::Settled;
 use crate::{
     Core,
     platform::Script,
@@ -12,7 +13,6 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use troth_client::LightClientOn;
 use troth_model::{PublicKey, Signature, SignedTransaction, TransactionId};
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::JsFuture;
 
 #[wasm_bindgen]
 pub struct Draft {
@@ -108,7 +108,7 @@ impl Draft {
         let transaction = unless(cancelled, light_client.unsigned(signer, intent)).await??;
         let promised =
             sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(light_client.network())))?;
-        let signature = Uint8Array::new(&JsFuture::from(Promise::resolve(&promised)).await?).to_vec();
+        let signature = Uint8Array::new(&Settled::new(Promise::resolve(&promised)).await?).to_vec();
         let signature = Signature(signature.try_into().map_err(|_| invalid("a signature is 64 bytes"))?);
         Ok(transaction.signed_with(light_client.network(), |_| signature).bytes().into())
     }

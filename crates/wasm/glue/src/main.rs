@@ -71,6 +71,8 @@ fn wrap_script(dir: &Path, renamed: &[(String, String)]) -> Result<(), Box<dyn E
     let mut script = fs::read_to_string(&script_file)?.replace("\nexport class ", "\nclass ");
     for (plain, changed) in [
         ("const import0 = {", "const import0 = { loadRest,"),
+        // Each step of a request is queued in this way, and a promise does it without a call into the browser.
+        ("queueMicrotask(arg0);", "Promise.resolve().then(arg0);"),
         ("wasm = instance.exports;", "wasm = guard(instance.exports);"),
         ("export { initSync, __wbg_init as default };", "return { Core, load: __wbg_init };"),
     ] {
