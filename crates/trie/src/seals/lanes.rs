@@ -22,7 +22,7 @@ const ROOT: u32 = 8;
 const KEYED_HASH: u32 = 16;
 
 /// Fewer inputs than this are quicker to hash one by one.
-const INPUTS_MIN: usize = 3;
+const INPUTS_MIN: usize = 2;
 
 /// Inputs that wait to be hashed together.
 pub struct Lanes {
