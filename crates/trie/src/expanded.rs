@@ -2,7 +2,7 @@
 //!
 //! Hashing a whole segment would cost ten times as much as reading it, so it is expanded in steps, each only when a reader
 //! gets there. One part is the top with the tail, and another is the base down to its pages. A page that is opened adds
-//! only its [`Nodes`], since the base has its rows.
+//! only its [`Nodes`], since the base has its rows. Those stay in the cache for as long as their base does.
 
 mod nodes;
 

@@ -265,7 +265,7 @@ mod tests {
         for slots in (1..=SLOTS_MAX as u8).cycle().take(500) {
             let slot =
                 |n| Slot { column: ColumnId(n), nullable: random.random(), bytes_kept: None, summed: random.random() };
-            let layout = Layout { slots: (2..2 + slots).map(slot).collect() };
+            let layout = Layout { slots: (0..slots).map(slot).collect() };
             assert!(PackedSummary::suits(&layout) && layout.summary_bytes_max() < SUMMARY_BYTES_MAX);
             let (mut proof, mut expected, mut decoded) = (Vec::new(), Vec::new(), Summary::default());
             let [mut writer, mut plain_writer] = [&mut proof, &mut expected].map(|out| ProofWriter::new(&layout, out));

@@ -47,8 +47,8 @@ impl<'t> Judge<'t> {
         node: Node<'t>,
         above: Scope,
     ) -> Result<(Scope, Need), Malformed> {
-        (self.is_packed, self.is_decoded) = (false, false);
-        if let (Some(ranges), None) = (&trie.ranges, &requirement.end) {
+        self.skip();
+        if let Some(ranges) = &trie.ranges {
             let summary = self.packed(trie, node)?;
             let scope = ranges.scope(summary, above);
             if let Some(need) = ranges.need(requirement, scope.in_piece, summary) {

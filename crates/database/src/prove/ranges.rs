@@ -29,7 +29,8 @@ struct Range {
 }
 
 impl Ranges {
-    /// `None` if the scan is of another kind. The trie holds live rows, and its layout [suits](PackedSummary::suits).
+    /// `None` if the scan is of another kind, or the piece is only a part of it.
+    /// The trie holds live rows, and its layout [suits](PackedSummary::suits).
     pub fn new(requirement: &Requirement, part: &Part, shape: &Shape) -> Option<Self> {
         let (scan, layout) = (requirement.scan, shape.layout());
         let slot_of = |column: ColumnId| layout.slots.iter().position(|slot| slot.column == column);
@@ -43,7 +44,7 @@ impl Ranges {
             }
             Some(())
         };
-        let mut are_all_ranges = scan.after.is_empty() && part.earlier.is_empty();
+        let mut are_all_ranges = scan.after.is_empty() && requirement.end.is_none() && part.earlier.is_empty();
         for condition in requirement.conditions().into_iter().chain([&part.own]) {
             condition.for_each_conjunct(&mut |conjunct| are_all_ranges &= add(conjunct).is_some());
         }

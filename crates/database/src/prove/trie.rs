@@ -32,6 +32,7 @@ pub struct Trie<'a> {
 
 impl<'a> Trie<'a> {
     /// The tries of each part in turn. Together they open at most about `opened_bytes_max`.
+    /// While they are used, nothing of `requirement` may change but its last row.
     pub fn of_parts(
         state: &'a State,
         requirement: &Requirement,

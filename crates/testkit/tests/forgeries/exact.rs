@@ -58,6 +58,7 @@ fn so_it_does_for_ranges_of_integers_with_ties_nulls_and_extremes() {
     assert_eq!(test_chain.write(0, &insert), Ending::Committed);
 
     let (insider, mut full_pages) = (Insider::new(&test_chain), 0);
+    let mut queries = Vec::new();
     for _ in 0..600 {
         let mut sql = format!("FROM t WHERE fund <= {}", dice.random_range(0..3) * 1000);
         for _ in 0..dice.random_range(0..3) {
@@ -77,8 +78,15 @@ fn so_it_does_for_ranges_of_integers_with_ties_nulls_and_extremes() {
         };
         let query = test_chain.answer(&sql, AnswerBudget::default()).next_query().cloned().unwrap();
         full_pages += assert_exact(&insider, &query);
+        queries.push(query);
     }
     assert!(full_pages > 100, "only {full_pages} long pages were cut short");
+
+    // A piece that ends early must not count the rows after its end towards its limit.
+    test_chain.budget.nodes = 120;
+    let ends_early =
+        |query: &&Query| test_chain.check(query, &test_chain.reply(query).unwrap()).unwrap().pieces[0].end.is_some();
+    assert!(queries.iter().filter(ends_early).count() > 100);
 }
 
 /// Returns how many long pages the limit cut short.
