@@ -10,7 +10,7 @@ use crate::{
 };
 use std::sync::{Arc, Mutex, MutexGuard};
 use troth_model::{Header, Height, Rules, SignedTransaction, Timestamp};
-use troth_trie::{MemoryBudget, Store, StoreError, Usage};
+use troth_trie::{MemoryBudget, Root, Store, StoreError, Usage};
 
 #[derive(Clone)]
 pub struct Database(Arc<Inner>);
@@ -28,6 +28,8 @@ struct Inner {
 struct Progress {
     finalized: State,
     header: Option<Header>,
+    /// The tries of its parent, which the next block frees. See [`execute::Resources::retired`].
+    retired: Vec<Root>,
     /// What all the states that were finalised since the start have made, and how much of that has been saved.
     made_bytes: u64,
     saved_bytes: u64,
@@ -55,7 +57,7 @@ impl Database {
         let anchor = writer.anchor.clone();
         let loan = (budget.lent_bytes > 0).then(|| Loan::new(state.0.storage.clone()));
         let progress =
-            Progress { finalized: state.clone(), header, made_bytes: 0, saved_bytes: 0, usage: writer.journal.usage() };
+            Progress { finalized: state.clone(), header, retired: Vec::new(), made_bytes: 0, saved_bytes: 0, usage: writer.journal.usage() };
         Ok((
             Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), loan, writer: writer.into() })),
             state,
@@ -122,7 +124,12 @@ impl Database {
             let (database, height) = (self.clone(), parent.height().next());
             loan.meter(height, move || database.recall_loan(time))
         });
-        execute::block(parent, parent_header, time, candidates, allowance, transition, meter)
+        let resources = execute::Resources { meter, retired: self.take_retired() };
+        execute::block(parent, parent_header, time, candidates, allowance, transition, resources)
+    }
+
+    fn take_retired(&self) -> Vec<Root> {
+        std::mem::take(&mut self.progress().retired)
     }
 
     /// How much of the server's reserve the tails may use now.
@@ -153,12 +160,8 @@ impl Database {
         assert_eq!(state.height(), progress.finalized.height().next(), "blocks are finalised in order");
         progress.made_bytes += state.0.new_bytes as u64;
         let parent = std::mem::replace(&mut progress.finalized, state.clone());
+        let _unclaimed = std::mem::replace(&mut progress.retired, parent.0.roots.clone());
         drop(progress);
-        // The next block need not wait while the replaced nodes are freed. The job may outlive the database, so it takes
-        // the roots and not the state, which would keep the store open.
-        let old_roots = parent.0.roots.clone();
-        drop(parent);
-        rayon::spawn(move || drop(old_roots));
     }
 
     /// About how much memory the finalised states hold that a save would free.
@@ -208,6 +211,8 @@ impl Database {
     ) -> Result<Height, StoreError> {
         let Checkpoint { state, header, made_bytes } = checkpoint;
         assert!(made_bytes >= self.progress().saved_bytes, "states are saved in order");
+        // They may hold extents that this save could otherwise free.
+        drop(self.take_retired());
         writer.save(&state, header.as_ref(), certificate)?;
         if let Some((loan, header)) = self.0.loan.as_ref().zip(header) {
             loan.note_saved(state.height(), header.time);

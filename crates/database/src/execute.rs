@@ -52,7 +52,7 @@ use troth_model::{
     system::{headers, receipts},
     wire,
 };
-use troth_trie::{StoreError, WantedReads};
+use troth_trie::{Root, StoreError, WantedReads};
 use work::Spending;
 
 /// A decoded transaction can be 72 times larger than its bytes. So only a block's first transactions are decoded and read
@@ -91,6 +91,15 @@ pub enum Failure {
     Store(StoreError),
 }
 
+/// What this server gives a block to work with. No result depends on it.
+#[derive(Default)]
+pub struct Resources {
+    pub meter: Meter,
+    /// Older versions of the tries, by their numbers. Each is dropped just before its trie's changes are merged, and on the
+    /// same thread, so that the new nodes get memory that is in the processor's cache.
+    pub retired: Vec<Root>,
+}
+
 pub fn block(
     parent: &State,
     parent_header: &Header,
@@ -98,7 +107,7 @@ pub fn block(
     candidates: &[SignedTransaction],
     allowance: &Allowance,
     transition: Option<Transition>,
-    meter: Meter,
+    Resources { meter, retired }: Resources,
 ) -> Result<Executed, StoreError> {
     let evolved = transition.map(|transition| transition.evolve(parent, parent_header)).transpose()?.flatten();
     let parent = evolved.as_ref().unwrap_or(parent);
@@ -129,6 +138,7 @@ pub fn block(
     tables.network = parent_header.network;
     tables.time = time;
     tables.meter = meter;
+    tables.retired = retired;
     tables.epoch = parent_header.epoch + u64::from(matches!(transition, Some(Transition::Open(_))));
     tables.balances = Balances::of_block(parent);
     tables.build = parent.partial_build()?;
