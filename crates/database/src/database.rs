@@ -56,8 +56,14 @@ impl Database {
         let saved::Saved { writer, state, header, certificate } = saved::open(store, budget)?;
         let anchor = writer.anchor.clone();
         let loan = (budget.lent_bytes > 0).then(|| Loan::new(state.0.storage.clone()));
-        let progress =
-            Progress { finalized: state.clone(), header, retired: Vec::new(), made_bytes: 0, saved_bytes: 0, usage: writer.journal.usage() };
+        let progress = Progress {
+            finalized: state.clone(),
+            header,
+            retired: Vec::new(),
+            made_bytes: 0,
+            saved_bytes: 0,
+            usage: writer.journal.usage(),
+        };
         Ok((
             Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), loan, writer: writer.into() })),
             state,

@@ -26,13 +26,13 @@ pub use usage::Usage;
 
 use crate::{
     Root, Shape, Storage, StoreError,
-    crown::Pins,
+    crown::{Pins, fetching_ahead},
     file::Extent,
     segment::{Segment, Spill},
 };
 use cleaner::Cleaner;
 use eviction::Eviction;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use log::Log;
 use overlap::NewImages;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -40,6 +40,9 @@ use superblock::Superblock;
 
 /// The mark of a node that has been saved. Each save also has a greater mark of its own.
 const SAVED: u32 = 1;
+
+/// Tells images apart for as long as they are alive.
+type ImageAddress = Option<usize>;
 
 pub struct Journal {
     storage: Arc<Storage>,
@@ -112,9 +115,14 @@ impl Journal {
         let pins = Pins::default();
         let (mut new_images, mut added) = (NewImages::default(), Vec::new());
         for (trie, root) in (0..).zip(roots) {
-            let is_written = |segment: &&Segment| segment.images().all(|image| image.location().is_some());
-            let (written, unwritten): (Vec<_>, _) = self.mark_new(root, &pins).into_iter().partition(is_written);
-            new_images.segments.extend(unwritten.into_iter().map(|segment| (trie, segment)));
+            let mut written = Vec::new();
+            for segment in self.mark_new(root, &pins) {
+                if segment.images().all(|image| image.location().is_some()) {
+                    written.push((segment, image_of(segment)));
+                } else {
+                    new_images.segments.push((trie, segment));
+                }
+            }
             added.push(written);
         }
         new_images.write_during(&storage.file, || {
@@ -161,17 +169,16 @@ impl Journal {
 
     /// Returns the segments that no save has had. It visits only the paths that changed, since a node that was saved before
     /// is shared by both versions.
-    fn mark_new<'r>(&self, root: &'r Root, pins: &'r Pins) -> Vec<&'r Segment> {
+    fn mark_new<'r>(&self, root: &'r Root, pins: &'r Pins) -> impl Iterator<Item = &'r Segment> {
         let shared = self.shared_mark();
-        let added = root.segments_where(pins, |label| {
+        root.segments_unordered(pins, move |label| {
             let is_new = label.mark() == 0;
             label.set_mark(if is_new { SAVED } else { shared });
             if is_new {
                 label.set_saved_in(self.sequence as u32);
             }
             is_new
-        });
-        added.collect()
+        })
     }
 
     /// Records the `added` segments, whose images are written, and the end of those of `old` that are no longer shared.
@@ -180,52 +187,55 @@ impl Journal {
         trie: u32,
         shape: &Shape,
         old: &Root,
-        added: &[&Segment],
+        added: &[(&Segment, ImageAddress)],
         is_full: bool,
     ) -> Result<(), StoreError> {
         let (shared, pins) = (self.shared_mark(), Pins::default());
-        let mut removed = Vec::from_iter(old.segments_where(&pins, |label| label.mark() != shared).map(Some));
-
         // A segment that only gained rows in its tail still has the image of the segment that it replaces.
-        let image_of = |segment: &Segment| segment.with_contents(|contents| contents.image.as_ref().map(Arc::as_ptr));
-        let mut by_image = HashMap::default();
-        for (n, segment) in removed.iter().flatten().enumerate() {
+        let mut by_image = HashMap::with_capacity(added.len());
+        by_image.extend(added.iter().enumerate().filter_map(|(n, &(_, image))| Some((image?, n))));
+        let mut replaced = vec![None; added.len()];
+        let mut removed = Vec::new();
+        for segment in old.segments_unordered(&pins, |label| label.mark() != shared) {
             self.usage.subtract(segment);
-            by_image.extend(image_of(segment).map(|image| (image, n)));
+            match image_of(segment).and_then(|image| by_image.remove(&image)) {
+                Some(n) => replaced[n] = Some(segment),
+                None => removed.push(segment.record.load(Relaxed)),
+            }
         }
 
         let file = &self.storage.file;
         let (mut spill, mut spilled) = (Spill::default(), Vec::new());
-        let mut next_removed = 0;
-        for (position, &segment) in added.iter().enumerate() {
-            // Both lists are in key order, so the next segment most likely replaces the next of the old ones.
-            let next = [added.get(position + 1), removed.get(next_removed + 1).and_then(Option::as_ref)];
-            next.into_iter().flatten().for_each(|next| next.prefetch_contents());
-            let replaced = image_of(segment).and_then(|image| by_image.remove(&image));
-            next_removed = replaced.unwrap_or(next_removed) + 1;
-
+        let versions = added.iter().map(|&(segment, _)| segment).zip(replaced);
+        let versions =
+            fetching_ahead(versions, |&(after, before)| before.into_iter().chain([after]).for_each(Segment::prefetch));
+        let versions = fetching_ahead(versions, |&(after, before)| {
+            before.into_iter().chain([after]).for_each(|segment| segment.prefetch_contents());
+        });
+        for (segment, before) in versions {
+            let mut is_appended = false;
             // Such a tail would be written whole to the log, and would then only push out another like it.
-            let was_cold = || replaced.and_then(|n| removed[n]).is_some_and(|before| self.has_cold_tail(before));
-            if is_full && was_cold() && spill.try_add(shape, segment)? {
+            if is_full && before.is_some_and(|before| self.has_cold_tail(before)) && spill.try_add(shape, segment)? {
                 spilled.push(segment);
-                continue;
-            }
-            self.usage.add(segment);
-            segment.set_charge(None);
-            if let Some(n) = replaced
-                && let Some(before) = removed[n]
-                && self.log.append_gained_rows(file, before, segment)?
-            {
-                removed[n] = None;
             } else {
-                self.log.put(file, trie, segment)?;
+                self.usage.add(segment);
+                segment.set_charge(None);
+                is_appended = before.map_or(Ok(false), |before| self.log.append_gained_rows(file, before, segment))?;
+                if !is_appended {
+                    self.log.put(file, trie, segment)?;
+                }
             }
+            removed.extend(before.filter(|_| !is_appended).map(|before| before.record.load(Relaxed)));
         }
         spill.finish(|groups| file.write_together(groups))?;
         for segment in spilled {
             self.usage.add(segment);
             self.log.put(file, trie, segment)?;
         }
-        removed.into_iter().flatten().try_for_each(|segment| self.log.remove(file, segment.record.load(Relaxed)))
+        removed.into_iter().try_for_each(|record| self.log.remove(file, record))
     }
+}
+
+fn image_of(segment: &Segment) -> ImageAddress {
+    segment.with_contents(|contents| contents.image.as_ref().map(|image| Arc::as_ptr(image).addr()))
 }

@@ -66,6 +66,8 @@ impl<'a> ReadAhead<'a> {
         let (parent, transactions) = (self.parent, self.likely.chunks(BATCH_TRANSACTIONS).nth(batch)?);
         let transactions = || transactions.iter().copied().flatten();
         Some(self.prepared[batch].get_or_init(|| {
+            let paths = PathsAhead::of(parent, transactions());
+            paths.prefetch_filters(parent);
             // An insert looks its key up too, and a filter lets a few of those through to the disk.
             let looked_up = |one| replaced(parent, one).chain(inserted(parent, one)).take(UNPAID_ROWS_MAX);
             let mut reading = Vec::new();
@@ -76,7 +78,7 @@ impl<'a> ReadAhead<'a> {
             }
             let foreseen = self.foresight.add_up(transactions());
             reading.iter().try_for_each(|(table, like)| parent.read_ahead(*table, like))?;
-            Ok((foreseen, PathsAhead::of(parent, transactions())))
+            Ok((foreseen, paths))
         }))
     }
 }

@@ -109,7 +109,7 @@ impl Root {
     /// The pages that are in memory, each after those below it.
     pub(crate) fn resident_pages(&self) -> Vec<CrownPage> {
         let pins = Pins::default();
-        let mut pages = Vec::from_iter(self.nodes_where(&pins, |_| true).filter_map(Tree::resident_page).cloned());
+        let mut pages = Vec::from_iter(self.nodes(&pins).filter_map(Tree::resident_page).cloned());
         pages.reverse();
         pages
     }

@@ -2,14 +2,23 @@
 //!
 //! One descent waits for memory at each of its lowest nodes in turn. Many descents that go a level at a time wait together.
 
-use super::{Pins, Root, Tree};
-use crate::bits;
+use super::{Label, Pins, Root, Tree};
+use crate::{bits, segment::Segment};
 use std::collections::VecDeque;
 
 /// Nobody pays for a prefetch, and a writer can make a path thousands of nodes long.
 const STEPS_MAX: usize = 40;
 /// About as many nodes as a processor can wait for at once.
 pub(crate) const PREFETCHED_TOGETHER: usize = 16;
+
+/// How much is fetched at the end of a path. Each includes those before it.
+#[derive(Clone, Copy)]
+pub enum Reach {
+    Segment,
+    /// The Bloom filter of the segment's image.
+    Filter,
+    Tail,
+}
 
 /// Where a descent stands.
 #[derive(Clone, Copy)]
@@ -44,35 +53,85 @@ pub(crate) fn prefetch_paths<T>(pins: &Pins, top: &Tree, sorted: &[T], key_of: i
 
 impl Root {
     /// Fetches the nodes that are in memory on the way to each key in its trie into the processor's cache.
-    pub fn prefetch_each<'a>(paths: impl Iterator<Item = (&'a Self, &'a [u8])>) {
+    pub fn prefetch_each<'a>(reach: Reach, paths: impl Iterator<Item = (&'a Self, &'a [u8])>) {
         let pins = Pins::default();
-        let mut descents: Vec<_> = paths.filter_map(|(root, key)| Some((Cursor::at(root.0.as_ref()?), key))).collect();
+        let mut descents = Vec::with_capacity(paths.size_hint().1.unwrap_or(0));
+        descents.extend(paths.filter_map(|(root, key)| Some((Cursor::at(root.0.as_ref()?), key))));
+        let mut segments = Vec::with_capacity(descents.len());
         for _ in 0..STEPS_MAX {
-            descents.retain_mut(|(cursor, key)| {
-                let Tree::Branch(branch) = cursor.tree else {
-                    cursor.tree.prefetch();
-                    return cursor.enter_page(&pins);
-                };
-                cursor.tree = &branch[usize::from(bits::is_set(key, branch.prefix_bits()))];
-                cursor.tree.prefetch_head();
-                true
+            descents.retain_mut(|(cursor, key)| match cursor.tree {
+                Tree::Branch(branch) => {
+                    cursor.tree = &branch[usize::from(bits::is_set(key, branch.prefix_bits()))];
+                    cursor.tree.prefetch_head();
+                    true
+                }
+                Tree::Segment(segment) => {
+                    segment.prefetch();
+                    segments.push(segment);
+                    false
+                }
+                _ => cursor.enter_page(&pins),
             });
         }
+        match reach {
+            Reach::Segment => return,
+            Reach::Filter => segments.iter().for_each(|segment| segment.prefetch_image_handle()),
+            Reach::Tail => segments.iter().for_each(|segment| segment.prefetch_contents()),
+        }
+        segments.iter().for_each(|segment| segment.prefetch_filter());
     }
 
-    /// Every node in memory, each after its parent. A pass in pre-order would wait for memory at nearly every node.
-    pub(crate) fn nodes_unordered<'r>(&'r self, pins: &'r Pins) -> impl Iterator<Item = &'r Tree> {
+    /// The nodes in memory, each after its parent, leaving out those for which `enter` is false and everything below them.
+    /// A pass in pre-order would wait for memory at nearly every node.
+    pub(crate) fn nodes_unordered<'r>(
+        &'r self,
+        pins: &'r Pins,
+        mut enter: impl FnMut(Label) -> bool,
+    ) -> impl Iterator<Item = &'r Tree> {
         let (mut ahead, mut fetched) = (Vec::from_iter(&self.0), VecDeque::new());
         std::iter::from_fn(move || {
-            while fetched.len() < PREFETCHED_TOGETHER
-                && let Some(tree) = ahead.pop()
-            {
-                tree.prefetch();
-                fetched.push_back(tree);
+            loop {
+                while fetched.len() < PREFETCHED_TOGETHER
+                    && let Some(tree) = ahead.pop()
+                {
+                    match tree {
+                        Tree::Branch(_) => tree.prefetch_head(),
+                        _ => tree.prefetch(),
+                    }
+                    fetched.push_back(tree);
+                }
+                let tree = fetched.pop_front()?;
+                if enter(tree.label()) {
+                    ahead.extend(pins.resident_children(tree).iter().rev());
+                    return Some(tree);
+                }
             }
-            fetched.pop_front().inspect(|tree| ahead.extend(pins.resident_children(tree).iter().rev()))
         })
     }
+
+    /// The segments among those nodes, each with the handle of its image in the processor's cache.
+    pub(crate) fn segments_unordered<'r>(
+        &'r self,
+        pins: &'r Pins,
+        enter: impl FnMut(Label) -> bool,
+    ) -> impl Iterator<Item = &'r Segment> {
+        let segments = self.nodes_unordered(pins, enter).filter_map(|tree| pins.stored(tree));
+        fetching_ahead(segments, |segment| segment.prefetch_image_handle())
+    }
+}
+
+/// The same items, each of which has been given to `fetch` a few turns before it comes.
+pub(crate) fn fetching_ahead<T>(items: impl Iterator<Item = T>, fetch: impl FnMut(&T)) -> impl Iterator<Item = T> {
+    const TURNS: usize = 4;
+    let (mut items, mut fetched) = (items.inspect(fetch).fuse(), VecDeque::new());
+    std::iter::from_fn(move || {
+        while fetched.len() < TURNS
+            && let Some(item) = items.next()
+        {
+            fetched.push_back(item);
+        }
+        fetched.pop_front()
+    })
 }
 
 impl<'a> Cursor<'a> {

@@ -5,7 +5,7 @@
 
 use super::Journal;
 use crate::{
-    Root, Shape, StoreError,
+    Reach, Root, Shape, StoreError,
     crown::{PREFETCHED_TOGETHER, Pins},
     segment::Tail,
     storage::Access,
@@ -82,7 +82,7 @@ impl Cleaner {
             let pins = Pins::default();
             let mut live = Vec::new();
             for (trie, root) in (0..).zip(roots) {
-                let segments = root.nodes_unordered(&pins).filter_map(|tree| pins.stored(tree));
+                let segments = root.nodes_unordered(&pins, |_| true).filter_map(|tree| pins.stored(tree));
                 live.extend(segments.map(|segment| (segment.record.load(Relaxed), trie, segment)));
             }
             live.sort_unstable_by_key(|&(record, ..)| record);
@@ -94,7 +94,7 @@ impl Cleaner {
         }
         if self.queue.len().is_multiple_of(PREFETCHED_TOGETHER) {
             let next = self.queue.iter().take(PREFETCHED_TOGETHER);
-            Root::prefetch_each(next.map(|next| (&roots[next.trie as usize], &*next.prefix)));
+            Root::prefetch_each(Reach::Segment, next.map(|next| (&roots[next.trie as usize], &*next.prefix)));
         }
         self.queue.pop_front()
     }

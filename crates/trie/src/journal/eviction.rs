@@ -6,7 +6,7 @@
 
 use super::Journal;
 use crate::{
-    Root, Shape, StoreError, Usage,
+    Reach, Root, Shape, StoreError, Usage,
     crown::{CrownPage, NodeId, PREFETCHED_TOGETHER, Pins, Tree},
     segment::{Contents, Segment, Spill, Tail},
     storage::Access,
@@ -124,7 +124,7 @@ impl Journal {
         let pins = Pins::default();
         let mut all = Vec::new();
         for (trie, root) in self.saved.iter().enumerate() {
-            for tree in root.nodes_unordered(&pins).filter(|tree| excess.applies_to(tree)) {
+            for tree in root.nodes_unordered(&pins, |_| true).filter(|tree| excess.applies_to(tree)) {
                 // A start does not know how long each node had been idle.
                 let idle_saves = (self.sequence as u32).wrapping_sub(tree.label().saved_in());
                 let waste = waste(tree, idle_saves.min(self.eviction.saves_since_start));
@@ -163,7 +163,7 @@ impl Journal {
         {
             if self.eviction.queue.len().is_multiple_of(PREFETCHED_TOGETHER) {
                 let next = self.eviction.queue.iter().rev().take(PREFETCHED_TOGETHER);
-                Root::prefetch_each(next.map(|next| (&self.saved[next.trie], &*next.prefix)));
+                Root::prefetch_each(Reach::Segment, next.map(|next| (&self.saved[next.trie], &*next.prefix)));
             }
             let pins = Pins::default();
             let found = self.saved[trie].resident_path(&pins, &prefix).find(|tree| tree.id() == id);
@@ -200,7 +200,7 @@ impl Journal {
         let storage = &*self.storage;
         for page in Root(Some(Tree::Page(top.clone()))).resident_pages() {
             let (part, pins) = (page.resident_part(), Pins::default());
-            for tree in part.nodes_where(&pins, |_| true) {
+            for tree in part.nodes(&pins) {
                 // A version that is not saved yet may have this node outside the page. Its save must record it again.
                 tree.label().set_mark(0);
                 if let Some(segment) = pins.stored(tree) {

@@ -93,7 +93,7 @@ impl Recovery {
             segments.par_sort_unstable_by(|one, other| one.label().position().cmp(&other.label().position()));
             let page = |branch: Tree| branch.paged_if_full(Access { shape, storage: &storage });
             let root = Root((!segments.is_empty()).then(|| build_crown(shape, &segments, &page)).transpose()?);
-            root.nodes_where(&Pins::default(), |_| true).for_each(|tree| tree.label().set_mark(SAVED));
+            root.nodes(&Pins::default()).for_each(|tree| tree.label().set_mark(SAVED));
             Ok(root)
         });
         let roots = roots.collect::<Result<Vec<_>, Malformed>>()?;
