@@ -10,13 +10,15 @@
 //! ```
 
 mod edit;
+mod items;
 
-pub use edit::{Edit, Selection, apply, apply_into, insert};
+pub use edit::{Edit, Selection, apply, insert};
+pub use items::Items;
 
 use crate::{
     bits, rule,
     seals::{SealBatch, SealId},
-    varint, with_stack,
+    varint,
 };
 use smallvec::SmallVec;
 use std::hint::select_unpredictable;
@@ -31,8 +33,6 @@ pub const BASE_PAGE_ROWS: usize = 24;
 /// The same for a tail, where every insert hashes one page again.
 pub const TAIL_PAGE_ROWS: usize = 4;
 
-/// A subtree with no more rows than this is too shallow to need a check of the stack. No page is larger.
-const SHALLOW_ROWS_MAX: usize = 64;
 /// With its fork and its share of a seal. Shorter rows only make a vector grow.
 const USUAL_ROW_BYTES_MIN: usize = 40;
 
@@ -57,15 +57,9 @@ impl<'a> Item<'a> {
     }
 }
 
-pub fn read(run: &[u8]) -> Result<Vec<Item<'_>>, Malformed> {
-    let mut items = Vec::new();
-    read_into(run, &mut items).map(|()| items)
-}
-
-/// The same, into an empty vector.
-pub fn read_into<'a>(run: &'a [u8], items: &mut Vec<Item<'a>>) -> Result<(), Malformed> {
+pub fn read(run: &[u8]) -> Result<Items<'_>, Malformed> {
     let mut reader = Reader(run);
-    items.reserve(run.len() / USUAL_ROW_BYTES_MIN + 1);
+    let mut items = Items::with_capacity((run.len() / USUAL_ROW_BYTES_MIN + 1).min(rule::SEGMENT_WEIGHT as usize));
     while !reader.0.is_empty() {
         let rows = reader.varint()? as u16;
         let page_seal = reader.bytes()?;
@@ -78,7 +72,7 @@ pub fn read_into<'a>(run: &'a [u8], items: &mut Vec<Item<'a>>) -> Result<(), Mal
             (first.page_rows, first.page_seal) = (rows, page_seal);
         }
     }
-    Ok(())
+    Ok(items)
 }
 
 /// Reads only the rows of a run.
@@ -133,12 +127,42 @@ struct Page {
     seal_at: u32,
 }
 
+/// A subtree whose nodes are in a batch.
+struct Subtree {
+    /// The position of its first row.
+    start: usize,
+    seal: SealId,
+}
+
 impl Sealed {
     /// Divides a run into pages, and adds its nodes to `batch`.
     pub fn new(batch: &mut SealBatch, items: &[Item], page_rows: usize) -> Result<Self, Malformed> {
-        let mut sealer = Sealer { batch, page_rows, pages: Pages::new() };
-        let root = (!items.is_empty()).then(|| sealer.add_pages(items)).transpose()?;
-        Ok(Self { root, pages: sealer.pages })
+        let mut pages = Pages::new();
+        // The subtrees that still lack their right siblings, from left to right.
+        let mut open = SmallVec::<[Subtree; 32]>::new();
+        let mut end = 0;
+        while end < items.len() {
+            let (rows, seal) = match unchanged_page(items, end, page_rows) {
+                Some(page) => (page.len(), batch.known(page[0].page_seal)),
+                None => (1, batch.leaf(items[end].row)?),
+            };
+            let mut right = Subtree { start: end, seal };
+            end += rows;
+            // A branch is complete once the next row forks off above it.
+            let is_complete = |right: &Subtree| items.get(end).is_none_or(|next| next.fork < items[right.start].fork);
+            pages.push(Page { rows: rows as u16, seal, seal_at: 0 });
+            while is_complete(&right)
+                && let Some(left) = open.pop()
+            {
+                right = Subtree { seal: batch.branch(left.seal, right.seal)?, ..left };
+                if end - right.start <= page_rows {
+                    pages.truncate(pages.len() - 2);
+                    pages.push(Page { rows: (end - right.start) as u16, seal: right.seal, seal_at: 0 });
+                }
+            }
+            open.push(right);
+        }
+        Ok(Self { root: open.pop().map(|root| root.seal), pages })
     }
 
     /// The number of rows and the seal of each page.
@@ -200,6 +224,16 @@ pub fn stored_seal<'a>(subtree: &[Item<'a>]) -> Option<&'a [u8]> {
     is_unchanged.then_some(first.page_seal)
 }
 
+/// The rows from `start` on, if they are a stored page of at most `rows_max` rows that is still a subtree of `items`.
+#[inline(always)]
+fn unchanged_page<'s, 'a>(items: &'s [Item<'a>], start: usize, rows_max: usize) -> Option<&'s [Item<'a>]> {
+    let rows = Some(usize::from(items[start].page_rows)).filter(|rows| (1..=rows_max).contains(rows))?;
+    let page = items.get(start..start + rows)?;
+    stored_seal(page)?;
+    let fork_around = (start > 0).then_some(page[0].fork).max(items.get(start + rows).map(|next| next.fork));
+    page[1..].iter().all(|item| Some(item.fork) > fork_around).then_some(page)
+}
+
 /// The position of the row that a descent by the bits of `key` ends at. If any row has that key, it is this one.
 pub fn descend(forks: impl Iterator<Item = u16>, key: &[u8]) -> usize {
     let mut descent = Descent::towards(key);
@@ -235,44 +269,5 @@ impl<'k> Descent<'k> {
         let turn = select_unpredictable(turns_right, u16::MAX, fork);
         self.left_turn = select_unpredictable(is_in_reach, turn, self.left_turn);
         is_in_reach & turns_right
-    }
-}
-
-struct Sealer<'b, 's> {
-    batch: &'b mut SealBatch<'s>,
-    page_rows: usize,
-    pages: Pages,
-}
-
-impl Sealer<'_, '_> {
-    fn add_pages(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
-        if items.len() > SHALLOW_ROWS_MAX {
-            return with_stack(|| self.add_branch(items, Self::add_pages));
-        }
-        if items.len() > self.page_rows {
-            return self.add_branch(items, Self::add_pages);
-        }
-        let seal = self.add_subtree(items)?;
-        self.pages.push(Page { rows: items.len() as u16, seal, seal_at: 0 });
-        Ok(seal)
-    }
-
-    fn add_subtree(&mut self, items: &[Item]) -> Result<SealId, Malformed> {
-        match (stored_seal(items), items) {
-            (Some(seal), _) => Ok(self.batch.known(seal)),
-            (None, [only]) => self.batch.leaf(only.row),
-            (None, _) => self.add_branch(items, Self::add_subtree),
-        }
-    }
-
-    fn add_branch(
-        &mut self,
-        items: &[Item],
-        add_child: impl Fn(&mut Self, &[Item]) -> Result<SealId, Malformed>,
-    ) -> Result<SealId, Malformed> {
-        let (left, right) = split(items);
-        let left = add_child(self, left)?;
-        let right = add_child(self, right)?;
-        self.batch.branch(left, right)
     }
 }

@@ -18,6 +18,20 @@ pub trait Reusable: Default + 'static {
     fn pool() -> &'static LocalKey<Pool<Self>>;
     fn clear(&mut self);
     fn memory_bytes(&self) -> usize;
+
+    /// An empty one.
+    fn take_from_pool() -> Self {
+        Self::pool().with_borrow_mut(Vec::pop).unwrap_or_default()
+    }
+
+    fn return_to_pool(mut self) {
+        Self::pool().with_borrow_mut(|pool| {
+            if pool.iter().chain([&self]).map(Self::memory_bytes).sum::<usize>() <= Self::KEPT_BYTES_MAX {
+                self.clear();
+                pool.push(self);
+            }
+        });
+    }
 }
 
 /// It starts empty, and goes back to its thread's pool when it is dropped.
@@ -27,18 +41,13 @@ pub struct Scratch<T: Reusable> {
 
 impl<T: Reusable> Default for Scratch<T> {
     fn default() -> Self {
-        Self { value: T::pool().with_borrow_mut(Vec::pop).unwrap_or_default() }
+        Self { value: T::take_from_pool() }
     }
 }
 
 impl<T: Reusable> Drop for Scratch<T> {
     fn drop(&mut self) {
-        T::pool().with_borrow_mut(|pool| {
-            if pool.iter().chain([&self.value]).map(T::memory_bytes).sum::<usize>() <= T::KEPT_BYTES_MAX {
-                self.value.clear();
-                pool.push(mem::take(&mut self.value));
-            }
-        });
+        mem::take(&mut self.value).return_to_pool();
     }
 }
 
@@ -77,7 +86,7 @@ impl Reusable for Vec<u8> {
 
 #[test]
 fn a_buffer_comes_back_empty_unless_it_is_too_large_to_keep() {
-    for (length, is_kept) in [(1000, true), (Vec::KEPT_BYTES_MAX + 1, false)] {
+    for (length, is_kept) in [(1000, true), (Vec::<u8>::KEPT_BYTES_MAX + 1, false)] {
         Scratch::<Vec<u8>>::default().resize(length, 1);
         let next = Scratch::<Vec<u8>>::default();
         assert_eq!((next.len(), next.capacity() >= length), (0, is_kept));

@@ -44,9 +44,13 @@ pub fn read(reader: &mut Reader) -> Result<u64, Malformed> {
         reader.0 = &reader.0[last_bytes.trailing_zeros() as usize / 8 + 1..];
         return Ok(gather(word & (last_bytes ^ (last_bytes - 1))));
     }
-    let [ninth @ ..0x80, rest @ ..] = rest else { return reader.varint() };
-    reader.0 = rest;
-    Ok(gather(word) | u64::from(*ninth) << 56)
+    // Half of all random numbers have a tenth byte, so this does not branch on that.
+    let &[ninth, tenth, ..] = rest else { return reader.varint() };
+    if (ninth >= 0x80) & (tenth != 1) {
+        return reader.varint();
+    }
+    reader.0 = &rest[1 + usize::from(ninth >> 7)..];
+    Ok(gather(word) | u64::from(ninth) << 56)
 }
 
 /// Puts each seven of the low 56 bits into a byte of their own.

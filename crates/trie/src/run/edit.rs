@@ -1,6 +1,6 @@
 //! Inserting and deleting rows in a run. Working out a row's key is slow, so it is done for only one old row per edit.
 
-use super::{Item, descend};
+use super::{Item, Items, descend};
 use crate::{Shape, bits, scratch::Scratch, shape::Keys};
 use smallvec::SmallVec;
 use troth_model::{KEY_BYTES_MAX, Malformed};
@@ -16,20 +16,8 @@ pub fn apply<'k, 'a>(
     shape: &Shape,
     old: &[Item<'a>],
     edits: impl ExactSizeIterator<Item = Edit<'k, 'a>>,
-) -> Result<Vec<Item<'a>>, Malformed> {
-    let mut new = Vec::new();
-    apply_into(shape, old, edits, &mut new).map(|()| new)
-}
-
-/// The same, into an empty vector.
-pub fn apply_into<'k, 'a>(
-    shape: &Shape,
-    old: &[Item<'a>],
-    edits: impl ExactSizeIterator<Item = Edit<'k, 'a>>,
-    new: &mut Vec<Item<'a>>,
-) -> Result<(), Malformed> {
-    new.reserve(old.len() + edits.len());
-    let mut out = Selection { items: std::mem::take(new), least_fork: u16::MAX };
+) -> Result<Items<'a>, Malformed> {
+    let mut out = Selection::with_capacity(old.len() + edits.len());
     let mut next_old = 0;
     // If an edit was the last thing to be placed: its key, and its fork with the next old row.
     let mut last_edit: Option<(&[u8], u16)> = None;
@@ -54,8 +42,7 @@ pub fn apply_into<'k, 'a>(
         last_edit = Some((key, place.fork_after));
     }
     copy(&old[next_old..], &mut last_edit, &mut out);
-    *new = out.items;
-    Ok(())
+    Ok(out.items)
 }
 
 /// Returns `old` with more rows, which are in key order.
@@ -63,7 +50,7 @@ pub fn insert<'a>(
     shape: &Shape,
     old: &[Item<'a>],
     rows: impl IntoIterator<Item = &'a [u8]>,
-) -> Result<Vec<Item<'a>>, Malformed> {
+) -> Result<Items<'a>, Malformed> {
     let mut keys = Keys::new(shape);
     let mut all = Scratch::<Vec<u8>>::default();
     let with_key = |row| {
@@ -158,13 +145,13 @@ impl Place {
 
 /// Some of the rows of a run, with their forks corrected: two rows fork at the least of the forks between them.
 pub struct Selection<'a> {
-    pub items: Vec<Item<'a>>,
+    pub items: Items<'a>,
     least_fork: u16,
 }
 
 impl<'a> Selection<'a> {
     pub fn with_capacity(rows: usize) -> Self {
-        Self { items: Vec::with_capacity(rows), least_fork: u16::MAX }
+        Self { items: Items::with_capacity(rows), least_fork: u16::MAX }
     }
 
     /// Every row of the run must be offered, in order.

@@ -4,7 +4,7 @@ use super::{Segment, TailBytes};
 use crate::{
     Shape, bits,
     rule::{self, FOLD_WEIGHT, GENESIS_VERSION, SEGMENT_WEIGHT},
-    run::{self, Item, Selection},
+    run::{self, Item, Items, Selection},
     shape::Keys,
     waiting::{KeyBytes, NetChange},
 };
@@ -12,8 +12,8 @@ use troth_model::Malformed;
 
 /// The rows of a segment, which has at least one.
 pub struct Divided<'a> {
-    pub base: Vec<Item<'a>>,
-    pub tail: Vec<Item<'a>>,
+    pub base: Items<'a>,
+    pub tail: Items<'a>,
     pub weight: u32,
     /// See [`super::BaseFacts::newest_version`].
     pub newest_in_base: i64,
@@ -44,7 +44,7 @@ impl<'a> Divided<'a> {
         }
         let removals = Vec::from_iter(changes.iter().filter(|change| change.existed).map(|one| (&one.key[..], None)));
         let thinned = (!removals.is_empty()).then(|| run::apply(shape, base, removals.into_iter())).transpose()?;
-        let older = thinned.as_deref().unwrap_or(base);
+        let older = thinned.as_ref().map_or(base, |thinned| thinned);
         // All of these arrive after all of the older rows.
         let newer = run::apply(shape, &tail_items(tail, base.len())?, changes.iter().map(NetChange::edit))?;
 
@@ -57,7 +57,7 @@ impl<'a> Divided<'a> {
             Ok(Some(Self { base: merged(shape, older, &divided.base)?, ..divided }))
         } else if weight >= FOLD_WEIGHT && segment.base.newest_version == GENESIS_VERSION {
             // The base takes one row of the genesis state, and therefore all of them.
-            Ok(Some(Self { base: older.to_vec(), tail: newer, weight, newest_in_base: GENESIS_VERSION }))
+            Ok(Some(Self { base: older.into(), tail: newer, weight, newest_in_base: GENESIS_VERSION }))
         } else {
             Ok(None)
         }
@@ -100,19 +100,15 @@ impl<'a> Divided<'a> {
 }
 
 /// The rows of the base and of the tail together.
-pub fn with_tail<'a>(
-    shape: &Shape,
-    base: &[Item<'a>],
-    tail: Option<&'a TailBytes>,
-) -> Result<Vec<Item<'a>>, Malformed> {
+pub fn with_tail<'a>(shape: &Shape, base: &[Item<'a>], tail: Option<&'a TailBytes>) -> Result<Items<'a>, Malformed> {
     merged(shape, base, &tail_items(tail, base.len())?)
 }
 
 /// The tail's rows. They are numbered after those of a base of `base_rows`, so that the pages of both keep their seals.
-pub fn tail_items(tail: Option<&TailBytes>, base_rows: usize) -> Result<Vec<Item<'_>>, Malformed> {
-    let Some(tail) = tail else { return Ok(Vec::new()) };
+pub fn tail_items(tail: Option<&TailBytes>, base_rows: usize) -> Result<Items<'_>, Malformed> {
+    let Some(tail) = tail else { return Ok(Items::default()) };
     let (_, mut items) = tail.read()?;
-    for item in &mut items {
+    for item in items.iter_mut() {
         item.origin = item.origin.map(|origin| base_rows as u16 + origin);
         item.stored_at = None;
     }
@@ -120,7 +116,7 @@ pub fn tail_items(tail: Option<&TailBytes>, base_rows: usize) -> Result<Vec<Item
 }
 
 /// The rows of both. Each row of `base` must have an origin.
-fn merged<'a>(shape: &Shape, base: &[Item<'a>], more: &[Item<'a>]) -> Result<Vec<Item<'a>>, Malformed> {
+fn merged<'a>(shape: &Shape, base: &[Item<'a>], more: &[Item<'a>]) -> Result<Items<'a>, Malformed> {
     let mut items = run::insert(shape, base, more.iter().map(|item| item.row))?;
     for (item, added) in items.iter_mut().filter(|item| item.origin.is_none()).zip(more) {
         *item = Item { fork: item.fork, ..*added };

@@ -5,7 +5,11 @@
 //! made for each look-up that is charged as if it found nothing.
 
 use super::TailBytes;
-use crate::{Shape, run::Item, shape::Keys};
+use crate::{
+    Shape,
+    run::{Item, Items},
+    shape::Keys,
+};
 use troth_model::{Era, Malformed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,7 +37,7 @@ impl Filter {
     }
 
     pub fn of_tail(shape: &Shape, tail: &TailBytes) -> Result<Self, Malformed> {
-        Self::of(shape, &[&if is_searched_by_key(shape) { tail.read()?.1 } else { Vec::new() }])
+        Self::of(shape, &[&if is_searched_by_key(shape) { tail.read()?.1 } else { Items::default() }])
     }
 
     /// An empty filter rules nothing out.

@@ -9,7 +9,7 @@
 
 use crate::{
     Shape, rule,
-    run::{self, Item, Selection},
+    run::{self, Item, Items, Selection},
     shape::Keys,
 };
 use std::sync::Arc;
@@ -73,7 +73,7 @@ impl Patch {
     }
 
     /// Returns the patched base as if it had been read from a run of its own.
-    pub fn apply<'a>(&'a self, shape: &Shape, stored: &[Item<'a>]) -> Result<Vec<Item<'a>>, Malformed> {
+    pub fn apply<'a>(&'a self, shape: &Shape, stored: &[Item<'a>]) -> Result<Items<'a>, Malformed> {
         let Parts { removed, added, mut changed_pages } = self.parts()?;
         let mut removed = removed.into_iter().peekable();
         let mut kept = Selection::with_capacity(stored.len());
@@ -82,7 +82,7 @@ impl Patch {
         }
         let mut items = run::insert(shape, &kept.items, added)?;
 
-        for (position, item) in (0..).zip(&mut items) {
+        for (position, item) in (0..).zip(items.iter_mut()) {
             item.origin = Some(position);
         }
         while !changed_pages.0.is_empty() {

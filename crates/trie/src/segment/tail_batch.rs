@@ -1,24 +1,13 @@
 //! The usual case of a write: a change to a segment's tail that leaves its base alone. Many are hashed together.
 
 use super::{Contents, Image, Loaded, Patch, Segment, SegmentBody, Tail, TailBytes, tail::UnhashedTail};
-use crate::{
-    StoreError, rule,
-    run::{self, Item},
-    scratch::Scratch,
-    seals::SealBatch,
-    storage::Access,
-    waiting::NetChange,
-};
-use std::{mem, sync::Arc};
+use crate::{StoreError, rule, run, seals::SealBatch, storage::Access, waiting::NetChange};
+use std::sync::Arc;
 
 pub struct TailBatch<'a> {
     access: Access<'a>,
     seals: SealBatch<'a>,
-    /// The new tails, one after another.
-    buffer: Scratch<Vec<u8>>,
     segments: Vec<NextSegment<'a>>,
-    /// Empty vectors for a tail's rows before and after its changes. Reused memory is in the processor's cache.
-    spare: [Vec<Item<'static>>; 2],
 }
 
 /// The next version of a segment, until it has its hash.
@@ -40,13 +29,7 @@ pub enum TailChange {
 
 impl<'a> TailBatch<'a> {
     pub fn new(access: Access<'a>, expected_segments: usize) -> Self {
-        Self {
-            access,
-            seals: SealBatch::new(access.shape),
-            buffer: Scratch::default(),
-            segments: Vec::with_capacity(expected_segments),
-            spare: Default::default(),
-        }
+        Self { access, seals: SealBatch::new(access.shape), segments: Vec::with_capacity(expected_segments) }
     }
 
     /// Adds what `segment` becomes after `changes`, if only its tail changes. It reads the image only for a parked tail.
@@ -72,9 +55,8 @@ impl<'a> TailBatch<'a> {
         let parked_tail = loaded.as_ref().map_or(Ok(None), Loaded::tail)?;
         let old_tail = contents.tail.resident().or(parked_tail.as_ref());
         let (base_seal, old_run) = old_tail.map_or(Ok((label.seal, &[][..])), TailBytes::parts)?;
-        let [mut old, mut new]: [Vec<Item>; 2] = mem::take(&mut self.spare);
-        run::read_into(old_run, &mut old)?;
-        run::apply_into(shape, &old, changes.iter().map(NetChange::edit), &mut new)?;
+        let old = run::read(old_run)?;
+        let new = run::apply(shape, &old, changes.iter().map(NetChange::edit))?;
 
         let old_rows_kept = new.iter().filter(|item| item.origin.is_some()).count();
         let is_every_removal_in_tail = old.len() - old_rows_kept == removals;
@@ -83,8 +65,7 @@ impl<'a> TailBatch<'a> {
             return Ok(TailChange::NeedsRebuild(loaded));
         }
 
-        let tail = UnhashedTail::write(&mut self.seals, base_seal, &new, &mut self.buffer)?;
-        self.spare = [old, new].map(emptied);
+        let tail = UnhashedTail::write(&mut self.seals, base_seal, &new)?;
         // Without a base, the image held only the parked tail.
         let image = contents.image.filter(|_| !base_seal.is_empty());
         // A removal might allow a longer prefix, but only the base could tell, and a shorter one does no harm.
@@ -95,19 +76,13 @@ impl<'a> TailBatch<'a> {
 
     /// The new segments, in the order in which they were added.
     pub fn finish(self) -> impl Iterator<Item = Segment> {
-        let Self { mut seals, mut buffer, segments, .. } = self;
+        let Self { mut seals, segments, .. } = self;
         seals.hash();
         segments.into_iter().map(move |NextSegment { old, image, patch, tail, weight, prefix_bits }| {
             let seal = seals.seal(tail.segment_seal);
-            let tail = tail.finish(&seals, &mut buffer).map_or(Tail::Empty, Tail::Dirty);
+            let tail = tail.finish(&seals).map_or(Tail::Empty, Tail::Dirty);
             let body = SegmentBody::new(weight, old.base, Contents { image, patch, tail });
             Segment::new(body, seal, old.label().prefix, prefix_bits)
         })
     }
-}
-
-/// The same allocation with no items, so that it can outlive the run that they were read from.
-fn emptied(mut items: Vec<Item>) -> Vec<Item<'static>> {
-    items.clear();
-    items.into_iter().map(|_| unreachable!("the vector is empty")).collect()
 }
