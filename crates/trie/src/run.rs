@@ -240,14 +240,16 @@ pub fn descend(forks: impl Iterator<Item = u16>, key: &[u8]) -> usize {
     forks.enumerate().skip(1).fold(0, |position, (n, fork)| if descent.moves_to(fork) { n } else { position })
 }
 
-/// The row itself, straight from the run's bytes. `None` if the run is empty.
-pub fn nearest<'a>(run: &'a [u8], key: &[u8]) -> Result<Option<&'a [u8]>, Malformed> {
+/// The same with the row itself, straight from the run's bytes. `None` if the run is empty.
+pub fn nearest<'a>(run: &'a [u8], key: &[u8]) -> Result<Option<(usize, &'a [u8])>, Malformed> {
     let (mut rows, mut descent) = (Rows::new(run), Descent::towards(key));
-    let mut nearest = rows.next_row()?;
+    let Some(first) = rows.next_row()? else { return Ok(None) };
+    let (mut nearest, mut position) = ((0, first), 0);
     while let Some((fork, row)) = rows.next_with_fork()? {
-        nearest = select_unpredictable(descent.moves_to(fork), Some(row), nearest);
+        position += 1;
+        nearest = select_unpredictable(descent.moves_to(fork), (position, row), nearest);
     }
-    Ok(nearest)
+    Ok(Some(nearest))
 }
 
 /// A descent that is shown the forks of a run in their order.

@@ -327,7 +327,7 @@ impl Access<'_> {
         self.kept_image(image).map_or_else(|| image.load(&self.storage.file), |bytes| Ok(LoadedImage::Shared(bytes)))
     }
 
-    fn kept_image(self, image: &Arc<Image>) -> Option<ImageBytes> {
+    pub fn kept_image(self, image: &Arc<Image>) -> Option<ImageBytes> {
         match self.storage.cache.peek(&self.image_key(image)) {
             Some(Cached::Image { bytes, .. }) => Some(bytes),
             _ => None,

@@ -12,6 +12,7 @@ use crate::{
     run::{self, Item, Items, Selection},
     shape::Keys,
 };
+use smallvec::SmallVec;
 use std::sync::Arc;
 use troth_model::{
     Malformed,
@@ -27,8 +28,8 @@ pub struct Patch(pub Arc<[u8]>);
 
 struct Parts<'a> {
     /// Positions in the image's base.
-    removed: Vec<u64>,
-    added: Vec<&'a [u8]>,
+    removed: SmallVec<[u64; 8]>,
+    added: SmallVec<[&'a [u8]; 8]>,
     changed_pages: Reader<'a>,
 }
 
@@ -100,9 +101,21 @@ impl Patch {
         Ok(items)
     }
 
-    pub fn adds(&self, shape: &Shape, key: &[u8]) -> Result<bool, Malformed> {
+    /// The only row of the patched base that could have `key`. `stored` is that of the image's base, with its position.
+    pub fn candidate<'a>(
+        &'a self,
+        shape: &Shape,
+        key: &[u8],
+        stored: Option<(usize, &'a [u8])>,
+    ) -> Result<Option<&'a [u8]>, Malformed> {
+        let Parts { removed, added, .. } = self.parts()?;
         let mut keys = Keys::new(shape);
-        self.parts()?.added.into_iter().try_fold(false, |found, row| Ok(found || keys.of(row)? == key))
+        for row in added {
+            if keys.of(row)? == key {
+                return Ok(Some(row));
+            }
+        }
+        Ok(stored.filter(|&(position, _)| !removed.contains(&(position as u64))).map(|(_, row)| row))
     }
 
     fn parts(&self) -> Result<Parts<'_>, Malformed> {
