@@ -4,6 +4,7 @@ use crate::{
     Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, WantedReads, effort::Forecast, merge::merge,
     rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
 };
+use foldhash::HashMap;
 use std::sync::Arc;
 
 /// A key, with the row to insert or `None` to delete its row.
@@ -14,12 +15,16 @@ const BYTES_PER_CHANGE: usize = 2048;
 const BYTES_PER_REHASHED_WEIGHT: usize = 96;
 /// A draft asks the disk itself for so many reads that nobody has taken, as in the middle of a large transaction.
 const WANTED_READS_MAX: usize = 256;
+const FOUND_ROWS_MAX: usize = 448;
+const FOUND_ROW_BYTES_MAX: usize = 256;
 
 /// A trie that is being changed. Changes wait until the trie is scanned or finished. After an error, drop it.
 pub struct TrieMut<'a> {
     access: Access<'a>,
     root: Root,
     waiting: Waiting,
+    /// Short rows of `root` that were looked up. Most of a block's foreign keys lead to a few rows.
+    found: HashMap<Box<[u8]>, Arc<[u8]>>,
     forecast: Forecast,
     new_bytes: usize,
 }
@@ -30,6 +35,7 @@ impl<'a> TrieMut<'a> {
             access: Access { shape, storage },
             root: root.clone(),
             waiting: Waiting::default(),
+            found: HashMap::default(),
             forecast: Forecast::default(),
             new_bytes: 0,
         }
@@ -76,10 +82,16 @@ impl<'a> TrieMut<'a> {
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
-        match self.waiting.get(key) {
-            Some(row) => Ok(row.clone()),
-            None => self.root.find_with(self.access, key, &mut self.forecast.kept_combs),
+        if let Some(row) = self.waiting.get(key) {
+            return Ok(row.clone());
         }
+        if let Some(row) = self.found.get(key) {
+            return Ok(Some(row.clone()));
+        }
+        let row = self.root.find_with(self.access, key, &mut self.forecast.kept_combs)?;
+        let is_kept = |row: &Arc<[u8]>| row.len() <= FOUND_ROW_BYTES_MAX && self.found.len() < FOUND_ROWS_MAX;
+        self.found.extend(row.clone().filter(is_kept).map(|row| (key.into(), row)));
+        Ok(row)
     }
 
     /// The top of the trie with every change so far.
@@ -100,6 +112,7 @@ impl<'a> TrieMut<'a> {
         let changes = self.waiting.take();
         if !changes.is_empty() {
             self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
+            self.found = HashMap::default();
             self.forecast = Forecast::default();
         }
         Ok(())

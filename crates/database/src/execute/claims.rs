@@ -8,7 +8,9 @@ use super::{
     work::Work,
 };
 use crate::{State, choose::Sought, price};
-use std::collections::{BTreeMap, btree_map::Entry};
+use foldhash::HashMap;
+use smallvec::{SmallVec, smallvec};
+use std::collections::{BTreeMap, hash_map::Entry};
 use troth_model::{
     Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Reason, RuleKind, Scalar, Table, TableId, Tally,
     Unmet, Value,
@@ -46,9 +48,9 @@ pub struct Balances {
     /// Whether every group of the parent state is known to keep its rule, so that a harmless change needs no check.
     skips_harmless: bool,
     /// The figures after the block's committed transactions.
-    committed: BTreeMap<GroupName, Figures>,
+    committed: HashMap<GroupName, Figures>,
     /// What the current transaction has added.
-    changes: BTreeMap<GroupName, Figures>,
+    changes: HashMap<GroupName, Figures>,
     /// Groups that were added up beforehand, and the work that it took. Whoever touches one first pays
     /// that, so the block comes out just as it would have without them.
     pub foreseen: Foreseen,
@@ -58,9 +60,11 @@ pub type Foreseen = BTreeMap<GroupName, (Vec<i128>, u64)>;
 
 /// A group that goes unread is still held until its block ends. This is about the least that adding one up costs.
 const WORK_PER_UNREAD_GROUP: u64 = 10;
+/// Of one transaction.
+const USUAL_GROUPS_MAX: usize = 8;
 
 struct Figures {
-    values: Vec<i128>,
+    values: SmallVec<[i128; 2]>,
     /// Beyond those of the parent state, which are counted only if the group may have none left.
     rows_added: i128,
     /// Until a check needs the parent state's figures, `values` holds only what has been added to them.
@@ -69,7 +73,7 @@ struct Figures {
 
 impl Figures {
     fn none(count: usize) -> Self {
-        Self { values: vec![0; count], rows_added: 0, includes_parent: false }
+        Self { values: smallvec![0; count], rows_added: 0, includes_parent: false }
     }
 
     fn add(&mut self, values: &[i128]) {
@@ -78,7 +82,7 @@ impl Figures {
 }
 
 /// A table, the number of one of its rules, and the values that the rule groups by.
-pub type GroupName = (TableId, usize, Vec<Value>);
+pub type GroupName = (TableId, usize, SmallVec<[Value; 1]>);
 
 impl Balances {
     pub fn of_block(parent: &State) -> Self {
@@ -112,12 +116,18 @@ impl Balances {
 
     pub fn forget_changes(&mut self) {
         self.changes.clear();
+        // Emptying a map takes as long as it has room, and the next transaction would not pay for that.
+        self.changes.shrink_to(USUAL_GROUPS_MAX);
     }
 
     /// Checks every group that the transaction touched. Only if all hold are its changes kept.
     pub fn settle(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
-        let mut changed = std::mem::take(&mut self.changes);
-        for (name @ (id, number, group), figures) in &mut changed {
+        let mut changed = SmallVec::<[_; 1]>::from_iter(self.changes.drain());
+        self.forget_changes();
+        // The first group that fails is named in the receipt.
+        changed.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+        for (name, figures) in &mut changed {
+            let (id, number, group) = &*name;
             let table = &parent.0.schema.enforced[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };

@@ -30,15 +30,20 @@ pub fn values(row: &[Cell]) -> Vec<Value> {
 
 pub fn encode(row: &[Cell]) -> Vec<u8> {
     let mut out = Vec::with_capacity(8 * row.len());
-    wire::put_wide(&mut out, row.iter().rev().fold(0, |present, cell| present << 1 | u128::from(*cell != Cell::Null)));
+    write(row, &mut out);
+    out
+}
+
+/// Appends the row's bytes.
+pub fn write(row: &[Cell], out: &mut Vec<u8>) {
+    wire::put_wide(out, row.iter().rev().fold(0, |present, cell| present << 1 | u128::from(*cell != Cell::Null)));
     for cell in row {
         match cell {
             Cell::Null => {}
-            Cell::Int(n) => wire::put_signed(&mut out, *n),
-            Cell::Bytes(bytes) => wire::put_bytes(&mut out, bytes),
+            Cell::Int(n) => wire::put_signed(out, *n),
+            Cell::Bytes(bytes) => wire::put_bytes(out, bytes),
         }
     }
-    out
 }
 
 /// Reads one row into `row`, replacing what it held.

@@ -95,12 +95,8 @@ impl Key {
     pub fn write(&self, row: &[Cell], era: Era, key: &mut Vec<u8>) {
         for (n, part) in self.parts.iter().enumerate() {
             match *part {
-                KeyPart::One(term) => {
-                    let cell =
-                        if let Term::Column(column) = term { row::cell(row, column) } else { self.coarse(term, row) };
-                    key.push((cell == Cell::Null).into());
-                    put(key, cell, TEXT_BYTES_KEPT);
-                }
+                KeyPart::One(Term::Column(column)) => put_nullable(key, row.get(column.index()).unwrap_or(&Cell::Null)),
+                KeyPart::One(term) => put_nullable(key, &self.coarse(term, row)),
                 KeyPart::Interleave(first, second) => {
                     let [first, second] = [first, second].map(|term| spread(self.axis(term, &self.parts[..n], row)));
                     key.extend((first << 1 | second).to_be_bytes());
@@ -109,11 +105,12 @@ impl Key {
         }
         let version = (era == Era::History).then_some(&ColumnId::SINCE);
         for &column in self.primary_key.iter().chain(version) {
-            put(key, row::cell(row, column), usize::MAX);
+            put(key, row.get(column.index()).unwrap_or(&Cell::Null), usize::MAX);
         }
     }
 
     /// The value of a term, with times cut to whole seconds. Periods and quadtrees are made for those.
+    #[inline(always)]
     fn coarse<'a>(&self, term: Term, row: &[Cell<'a>]) -> Cell<'a> {
         let cell = row::cell(row, term.column());
         let Cell::Int(n) = cell else { return cell };
@@ -138,19 +135,32 @@ impl Key {
     }
 }
 
-#[inline]
-fn put(key: &mut Vec<u8>, cell: Cell, bytes_kept: usize) {
-    match cell {
+#[inline(always)]
+fn put_nullable(key: &mut Vec<u8>, cell: &Cell) {
+    key.push(matches!(cell, Cell::Null).into());
+    put(key, cell, TEXT_BYTES_KEPT);
+}
+
+#[inline(always)]
+fn put(key: &mut Vec<u8>, cell: &Cell, bytes_kept: usize) {
+    match *cell {
         Cell::Null => {}
-        Cell::Int(n) => key.extend(unsigned(n).to_be_bytes()),
-        Cell::Bytes(bytes) => {
-            for piece in bytes[..bytes.len().min(bytes_kept)].split_inclusive(|&byte| byte == 0) {
-                key.extend_from_slice(piece);
-                key.extend(piece.ends_with(&[0]).then_some(0xff));
-            }
-            key.extend([0, 0]);
-        }
+        Cell::Int(n) => key.extend_from_slice(&unsigned(n).to_be_bytes()),
+        Cell::Bytes(bytes) => put_escaped(key, &bytes[..bytes.len().min(bytes_kept)]),
     }
+}
+
+fn put_escaped(key: &mut Vec<u8>, bytes: &[u8]) {
+    // Nearly all bytes have no zero, and searching for one takes them a word at a time.
+    if bytes.contains(&0) {
+        for piece in bytes.split_inclusive(|&byte| byte == 0) {
+            key.extend_from_slice(piece);
+            key.extend(piece.ends_with(&[0]).then_some(0xff));
+        }
+    } else {
+        key.extend_from_slice(bytes);
+    }
+    key.extend([0, 0]);
 }
 
 fn unsigned(n: i64) -> u64 {
