@@ -15,6 +15,8 @@ const BATCH_LEN_MAX: usize = 512;
 /// Up to so many batches of gossip are checked on the caller's thread. The usual gossip then neither queues behind a
 /// block's execution in the thread pool, nor takes every core from the queries.
 const SERIAL_BATCHES_MAX: usize = 2;
+/// Decoding so much of a block takes less CPU than waking the pool's threads.
+const SERIAL_BYTES_MAX: usize = 128 << 10;
 
 /// A transaction whose signature has been found good. Its statements may still be malformed.
 pub struct WellSigned(SignedTransaction);
@@ -43,8 +45,13 @@ pub fn check_new(transactions: &[&SignedTransaction], mempool: &Mempool, random:
 /// Whether every transaction is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
 pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
     let batches = into_batches(transactions, random);
-    batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
-        && transactions.par_iter().with_min_len(16).all(|transaction| check_well_formed(transaction).is_ok())
+    let are_signed = |(batch, random): (&[_], _)| SignedTransaction::all_signed(batch, random);
+    let decodes = |transaction| check_well_formed(transaction).is_ok();
+    if batches.len() <= 1 && transactions.iter().map(|one| one.bytes().len()).sum::<usize>() <= SERIAL_BYTES_MAX {
+        batches.into_iter().all(are_signed) && transactions.iter().all(decodes)
+    } else {
+        batches.into_par_iter().all(are_signed) && transactions.par_iter().with_min_len(16).all(decodes)
+    }
 }
 
 pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malformed> {
