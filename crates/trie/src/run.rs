@@ -17,14 +17,13 @@ pub use items::Items;
 
 use crate::{
     bits, rule,
-    seals::{SealBatch, SealId},
+    seals::{Gaps, SealBatch, SealId},
     varint,
 };
 use smallvec::SmallVec;
 use std::hint::select_unpredictable;
 use troth_model::{
     Malformed,
-    seal::{self, HASH_BYTES},
     wire::{self, Reader},
 };
 
@@ -123,8 +122,6 @@ type Pages = SmallVec<[Page; 12]>;
 struct Page {
     rows: u16,
     seal: SealId,
-    /// Where the seal starts in the buffer, once the run is written.
-    seal_at: u32,
 }
 
 /// A subtree whose nodes are in a batch.
@@ -150,14 +147,14 @@ impl Sealed {
             end += rows;
             // A branch is complete once the next row forks off above it.
             let is_complete = |right: &Subtree| items.get(end).is_none_or(|next| next.fork < items[right.start].fork);
-            pages.push(Page { rows: rows as u16, seal, seal_at: 0 });
+            pages.push(Page { rows: rows as u16, seal });
             while is_complete(&right)
                 && let Some(left) = open.pop()
             {
                 right = Subtree { seal: batch.branch(left.seal, right.seal)?, ..left };
                 if end - right.start <= page_rows {
                     pages.truncate(pages.len() - 2);
-                    pages.push(Page { rows: (end - right.start) as u16, seal: right.seal, seal_at: 0 });
+                    pages.push(Page { rows: (end - right.start) as u16, seal: right.seal });
                 }
             }
             open.push(right);
@@ -178,24 +175,16 @@ impl Sealed {
         heads.sum::<usize>() + rows.sum::<usize>()
     }
 
-    /// Appends the run. If that is before [`SealBatch::hash`], [`Self::fill_in`] must complete it afterwards.
-    pub fn write(&mut self, batch: &SealBatch, items: &[Item], out: &mut Vec<u8>) {
+    /// Appends the run.
+    pub fn write(&self, batch: &SealBatch, items: &[Item], out: &mut Vec<u8>, gaps: &mut Gaps) {
         let mut rows = with_stored_forks(items);
-        for page in &mut self.pages {
-            let seal = batch.seal(page.seal);
+        for page in &self.pages {
             wire::put_varint(out, page.rows.into());
-            wire::put_bytes(out, seal);
-            page.seal_at = (out.len() - seal.len()) as u32;
+            gaps.put_seal(batch, page.seal, out);
             for (fork, row) in rows.by_ref().take(page.rows.into()) {
                 wire::put_varint(out, fork);
                 wire::put_bytes(out, row);
             }
-        }
-    }
-
-    pub fn fill_in(&self, batch: &SealBatch, buffer: &mut [u8]) {
-        for page in &self.pages {
-            buffer[page.seal_at as usize..][..HASH_BYTES].copy_from_slice(&seal::hash(batch.seal(page.seal)).0);
         }
     }
 }
@@ -208,6 +197,10 @@ fn with_stored_forks<'a>(items: &[Item<'a>]) -> impl Iterator<Item = (u64, &'a [
 
 pub fn weight(items: &[Item]) -> u32 {
     items.iter().map(|item| rule::weight(item.row)).sum()
+}
+
+pub fn fits_one_segment(items: &[Item]) -> bool {
+    items.len() < rule::SEGMENT_WEIGHT as usize && weight(items) < rule::SEGMENT_WEIGHT
 }
 
 /// Splits a subtree of two or more rows into its children.

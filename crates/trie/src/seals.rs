@@ -4,10 +4,12 @@
 //! the node is added, but puts its hash off. It then hashes all the rows, then all the branches just above them, and so on.
 
 mod arena;
+mod gaps;
 mod integers;
 mod lanes;
 mod summaries;
 
+pub use gaps::Gaps;
 pub use summaries::merge_summaries;
 
 use crate::{
@@ -69,6 +71,11 @@ impl<'a> SealBatch<'a> {
     pub fn clear(&mut self) {
         self.nodes.clear();
         self.summariser.clear();
+    }
+
+    /// The length of all its seals and rows.
+    pub fn bytes(&self) -> usize {
+        self.nodes.arena.length()
     }
 
     /// Adds a node whose seal is known already.

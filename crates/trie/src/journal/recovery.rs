@@ -15,7 +15,7 @@ use crate::{
     crown::{Pins, Tree, build_crown},
     file::Pointer,
     lock,
-    segment::{Segment, TailBatch, TailChange, codec},
+    segment::{Segment, SegmentBatch, TailChange, codec},
     storage::Access,
     waiting::NetChange,
 };
@@ -140,12 +140,14 @@ fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -
         let insert = |row: Arc<[u8]>| Ok(NetChange::first((shape.key_of(&row)?, Some(row))));
         let mut changes = appended.into_iter().map(insert).collect::<Result<Vec<_>, Malformed>>()?;
         changes.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-        let mut batch = TailBatch::new(Access { shape, storage }, 1);
-        let TailChange::Added = batch.try_add(&segment, &changes)? else {
+        let mut batch = SegmentBatch::new(Access { shape, storage }, 1);
+        let TailChange::Added = batch.try_change_tail(&segment, &changes)? else {
             return Err(Malformed("journal: rows do not fit in their tail").into());
         };
-        let changed = batch.finish().next().expect("the segment was added");
-        segment = changed;
+        batch.take(|changed| {
+            segment = changed;
+            Ok(())
+        })?;
     }
     segment.record.store(number, Relaxed);
     Ok((trie, segment))

@@ -74,6 +74,10 @@ impl Arena {
         Padded { bytes: &self.bytes[span.start as usize..], length: (span.end - span.start) as usize }
     }
 
+    pub fn length(&self) -> usize {
+        self.end
+    }
+
     pub fn clear(&mut self) {
         self.end = 0;
     }

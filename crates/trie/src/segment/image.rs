@@ -9,7 +9,9 @@ use crate::{
     Storage, StoreError,
     file::{Extent, File, Location},
     lock,
+    run::{Item, Sealed},
     scratch::Scratch,
+    seals::{Gaps, SealBatch},
     unsaved::Charge,
 };
 use std::sync::{Arc, Mutex, OnceLock};
@@ -156,15 +158,27 @@ impl Bundle {
     }
 }
 
-impl ImageBytes {
-    /// `write_base` must append `base_bytes` bytes.
-    pub fn new(base_bytes: usize, write_base: impl FnOnce(&mut Vec<u8>), tail: Option<&TailBytes>) -> Self {
-        let tail = tail.map_or(&[][..], |tail| &tail.0);
-        let mut bytes = Vec::with_capacity(base_bytes + tail.len() + 4);
+/// The start of a new image, with gaps for the hashes that a [`SealBatch`] has yet to work out.
+pub struct UnhashedImage {
+    bytes: Vec<u8>,
+    gaps: Gaps,
+}
+
+impl UnhashedImage {
+    /// Writes a base of `base_bytes`, and leaves room for a tail of `tail_bytes`.
+    pub fn write(batch: &SealBatch, base: &Sealed, items: &[Item], base_bytes: usize, tail_bytes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(base_bytes + tail_bytes + 4);
         wire::put_varint(&mut bytes, base_bytes as u64);
-        write_base(&mut bytes);
-        bytes.extend_from_slice(tail);
-        Self(bytes.into())
+        let mut gaps = Gaps::default();
+        base.write(batch, items, &mut bytes, &mut gaps);
+        Self { bytes, gaps }
+    }
+
+    /// Call it after [`SealBatch::hash`].
+    pub fn finish(mut self, batch: &SealBatch, tail: Option<&TailBytes>) -> ImageBytes {
+        self.gaps.fill_in(batch, &mut self.bytes);
+        self.bytes.extend_from_slice(tail.map_or(&[], |tail| &tail.0));
+        ImageBytes(self.bytes.into())
     }
 }
 

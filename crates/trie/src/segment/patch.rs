@@ -9,7 +9,8 @@
 
 use crate::{
     Shape, rule,
-    run::{self, Item, Items, Selection},
+    run::{self, Item, Items, Sealed, Selection},
+    seals::{Gaps, SealBatch},
     shape::Keys,
 };
 use smallvec::SmallVec;
@@ -22,6 +23,7 @@ use troth_model::{
 /// A patch stays in memory, and is journaled whole at each change. Beyond these limits the image is written again.
 const ADDED_WEIGHT_MAX: u32 = 12;
 const REMOVED_ROWS_MAX: usize = 32;
+const USUAL_BYTES_MAX: usize = 1024;
 
 #[derive(Clone)]
 pub struct Patch(pub Arc<[u8]>);
@@ -34,21 +36,24 @@ struct Parts<'a> {
 }
 
 impl Patch {
-    /// The patch that turns an image's `stored` base into `base`, or `None` if it would be too large. `pages` has the
-    /// number of rows and the seal of each page of `base`.
-    pub fn between<'a>(
+    /// The bytes of the patch that turns an image's `stored` base into `base`, or `None` if it would be too large.
+    pub fn write_between(
         stored: &[Item],
         base: &[Item],
-        pages: impl Iterator<Item = (u16, &'a [u8])>,
-    ) -> Result<Option<Self>, Malformed> {
-        let added = Vec::from_iter(base.iter().filter(|item| item.stored_at.is_none()).map(|item| item.row));
-        let added_weight: u32 = added.iter().map(|row| rule::weight(row)).sum();
+        sealed: &Sealed,
+        batch: &SealBatch,
+    ) -> Option<(Vec<u8>, Gaps)> {
+        let added = base.iter().filter(|item| item.stored_at.is_none()).map(|item| item.row);
+        let added = SmallVec::<[_; 16]>::from_iter(added.take(ADDED_WEIGHT_MAX as usize + 1));
+        if added.iter().map(|row| rule::weight(row)).sum::<u32>() > ADDED_WEIGHT_MAX {
+            return None;
+        }
         let removed_rows = stored.len() - (base.len() - added.len());
-        if removed_rows > REMOVED_ROWS_MAX || added_weight > ADDED_WEIGHT_MAX {
-            return Ok(None);
+        if removed_rows > REMOVED_ROWS_MAX {
+            return None;
         }
 
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(USUAL_BYTES_MAX);
         wire::put_varint(&mut bytes, removed_rows as u64);
         let mut kept = base.iter().filter_map(|item| item.stored_at).peekable();
         for position in 0..stored.len() as u16 {
@@ -60,17 +65,21 @@ impl Patch {
         for row in added {
             wire::put_bytes(&mut bytes, row);
         }
-        let mut position = 0;
-        for (rows, seal) in pages {
-            let stored_first = base[position].stored_at.map(|stored_at| &stored[usize::from(stored_at)]);
-            if stored_first.is_none_or(|stored_first| stored_first.page_seal != seal) {
+        let (mut position, mut gaps) = (0, Gaps::default());
+        for (rows, seal) in sealed.pages() {
+            let page = &base[position..position + usize::from(rows)];
+            let is_stored = page[0].stored_at.is_some_and(|first| {
+                stored[usize::from(first)].page_rows == rows
+                    && page.iter().zip(first..).all(|(item, stored_at)| item.stored_at == Some(stored_at))
+            });
+            if !is_stored {
                 wire::put_varint(&mut bytes, position as u64);
                 wire::put_varint(&mut bytes, rows.into());
-                wire::put_bytes(&mut bytes, seal);
+                gaps.put_seal(batch, seal, &mut bytes);
             }
-            position += usize::from(rows);
+            position += page.len();
         }
-        Ok(Some(Self(bytes.into())))
+        Some((bytes, gaps))
     }
 
     /// Returns the patched base as if it had been read from a run of its own.
