@@ -26,7 +26,11 @@ const SLOW_BLOCK: Duration = Duration::from_millis(250);
 /// Two threads finish a block of up to this size, which is twice the peak's, well within the time between blocks. More would
 /// save it about 15 ms, and take a tenth more CPU for each row. See `journal/2027-01-08-two-threads-for-a-usual-block.md`.
 const NARROW_BLOCK_BYTES_MAX: usize = 512 << 10;
+/// One thread takes less CPU than two, and is used for as long as it takes no longer than this for a block. It takes longer
+/// when it waits for the disk or for a core. See `journal/2027-01-08-warmer-memory-for-a-row.md`.
+const ONE_THREAD_TIME_MAX: Duration = Duration::from_millis(120);
 
+static SINGLE_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(1));
 static NARROW_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(rayon::current_num_threads().min(2)));
 static WIDE_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(rayon::current_num_threads()));
 
@@ -43,6 +47,8 @@ fn background_pool(threads: usize) -> ThreadPool {
 #[derive(Default)]
 pub struct Priority {
     was_slow: bool,
+    /// About how long one thread would have taken for each byte of the last large block.
+    time_per_byte: Option<Duration>,
 }
 
 impl Priority {
@@ -52,10 +58,45 @@ impl Priority {
         if bytes < LARGE_BLOCK_BYTES {
             return execute();
         }
-        let background = if bytes <= NARROW_BLOCK_BYTES_MAX { &NARROW_BACKGROUND } else { &WIDE_BACKGROUND };
+        let background = (!is_next_waiting && !self.was_slow).then(|| self.background_for(bytes));
         let began = Instant::now();
-        let done = if is_next_waiting || self.was_slow { execute() } else { background.install(execute) };
-        self.was_slow = began.elapsed() > SLOW_BLOCK;
+        let done = match background {
+            Some(background) => background.install(execute),
+            None => execute(),
+        };
+        let threads = background.map_or_else(rayon::current_num_threads, ThreadPool::current_num_threads);
+        self.note_time(bytes, threads, began.elapsed());
         done
     }
+
+    fn background_for(&self, bytes: usize) -> &'static ThreadPool {
+        match bytes {
+            ..=NARROW_BLOCK_BYTES_MAX if self.is_one_thread_enough(bytes) => &SINGLE_BACKGROUND,
+            ..=NARROW_BLOCK_BYTES_MAX => &NARROW_BACKGROUND,
+            _ => &WIDE_BACKGROUND,
+        }
+    }
+
+    fn is_one_thread_enough(&self, bytes: usize) -> bool {
+        self.time_per_byte.is_some_and(|time| time * bytes as u32 <= ONE_THREAD_TIME_MAX)
+    }
+
+    fn note_time(&mut self, bytes: usize, threads: usize, took: Duration) {
+        self.was_slow = took > SLOW_BLOCK;
+        // The statements run on one thread anyway.
+        let on_one_thread = if threads == 1 { took } else { took * 3 / 2 };
+        self.time_per_byte = Some(on_one_thread / bytes as u32);
+    }
+}
+
+#[test]
+fn one_thread_is_enough_only_if_the_last_block_shows_that_it_will_be_quick() {
+    const BYTES: usize = 250_000;
+    let mut priority = Priority::default();
+    assert!(!priority.is_one_thread_enough(BYTES));
+    for (threads, took_ms, is_enough) in [(2, 60, true), (1, 130, false), (2, 100, false), (1, 100, true)] {
+        priority.note_time(BYTES, threads, Duration::from_millis(took_ms));
+        assert_eq!(priority.is_one_thread_enough(BYTES), is_enough, "{threads} threads took {took_ms} ms");
+    }
+    assert!(!priority.is_one_thread_enough(2 * BYTES));
 }
