@@ -36,6 +36,29 @@ fn most_inserts_and_most_searches_for_an_absent_key_read_nothing() {
 }
 
 #[test]
+fn a_search_in_an_image_that_was_read_ahead_sees_its_patch() {
+    let mut world = World::new(MemoryBudget::of_cache(64 << 20));
+    let mut rows = Vec::from_iter((0..320).map(|id| world.insert(id, 1 + id)));
+    world.block(rows.clone());
+    world.save().unwrap();
+
+    // The tail is empty, so the new version of an updated row joins the base.
+    rows[7] = world.insert(7, 1000);
+    rows[200].1 = None;
+    rows.push(world.insert(320, 1001));
+    world.block([(rows[7].0.clone(), None), rows[7].clone(), rows[200].clone(), rows[320].clone()]);
+
+    let (root, shape) = (&world.state.roots[0], &world.shapes[0]);
+    let reads = count_reads(|| {
+        for (key, row) in &rows {
+            root.read_ahead(shape, &world.storage, key).unwrap();
+            assert_eq!(root.find(shape, &world.storage, key).unwrap(), *row);
+        }
+    });
+    assert_eq!(reads, 1);
+}
+
+#[test]
 fn an_update_reads_its_segment_once_even_if_the_tail_is_parked() {
     for resident_bytes_max in [u64::MAX, 0] {
         let mut world = World::new(MemoryBudget::of_cache(64 << 20));
