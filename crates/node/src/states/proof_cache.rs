@@ -4,13 +4,13 @@
 //! only if its query has been seen before, under this header or an earlier one.
 
 use borsh::BorshSerialize;
-use parking_lot::Mutex;
+use foldhash::HashMap;
+use parking_lot::RwLock;
 use std::{
-    collections::HashMap,
     hash::BuildHasher,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 use troth_model::{Height, Query, wire};
@@ -19,11 +19,13 @@ use troth_model::{Height, Query, wire};
 const QUERIES_SEEN: usize = 4096;
 /// Of one query and its proofs.
 const ENTRY_BYTES_MAX: usize = 64 << 10;
+const SHARDS: usize = 16;
 
 pub struct ProofCache {
     /// The same for all headers.
     seen: Arc<Seen>,
-    kept: Mutex<Kept>,
+    shards: [Shard; SHARDS],
+    bytes: AtomicUsize,
 }
 
 /// What is to be proven.
@@ -40,21 +42,25 @@ struct Seen {
     bytes_max: usize,
 }
 
+/// Its keys are the hashes of the subjects. It has a cache line to itself, since every reader writes to its lock.
 #[derive(Default)]
+#[repr(align(64))]
+struct Shard(RwLock<HashMap<u64, Kept>>);
+
 struct Kept {
-    proofs: HashMap<Vec<u8>, Arc<[u8]>>,
-    bytes: usize,
+    subject: Vec<u8>,
+    proofs: Box<[u8]>,
 }
 
 impl ProofCache {
     pub fn new(bytes_max: usize) -> Self {
         let seen = Seen { hasher: Default::default(), marks: [const { AtomicU32::new(0) }; _], bytes_max };
-        Self { seen: seen.into(), kept: Mutex::default() }
+        Self { seen: seen.into(), shards: Default::default(), bytes: 0.into() }
     }
 
     /// For another header. It has no proofs yet.
     pub fn next(&self) -> Self {
-        Self { seen: self.seen.clone(), kept: Mutex::default() }
+        Self { seen: self.seen.clone(), shards: Default::default(), bytes: 0.into() }
     }
 
     /// Appends the proofs of `subject` to `out`, by calling `prove` unless they were kept.
@@ -64,21 +70,31 @@ impl ProofCache {
         out: &mut Vec<u8>,
         prove: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let query = (self.seen.bytes_max > 0).then(|| wire::encode(&subject));
-        let Some(query) = query.filter(|query| self.seen.mark(query)) else { return prove(out) };
-        let kept = self.kept.lock().proofs.get(&query).cloned();
-        if let Some(proofs) = kept {
-            out.extend_from_slice(&proofs);
+        if self.seen.bytes_max == 0 {
+            return prove(out);
+        }
+        let subject = wire::encode(&subject);
+        let hash = self.seen.hasher.hash_one(&subject);
+        if !self.seen.mark(hash) {
+            return prove(out);
+        }
+        // No serving thread sleeps on a lock: it proves the query itself, or does not keep its proofs.
+        let Shard(shard) = &self.shards[hash as usize % SHARDS];
+        if let Some(shard) = shard.try_read()
+            && let Some(kept) = shard.get(&hash).filter(|kept| kept.subject == subject)
+        {
+            out.extend_from_slice(&kept.proofs);
             return Ok(());
         }
         let start = out.len();
         prove(out)?;
-        let bytes = query.len() + out.len() - start;
-        if bytes <= ENTRY_BYTES_MAX {
-            let (proofs, mut kept) = (out[start..].into(), self.kept.lock());
-            if kept.bytes + bytes <= self.seen.bytes_max {
-                kept.bytes += bytes;
-                kept.proofs.insert(query, proofs);
+        let bytes = subject.len() + out.len() - start;
+        let add = |total: usize| Some(total + bytes).filter(|&total| total <= self.seen.bytes_max);
+        if bytes <= ENTRY_BYTES_MAX && self.bytes.fetch_update(Relaxed, Relaxed, add).is_ok() {
+            let kept = Kept { subject, proofs: out[start..].into() };
+            let is_new = shard.try_write().is_some_and(|mut shard| shard.insert(hash, kept).is_none());
+            if !is_new {
+                self.bytes.fetch_sub(bytes, Relaxed);
             }
         }
         Ok(())
@@ -87,10 +103,9 @@ impl ProofCache {
 
 impl Seen {
     /// Returns whether it seems to have been marked before.
-    fn mark(&self, query: &[u8]) -> bool {
-        let hash = self.hasher.hash_one(query);
-        let mark = (hash >> 32) as u32;
-        self.marks[hash as usize % QUERIES_SEEN].swap(mark, Relaxed) == mark
+    fn mark(&self, hash: u64) -> bool {
+        let (mark, place) = ((hash >> 32) as u32, &self.marks[hash as usize % QUERIES_SEEN]);
+        place.load(Relaxed) == mark || place.swap(mark, Relaxed) == mark
     }
 }
 

@@ -6,6 +6,7 @@
 
 use parking_lot::Mutex;
 use std::{
+    cell::Cell,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -23,6 +24,12 @@ const CALM: Duration = Duration::from_secs(1);
 const USUAL_BUSY_SHARE: f64 = 0.6;
 /// It adds none at that point unless they were busier than this, so that a steady load moves no connections.
 const CALM_BUSY_SHARE_MAX: f64 = 0.75;
+/// A thread looks whether a review is due only this often, so that the threads do not pass its lock around at every request.
+const TRY_INTERVAL: Duration = Duration::from_millis(2);
+
+thread_local! {
+    static TRIED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 pub struct Balancer {
     threads: Vec<Handle>,
@@ -76,6 +83,10 @@ impl Balancer {
 
     fn review(&self, open: usize) {
         let now = Instant::now();
+        if TRIED_AT.get().is_some_and(|tried_at| now < tried_at + TRY_INTERVAL) {
+            return;
+        }
+        TRIED_AT.set(Some(now));
         if let Some(mut history) = self.history.try_lock()
             && now >= history.reviewed_at + REVIEW_INTERVAL
         {

@@ -13,25 +13,32 @@ pub static REFUSALS: LazyLock<Family<Label, Counter>> = LazyLock::new(Family::de
 
 /// Times a request from its arrival until its reply is ready to send.
 pub struct RequestTimer {
-    kind: &'static str,
+    histogram: &'static Histogram,
     began: Instant,
 }
 
 impl RequestTimer {
     /// A stranger chooses the path, so it must not become a label.
     pub fn start(path: &str) -> Self {
-        let kind = match path {
-            "/v1/query" => "query",
-            "/v1/submit" => "write",
-            _ => "other",
+        static QUERY: LazyLock<Histogram> = LazyLock::new(|| histogram_of("query"));
+        static WRITE: LazyLock<Histogram> = LazyLock::new(|| histogram_of("write"));
+        static OTHER: LazyLock<Histogram> = LazyLock::new(|| histogram_of("other"));
+        let histogram = match path {
+            "/v1/query" => &QUERY,
+            "/v1/submit" => &WRITE,
+            _ => &OTHER,
         };
-        Self { kind, began: Instant::now() }
+        Self { histogram, began: Instant::now() }
     }
 
     /// A quick refusal would make the waits look shorter, so only a request that was served is recorded.
     pub fn note_served(self) {
-        REQUEST_SECONDS.get_or_create(&[("kind", self.kind)]).observe(self.began.elapsed().as_secs_f64());
+        self.histogram.observe(self.began.elapsed().as_secs_f64());
     }
+}
+
+fn histogram_of(kind: &'static str) -> Histogram {
+    REQUEST_SECONDS.get_or_create_owned(&[("kind", kind)])
 }
 
 /// Shows each code as zero, since Prometheus does not see the first increase of a series that did not exist.

@@ -32,6 +32,10 @@ use troth_node::Limits;
 /// A state sync fetches up to twelve chunks at once, in replies of about 1 MiB.
 const VALIDATOR_CONNECTIONS: usize = 16;
 const VALIDATOR_BYTES_MIN: usize = 16 << 20;
+/// Every request takes its pool's lock three times, so many threads must not share one pool.
+const THREADS_PER_SHARD: usize = 2;
+/// A smaller shard would be full by chance while others have room.
+const SHARD_CONNECTIONS_MIN: usize = 2048;
 
 pub struct ConnectionTable {
     strangers: Allocation,
@@ -65,14 +69,16 @@ pub struct ConnectionCounts {
 }
 
 struct Allocation {
-    /// It limits both their number and their memory.
-    connections: Arc<Pool>,
+    /// They limit both the number of connections and their memory. Connections are dealt to these equal shards in turn.
+    connections: Vec<Arc<Pool>>,
     messages: Arc<Pool>,
 }
 
 /// One connection's entry in the table.
 pub struct Slot {
     table: Arc<ConnectionTable>,
+    /// How many connections were admitted before it.
+    number: u64,
     evicted: Arc<Notify>,
     state: Mutex<State>,
 }
@@ -94,9 +100,9 @@ impl ConnectionTable {
         let newcomers = (threads * NEWCOMERS_PER_THREAD).min(sockets / 16);
         let connections = limits.connections.min(sockets - spare - 2 * newcomers);
         let validator_bytes = VALIDATOR_BYTES_MIN.max(2 * limits.peer_queue_bytes);
-        let for_validator = |_| Allocation::new(VALIDATOR_CONNECTIONS, usize::MAX, validator_bytes);
+        let for_validator = |_| Allocation::new(1, VALIDATOR_CONNECTIONS, usize::MAX, validator_bytes);
         Arc::new(Self {
-            strangers: Allocation::new(connections, limits.connection_bytes, limits.large_message_bytes),
+            strangers: Allocation::new(threads, connections, limits.connection_bytes, limits.large_message_bytes),
             by_validator: (0..validators).map(for_validator).collect(),
             // Connections that were accepted while they were silent may all speak at once.
             waiting: Pool::new(2 * newcomers),
@@ -117,19 +123,19 @@ impl ConnectionTable {
     /// Makes room for a connection that has sent nothing yet.
     pub fn admit(self: &Arc<Self>) -> Arc<Slot> {
         self.open.fetch_add(1, Relaxed);
-        self.accepted.fetch_add(1, Relaxed);
+        let number = self.accepted.fetch_add(1, Relaxed);
         let evicted = Arc::new(Notify::new());
-        let mut lease = self.strangers.connections.lease(&evicted);
+        let mut lease = self.strangers.shard(number).lease(&evicted);
         lease.renew(IDLE_BYTES, WaitingFor::Client);
         let deadline = Instant::now() + IDLE_TIME_MAX;
         let state = State { lease, waiting_bytes: 0, reply_lease: None, validator: None, deadline };
-        Arc::new(Slot { table: self.clone(), evicted, state: state.into() })
+        Arc::new(Slot { table: self.clone(), number, evicted, state: state.into() })
     }
 
     /// Waits briefly until a new connection may take a place for good. Returns false if it must be refused.
     pub async fn wait_for_room(&self) -> bool {
         let deadline = Instant::now() + WAIT_MAX;
-        while self.strangers.connections.is_churning(Instant::now()) {
+        while self.strangers.connections.iter().any(|shard| shard.is_churning(Instant::now())) {
             if Instant::now() >= deadline {
                 return false;
             }
@@ -163,9 +169,15 @@ impl ConnectionTable {
 }
 
 impl Allocation {
-    fn new(connections: usize, connection_bytes: usize, message_bytes: usize) -> Self {
-        let connections = Pool::with_holders_max(connection_bytes, connections.min(connection_bytes / IDLE_BYTES));
-        Self { connections, messages: Pool::new(message_bytes) }
+    fn new(threads: usize, connections: usize, connection_bytes: usize, message_bytes: usize) -> Self {
+        let connections = connections.min(connection_bytes / IDLE_BYTES);
+        let shards = (threads / THREADS_PER_SHARD).min(connections / SHARD_CONNECTIONS_MIN).max(1);
+        let shard = |_| Pool::with_holders_max(connection_bytes / shards, connections / shards);
+        Self { connections: (0..shards).map(shard).collect(), messages: Pool::new(message_bytes) }
+    }
+
+    fn shard(&self, connection_number: u64) -> &Arc<Pool> {
+        &self.connections[connection_number as usize % self.connections.len()]
     }
 }
 
@@ -256,7 +268,7 @@ impl Slot {
     }
 
     fn hold(&self, state: &mut State, bytes: usize, waiting_for: WaitingFor) {
-        let connections = &self.table.allocation(state.validator).connections;
+        let connections = self.table.allocation(state.validator).shard(self.number);
         if !state.lease.is_from(connections) {
             state.lease = connections.lease(&self.evicted);
         }
@@ -267,5 +279,22 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         self.table.open.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn the_shards_together_hold_just_the_limit() {
+        let connections = 4 * SHARD_CONNECTIONS_MIN;
+        let limits = Limits { connections, connection_bytes: connections * IDLE_BYTES, ..Limits::default() };
+        let table = ConnectionTable::new(&limits, 10 * connections, 14, 0);
+        assert_eq!(table.strangers.connections.len(), 4);
+        let slots = Vec::from_iter((0..connections + 10).map(|_| table.admit()));
+        let evicted = slots.iter().filter(|slot| slot.evicted.notified().now_or_never().is_some());
+        assert_eq!(Vec::from_iter(evicted.map(|slot| slot.number)), Vec::from_iter(0..10));
     }
 }
