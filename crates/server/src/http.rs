@@ -33,6 +33,7 @@ use axum::{
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::{
+    pin::{Pin, pin},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -273,7 +274,7 @@ async fn query(
     if let Some(reply) = api.forward(flags.as_deref(), &admission, &request, None).await {
         return Ok(reply);
     }
-    Ok(api.dated(request.freshness, &admission, api.answer(request, &admission)).await?)
+    Ok(api.dated(request.freshness, &admission, pin!(api.answer(request, &admission))).await?)
 }
 
 /// Take a signed transaction
@@ -343,7 +344,7 @@ async fn submit(
         }
         api.answer(request, &admission).await
     };
-    Ok(api.dated(freshness, &admission, answer).await?)
+    Ok(api.dated(freshness, &admission, pin!(answer)).await?)
 }
 
 fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
@@ -435,7 +436,17 @@ impl Api {
         request: &EncodedRequest,
         transaction: Option<&[u8]>,
     ) -> Option<Vec<u8>> {
-        let forwarder = self.forwarder(flags, admission)?;
+        // The box keeps its state out of that of every other request.
+        Box::pin(self.ask_peer(self.forwarder(flags, admission)?, admission, request, transaction)).await
+    }
+
+    async fn ask_peer(
+        &self,
+        forwarder: &Forwarder,
+        admission: &Admission,
+        request: &EncodedRequest,
+        transaction: Option<&[u8]>,
+    ) -> Option<Vec<u8>> {
         let ask = forwarder.ask(&self.service, (&self.worker_pools, &admission.caller), request, transaction);
         let (mut reply, reading) = match request.freshness {
             Freshness::Known => return ask.await,
@@ -459,12 +470,12 @@ impl Api {
         Some(reply)
     }
 
-    /// Gives `answer` the reading that the client asked for.
+    /// Gives `answer` the reading that the client asked for. A future that was passed by value would be held twice.
     async fn dated(
         &self,
         freshness: Freshness,
         admission: &Admission,
-        answer: impl Future<Output = Result<Vec<u8>, Refusal>>,
+        answer: Pin<&mut impl Future<Output = Result<Vec<u8>, Refusal>>>,
     ) -> Result<Vec<u8>, Refusal> {
         let (mut reply, reading) = match freshness {
             Freshness::Known => return answer.await,

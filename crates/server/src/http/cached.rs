@@ -6,7 +6,7 @@ use axum::{
     http::header::CACHE_CONTROL,
     response::{IntoResponse, Response},
 };
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 use troth_model::{Freshness, Hash, Header, Height, Malformed, Request};
 
 use super::{
@@ -63,5 +63,5 @@ async fn answer(
     let request = EncodedRequest::check(bytes.into())?;
     // Nobody will ask with the same nonce again.
     let keeping = if request.freshness == Freshness::Known { BRIEFLY } else { NEVER };
-    Ok((keeping, api.dated(request.freshness, admission, api.answer(request, admission)).await?))
+    Ok((keeping, api.dated(request.freshness, admission, pin!(api.answer(request, admission))).await?))
 }

@@ -38,6 +38,9 @@ pub const CONNECTIONS: u32 = 4096;
 /// However much there is to read, a thread gives a turn for each such span of reading.
 pub const READING_PER_TURN_MAX: Duration = Duration::from_micros(500);
 
+/// A thread gives turns for this long before it looks for new requests, which takes a system call.
+pub const TURNS_WITHOUT_READING_MAX: Duration = Duration::from_millis(1);
+
 /// What a cheap request may enter. A page of 100 rows takes about 20, and over 200 if no index gives its order.
 pub const CHEAP_PAGES: usize = 256;
 

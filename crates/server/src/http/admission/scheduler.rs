@@ -10,6 +10,7 @@ use std::{
     iter, mem,
     pin::Pin,
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -22,7 +23,7 @@ use tokio::{
 use super::{
     cpu_throttle::{CpuThrottle, CpuTimes},
     fair_queue::{Class, FairQueue, Source},
-    policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX},
+    policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX, TURNS_WITHOUT_READING_MAX},
 };
 use crate::usage::cpu_time;
 use troth_node::Refusal;
@@ -63,9 +64,11 @@ impl Scheduler {
     }
 
     async fn give(self: Arc<Self>, mut throttle: Option<CpuThrottle>) {
+        let mut read_at = Instant::now();
         loop {
             while self.queue.is_empty() {
                 self.arrived.notified().await;
+                read_at = Instant::now();
             }
             let read_clocks = || CpuTimes { process: cpu_time(), thread: thread_time() };
             if let Some(rest) = throttle.as_mut().and_then(|throttle| throttle.rest(Instant::now(), read_clocks)) {
@@ -83,9 +86,14 @@ impl Scheduler {
                 turns.extend(self.queue.pop(now));
             }
             turns.into_iter().for_each(|turn| _ = turn.send(()));
-            // The runtime first runs the turns that were given, and then reads whatever has arrived.
-            if !self.queue.is_empty() {
+            if self.queue.is_empty() {
+                continue;
+            }
+            run_woken_tasks().await;
+            if read_at.elapsed() >= TURNS_WITHOUT_READING_MAX {
+                // The runtime now reads whatever has arrived.
                 yield_now().await;
+                read_at = Instant::now();
             }
         }
     }
@@ -205,6 +213,19 @@ impl State {
         let debt = self.rested_at.duration_since(now) + time * CONNECTIONS;
         self.rested_at = now + debt.min(2 * ALLOWANCE * CONNECTIONS);
     }
+}
+
+/// Lets the tasks that are ready run first. Unlike `yield_now`, it does not have the runtime ask the kernel for events.
+async fn run_woken_tasks() {
+    let mut has_waited = false;
+    poll_fn(|task| {
+        if mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        task.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }
 
 /// The thread's own time, so that nobody is charged for a core that the thread lost.
