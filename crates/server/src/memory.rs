@@ -104,9 +104,9 @@ pub fn cores(memory_bytes: u64, servers: usize) -> usize {
     share.min(cores_max(memory_bytes)).max(2)
 }
 
-/// A quarter of the cores is left to the chain, whatever clients do.
+/// A quarter of the cores is left to the chain, whatever clients do, but no more than the two on which a usual block runs.
 pub fn serving_threads(cores: usize) -> usize {
-    cores - cores / 4
+    cores - (cores / 4).min(2)
 }
 
 /// How many threads may wait for the disk on behalf of queries.
