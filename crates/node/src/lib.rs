@@ -14,7 +14,6 @@
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. `troth-server` gives it real ones,
 //! and `troth-sim` simulated ones.
 
-mod allocator;
 mod anchor;
 pub mod announcer;
 pub mod block;
@@ -50,7 +49,6 @@ pub mod states;
 pub mod status;
 pub mod timekeeper;
 
-pub use allocator::Allocator;
 pub use anchor::Anchor;
 pub use block::{Boundary, Head, write_transactions};
 pub use certification::HeaderMessage;

@@ -1,7 +1,7 @@
 //! The shipped binary. It links nothing of `troth-lab`.
 
 #[global_allocator]
-static ALLOCATOR: troth_node::Allocator = troth_node::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
     troth_cli::main()
