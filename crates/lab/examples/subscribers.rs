@@ -10,6 +10,7 @@ use tokio::{
 use troth_client::{LightClient, Limits, Outcome, Servers};
 use troth_lab::openhand::{self, Keys};
 use troth_model::{Datum, Ending, Height};
+use troth_testkit::workload::{Ledger, Scale};
 
 const FUNDS: u32 = 40;
 const WRITES_PER_S: u32 = 20;
@@ -27,10 +28,22 @@ struct Args {
     subscribers: u32,
     #[arg(long, default_value_t = 30)]
     seconds: u32,
-    /// Write nothing, and only follow so many funds of a network that `troth bench` writes to
-    #[arg(long, value_name = "FUNDS")]
-    follow: Option<u32>,
+    /// Write nothing, and only follow the funds of a network that `troth bench` writes to
+    #[arg(long)]
+    follow: Option<Choice>,
 }
+
+/// How each subscriber chooses its fund.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Choice {
+    /// As the writes do, so the busiest funds have the most subscribers
+    Popular,
+    /// Each fund has as many subscribers
+    Even,
+}
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(run(Args::parse()))
@@ -38,8 +51,8 @@ fn main() -> Result<()> {
 
 async fn run(Args { dir, network, subscribers, seconds, follow }: Args) -> Result<()> {
     let servers = Servers::new(&troth_cli::files::network(&dir.join(network))?)?;
-    if let Some(funds) = follow {
-        return only_follow(&servers, subscribers, funds, Instant::now() + Duration::from_secs(seconds.into())).await;
+    if let Some(choice) = follow {
+        return only_follow(&servers, subscribers, choice, seconds).await;
     }
     let keys = Keys::read(&dir.join("keys"))?;
     let honest = Servers::new(&troth_cli::files::network(&dir.join("network.json"))?)?;
@@ -82,12 +95,16 @@ async fn run(Args { dir, network, subscribers, seconds, follow }: Args) -> Resul
         since_confirmed.extend(record.iter().map(|&(n, heard_at)| heard_at - confirmed_at[n as usize]));
     }
     println!("all {subscribers} records are right");
-    for (event, mut delays) in [("sent", since_sent), ("confirmed", since_confirmed)] {
-        delays.sort_unstable();
-        let [median, p99, most] = [50, 99, 100].map(|percent| delays[(delays.len() - 1) * percent / 100].as_millis());
-        println!("heard after the write was {event}: median {median} ms, p99 {p99} ms, most {most} ms");
-    }
+    println!("heard after the write was sent: {}", percentiles(since_sent)?);
+    println!("heard after the write was confirmed: {}", percentiles(since_confirmed)?);
     Ok(())
+}
+
+fn percentiles(mut delays: Vec<Duration>) -> Result<String> {
+    let last = delays.len().checked_sub(1).context("nothing was heard")?;
+    delays.sort_unstable();
+    let [median, p99, most] = [50, 99, 100].map(|percent| delays[last * percent / 100].as_millis());
+    Ok(format!("median {median} ms, p99 {p99} ms, most {most} ms"))
 }
 
 /// Returns the number of each write to the fund that it heard of, and when it did.
@@ -104,22 +121,65 @@ async fn subscribe(subscriber: LightClient, fund: u32, end: Instant) -> Result<V
     Ok(record)
 }
 
-async fn only_follow(servers: &Servers, subscribers: u32, funds: u32, end: Instant) -> Result<()> {
-    let mut counts = JoinSet::new();
+/// Each subscriber has its own connection. They arrive within [`MARGIN`], and are then measured for so many `seconds`.
+async fn only_follow(servers: &Servers, subscribers: u32, choice: Choice, seconds: u32) -> Result<()> {
+    let (ledger, start) = (Ledger::new(rand::random(), Scale::full(0)), Instant::now() + MARGIN);
+    let (funds, end) = (ledger.scale().funds, start + Duration::from_secs(seconds.into()));
+    let mut followers = JoinSet::new();
     for n in 0..subscribers {
-        let subscriber = LightClient::new(servers, Limits::default());
-        counts.spawn(async move {
-            sleep(MARGIN * n / subscribers / 2).await;
-            let sql = format!("SELECT * FROM entries WHERE fund = {}", n % funds);
-            let (mut subscription, mut rows) = (subscriber.watch(&sql, &[], None).await?, 0);
-            // The benchmark stops its servers soon after the end, so no poll may outlast that.
-            while let Ok(polled) = tokio::time::timeout_at(end, subscriber.poll(&mut subscription)).await {
-                polled?;
-                rows += subscription.take().map_or(0, |change| change.added.len());
-            }
-            anyhow::Ok(rows)
+        let subscriber = LightClient::new(&servers.apart(1), Limits::default());
+        let fund = match choice {
+            Choice::Popular => ledger.entry(funds + u64::from(n)).fund,
+            Choice::Even => (u64::from(n) % funds) as i64,
+        };
+        followers.spawn(async move {
+            sleep(MARGIN * n / subscribers * 3 / 4).await;
+            follow(subscriber, fund, start, end).await
         });
     }
-    println!("{subscribers} subscribers heard of {} rows", counts.join_all().await.into_iter().sum::<Result<usize>>()?);
+    let heard = followers.join_all().await;
+    let (rows, failures) =
+        heard.iter().fold((0, 0), |(rows, failures), one| (rows + one.rows, failures + one.failures));
+    let waits = Vec::from_iter(heard.into_iter().flat_map(|one| one.waits));
+    let [polls, rows] = [waits.len() - subscribers as usize, rows].map(|count| count / seconds as usize);
+    println!("{subscribers} subscribers made {polls} polls and heard of {rows} rows a second; {failures} polls failed");
+    println!("from one proven answer to the next: {}", percentiles(waits)?);
     Ok(())
+}
+
+#[derive(Default)]
+struct Heard {
+    rows: usize,
+    failures: usize,
+    /// For each answer, since the one before. The last wait is cut off by the end of the run.
+    waits: Vec<Duration>,
+}
+
+async fn follow(subscriber: LightClient, fund: i64, start: Instant, end: Instant) -> Heard {
+    let sql = format!("SELECT * FROM entries WHERE fund = {fund}");
+    let (mut heard, mut answered_at) = (Heard::default(), Instant::now());
+    let listen = async {
+        let mut subscription = loop {
+            match subscriber.watch(&sql, &[], None).await {
+                Ok(subscription) => break subscription,
+                Err(_) => heard.failures += 1,
+            }
+            sleep(Duration::from_secs(1)).await;
+        };
+        loop {
+            if subscriber.poll(&mut subscription).await.is_err() {
+                heard.failures += 1;
+                continue;
+            }
+            let added = std::iter::from_fn(|| subscription.take()).map(|change| change.added.len()).sum::<usize>();
+            if Instant::now() >= start {
+                heard.rows += added;
+                heard.waits.push(answered_at.elapsed());
+            }
+            answered_at = Instant::now();
+        }
+    };
+    _ = tokio::time::timeout_at(end, listen).await;
+    heard.waits.push(answered_at.elapsed());
+    heard
 }
