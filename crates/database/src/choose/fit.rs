@@ -1,7 +1,7 @@
 //! How well an index's key and summaries suit a scan, judged from the schema alone.
 
 use super::goal::{Columns, Goal, set_of};
-use troth_model::{Comparison, Condition, KeyPart, RuleKind, Table, Term};
+use troth_model::{ColumnId, Comparison, Condition, KeyPart, RuleKind, Table, Term};
 use troth_trie::Shape;
 
 #[derive(Default)]
@@ -80,6 +80,9 @@ pub fn plain_choice_to_prove<'s, S: Iterator<Item = &'s Shape>>(
     if table.indexes.len() == 1 || set_of(table.primary_key.iter().copied()) & !goal.pinned == 0 {
         return Some(0);
     }
+    if let Some(index) = for_changes(shapes(), goal, conditions) {
+        return Some(index);
+    }
     // No key shows which index suits an OR across columns, a formula or groups.
     let is_plain = goal.entangled == 0
         && goal.totals.is_none_or(|totals| totals.group_by.is_empty())
@@ -98,6 +101,19 @@ pub fn plain_choice_to_prove<'s, S: Iterator<Item = &'s Shape>>(
         }
     }
     ragged.filter(|_| ragged_count == 1)
+}
+
+/// For a subscriber's poll, which asks for the versions that began or ended lately. Every index summarises the versions, so
+/// one that gathers the watched rows opens only the paths to their changes. Pricing would cost far more than that proof.
+fn for_changes<'s>(mut shapes: impl Iterator<Item = &'s Shape>, goal: &Goal, conditions: &[&Condition]) -> Option<u8> {
+    let versions = set_of([ColumnId::SINCE, ColumnId::UNTIL]);
+    let is_poll = goal.entangled == versions && goal.totals.is_none() && goal.limit().is_none();
+    // A range, as of amounts, may rule out more than any key gathers, so such a poll is priced.
+    if !is_poll || goal.pinned == 0 || goal.tested != goal.pinned | versions {
+        return None;
+    }
+    let gathers = |shape: &&Shape| Fit::new(shape, goal).pinned == goal.pinned && shape.index().covers(conditions);
+    shapes.find(gathers).map(|shape| shape.id.index)
 }
 
 /// Whether the scan cuts through one of the periods that the index fills with quadtrees.

@@ -256,3 +256,19 @@ fn the_further_indexes_can_be_added_to_the_schema() {
     let sql = "SELECT day(at), sum(amount) FROM entries WHERE fund = 0 AND kind = 'donation' GROUP BY 1";
     assert_eq!(explained(&more, sql)[1], "entries_by_fund_and_day");
 }
+
+#[test]
+fn a_poll_takes_the_index_that_gathers_the_watched_rows() {
+    let test_chain = ledger(openhand::SCHEMA);
+    for (index, watched) in [
+        ("entries_audit", "fund = 7"),
+        ("entries_by_party", "party = 123"),
+        ("payments_by_country", "kind = 'payment' AND country = 42"),
+    ] {
+        let sql = format!("SELECT * FROM entries FOR SYSTEM_TIME ALL WHERE {watched} AND (_since > 9 OR _until > 9)");
+        assert_eq!(explained(&test_chain, &sql)[1], index, "{sql}");
+    }
+    // A partial index gathers this country's payments, but lacks its donations.
+    let all = "SELECT id FROM entries FOR SYSTEM_TIME ALL WHERE country = 42";
+    bytes_if_same(&test_chain, &format!("{all} AND (_since > -1 OR _until > -1)"), all);
+}
