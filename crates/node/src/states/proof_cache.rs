@@ -17,8 +17,8 @@ use troth_model::{Height, Query, wire};
 
 /// A query is forgotten after about this many others.
 const QUERIES_SEEN: usize = 4096;
-/// Of one query and its proofs.
-const ENTRY_BYTES_MAX: usize = 64 << 10;
+/// Of one query and its proofs. There is room for a poll of the busiest fund, which has the most subscribers to share it.
+const ENTRY_BYTES_MAX: usize = 256 << 10;
 const SHARDS: usize = 16;
 
 pub struct ProofCache {
