@@ -76,6 +76,11 @@ impl Core {
         Ok(self.light_client.recall().await?)
     }
 
+    #[wasm_bindgen(js_name = hasTable)]
+    pub fn has_table(&self, name: &str) -> bool {
+        self.light_client.catalogue().find(name).is_some()
+    }
+
     pub fn prefer(&self, server: usize) {
         self.light_client.prefer(server);
     }

@@ -187,6 +187,10 @@ export class LocalEngine {
     return this.#core.identify(signed);
   }
 
+  async hasTable(name: string): Promise<boolean> {
+    return this.#core.hasTable(name);
+  }
+
   async prefer(server: number) {
     this.#core.prefer(server);
   }

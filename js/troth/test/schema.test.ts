@@ -21,13 +21,19 @@ test("phones that know only the first schema follow a change of it", async () =>
   const own = await key(0);
   await mine.write(own, sql`INSERT INTO funds VALUES (100, 0, 'Wells')`);
 
-  const proposed = await mine.write(own, sql`PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT $$`);
+  const proposed = await mine.write(
+    own,
+    sql`PROPOSE 'Goals' AS $$ ALTER TABLE funds ADD goal BIGINT; CREATE TABLE goals (id BIGINT PRIMARY KEY) $$`,
+  );
   const id = (proposed.status === "committed" && proposed.proposal) || "";
   const approve = async (member: number) => mine.write(await key(member), sql`APPROVE ${id}`);
   await Promise.all(Array.from({ length: 27 }, (_, member) => approve(member)));
   expect((await mine.write(own, sql`ENACT ${id}`)).status).toBe("committed");
 
   expect((await (await phone()).write(own, sql`UPDATE funds SET goal = 50`)).status).toBe("committed");
-  const { rows } = await (await phone()).query(sql`SELECT * FROM funds`);
+  const reader = await phone();
+  expect([await reader.hasTable("funds"), await reader.hasTable("goals")]).toEqual([true, false]);
+  const { rows } = await reader.query(sql`SELECT * FROM funds`);
+  expect(await reader.hasTable("goals")).toBe(true);
   expect(rows).toEqual([{ id: 100n, charity: 0n, name: "Wells", budget: 0n, goal: 50n }]);
 });
