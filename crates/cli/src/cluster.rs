@@ -28,11 +28,13 @@ const PORT: u16 = 7400;
 /// A trial network has Openhand's members, and its tables unless `--schema` gives others.
 const MEMBERS: u16 = 40;
 const MEMBER_NAME: &str = "charity";
-const DEFAULT_SCHEMA: &str = concat!(
+/// Troth 0.2.0 founded networks with these alone.
+const DEFAULT_TABLES: &str = concat!(
     include_str!("../../../examples/openhand/schema.sql"),
     include_str!("../../../examples/openhand/safeguards.sql"),
     include_str!("../../../examples/openhand/closed-books.sql"),
 );
+const DEFAULT_NAMES: &str = include_str!("../../../examples/openhand/names.sql");
 const DEFAULT_SCHEMA_OF_RULES_1: &str = include_str!("cluster/default_schema_of_rules_1.sql");
 /// A test in `troth-lab` keeps this list true.
 pub const LIAR_KINDS: &str =
@@ -109,7 +111,7 @@ struct Init {
 /// The state at height 0.
 #[derive(clap::Args)]
 struct Contents {
-    /// CREATE statements, in place of Openhand's tables with their safeguards and closed books. May be repeated
+    /// CREATE statements, in place of Openhand's tables with their safeguards, closed books and names. May be repeated
     #[arg(long, value_name = "FILE")]
     schema: Vec<PathBuf>,
     /// A table's first rows: a CSV file or a workbook with a header, or - for stdin. May be repeated
@@ -234,6 +236,18 @@ fn found(
 }
 
 impl Contents {
+    /// The catalogue that `network` should have been founded with, by this release or an earlier one.
+    fn catalogue_expected_of(&self, network: &Network, rules: &'static Rules) -> Result<Catalogue> {
+        if self.schema.is_empty() && rules == Rules::V2 {
+            let earlier = default_catalogue_without_names()?;
+            if earlier.hash() == network.founding.catalogue {
+                show::note("This network has the default schema of Troth 0.2.0, which lacks the tables of names.sql.");
+                return Ok(earlier);
+            }
+        }
+        self.catalogue(rules)
+    }
+
     /// Also warns of what the schema leaves open.
     fn catalogue(&self, rules: &'static Rules) -> Result<Catalogue> {
         let catalogue = catalogue(rules, &self.schema)?;
@@ -274,12 +288,20 @@ impl Contents {
 pub fn catalogue(rules: &'static Rules, schema_files: &[PathBuf]) -> Result<Catalogue> {
     let mut schema = Schema::with_rules(rules);
     if schema_files.is_empty() {
-        schema.read(if rules == Rules::V1 { DEFAULT_SCHEMA_OF_RULES_1 } else { DEFAULT_SCHEMA })?;
+        let parts: &[&str] =
+            if rules == Rules::V1 { &[DEFAULT_SCHEMA_OF_RULES_1] } else { &[DEFAULT_TABLES, DEFAULT_NAMES] };
+        schema.read(&parts.concat())?;
     }
     for path in schema_files {
         schema.read(&files::text(path)?).with_context(|| path.display().to_string())?;
     }
     Ok(schema.finish())
+}
+
+fn default_catalogue_without_names() -> Result<Catalogue> {
+    let mut schema = Schema::with_rules(Rules::V2);
+    schema.read(DEFAULT_TABLES)?;
+    Ok(schema.finish().with_quotas_and_governance())
 }
 
 pub fn addresses(text: &str) -> Result<Addresses> {
@@ -298,4 +320,11 @@ pub fn addresses(text: &str) -> Result<Addresses> {
 fn the_default_schema_of_rules_1_is_the_released_one() {
     let catalogue = catalogue(Rules::V1, &[]).unwrap().with_quotas_and_governance();
     assert_eq!(catalogue.hash().to_string(), "7064ee631a75a54d3fb19a845ff9022a9625494604112fad7045ebd401c1c0b1");
+}
+
+/// The hash is that of the catalogue which Troth 0.2.0 gave a network without `--schema`.
+#[test]
+fn the_default_schema_without_names_is_the_released_one() {
+    let hash = default_catalogue_without_names().unwrap().hash();
+    assert_eq!(hash.to_string(), "8989fc6ab5e51ed484228e5abcf08c85a7928792c54067093a53666a4bc43598");
 }

@@ -17,7 +17,7 @@ use troth_database::{Quota, StateBuilder, StateBuilderError};
 use troth_model::{Height, Network, SecretKey, TableId, Value, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, SqlError};
-use troth_testkit::workload::{Entry, Ledger, Memo};
+use troth_testkit::workload::{Entry, Ledger, Memo, Names};
 
 /// How many rows a block holds at the peak.
 pub const PEAK_BLOCK_ROWS: u64 = 1_250;
@@ -102,6 +102,9 @@ pub(crate) fn fill(
     interrupt: &Interrupt,
 ) -> Result<(), OpenhandError> {
     fill_funds(genesis, ledger)?;
+    if let Some(names) = ledger.names() {
+        fill_names(genesis, names)?;
+    }
     let entries = table(genesis, "entries")?;
     if genesis.catalogue().table(entries).is_some_and(|table| table.column("reverses").is_none()) {
         return each_entry(ledger, interrupt, |n, _, values| Ok(genesis.insert_at(entries, version(n), values)?));
@@ -130,6 +133,18 @@ fn table(genesis: &StateBuilder, name: &'static str) -> Result<TableId, Openhand
 fn fill_funds(genesis: &mut StateBuilder, ledger: &Ledger) -> Result<(), OpenhandError> {
     let funds = table(genesis, "funds")?;
     Ok(ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?)
+}
+
+fn fill_names(genesis: &mut StateBuilder, names: &Names) -> Result<(), OpenhandError> {
+    let (charities, payees, categories) =
+        (table(genesis, "charities")?, table(genesis, "payees")?, table(genesis, "categories")?);
+    for (charity, name) in (0..).zip(names.charities) {
+        genesis.insert(charities, [Value::Int(charity), Value::from(name)])?;
+        let row = |(id, name): (i64, &str)| [Value::Int(charity), Value::Int(id), Value::from(name)];
+        names.numbered_payees().try_for_each(|payee| genesis.insert(payees, row(payee)))?;
+        (0..).zip(names.categories).try_for_each(|category| genesis.insert(categories, row(category)))?;
+    }
+    Ok(())
 }
 
 /// Makes the entries on all cores, and gives them to `take` in order, each with its number and its values.

@@ -7,6 +7,7 @@ pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
 pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
 pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
 pub const CLOSED_BOOKS: &str = include_str!("../../../examples/openhand/closed-books.sql");
+pub const NAMES: &str = include_str!("../../../examples/openhand/names.sql");
 /// Under [`SAFEGUARDS`], an id divided by this leaves its charity's number.
 pub const ID_STEP: i64 = 100;
 pub const MEMBERS: u16 = 40;
@@ -20,7 +21,7 @@ pub enum Rules {
     Plain,
     /// [`SOLVENCY`] as well.
     Solvent,
-    /// [`SOLVENCY`], [`SAFEGUARDS`] and [`CLOSED_BOOKS`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
+    /// [`SOLVENCY`], [`SAFEGUARDS`], [`CLOSED_BOOKS`] and [`NAMES`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
     Safeguarded,
 }
 
@@ -31,7 +32,7 @@ pub fn catalogue(rules: Rules) -> Catalogue {
         schema.read(SOLVENCY).expect("the example is valid");
     }
     if rules == Rules::Safeguarded {
-        schema.read(&[SAFEGUARDS, CLOSED_BOOKS].concat()).expect("the example is valid");
+        schema.read(&[SAFEGUARDS, CLOSED_BOOKS, NAMES].concat()).expect("the example is valid");
     }
     schema.finish()
 }

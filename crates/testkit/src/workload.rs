@@ -17,5 +17,5 @@ mod tests;
 pub use dice::{Dice, Stream, Zipf};
 pub use entry::{Entry, Fund, Kind, Memo};
 pub use ids::Ids;
-pub use ledger::{Ledger, Scale, Write};
+pub use ledger::{Ledger, Names, Scale, Write};
 pub use question::{Class, PAGE_ROWS, Question, READING_BYTES_ALLOWED, result_bytes};

@@ -56,7 +56,7 @@ struct Agreed {
 }
 
 pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt) -> Result<()> {
-    let parties = read(file, contents, Rules::NEWEST)?;
+    let parties = read(file, contents.catalogue(Rules::NEWEST)?)?;
     let network = parties.found(dir, contents.first_rows_of(&parties, interrupt)?)?;
     writeln!(io::stdout(), "founded {}", summary(&network, &parties))?;
     let file = dir.join("network.json");
@@ -135,7 +135,8 @@ impl Agreed {
                 Rules::NEWEST.version
             ));
         }
-        Ok((network, read(self.parties()?, &self.contents, rules)?))
+        let parties = read(self.parties()?, self.contents.catalogue_expected_of(&network, rules)?)?;
+        Ok((network, parties))
     }
 }
 
@@ -162,8 +163,7 @@ fn summary(network: &Network, parties: &Parties) -> String {
     format!("network {}, with {servers} and {members}", network.id)
 }
 
-fn read(path: &Path, contents: &Contents, rules: &'static Rules) -> Result<Parties> {
-    let catalogue = contents.catalogue(rules)?;
+fn read(path: &Path, catalogue: Catalogue) -> Result<Parties> {
     let mut agreement = Agreement { catalogue, servers: Vec::new(), members: Vec::new(), tls_roots: Vec::new() };
     for (number, line) in (1..).zip(files::text(path)?.lines()) {
         read_line(line, path, &mut agreement).with_context(|| format!("{}, line {number}", path.display()))?;

@@ -1,9 +1,9 @@
 //! `troth demo`: twelve servers, a payment, an audit and four lies, and then a network to play with.
 
 mod app;
-mod funds;
 mod hints;
 mod levers;
+mod names;
 mod story;
 mod voice;
 
@@ -47,8 +47,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
-    let ledger =
-        Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_fund_names(&funds::NAMES).with_own_ids();
+    let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_names(&names::NAMES).with_own_ids();
     story::open(&ledger, SERVERS);
     let binary = troth_cli::lab::troth_binary()?;
     let sandbox = Sandbox::start(&binary, &ledger, Rules::Safeguarded, SERVERS, interrupt)?;

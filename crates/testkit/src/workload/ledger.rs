@@ -77,8 +77,27 @@ pub struct Ledger {
     pub(super) scale: Scale,
     pub(super) calendar: Calendar,
     pub(super) popularity: Zipf,
-    fund_names: &'static [&'static str],
+    names: Option<&'static Names>,
     has_own_ids: bool,
+}
+
+/// What people would call the numbers in a ledger.
+#[derive(Debug)]
+pub struct Names {
+    /// Of the first funds. The rest are named by their numbers.
+    pub funds: &'static [&'static str],
+    pub charities: [&'static str; MEMBERS as usize],
+    /// Every charity pays these, and no others.
+    pub payees: &'static [&'static str],
+    pub categories: [&'static str; CATEGORIES as usize],
+    /// Their numeric codes in ISO 3166-1.
+    pub countries: &'static [i64],
+}
+
+impl Names {
+    pub fn numbered_payees(&self) -> impl Iterator<Item = (i64, &'static str)> {
+        (FIRST_PAYEE as i64..).zip(self.payees.iter().copied())
+    }
 }
 
 /// One signed transaction of one row.
@@ -107,14 +126,17 @@ impl Ledger {
             scale,
             calendar: Calendar::new(&scale),
             popularity: Zipf::new(scale.funds),
-            fund_names: &[],
+            names: None,
             has_own_ids: false,
         }
     }
 
-    /// Names the first funds. The rest are named by their numbers.
-    pub fn with_fund_names(self, fund_names: &'static [&'static str]) -> Self {
-        Self { fund_names, ..self }
+    pub fn with_names(self, names: &'static Names) -> Self {
+        Self { names: Some(names), ..self }
+    }
+
+    pub fn names(&self) -> Option<&'static Names> {
+        self.names
     }
 
     /// Has each entry's id end in its charity's number. A fund's does if each charity has one fund.
@@ -138,8 +160,8 @@ impl Ledger {
     pub fn funds(&self) -> impl Iterator<Item = Fund> {
         (0..self.scale.funds).map(|id| {
             let grant = self.entry(id);
-            let name =
-                self.fund_names.get(id as usize).map_or_else(|| format!("Relief fund {id}"), |&name| name.into());
+            let name = self.names.and_then(|names| names.funds.get(id as usize));
+            let name = name.map_or_else(|| format!("Relief fund {id}"), |&name| name.into());
             Fund { id: grant.fund, charity: grant.charity, name, budget: grant.amount }
         })
     }
@@ -211,9 +233,10 @@ impl Ledger {
 
     fn ordinary(&self, id: u64, dice: &mut Dice) -> Entry {
         let fund = self.popularity.draw(dice) as i64;
+        let payees = self.names.map_or(PAYEES, |names| names.payees.len() as u64);
         let (kind, party) = match dice.percent(85) {
             true => (Kind::Donation, self.donor(dice)),
-            false => (Kind::Payment, (FIRST_PAYEE + dice.below(PAYEES)) as i64),
+            false => (Kind::Payment, (FIRST_PAYEE + dice.below(payees)) as i64),
         };
         Entry {
             id: self.entry_id(id, owner(fund)),
@@ -224,7 +247,10 @@ impl Ledger {
             at: self.date(id, dice),
             party,
             category: dice.below(CATEGORIES) as i64,
-            country: dice.below(COUNTRIES) as i64,
+            country: match self.names {
+                Some(Names { countries, .. }) => countries[dice.below(countries.len() as u64) as usize],
+                None => dice.below(COUNTRIES) as i64,
+            },
             memo: Memo::Drawn(kind, dice.next()),
         }
     }

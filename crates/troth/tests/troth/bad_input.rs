@@ -169,6 +169,8 @@ fn the_default_schema_has_the_safeguards_and_closed_books() {
     site.sql("UPDATE funds SET budget = 500 WHERE id = 1").expect("committed");
     site.sql("INSERT INTO funds VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET budget = 600").expect("committed");
     site.sql("INSERT INTO entries VALUES (101, 1, 1, 'payment', 9900000, now())").expect("committed");
+    site.sql("INSERT INTO payees VALUES (1, 900, 'Acacia Freight')").expect("committed");
+    site.sql("INSERT INTO categories VALUES (1, 4, 'Transport')").expect("committed");
     for (sql, rule) in [
         ("DELETE FROM entries WHERE id = 101", "entries_no_delete"),
         ("UPDATE entries SET amount = 99000", "entries_no_update"),
@@ -176,6 +178,11 @@ fn the_default_schema_has_the_safeguards_and_closed_books() {
         ("INSERT INTO funds VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET name = 'Gala'", "funds_name_no_update"),
         ("INSERT INTO entries VALUES (201, 1, 1, 'payment', 5, '2020-03-14')", "period_is_open"),
         ("INSERT INTO entries VALUES (202, 1, 1, 'payment', 5, now())", "own_entry_id"),
+        ("UPDATE payees SET name = 'Clinic'", "payees_no_update"),
+        ("DELETE FROM payees", "payees_no_delete"),
+        ("UPDATE categories SET name = 'Food'", "categories_no_update"),
+        ("INSERT INTO payees VALUES (2, 900, 'Casino')", "only its own rows"),
+        ("INSERT INTO charities VALUES (2, 'Swindlers')", "only its own rows"),
     ] {
         assert!(site.sql(sql).expect("rejected")["reason"].to_string().contains(rule), "{sql}");
     }

@@ -89,6 +89,21 @@ fn a_network_with_tls_runs_though_its_founder_has_seen_no_secret() {
 }
 
 #[test]
+fn a_founding_with_the_default_schema_of_the_second_release_is_accepted_unless_names_were_agreed_on() {
+    use troth_testkit::openhand::{CLOSED_BOOKS, NAMES, SAFEGUARDS, SCHEMA};
+    let site = agree("");
+    site.write("released.sql", [SCHEMA, SAFEGUARDS, CLOSED_BOOKS].concat());
+    site.write("names.sql", NAMES);
+    succeed(&site, &format!("cluster init net {AGREED} --schema released.sql"));
+    for command in [check(1, "net"), join(0, "net")] {
+        run(&site, &format!("{command} --schema released.sql --schema names.sql"))
+            .expect_complaint(&["Do not use it", "schema"]);
+        let output = run(&site, &command);
+        assert!(output.code == 0 && output.stderr.contains("lacks the tables of names.sql"), "{}", output.stderr);
+    }
+}
+
+#[test]
 fn every_party_notices_a_founding_that_is_not_the_agreed_one() {
     let site = agree("");
     let (parties, funds) = (site.read("parties.txt"), site.read("funds.csv"));
