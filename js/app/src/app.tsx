@@ -6,6 +6,7 @@ import { DemoPanel } from "./parts/demo-panel";
 import { Icon } from "./parts/icon";
 import { Notices } from "./parts/notices";
 import { Page } from "./parts/page";
+import { place, scrollToPlace } from "./place";
 import { href, type Route, route } from "./route";
 import { isPending, isRefused } from "./staff/outbox";
 import { kept } from "./staff/store";
@@ -27,6 +28,8 @@ export function App({ problem }: { problem?: unknown }) {
   const isForeign = invitation && invitation.id !== trusted?.phone.network;
   const view = href(here, { network: "", from: "" });
   useLayoutEffect(() => void (invitation && !isForeign && location.replace(view)), [here]);
+  const shown = useCell(place);
+  useLayoutEffect(() => scrollToPlace(shown), [shown]);
 
   return (
     <>

@@ -1,7 +1,10 @@
-// The app's statements, except those of revisions.ts. journal/app.md has the size of each one's proof.
+// The app's statements, except those of revisions.ts and names.ts. journal/app.md has the size of each one's proof.
 
 import { type Sql, sql } from "troth";
 import type { Ask, AskAsOf } from "./checked";
+
+/** The most values in one `IN`, so that a request stays small however long a list is. */
+const BATCH_MAX = 400;
 
 export type Kind = "donation" | "payment";
 
@@ -9,6 +12,7 @@ export interface Fund {
   id: bigint;
   charity: bigint;
   name: string;
+  charityName?: string;
 }
 
 export interface Entry {
@@ -20,7 +24,7 @@ export interface Entry {
   at: Date;
   party: bigint;
   memo: string;
-  /** The form leaves these to their defaults. */
+  /** The form has these only on a network with names. */
   category?: bigint;
   country?: bigint;
   /** The entry that this one cancels. Only a schema with closed books has the column. */
@@ -61,6 +65,8 @@ export const sumOf = (totals: Total[], kind: Kind) =>
   totals.reduce((all, total) => all + (total.kind === kind ? total.sum : 0n), 0n);
 export const countOf = (totals: Total[]) => totals.reduce((all, total) => all + total.count, 0n);
 export const balanceOf = (totals: Total[]) => sumOf(totals, "donation") - sumOf(totals, "payment");
+export const balanceOfFund = (totals: (Total & { fund: bigint })[], id: bigint) =>
+  balanceOf(totals.filter(({ fund }) => fund === id));
 
 export const ofFund = (fund: bigint) => sql`fund = ${fund}`;
 export const ofDonor = (donor: bigint) => sql`party = ${donor} AND kind = 'donation'`;
@@ -109,7 +115,7 @@ export async function overview(ask: Ask, id: bigint) {
     FROM funds ${asOf} f LEFT JOIN entries e ON e.fund = f.id
     WHERE f.id = ${id} GROUP BY f.id, f.charity, f.name, month(at), kind`,
   );
-  return { fund: rows[0], totals: rows.filter(({ kind }) => kind !== null) };
+  return { fund: rows[0] as Fund | undefined, totals: rows.filter(({ kind }) => kind !== null) };
 }
 
 export const everyEntry = (where: Sql, order: Sql) => sql`SELECT * FROM entries WHERE ${where} ORDER BY ${order}`;
@@ -119,8 +125,16 @@ export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
     (asOf) => sql`SELECT *, _since AS version FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
   );
 
-export const entriesReversing = (ask: Ask, { id, charity }: Entry) =>
-  ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE reverses = ${id} AND charity = ${charity}`);
+export const reversalMemo = (id: bigint) => `Reversal of entry ${id}`;
+
+/** Without closed books, only a reversal's memo names its entry. */
+export function entriesReversing(ask: Ask, { id, charity, fund, kind, amount, at, reverses }: Entry) {
+  const namesIt =
+    reverses === undefined
+      ? sql`fund = ${fund} AND kind = ${kind} AND amount = ${-amount} AND at >= ${at} AND memo = ${reversalMemo(id)}`
+      : sql`reverses = ${id} AND charity = ${charity}`;
+  return ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${namesIt}`);
+}
 
 export const entriesNumbered = async (ask: Ask, ids: bigint[]) =>
   ids.length ? ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${sql.list(ids)})`) : [];
@@ -143,11 +157,32 @@ export async function grantOf(ask: AskAsOf, publicKey: string): Promise<Grant | 
   return row && { charity: row.member, staff: row.staff ?? "", revoked: row.until !== null };
 }
 
+export const isCharity = async (ask: Ask, charity: bigint) =>
+  (await ask((asOf) => sql`SELECT member FROM troth_members ${asOf} WHERE member = ${charity}`)).length > 0;
+
 export function insertion(entry: Entry): Sql {
   const { id, charity, fund, kind, amount, at, party, memo, category = 0n, country = 0n, reverses } = entry;
-  const columns = sql`id, charity, fund, kind, amount, at, party, memo`;
-  const values = sql.list([id, charity, fund, kind, amount, at, party, memo]);
+  const columns = sql`id, charity, fund, kind, amount, at, party, memo, category, country`;
+  const values = sql.list([id, charity, fund, kind, amount, at, party, memo, category, country]);
   if (typeof reverses !== "bigint") return sql`INSERT INTO entries (${columns}) VALUES (${values})`;
-  return sql`INSERT INTO entries (${columns}, category, country, reverses, reversed_amount, reversed_at)
-      VALUES (${values}, ${sql.list([category, country, reverses, -amount, entry.reversed_at ?? null])})`;
+  return sql`INSERT INTO entries (${columns}, reverses, reversed_amount, reversed_at)
+      VALUES (${values}, ${sql.list([reverses, -amount, entry.reversed_at ?? null])})`;
+}
+
+/** Several entries may each bring the same new payee. If another payee has drawn its number, the entry must not go to that one. */
+export const payeeInsertion = ({ charity, party }: Entry, name: string) => [
+  sql`INSERT INTO payees (charity, id, name) VALUES (${sql.list([charity, party, name])}) ON CONFLICT DO NOTHING`,
+  sql`ASSERT (SELECT count(*) FROM payees WHERE charity = ${charity} AND id = ${party} AND name = ${name}) = 1`,
+];
+
+export async function inBatches<Row>(
+  values: bigint[],
+  ask: (list: Sql, batch: bigint[]) => Promise<Row[]>,
+): Promise<Row[]> {
+  const [left, rows] = [[...new Set(values)], [] as Row[][]];
+  while (left.length) {
+    const batch = left.splice(0, BATCH_MAX);
+    rows.push(await ask(sql.list(batch), batch));
+  }
+  return rows.flat();
 }

@@ -6,11 +6,8 @@
 import { type Sql, sql } from "troth";
 import type { Ask } from "./checked";
 import { type Cutoff, cutoffsOf, isBackDated } from "./cutoffs";
-import type { Entry } from "./ledger";
+import { type Entry, inBatches } from "./ledger";
 import { trusted } from "./trust";
-
-/** The most values in one `IN`, so that a request stays small however long a list is. */
-const BATCH_MAX = 400;
 
 export interface Writer {
   charity: bigint;
@@ -127,7 +124,7 @@ const knownWriters = new Map<string, Writer>();
 const knownBlocks = new Map<string, { height: bigint; ms: bigint } | undefined>();
 const keyOf = (value: bigint | number) => `${trusted.phone.network} ${value}`;
 
-async function writers(ask: Ask, writes: { version: bigint }[]) {
+export async function writers(ask: Ask, writes: { version: bigint }[]) {
   const unknown = writes.map(({ version }) => version).filter((version) => !knownWriters.has(keyOf(version)));
   const rows = await inBatches(unknown, (versions) =>
     ask.history<Writer & { version: bigint }>(
@@ -153,12 +150,3 @@ async function firstBlockFrom(ask: Ask, ms: number) {
 
 /** Rows of the first state have none. */
 const hasReceipt = ({ version }: { version: bigint }) => version > 0n;
-
-async function inBatches<Row>(values: bigint[], ask: (list: Sql, batch: bigint[]) => Promise<Row[]>): Promise<Row[]> {
-  const [left, rows] = [[...new Set(values)], [] as Row[][]];
-  while (left.length) {
-    const batch = left.splice(0, BATCH_MAX);
-    rows.push(await ask(sql.list(batch), batch));
-  }
-  return rows.flat();
-}

@@ -16,7 +16,7 @@ export function searchFunds(funds: Fund[], query: string): Fund[] {
 
   function matches(fund: Fund) {
     if (!words.length) return fold(fund.name).includes(sought);
-    const name = wordsOf(fold(fund.name)).join("");
+    const name = [fund.name, fund.charityName ?? ""].map((text) => wordsOf(fold(text)).join("")).join(" ");
     if (words.every((word) => name.includes(word))) return true;
     return (
       numbered.every(([, what, number = ""]) => isNumber(number, what === "fund" ? fund.id : fund.charity)) &&
@@ -28,7 +28,7 @@ export function searchFunds(funds: Fund[], query: string): Fund[] {
 }
 
 /** Removes differences of case and accents. */
-function fold(text: string): string {
+export function fold(text: string): string {
   const bare = text.normalize("NFKD").toLowerCase().replace(/\p{M}/gu, "");
   return Array.from(bare, (letter) => PLAIN[letter] ?? letter).join("");
 }

@@ -9,9 +9,16 @@ import { asCsv } from "./sample";
 
 export type OwnNetwork = Awaited<ReturnType<typeof startNetwork>>;
 
-export async function startCluster(schemas: string[], tables: Record<string, object[]>, options: string[] = []) {
+/** One of Openhand's files, by its name, or other statements. */
+type Schema = string | { text: string };
+
+export async function startCluster(schemas: Schema[], tables: Record<string, object[]>, options: string[] = []) {
   const dir = mkdtempSync(join(tmpdir(), "openhand-"));
-  const schema = schemas.flatMap((name) => ["--schema", join(ROOT, `examples/openhand/${name}.sql`)]);
+  const schema = schemas.flatMap((given, n) => {
+    if (typeof given === "string") return ["--schema", join(ROOT, `examples/openhand/${given}.sql`)];
+    writeFileSync(join(dir, `${n}.sql`), given.text);
+    return ["--schema", join(dir, `${n}.sql`)];
+  });
   const load = Object.entries(tables).flatMap(([table, rows]) => {
     writeFileSync(join(dir, table), asCsv(rows));
     return ["--load", `${table}=${join(dir, table)}`];
@@ -33,7 +40,7 @@ export async function runSql(dir: string, statement: string, charity: number): P
 }
 
 /** A cluster and a copy of the app for one file of tests, whose rows no other test can count. */
-export async function startNetwork(schemas: string[], tables: Record<string, object[]>) {
+export async function startNetwork(schemas: Schema[], tables: Record<string, object[]>) {
   const { dir, stop } = await startCluster(schemas, tables);
   const network = join(dir, "net/network.json");
   const site = await host({ ...appFiles("/app/"), "/app/network.json": readFileSync(network) });

@@ -1,9 +1,9 @@
 // Under closed books, staff reverse an entry and send a refused one again.
 
-import { expect, type Page } from "@playwright/test";
+import { expect } from "@playwright/test";
 import { type OwnNetwork, startNetwork } from "./cluster";
-import { makeKey, record, slip } from "./desk";
-import { expectChecked, installed, look, press, test } from "./phone";
+import { enrolIn, makeKey, record, review, slip } from "./desk";
+import { enter, expectChecked, installed, look, press, test } from "./phone";
 
 let net: OwnNetwork;
 
@@ -11,27 +11,18 @@ test.describe.configure({ mode: "default" });
 test.beforeAll(async () => {
   const gift = { kind: "donation", amount: 125_000, at: "2025-03-14T10:00:00Z", party: 31, category: 4, country: 9 };
   net = await startNetwork(["schema", "solvency", "safeguards", "closed-books"], {
-    funds: [7, 8, 9].map((id) => ({ id, charity: id, name: `Appeal ${id}` })),
+    funds: [7, 8, 9, 10].map((id) => ({ id, charity: id, name: `Appeal ${id}` })),
     entries: [7, 8].map((id) => ({ id: 100 + id, charity: id, fund: id, ...gift })),
   });
 });
 test.afterAll(() => net.stop());
-
-/** A click that came soon after another on the same spot would be dropped as a double tap. */
-const enter = (page: Page, name: string) => page.getByRole("button", { name }).press("Enter");
-
-async function enrol(page: Page, charity: number) {
-  await page.goto(`${net.url}#/staff`);
-  await net.sql((await makeKey(page, charity)).grant, charity);
-  await expect(page.getByText(`This phone writes for charity ${charity}`)).toBeVisible();
-}
 
 test("staff reverse their own charity's entry of a closed month, also offline, and only once", async ({
   page,
   context,
 }) => {
   const reverse = page.getByRole("button", { name: "Reverse this donation" });
-  await enrol(page, 7);
+  await enrolIn(net, page, 7);
   await page.goto(`${net.url}#/entry/108`);
   await expect(page.locator(".figure")).toHaveText("+1,250.00");
   await expect(reverse).toHaveCount(0);
@@ -60,9 +51,14 @@ test("staff reverse their own charity's entry of a closed month, also offline, a
 });
 
 test("a payment that the fund could not afford is sent again once it can", async ({ page }) => {
-  await enrol(page, 8);
+  await enrolIn(net, page, 8);
   await record(page, "payment", "2,000", "Tents");
   await expect(slip(page, "Tents")).toContainText("The fund cannot pay out more than it has received.");
+  await expect(slip(page, "Tents")).toContainText("Its balance is now 1,250.00.");
+  await expect(slip(page, "Tents").getByText("is not true")).toBeHidden();
+  await look(page, "refused-payment");
+  await slip(page, "Tents").getByText("The proven reason").press("Enter");
+  await expect(slip(page, "Tents").getByText("is not true")).toBeVisible();
   await net.sql(
     "INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES (208, 8, 8, 'donation', 75000, now())",
     8,
@@ -73,7 +69,7 @@ test("a payment that the fund could not afford is sent again once it can", async
 });
 
 test("a refused date is explained, and the entry is sent again with today's", async ({ page }) => {
-  await enrol(page, 9);
+  await enrolIn(net, page, 9);
   const refusals = {
     "2019": "The books for that month are closed.",
     "2099": "An entry cannot be dated in the future.",
@@ -92,4 +88,46 @@ test("a refused date is explained, and the entry is sent again with today's", as
     await expect(slip(page, memo).locator(".tag")).toHaveText("Saved");
   }
   expect(await net.sql("SELECT amount FROM entries WHERE fund = 9", 9)).toEqual(["500", "500"]);
+});
+
+test("an entry for a fund that has gone is refused in plain words", async ({ page, context }) => {
+  await enrolIn(net, page, 10);
+  await installed(page);
+  await context.setOffline(true);
+  await record(page, "donation", "5", "Raffle");
+  await net.sql("DELETE FROM funds WHERE id = 10", 10);
+  await context.setOffline(false);
+  await expect(slip(page, "Raffle")).toContainText("Your charity no longer has that fund.");
+});
+
+test("a key for a charity that does not exist is not left waiting", async ({ page }) => {
+  await page.goto(`${net.url}#/staff`);
+  await page.getByLabel("Your charity's number").fill("999");
+  await enter(page, "Make a key");
+  await expect(page.getByText("This network has no charity 999.")).toBeVisible();
+  await makeKey(page, 11);
+  await expect(page.getByText("Charity 11 has not authorised this phone yet.")).toBeVisible();
+});
+
+test("without closed books a reversal names its entry by its memo, and a negative amount leads to it", async ({
+  page,
+}) => {
+  const open = await startNetwork(["schema"], {
+    funds: [{ id: 7, charity: 7 }],
+    entries: [{ id: 1, charity: 7, fund: 7, kind: "payment", amount: 5000, at: "2025-03-14T10:00:00Z" }],
+  });
+  try {
+    await enrolIn(open, page, 7);
+    await review(page, "payment", "-50", "Refund");
+    await expect(page.getByRole("dialog")).toContainText("To take an entry back, open it and choose Reverse.");
+    await page.goto(`${open.url}#/entry/1`);
+    await enter(page, "Reverse this payment");
+    await enter(page, "Record the reversal");
+    await expect(slip(page, "Reversal of entry 1").locator(".tag")).toHaveText("Saved");
+    expect(await open.sql("SELECT count(*), sum(amount) FROM entries", 7)).toEqual(["2,0"]);
+    await page.goto(`${open.url}#/entry/1`);
+    await expect(page.getByRole("link", { name: "Reversed by an entry" })).toBeVisible();
+  } finally {
+    await open.stop();
+  }
 });

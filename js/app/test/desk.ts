@@ -1,6 +1,7 @@
 // The steps that a member of staff takes, and what the ledger then holds.
 
 import { expect, type Page } from "@playwright/test";
+import type { OwnNetwork } from "./cluster";
 import { press, site, sql } from "./phone";
 
 export const slip = (page: Page, memo: string) => page.locator(".slips li", { hasText: memo });
@@ -17,10 +18,12 @@ export async function makeKey(page: Page, charity: number) {
   return { link, key, grant: `GRANT KEY '${key}' TO 'Ana' WITH PROOF '${proof}'` };
 }
 
-export async function enrol(page: Page, charity: number) {
-  await page.goto(`${site}/app/#/staff`);
+export const enrol = (page: Page, charity: number) => enrolIn({ url: `${site}/app/`, sql }, page, charity);
+
+export async function enrolIn(net: Pick<OwnNetwork, "url" | "sql">, page: Page, charity: number) {
+  await page.goto(`${net.url}#/staff`);
   const { key, grant } = await makeKey(page, charity);
-  await sql(grant, charity);
+  await net.sql(grant, charity);
   await expect(page.getByText(`This phone writes for charity ${charity}`)).toBeVisible();
   return key;
 }

@@ -7,6 +7,7 @@ test("an amount is read as people write it, or not at all", () => {
     ".50": 50n,
     "1 250": 125_000n,
     "1\u202f250,5": 125_050n,
+    "1.250,50": 125_050n,
     "12": 1200n,
     "12.5": 1250n,
     "12,5": 1250n,
@@ -25,7 +26,8 @@ test("an amount is read as people write it, or not at all", () => {
     "1,25,0",
     "1e3",
     "0x10",
-    "1.250,50",
+    "1.25,50",
+    "1.250,500",
     "92233720368547758.08",
   ]) {
     expect(parseMoney(text), text).toBeUndefined();

@@ -28,6 +28,8 @@ export const sql = (statement: string, charity = 0) => runSql(file(""), statemen
 
 export const stamp = (page: Page) => page.locator(".stamp");
 export const press = (page: Page, name: string | RegExp) => page.getByRole("button", { name }).click();
+/** A click that came soon after another on the same spot would be dropped as a double tap. */
+export const enter = (page: Page, name: string) => page.getByRole("button", { name, disabled: false }).press("Enter");
 export const expectChecked = (page: Page) =>
   expect(stamp(page)).toContainText(/Checked on this phone \d+ seconds? ago/);
 export const installed = (page: Page) =>

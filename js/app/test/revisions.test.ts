@@ -58,6 +58,11 @@ test("a deleted, a back-dated and a changed payment are on a fund's first screen
   await page.goto(`${net.url}#/fund/7?kind=donation`);
   await expect(page.locator(".entries li")).toHaveCount(1);
   await expect(revisions).toHaveText(expected);
+
+  await page.goto(`${net.url}#/entry/2`);
+  await expect(page.locator(".timeline li").first()).toHaveText(
+    /^Deleted\d+ \w+ \d{4}, [\d:]{8} UTC, in block [\d,]+, by charity 7\./,
+  );
 });
 
 test("a donor whose gifts were deleted or given to another is not told that there are none", async ({ page }) => {

@@ -3,7 +3,7 @@
 import { readFileSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
 import { enrol, makeKey, recorded, review, slip } from "./desk";
-import { expectChecked, fillStorage, look, press, site, sql, stamp, test } from "./phone";
+import { enter, expectChecked, fillStorage, look, press, site, sql, stamp, test } from "./phone";
 import { entries } from "./sample";
 
 async function begin(page: Page, memo: string) {
@@ -147,4 +147,13 @@ test("an entry that another tab has recorded does not stay open to be recorded a
   for (const button of ["Continue", "Review", "Record it"]) await press(other, button);
   await expect(slip(page, "Boats")).toBeVisible();
   await expect(page.getByRole("dialog")).toHaveCount(0);
+});
+
+test("saving while offline fails without asking a server", async ({ page, context }) => {
+  await page.goto(`${site}/app/#/fund/7`);
+  await press(page, "Save");
+  await context.setOffline(true);
+  await expect(stamp(page)).toContainText("This phone is offline.");
+  await enter(page, "As CSV");
+  await expect(page.getByRole("dialog")).toContainText("This phone is offline. Try again once it is back.");
 });

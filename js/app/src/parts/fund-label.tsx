@@ -1,7 +1,10 @@
 import { type Fund, fundName } from "../ledger";
 
-/** A charity may give its fund any name, even another's. Only these numbers say whose it is. */
-export const whose = ({ id, charity }: Fund) => `Fund ${id} · Charity ${charity}`;
+/** A charity may take any name, even another's. So the number comes first, where no name can cut it off or reorder it. */
+export const numbered = (number: string | bigint, name?: string) => (name ? `${number}: ${name}` : `${number}`);
+export const charityLabel = (charity: bigint, name?: string) => numbered(`Charity ${charity}`, name);
+/** Only these numbers say whose a fund is. */
+export const whose = ({ id, charity, charityName }: Fund) => `Fund ${id} · ${charityLabel(charity, charityName)}`;
 
 export function FundLabel({ fund }: { fund: Fund }) {
   return (

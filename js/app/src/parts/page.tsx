@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
+import { linkBack } from "../place";
 import type { Route } from "../route";
 import { Icon } from "./icon";
 import { ShareButton } from "./share";
@@ -22,17 +23,14 @@ export function Page({ title, about, back, share, children }: Props) {
   }, [title]);
   useEffect(() => {
     // No page is loaded, so a screen reader learns of the new view only by its focus.
-    if (!isFirst) {
-      scrollTo(0, 0);
-      heading.current?.focus({ preventScroll: true });
-    }
+    if (!isFirst) heading.current?.focus({ preventScroll: true });
     isFirst = false;
   }, []);
 
   return (
     <>
       {back && (
-        <a class="back" href={back[0]}>
+        <a class="back" {...linkBack(back[0])}>
           <Icon name="left" />
           <bdi>{back[1]}</bdi>
         </a>

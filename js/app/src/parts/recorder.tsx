@@ -2,10 +2,10 @@ import { useLayoutEffect, useState } from "preact/hooks";
 import { Cell, useCell } from "../cell";
 import { type Draft, draftOf } from "../draft";
 import { parseDay } from "../filter";
-import type { Entry, Kind } from "../ledger";
+import type { Kind } from "../ledger";
 import { PARTY } from "../staff/entry";
 import { send } from "../staff/outbox";
-import { addSlip, kept, type Staff } from "../staff/store";
+import { addSlip, kept, type Recording, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { day, trouble } from "../words";
 import { EntrySheet } from "./entry-sheet";
@@ -33,13 +33,13 @@ export function Recorder({ staff }: { staff: Staff }) {
     return () => draft?.removeEventListener("taken", close);
   }, [kind]);
 
-  async function record(entry: Entry) {
+  async function record({ entry, newPayee }: Recording) {
     if (recording.value.busy) return;
     recording.set({ busy: true });
     const draft = entryDraft(entry.kind);
     draft.set({ ...draft.value, row: `${entry.id}` });
     try {
-      await addSlip(staff.key, entry);
+      await addSlip(staff.key, { entry, newPayee });
     } catch (error) {
       return recording.set({ error });
     }

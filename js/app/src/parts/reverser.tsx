@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
-import type { Entry } from "../ledger";
+import { type Entry, reversalMemo } from "../ledger";
 import { money } from "../money";
 import { reversalOf } from "../staff/entry";
 import { isRefused, send } from "../staff/outbox";
@@ -16,12 +16,12 @@ export function Reverser({ entry }: { entry: Entry }) {
   const [reversal, setReversal] = useState<Entry>();
   const { run, busy, problem } = useAction();
   if (staff?.grant?.revoked !== false || staff.grant.charity !== entry.charity) return null;
-  if (slips.some((slip) => slip.entry.reverses === entry.id && !isRefused(slip))) {
+  if (slips.some((slip) => slip.entry.memo === reversalMemo(entry.id) && !isRefused(slip))) {
     return <a href="#/staff">This phone has recorded a reversal of it</a>;
   }
 
   const record = async (reversal: Entry) => {
-    await addSlip(staff.key, reversal);
+    await addSlip(staff.key, { entry: reversal });
     send();
     location.hash = "#/staff";
   };

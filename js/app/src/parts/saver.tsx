@@ -36,6 +36,7 @@ function Saver({ name, what, statement }: Props) {
 
   const progress = (rows: number) => say(`Checked ${count(rows, "row")} so far. Close this to stop.`);
   async function save(as: typeof saveCsv) {
+    if (!navigator.onLine) throw new Error("this phone is offline. Try again once it is back");
     say("Fetching and checking every row. Close this to stop.");
     const rows = await as(name, statement, stop.signal, progress).finally(() => say(""));
     say(`Saved ${count(rows, "row")}, all checked on this phone.`);

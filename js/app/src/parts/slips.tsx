@@ -1,11 +1,13 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
-import type { Entry, Fund } from "../ledger";
+import type { Entry } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { grouped, money } from "../money";
+import type { Name } from "../names";
+import { payeesOf } from "../staff/entry";
 import { hindrance, isPending, isSaved, send } from "../staff/outbox";
-import { refusalOf } from "../staff/refusal";
-import { discardSlip, kept, resendSlip, restoreSlip, type Slip } from "../staff/store";
+import { isUnaffordable, refusalOf } from "../staff/refusal";
+import { discardSlip, kept, resendSlip, restoreSlip, type Slip, type Staff } from "../staff/store";
 import { day, trouble } from "../words";
 import { useAction } from "./form";
 import { FundLabel } from "./fund-label";
@@ -24,11 +26,29 @@ export function useShownSlips() {
   return { shown, showMore: shown.length < slips.length ? () => setLimit(2 * limit) : undefined };
 }
 
+interface Props {
+  shown: Slip[];
+  showMore?(): void;
+  staff: Staff;
+  present?: Present;
+  /** Of each fund that could not afford one of the slips. */
+  balances?: Map<bigint, bigint>;
+}
+
 /** What this phone has recorded. A saved entry is shown as the ledger has it now, since its charity can change it. */
-export function Slips(props: { shown: Slip[]; showMore?(): void; funds: Fund[]; present?: Present }) {
-  const { shown, showMore, funds, present } = props;
+export function Slips({ shown, showMore, staff, present, balances }: Props) {
+  const payees = payeesOf(staff);
+  function namesOf({ charity, kind, party, category }: Entry) {
+    const naming = (names: Name[] = [], sought?: bigint) =>
+      charity === staff.charity ? names.find(({ id }) => id === sought) : undefined;
+    return {
+      payee: naming(kind === "payment" ? payees : [], party),
+      category: naming(staff.choices?.categories, category),
+    };
+  }
   const [discarded, setDiscarded] = useState<Slip>();
-  const fundOf = ({ fund, charity }: Entry) => funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
+  const fundOf = ({ fund, charity }: Entry) =>
+    staff.funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
   const canUndo = discarded && !shown.some(({ row }) => row === discarded.row);
   return (
     <>
@@ -41,11 +61,11 @@ export function Slips(props: { shown: Slip[]; showMore?(): void; funds: Fund[]; 
             return (
               <li key={slip.number}>
                 <div class={now === null ? "line deleted" : "line"}>
-                  <EntryLine entry={entry} />
+                  <EntryLine entry={entry} names={namesOf(entry)} />
                 </div>
                 <p class="quiet small">{day(entry.at)}</p>
                 <FundLabel fund={fundOf(entry)} />
-                <Status slip={slip} now={now} onDiscarded={setDiscarded} />
+                <Status slip={slip} now={now} balance={balances?.get(entry.fund)} onDiscarded={setDiscarded} />
               </li>
             );
           })}
@@ -80,7 +100,8 @@ function Undo({ slip, onUndone }: { slip: Slip; onUndone(): void }) {
   );
 }
 
-function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; onDiscarded(slip?: Slip): void }) {
+function Status(props: { slip: Slip; now?: Entry | null; balance?: bigint; onDiscarded(slip?: Slip): void }) {
+  const { slip, now, balance, onDiscarded } = props;
   const { progress } = slip;
   const stuck = useCell(hindrance);
   const { run, problem } = useAction();
@@ -106,13 +127,18 @@ function Status({ slip, now, onDiscarded }: { slip: Slip; now?: Entry | null; on
           )}
           {progress.status === "refused" && (
             <>
-              {words && <b>{words} </b>}
-              Nothing was recorded. {progress.byPhone ? "This phone could not sign it" : "The proven reason"}:{" "}
-              <bdi>{progress.reason}</bdi>.
+              <b>{words}</b> {isUnaffordable(slip) && balance !== undefined && `Its balance is now ${money(balance)}. `}
+              Nothing was recorded.
             </>
           )}
         </span>
       </div>
+      {progress.status === "refused" && (
+        <details class="reason quiet small">
+          <summary>{progress.byPhone ? "The reason" : "The proven reason"}</summary>
+          <bdi>{progress.reason}</bdi>
+        </details>
+      )}
       {resend && staff?.grant?.revoked === false && staff.grant.charity === slip.entry.charity && (
         <button
           type="button"

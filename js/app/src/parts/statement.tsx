@@ -6,6 +6,8 @@ import { draftOf, type Fields } from "../draft";
 import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { money, signedMoney } from "../money";
+import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
+import { useLimit } from "../place";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
 import { count, day } from "../words";
@@ -19,6 +21,13 @@ import { Sheet } from "./sheet";
 const PAGE_ROWS = 25;
 const FIRST_REVISIONS = 3;
 
+interface List {
+  rows: (ledger.Entry & { version: bigint; names?: EntryNames })[];
+  hasMore: boolean;
+  /** Those of a donor's gifts. */
+  funds: ledger.Fund[];
+}
+
 interface Sums {
   totals: ledger.Total[];
   /** How many of a donor's entries take a gift back, and so must not be counted as gifts. */
@@ -28,13 +37,15 @@ interface Sums {
 /**
  * The entries in `scope` that pass the link's filter, with their totals. It gives the element, that of the revisions, and the answer that
  * the view's stamp must cover. `name` tells one scope from another, and names saved files. `askAbove` asks for the
- * figures that the view shows above the statement, so that they are of the same height.
+ * figures that the view shows above the statement, so that they are of the same height. `completeAbove` adds what
+ * neither those figures nor the statement should wait for.
  */
 export function useStatement<Above>(
   scope: Sql,
   name: string,
   of: "fund" | "donor",
   askAbove?: (ask: Ask) => Promise<Above>,
+  completeAbove?: (ask: Ask, above: Above) => Promise<Above>,
 ) {
   const filter = parseFilter(useCell(route).query, of === "fund");
   const isRead = !(filter instanceof Error);
@@ -42,16 +53,17 @@ export function useStatement<Above>(
   const subject = JSON.stringify([where]);
 
   // A longer list is asked for whole, so that it is one answer at one height, with no gap between its pages.
-  const [longer, setLonger] = useState({ subject, limit: PAGE_ROWS });
-  const limit = longer.subject === subject ? longer.limit : PAGE_ROWS;
-  const [revisionLimit, setRevisionLimit] = useState(FIRST_REVISIONS);
+  const [limit, setLimit] = useLimit("entries", PAGE_ROWS);
+  const [revisionLimit, setRevisionLimit] = useLimit("revisions", FIRST_REVISIONS);
   const [totalled, setTotalled] = useState("");
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
 
-  async function askList(ask: Ask, where: Sql, order: Sql) {
-    const rows = await ledger.entries(ask, where, order, limit + 1);
-    const funds = await ledger.fundsNumbered(ask, of === "donor" ? rows.map(({ fund }) => fund) : []);
-    return { rows: rows.slice(0, limit), hasMore: rows.length > limit, funds };
+  async function askList(ask: Ask, where: Sql, order: Sql): Promise<List> {
+    const all = await ledger.entries(ask, where, order, limit + 1);
+    const [rows, hasMore] = [all.slice(0, limit), all.length > limit];
+    if (of === "fund") return { rows: await withNames(ask, rows), hasMore, funds: [] };
+    const ids = rows.map(({ fund }) => fund);
+    return { rows, hasMore, funds: await withCharityNames(ask, await ledger.fundsNumbered(ask, ids)) };
   }
   async function askSums(ask: Ask, where: Sql): Promise<Sums> {
     const [totals, reversals] = await Promise.all([
@@ -64,7 +76,7 @@ export function useStatement<Above>(
   type Value = {
     asked: string;
     above?: Above;
-    list?: Awaited<ReturnType<typeof askList>>;
+    list?: List;
     sums?: Sums;
     past?: Revisions;
     marks?: Map<bigint, Mark>;
@@ -82,6 +94,7 @@ export function useStatement<Above>(
       const sums = where && wantsTotals ? askSums(ask, where) : undefined;
       const past = revisions(ask, scope, revisionLimit);
       const parts = [
+        value.above && completeAbove?.(ask, value.above).then((above) => add({ above })),
         list?.then((list) => add({ list })),
         sums?.then((sums) => add({ sums })),
         past.then((past) => add({ past })),
@@ -136,7 +149,7 @@ export function useStatement<Above>(
       {isRead && !shown && <p class="card empty">Waiting for proof of these entries…</p>}
       {shown && (shown.rows.length ? <Entries {...shown} marks={rowMarks} /> : <NoEntries past={past} />)}
       {shown?.hasMore && (
-        <button type="button" class="wide" onClick={() => setLonger({ subject, limit: 2 * shown.rows.length })}>
+        <button type="button" class="wide" onClick={() => setLimit(2 * shown.rows.length)}>
           Show more
         </button>
       )}
@@ -173,8 +186,8 @@ function NoEntries({ past }: { past?: Revisions }) {
   );
 }
 
-function Entries({ rows, funds, marks }: { rows: ledger.Entry[]; funds: ledger.Fund[]; marks?: Map<bigint, Mark> }) {
-  const days: { date: string; entries: ledger.Entry[] }[] = [];
+function Entries({ rows, funds, marks }: List & { marks?: Map<bigint, Mark> }) {
+  const days: { date: string; entries: List["rows"] }[] = [];
   for (const entry of rows) {
     if (days.at(-1)?.date !== day(entry.at)) days.push({ date: day(entry.at), entries: [] });
     days.at(-1)?.entries.push(entry);
@@ -191,6 +204,7 @@ function Entries({ rows, funds, marks }: { rows: ledger.Entry[]; funds: ledger.F
                   <EntryLine
                     entry={entry}
                     fund={funds.find(({ id }) => id === entry.fund)}
+                    names={entry.names}
                     mark={marks?.get(entry.id)}
                   />
                 </a>
@@ -206,10 +220,12 @@ function Entries({ rows, funds, marks }: { rows: ledger.Entry[]; funds: ledger.F
 export function EntryLine({
   entry: { kind, amount, party, memo },
   fund,
+  names: { payee, category } = {},
   mark,
 }: {
   entry: ledger.Entry;
   fund?: ledger.Fund;
+  names?: EntryNames;
   mark?: Mark;
 }) {
   const [noun, whom] = kind === "donation" ? ["Donation", "from donor"] : ["Payment", "to payee"];
@@ -221,12 +237,23 @@ export function EntryLine({
         <bdi class="memo">{memo.trim() || noun}</bdi>
         <span class="quiet small">
           {amount < 0n ? `Reversed ${kind}` : noun}
-          {about}
+          {payee ? <Named lead=" to " {...payee} /> : about}
+          {category && <Named lead=" · " {...category} />}
         </span>
         {mark && <Tag mark={mark} />}
         {fund && <FundLabel fund={fund} />}
       </span>
       <span class={change > 0n ? "amount in" : "amount"}>{signedMoney(change)}</span>
+    </>
+  );
+}
+
+function Named({ lead, name, isLate, now }: Naming & { lead: string }) {
+  return (
+    <>
+      {lead}
+      <bdi>{name}</bdi>
+      {(isLate || now) && <b> ({isLate ? "named later" : "since renamed"})</b>}
     </>
   );
 }

@@ -2,12 +2,17 @@
 
 import type { Fields } from "../draft";
 import { parseDay } from "../filter";
-import type { Entry, Fund, Kind } from "../ledger";
+import { type Entry, type Kind, reversalMemo } from "../ledger";
 import { estimatedTime, provenTime } from "../ledger-time";
 import { parseMoney, parseNumber } from "../money";
+import type { Name } from "../names";
+import { fold } from "../search";
 import { count, DAY_MS, day } from "../words";
+import { kept, type Recording, type Staff } from "./store";
 
 const MEMO_CHARACTERS_MAX = 200;
+/** As in names.sql. */
+const NAME_CHARACTERS_MAX = 100;
 /** East of Greenwich, today can be the ledger's tomorrow. */
 const USUAL_DAYS_AHEAD = 1;
 /** Less than a month, so that a slip in the month is noticed. */
@@ -20,46 +25,64 @@ const IDS_PER_HOUR = 9_000_000n;
 export const PARTY = { donation: "Donor", payment: "Payee" };
 
 /** Throws an error for the form to show if a field cannot be used. */
-export function parseEntry(kind: Kind, fields: Fields, funds: Fund[]): Entry {
-  const fund = funds.find(({ id }) => `${id}` === fields.fund);
+export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording {
+  const fund = staff.funds.find(({ id }) => `${id}` === fields.fund);
   if (!fund) throw new Error("choose a fund");
   const amount = parseMoney(fields.amount ?? "");
+  if (/^[-−]/.test(fields.amount ?? "")) {
+    throw new Error("write an amount above zero. To take an entry back, open it and choose Reverse");
+  }
   if (!amount) {
     const cause = amount === undefined ? `“${fields.amount}” cannot be read. ` : "";
     throw new Error(`${cause}Write an amount above zero, like 1,250.50`);
   }
   const date = parseDay(fields.date ?? "");
   if (!date) throw new Error("choose a date in the years 1 to 9998");
-  const party = parseNumber(fields.party || "0");
-  if (party === undefined) throw new Error(`a ${PARTY[kind].toLowerCase()} number is a whole number`);
-  const memo = fields.memo ?? "";
-  const { length } = [...memo];
-  if (length > MEMO_CHARACTERS_MAX) {
-    throw new Error(`the memo has ${count(length, "character")}. Shorten it to ${MEMO_CHARACTERS_MAX}`);
-  }
-  const now = estimatedTime();
+  const memo = limited("memo", fields.memo ?? "", MEMO_CHARACTERS_MAX);
+  const [now, { charity }] = [estimatedTime(), fund];
   const at = day(date) === day(now) ? now : date;
-  return { id: newId(fund.charity, now), charity: fund.charity, fund: fund.id, kind, amount, at, party, memo };
+  const { party, newPayee } = parseParty(kind, fields.party || "0", staff, now);
+  const [category, country] = [BigInt(fields.category ?? 0), BigInt(fields.country ?? 0)];
+  const entry = { id: newId(charity, now), charity, fund: fund.id, kind, amount, at, party, category, country, memo };
+  return { entry, newPayee };
+}
+
+/** A payee may be given by its name. A donor never is, since the ledger is public. */
+function parseParty(kind: Kind, text: string, staff: Staff, now: Date): { party: bigint; newPayee?: string } {
+  const party = parseNumber(text);
+  if (party !== undefined) return { party };
+  if (kind === "donation" || !staff.choices || !/\p{L}/u.test(text)) {
+    throw new Error(`a ${PARTY[kind].toLowerCase()} number is a whole number`);
+  }
+  const [known, another] = payeesOf(staff).filter(({ name }) => fold(name) === fold(text));
+  if (!known) return { party: newId(staff.charity, now), newPayee: limited("payee's name", text, NAME_CHARACTERS_MAX) };
+  if (another) throw new Error(`payees ${known.id} and ${another.id} both have this name. Write the number instead`);
+  return { party: known.id, newPayee: known.isNew ? known.name : undefined };
+}
+
+/** The charity's payees, oldest first. The last may be new ones, which only this phone's slips name so far. */
+export function payeesOf({ charity, choices }: Staff): (Name & { isNew?: boolean })[] {
+  const payees = new Map<bigint, Name & { isNew?: boolean }>(choices?.payees.map((payee) => [payee.id, payee]));
+  for (const { entry, newPayee } of kept.value?.slips ?? []) {
+    if (newPayee && entry.charity === charity && !payees.has(entry.party)) {
+      payees.set(entry.party, { id: entry.party, name: newPayee, isNew: true });
+    }
+  }
+  return [...payees.values()];
+}
+
+function limited(what: string, text: string, charactersMax: number): string {
+  const { length } = [...text];
+  if (length <= charactersMax) return text;
+  throw new Error(`the ${what} has ${count(length, "character")}. Shorten it to ${charactersMax}`);
 }
 
 /** It is dated today, since the month of the entry that it cancels may be closed. But it never precedes that entry. */
 export function reversalOf(entry: Entry): Entry {
   const { id, charity, fund, kind, amount, party, category, country } = entry;
-  const [at, memo] = [new Date(Math.max(+estimatedTime(), +entry.at)), `Reversal of entry ${id}`];
-  return {
-    id: newId(charity, at),
-    charity,
-    fund,
-    kind,
-    amount: -amount,
-    at,
-    party,
-    category,
-    country,
-    memo,
-    reverses: id,
-    reversed_at: entry.at,
-  };
+  const [at, memo] = [new Date(Math.max(+estimatedTime(), +entry.at)), reversalMemo(id)];
+  const reversal = { id: newId(charity, at), charity, fund, kind, amount: -amount, at, party, category, country, memo };
+  return entry.reverses === undefined ? reversal : { ...reversal, reverses: id, reversed_at: entry.at };
 }
 
 /** Compares with the proven time and not the estimate, since a wrong clock would agree with the date that it gave. */

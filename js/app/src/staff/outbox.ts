@@ -8,7 +8,7 @@
 
 import { type Sql, sql, TrothError } from "troth";
 import { Cell } from "../cell";
-import { grantOf, insertion } from "../ledger";
+import { grantOf, insertion, payeeInsertion } from "../ledger";
 import { witness } from "../lies";
 import { trusted } from "../trust";
 import { kept, moveSlip, type Progress, read, type Slip } from "./store";
@@ -48,15 +48,21 @@ export async function send() {
   }
 }
 
-async function advance({ key, entry, progress }: Slip): Promise<Progress> {
+async function advance({ key, entry, newPayee, progress }: Slip): Promise<Progress> {
   const { phone } = trusted;
   if (progress.status !== "signed") {
     // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.
     const ask = async <Row>(statement: (asOf: Sql) => Sql) => (await witness(phone.query<Row>(statement(sql``)))).rows;
     const grant = await grantOf(ask, key.publicKey);
-    if (grant?.revoked) return { status: "refused", reason: `charity ${grant.charity} has revoked this phone's key` };
+    if (grant?.revoked)
+      return {
+        status: "refused",
+        reason: `charity ${grant.charity} has revoked this phone's key`,
+        code: "key_revoked",
+      };
+    const statements = [insertion(entry), ...(newPayee ? payeeInsertion(entry, newPayee) : [])];
     try {
-      return { status: "signed", signed: await witness(phone.sign(key, insertion(entry))) };
+      return { status: "signed", signed: await witness(phone.sign(key, statements)) };
     } catch (error) {
       // Trying again cannot help, and would hold up every later slip.
       if (!(error instanceof TrothError && error.kind === "invalid")) throw error;

@@ -1,10 +1,9 @@
 // Why an entry was refused, in plain words, and whether sending it again can help.
 
-import type { Progress } from "./store";
+import type { Progress, Slip } from "./store";
 
 export interface Refusal {
-  /** Missing for a rule that the app does not know. The proven reason is shown in any case. */
-  words?: string;
+  words: string;
   /** `today` if the entry needs another date. Missing if it would only be refused again. */
   resend?: "same" | "today";
 }
@@ -17,17 +16,31 @@ const BY_CONSTRAINT = new Map<string | undefined, Refusal>([
   ["reversal_names_entry", { words: "An amount must be above zero, unless it reverses an entry." }],
   ["reversal_matches_entry", { words: "This reversal does not match any entry in the ledger." }],
   ["reversal_follows_entry", { words: "A reversal cannot be dated before its entry." }],
+  ["entries_fund_charity_fkey", { words: "Your charity no longer has that fund." }],
   ["entries_pkey", { words: "Another entry has the number that this phone drew. Record this one as a new entry." }],
 ]);
 
-/** These pass with time, or when the charity changes the key's scope. */
+/** These pass with time, or when the charity changes the key or its scope. */
 const BY_CODE = new Map<string | undefined, string>([
   ["over_quota", "Your charity has used up its storage for now."],
   ["write_out_of_scope", "This phone's key may not record entries. Ask your charity to allow that."],
+  ["key_revoked", "This phone's key was revoked. Have a new one authorised."],
   ["key_expired", "This phone's key has expired. Ask your charity to extend it."],
   ["key_over_quota", "This phone has used up its share of your charity's storage. Wait, or ask for a larger share."],
 ]);
 
-export function refusalOf({ constraint, code }: Progress & { status: "refused" }): Refusal {
-  return BY_CONSTRAINT.get(constraint) ?? { words: BY_CODE.get(code), resend: "same" };
+export const isUnaffordable = ({ progress }: Slip) =>
+  progress.status === "refused" && progress.constraint === "solvent";
+
+export function refusalOf({ constraint, code, reason, byPhone }: Progress & { status: "refused" }): Refusal {
+  if (byPhone) return { words: "This phone could not sign it.", resend: "same" };
+  if (code === "write_out_of_scope" && /\bpayees\b/.test(reason)) {
+    return { words: "This phone's key may not name a new payee. Ask your charity to allow that.", resend: "same" };
+  }
+  return (
+    BY_CONSTRAINT.get(constraint) ?? {
+      words: BY_CODE.get(code) ?? "The ledger does not accept this entry.",
+      resend: "same",
+    }
+  );
 }

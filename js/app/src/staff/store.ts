@@ -4,6 +4,7 @@ import { type DBSchema, type IDBPDatabase, type IDBPObjectStore, type IDBPTransa
 import type { Key, Signed } from "troth";
 import { Cell } from "../cell";
 import type { Entry, Fund, Grant } from "../ledger";
+import type { Choices } from "../names";
 import { trusted } from "../trust";
 
 export interface Staff {
@@ -15,6 +16,8 @@ export interface Staff {
   /** As last proven, so that an entry can be drafted offline. */
   grant?: Grant;
   funds: Fund[];
+  /** Missing on a network without names. */
+  choices?: Choices;
 }
 
 export type Progress =
@@ -24,15 +27,21 @@ export type Progress =
   /** The reason is proven, unless it is this phone that refused. */
   | { status: "refused"; reason: string; code?: string; constraint?: string | undefined; byPhone?: true };
 
+/** What staff have asked to record. */
+export interface Recording {
+  entry: Entry;
+  /** The name of the entry's payee, if the ledger does not have that payee yet. */
+  newPayee?: string;
+}
+
 /** An entry on its way to the ledger. */
-export interface Slip {
+export interface Slip extends Recording {
   /** The order in which slips were made, and are sent. */
   number: number;
   network: string;
   /** The entry's id. */
   row: string;
   key: Key;
-  entry: Entry;
   progress: Progress;
   /** Counts the changes, so that a tab that has been overtaken changes nothing. */
   step: number;
@@ -99,12 +108,13 @@ export function changeStaff(change: (old?: Staff) => Staff | undefined) {
 }
 
 /** Adding the same entry again does nothing, so a second tap is harmless. If this throws, nothing was added. */
-export function addSlip(key: Key, entry: Entry) {
+export function addSlip(key: Key, { entry, newPayee }: Recording) {
   const slip = {
     network: trusted.phone.network,
     row: `${entry.id}`,
     key,
     entry,
+    newPayee,
     progress: { status: "draft" },
     step: 0,
   };

@@ -1,14 +1,15 @@
-import { useState } from "preact/hooks";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { draftOf } from "../draft";
 import * as ledger from "../ledger";
 import { money } from "../money";
+import { charityNames, namesOfCharity, withCharityNames } from "../names";
 import { Form } from "../parts/form";
-import { FundLabel } from "../parts/fund-label";
+import { charityLabel, FundLabel } from "../parts/fund-label";
 import { Icon } from "../parts/icon";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
+import { useLimit } from "../place";
 import { href, route } from "../route";
 import { searchFunds } from "../search";
 import { count } from "../words";
@@ -21,10 +22,15 @@ export function Funds() {
   async function find(ask: Ask, limit: number) {
     if (!sought) return ledger.funds(ask, limit);
     // No index finds a word in a name, so the proof would hold every fund anyway.
-    return searchFunds(await ledger.funds(ask), sought);
+    return searchFunds(await withCharityNames(ask, await ledger.funds(ask)), sought);
   }
+  const list = useFunds(find, sought);
   return (
     <Page title="Funds" share={here}>
+      <p class="about quiet small">
+        Openhand is the public ledger of what relief charities receive and pay. This phone checks a proof of every
+        figure.
+      </p>
       <Switch />
       <Form
         key={sought}
@@ -41,27 +47,28 @@ export function Funds() {
         />
         <button type="submit">Find</button>
       </Form>
-      <FundList
-        find={find}
-        subject={sought}
-        whenEmpty="No fund's name or number matches this search. Try fewer words."
-      />
+      <FundList {...list} whenEmpty="No fund's name or number matches this search. Try fewer words." />
     </Page>
   );
 }
 
 export function Charities() {
-  const charities = useChecked(ledger.charities, "");
+  const charities = useChecked(async (ask) => {
+    const rows = await ledger.charities(ask);
+    const ids = rows.map(({ charity }) => charity);
+    const names = await charityNames(ask, ids);
+    return rows.map((row) => ({ ...row, name: names.get(row.charity) }));
+  }, "");
   return (
     <Page title="Charities" share={useCell(route)}>
       <Switch />
       <Stamp of={charities}>
         {charities.answer?.value.length === 0 && <p class="card empty">No charity has a fund yet.</p>}
         <ul class="card rows">
-          {charities.answer?.value.map(({ charity, funds }) => (
+          {charities.answer?.value.map(({ charity, name, funds }) => (
             <li key={`${charity}`}>
               <a href={`#/charity/${charity}`}>
-                <span class="what">Charity {`${charity}`}</span>
+                <span class="what">{charityLabel(charity, name)}</span>
                 <span class="quiet">{count(funds, "fund")}</span>
                 <Icon name="right" />
               </a>
@@ -74,13 +81,12 @@ export function Charities() {
 }
 
 export function Charity({ charity }: { charity: bigint }) {
+  const list = useFunds((ask) => ledger.fundsOf(ask, charity), "", charity);
+  const { name, former = [] } = list.checked.answer?.value.owner ?? {};
+  const about = former.length ? `Formerly called ${former.map((other) => `“${other}”`).join(", ")}` : undefined;
   return (
-    <Page title={`Charity ${charity}`} back={["#/charities", "Charities"]} share={useCell(route)}>
-      <FundList
-        find={(ask) => ledger.fundsOf(ask, charity)}
-        subject=""
-        whenEmpty="No fund belongs to a charity with this number."
-      />
+    <Page title={charityLabel(charity, name)} about={about} back={["#/charities", "Charities"]} share={useCell(route)}>
+      <FundList {...list} whenEmpty="No fund belongs to a charity with this number." />
     </Page>
   );
 }
@@ -99,30 +105,41 @@ function Switch() {
   );
 }
 
-interface ListProps {
-  /** It need give no more than `limit` funds. */
-  find(ask: Ask, limit: number): Promise<ledger.Fund[]>;
-  subject: string;
-  /** What an empty list proves, and no more. */
-  whenEmpty: string;
+interface Listed {
+  funds: ledger.Fund[];
+  hasMore: boolean;
+  balances?: Map<bigint, string>;
+  owner?: Awaited<ReturnType<typeof namesOfCharity>>;
 }
 
-/** The names come first, and the balances a round trip later. */
-function FundList({ find, subject, whenEmpty }: ListProps) {
-  const [limit, setLimit] = useState(PAGE_FUNDS);
-  const checked = useChecked<{ funds: ledger.Fund[]; hasMore: boolean; balances?: Map<bigint, string> }>(
+/**
+ * The funds' own names come first, and all else a round trip later. `find` need give no more than `limit` funds.
+ * `charity` is given if the list is of one charity's.
+ */
+function useFunds(find: (ask: Ask, limit: number) => Promise<ledger.Fund[]>, subject: string, charity?: bigint) {
+  const [limit, setLimit] = useLimit("funds", PAGE_FUNDS);
+  const checked = useChecked<Listed>(
     async (ask, show) => {
       const all = await find(ask, limit + 1);
-      const names = { funds: all.slice(0, limit), hasMore: all.length > limit };
-      show(names);
-      const ids = names.funds.map(({ id }) => id);
-      const totals = await ledger.totalsByFund(ask, ids);
-      const balanceOf = (id: bigint) => money(ledger.balanceOf(totals.filter(({ fund }) => fund === id)));
-      return { ...names, balances: new Map(ids.map((id) => [id, balanceOf(id)])) };
+      const [found, hasMore] = [all.slice(0, limit), all.length > limit];
+      show({ funds: found, hasMore });
+      const ids = found.map(({ id }) => id);
+      const [totals, funds, owner] = await Promise.all([
+        ledger.totalsByFund(ask, ids),
+        charity === undefined ? withCharityNames(ask, found) : found,
+        charity === undefined ? undefined : namesOfCharity(ask, charity),
+      ]);
+      const balanceOf = (id: bigint) => money(ledger.balanceOfFund(totals, id));
+      return { funds, hasMore, owner, balances: new Map(ids.map((id) => [id, balanceOf(id)])) };
     },
     subject,
     limit,
   );
+  return { checked, showMore: () => setLimit(2 * limit) };
+}
+
+/** `whenEmpty` is what an empty list proves, and no more. */
+function FundList({ checked, showMore, whenEmpty }: ReturnType<typeof useFunds> & { whenEmpty: string }) {
   const { funds, hasMore, balances } = checked.answer?.value ?? {};
   return (
     <Stamp of={checked}>
@@ -144,7 +161,7 @@ function FundList({ find, subject, whenEmpty }: ListProps) {
         ))}
       </ul>
       {hasMore && (
-        <button type="button" class="wide" onClick={() => setLimit(2 * limit)}>
+        <button type="button" class="wide" onClick={showMore}>
           Show more
         </button>
       )}

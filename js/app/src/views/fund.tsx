@@ -1,20 +1,30 @@
 import { useCell } from "../cell";
+import { FIELDS } from "../filter";
 import * as ledger from "../ledger";
 import { money } from "../money";
+import { withCharityNames } from "../names";
 import { Chart } from "../parts/chart";
 import { FollowButton } from "../parts/follow";
 import { whose } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { useStatement } from "../parts/statement";
+import { place } from "../place";
 import { route } from "../route";
 import { monthOf } from "../words";
 
 export function FundView({ id }: { id: bigint }) {
   const here = useCell(route);
-  const { checked, element, revised } = useStatement(ledger.ofFund(id), `fund-${id}`, "fund", (ask) =>
-    ledger.overview(ask, id),
+  const { checked, element, revised } = useStatement(
+    ledger.ofFund(id),
+    `fund-${id}`,
+    "fund",
+    (ask) => ledger.overview(ask, id),
+    async (ask, { fund, totals }) => ({ totals, fund: fund && (await withCharityNames(ask, [fund]))[0] }),
   );
+  // A link with a filter was shared for its answer, so that comes before the figures of the whole fund.
+  const { entrance } = useCell(place);
+  const isStatementFirst = FIELDS.some((field) => entrance.query.get(field));
   const { fund, totals = [] } = checked.answer?.value.above ?? {};
   const warrant = checked.answer?.warrants[0];
   const time = warrant?.time;
@@ -31,6 +41,7 @@ export function FundView({ id }: { id: bigint }) {
         {time && fund && (
           <>
             {revised}
+            {isStatementFirst && element}
             <dl class="card balance">
               <div>
                 <dt>Balance</dt>
@@ -47,7 +58,7 @@ export function FundView({ id }: { id: bigint }) {
             </dl>
             <Chart totals={totals} now={monthOf(time)} view={here} />
             <FollowButton fund={id} height={warrant.asOf} />
-            {element}
+            {!isStatementFirst && element}
           </>
         )}
         {time && (

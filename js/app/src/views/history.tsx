@@ -1,40 +1,86 @@
 import { type Sql, sql } from "troth";
 import { useCell } from "../cell";
-import { useChecked } from "../checked";
+import { type Ask, useChecked } from "../checked";
+import { countryName } from "../countries";
 import * as ledger from "../ledger";
 import { grouped, money, signedMoney } from "../money";
+import { charityNames, type EntryNames, hasNames, type Naming, withNames } from "../names";
+import { numbered } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Reverser } from "../parts/reverser";
 import { SaveButton } from "../parts/saver";
 import { Stamp } from "../parts/stamp";
+import { type Writer, writers } from "../revisions";
 import { route } from "../route";
+import { kept } from "../staff/store";
 import { day, moment } from "../words";
 
 /** A row's fields, by the names that people read. */
 type Facts = Record<string, string>;
 
+/** `deleter` is set on a version that was deleted. */
+type Traced = ledger.Version & { deleter?: Writer };
+
+/** Every version of a row, newest first. It must be the first statement of its question. */
+async function trace<Row>(ask: Ask, statement: Sql): Promise<(Row & Traced)[]> {
+  const rows = await ask<Row & ledger.Version>(() => statement);
+  const deletions = rows.flatMap(({ until }, n) => (until !== null && isDeleted(rows, n) ? [{ version: until }] : []));
+  const writerOf = await writers(ask, deletions);
+  return rows.map((row) => ({ ...row, deleter: row.until === null ? undefined : writerOf(row.until) }));
+}
+
+const isDeleted = (rows: ledger.Version[], n: number) =>
+  rows[n]?.until !== null && rows[n - 1]?.since !== rows[n]?.until;
+
+function withName(number: string | bigint, naming?: Naming): string {
+  const late = naming?.isLate ? ", named only after this was recorded" : "";
+  return numbered(`${number}${late}`, naming?.name) + (naming?.now ? `. Since renamed ${naming.now}` : "");
+}
+
 export function EntryHistory({ id }: { id: bigint }) {
-  type Row = ledger.Entry & ledger.Version & { category: bigint; country: bigint };
+  type Stored = ledger.Entry & { category: bigint; country: bigint };
+  type Row = Stored & Traced & { names: EntryNames };
   const statement = ledger.everyVersion(sql`entries`, id);
-  const history = useChecked(async (ask) => {
-    const rows = await ask<Row>(() => statement);
-    // `reverses` is null only under closed books, and only for an entry that is not itself a reversal.
-    const reversible = rows.find(({ until, reverses }) => until === null && reverses === null);
-    const [reversal] = reversible ? await ledger.entriesReversing(ask, reversible) : [];
-    return { rows, reversible, reversal };
-  }, "");
+  const ownCharity = useCell(kept)?.staff?.grant?.charity;
+  // Under closed books `reverses` is null for an entry that is no reversal. Without them no index finds an entry's
+  // reversal, so only the staff who could make one pay for the search.
+  const isReversible = ({ until, reverses, amount, charity }: Stored & Traced) =>
+    until === null && (reverses === undefined ? amount > 0n && charity === ownCharity : reverses === null);
+  const history = useChecked(
+    async (ask) => {
+      const versions = (await trace<Stored>(ask, statement)).map((row) => ({ ...row, version: row.since }));
+      const reversible = versions.find(isReversible);
+      const [fundIds, owners] = [versions.map(({ fund }) => fund), versions.map(({ charity }) => charity)];
+      const [rows, [reversal], funds, charities, hasCountryCodes] = await Promise.all([
+        withNames(ask, versions),
+        reversible ? ledger.entriesReversing(ask, reversible) : [],
+        ledger.fundsNumbered(ask, fundIds),
+        charityNames(ask, owners),
+        hasNames(),
+      ]);
+      return { rows, reversible, reversal, funds, charities, hasCountryCodes };
+    },
+    "",
+    ownCharity,
+  );
+  const { rows, reversible, reversal, funds, charities, hasCountryCodes } = history.answer?.value ?? {};
   const facts = (row: Row): Facts => ({
     Kind: row.kind === "donation" ? "Donation" : "Payment",
     Amount: money(row.amount),
     Date: moment(row.at),
     Memo: row.memo,
-    "From or to": row.party ? `${row.kind === "donation" ? "Donor" : "Payee"} ${row.party}` : "Unknown",
-    Fund: `${row.fund}`,
-    Charity: `${row.charity}`,
-    Category: `${row.category}`,
-    Country: `${row.country}`,
+    "From or to": row.party
+      ? withName(`${row.kind === "donation" ? "Donor" : "Payee"} ${row.party}`, row.names.payee)
+      : "Unknown",
+    Fund: numbered(row.fund, funds?.find(({ id }) => id === row.fund)?.name),
+    Charity: numbered(row.charity, charities?.get(row.charity)),
+    Category: withName(row.category, row.names.category),
+    Country: !hasCountryCodes
+      ? `${row.country}`
+      : row.country
+        ? numbered(row.country, countryName(row.country))
+        : "Unknown",
   });
-  const { rows, reversible, reversal } = history.answer?.value ?? {};
   const [last] = rows ?? [];
   const change = last ? ledger.effect(last.kind, last.amount) : 0n;
   return (
@@ -68,10 +114,14 @@ export function EntryHistory({ id }: { id: bigint }) {
 }
 
 export function FundHistory({ id }: { id: bigint }) {
-  type Row = ledger.Fund & ledger.Version & { budget: bigint };
+  type Row = ledger.Fund & { budget: bigint };
   const statement = ledger.everyVersion(sql`funds`, id);
-  const history = useChecked((ask) => ask<Row>(() => statement), "");
-  const facts = (row: Row): Facts => ({ Name: row.name, Charity: `${row.charity}`, Budget: money(row.budget) });
+  const history = useChecked((ask) => trace<Row>(ask, statement), "");
+  const facts = (row: Row & Traced): Facts => ({
+    Name: row.name,
+    Charity: `${row.charity}`,
+    Budget: money(row.budget),
+  });
   const rows = history.answer?.value;
   return (
     <Page title={`Fund ${id}`} back={[`#/fund/${id}`, "Statement"]} share={useCell(route)}>
@@ -83,12 +133,7 @@ export function FundHistory({ id }: { id: bigint }) {
 }
 
 /** `rows` are newest first. */
-function Versions<Row extends ledger.Version>(props: {
-  rows: Row[];
-  facts(row: Row): Facts;
-  name: string;
-  statement: Sql;
-}) {
+function Versions<Row extends Traced>(props: { rows: Row[]; facts(row: Row): Facts; name: string; statement: Sql }) {
   const { rows, facts, name, statement } = props;
   if (!rows.length) return <p class="card empty">The ledger has never held a row with this number.</p>;
   return (
@@ -100,22 +145,23 @@ function Versions<Row extends ledger.Version>(props: {
       <ol class="card timeline">
         {rows.flatMap((row, n) => {
           const before = rows[n + 1]?.until === row.since ? rows[n + 1] : undefined;
-          const isDeleted = row.until !== null && rows[n - 1]?.since !== row.until;
           return [
-            isDeleted && (
+            isDeleted(rows, n) && (
               <li key={`${row.since} deleted`}>
                 <b class="problem">Deleted</b>
-                <p class="quiet small">In block {grouped(row.ended ?? 0n)}. It counts in no total.</p>
+                <p class="quiet small">
+                  <Written block={row.ended ?? 0n} by={row.deleter} />. It counts in no total.
+                </p>
               </li>
             ),
             <li key={`${row.since}`}>
               <b>{before ? "Changed" : "Recorded"}</b>
               <p class="quiet small">
-                {row.written
-                  ? `${moment(row.written)}, in block ${grouped(row.height)}`
-                  : "When the network was founded"}
-                {row.writer !== null && `, by charity ${row.writer}`}
-                {row.staff && <bdi> ({row.staff})</bdi>}
+                {row.written && row.writer !== null ? (
+                  <Written block={row.height} by={{ at: row.written, charity: row.writer, staff: row.staff }} />
+                ) : (
+                  "When the network was founded"
+                )}
               </p>
               {(before || row.until !== null || "budget" in row) && (
                 <FactList facts={facts(row)} before={before && facts(before)} />
@@ -125,6 +171,16 @@ function Versions<Row extends ledger.Version>(props: {
         })}
       </ol>
     </section>
+  );
+}
+
+function Written({ block, by }: { block: bigint; by?: Writer }) {
+  if (!by) return <>In block {grouped(block)}</>;
+  return (
+    <>
+      {moment(by.at)}, in block {grouped(block)}, by charity {`${by.charity}`}
+      {by.staff && <bdi> ({by.staff})</bdi>}
+    </>
   );
 }
 

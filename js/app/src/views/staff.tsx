@@ -4,8 +4,9 @@ import { useCell } from "../cell";
 import { useChecked } from "../checked";
 import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
 import { draftOf, type Fields } from "../draft";
-import { entriesNumbered, fundsOf, grantOf } from "../ledger";
+import { balanceOfFund, entriesNumbered, fundsOf, grantOf, isCharity, totalsByFund } from "../ledger";
 import { parseNumber } from "../money";
+import { charityNames, choicesOf } from "../names";
 import { Field, Form, useAction } from "../parts/form";
 import { Recorder } from "../parts/recorder";
 import { Shareable } from "../parts/share";
@@ -13,6 +14,7 @@ import { type Present, Slips, useShownSlips } from "../parts/slips";
 import { Stamp } from "../parts/stamp";
 import { parseRoute } from "../route";
 import { isPending, isSaved } from "../staff/outbox";
+import { isUnaffordable } from "../staff/refusal";
 import { changeStaff, kept, read, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { spaced } from "../words";
@@ -67,30 +69,47 @@ function NewKey({ label, old }: { label: string; old?: Staff }) {
 
 function Desk({ staff }: { staff: Staff }) {
   const { key, charity, proof, grant } = staff;
-  const standing = !grant ? "waiting" : grant.revoked ? "revoked" : "writing";
   const isSending = useCell(kept)?.slips.some(isPending);
   // Someone who waits to be authorised is watching the screen.
   const [turn, setTurn] = useState(0);
   const { shown, showMore } = useShownSlips();
   const savedIds = shown.filter(isSaved).map(({ entry }) => entry.id);
-  const checked = useChecked<Present>(
+  const shortFunds = [...new Set(shown.filter(isUnaffordable).map(({ entry }) => entry.fund))];
+  const checked = useChecked(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
-      const funds = grant ? await fundsOf(ask, charity) : [];
-      await changeStaff((old) => (old?.key.publicKey === key.publicKey ? { ...old, grant, funds } : undefined));
-      const rows = new Map((await entriesNumbered(ask, savedIds)).map((row) => [row.id, row]));
-      return new Map(savedIds.map((id) => [id, rows.get(id) ?? null]));
+      const [funds, choices, names, exists] = await Promise.all([
+        grant ? fundsOf(ask, charity) : [],
+        grant &&
+          choicesOf(
+            ask,
+            charity,
+            kept.value?.staff?.key.publicKey === key.publicKey ? kept.value.staff.choices : undefined,
+          ),
+        charityNames(ask, [charity]),
+        !!grant || isCharity(ask, charity),
+      ]);
+      await changeStaff((old) =>
+        old?.key.publicKey === key.publicKey ? { ...old, grant, funds, choices } : undefined,
+      );
+      const [saved, totals] = await Promise.all([entriesNumbered(ask, savedIds), totalsByFund(ask, shortFunds)]);
+      const rows = new Map(saved.map((row) => [row.id, row]));
+      const present: Present = new Map(savedIds.map((id) => [id, rows.get(id) ?? null]));
+      const balances = new Map(shortFunds.map((fund) => [fund, balanceOfFund(totals, fund)]));
+      return { present, balances, name: names.get(charity), isUnknown: !exists };
     },
     key.publicKey,
-    `${turn} ${savedIds}`,
+    `${turn} ${savedIds} ${shortFunds}`,
   );
-  const present = checked.answer?.value;
+  const { present, balances, name, isUnknown } = checked.answer?.value ?? {};
+  const standing = !grant ? (isUnknown ? "unknown" : "waiting") : grant.revoked ? "revoked" : "writing";
+  const called = name && <bdi> ({name})</bdi>;
   useEffect(() => {
     const timer = !grant && checked.answer ? setTimeout(() => setTurn(turn + 1), 2000) : undefined;
     return () => clearTimeout(timer);
   }, [checked.answer]);
 
-  const isSpent = standing === "revoked";
+  const isSpent = standing === "revoked" || standing === "unknown";
   const newKey = <NewKey label="Make a new key" old={staff} />;
   const identity = (
     <>
@@ -105,13 +124,18 @@ function Desk({ staff }: { staff: Staff }) {
     <>
       <Stamp of={{ ...checked, isPartial: savedIds.some((id) => !present?.has(id)) }}>
         <p role="status">
-          {standing === "waiting" &&
-            `Charity ${charity} has not authorised this phone yet. Send it this link, or let it scan the code.`}
+          {standing === "unknown" && `This network has no charity ${charity}. Make a key with your charity's number.`}
+          {standing === "waiting" && (
+            <>
+              Charity {`${charity}`}
+              {called} has not authorised this phone yet. Send it this link, or let it scan the code.
+            </>
+          )}
           {standing === "revoked" && `Charity ${charity} has revoked this phone's key.`}
           {standing === "writing" && (
             <>
-              This phone writes for <a href={`#/charity/${charity}`}>charity {`${charity}`}</a>, as{" "}
-              <bdi>{grant?.staff}</bdi>.
+              This phone writes for <a href={`#/charity/${charity}`}>charity {`${charity}`}</a>
+              {called}, as <bdi>{grant?.staff}</bdi>.
             </>
           )}
           {grant && !checked.answer && <span class="quiet"> That is as last checked.</span>}
@@ -121,7 +145,7 @@ function Desk({ staff }: { staff: Staff }) {
       {standing === "waiting" && <div class="card stack">{identity}</div>}
       {isSpent && newKey}
       <Recorder staff={staff} />
-      <Slips shown={shown} showMore={showMore} funds={staff.funds} present={present} />
+      <Slips shown={shown} showMore={showMore} staff={staff} present={present} balances={balances} />
       {standing === "writing" && (
         <details class="card">
           <summary>This phone's key</summary>
