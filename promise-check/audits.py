@@ -41,7 +41,7 @@ class Audits(Workload):
             f"fund = {fund} OR party = {party} OR id BETWEEN {id} AND {id + 40}",
             f"{paid} AND country = {country} OR party IN ({party}, {party + 1})",
             f"{paid} AND (country = {country} OR charity = {charity}) AND {month}",
-            f"id < {2 * ROWS_EACH} AND NOT (fund <> {fund} AND party <> {party})",  # this is not split, so it is kept to one page
+            f"NOT (fund <> {fund} AND party <> {party})",  # this is not split, so it takes several pages
         ])  # fmt: skip
         rows = f"FROM entries{{t}} WHERE {where}"
         return rng.choice([
