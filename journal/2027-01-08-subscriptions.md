@@ -59,3 +59,8 @@ A poll of all payments fell from 185 to 74 KB, and one of a charity's payments r
 
 An even poll now costs about 90 µs. The popular ones send about 320 MB a second (*computed* from 260 bytes a row), of which four fifths are seals, because the audit index scatters a fund's new rows by their amounts.
 An index in the order of the writes would remove most of those, but would make every write dearer. It was not built, so that case still misses the target.
+
+## The delay on starved cores
+
+Three runs of `measure-subscribers delay` failed while the machine's load average was about 300, and their messages were not kept. A later run on two cores beside 60 busy loops ended with a timeout.
+The three runs in the manual had cores of their own. A fourth, at a load average of about 80, had every record right and a p99 of 1.03 s.
