@@ -54,3 +54,4 @@ pub use write::{
     builder::{TransactionBody, TransactionBuilder},
     session::{Action, Session},
 };
+pub use request::rota::switch;

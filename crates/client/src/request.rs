@@ -11,6 +11,7 @@
 
 pub(crate) mod buffers;
 pub(crate) mod lag;
+pub mod rota;
 mod route;
 mod schedule;
 
@@ -439,6 +440,9 @@ impl<Q: Question> RequestTask<Q> {
             self.schedule.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
+        let is_new = |server| self.attempts.iter().all(|attempt| attempt.server != server);
+        let new = Vec::from_iter((0..client.selector.servers()).filter(|&server| is_new(server) && place(server).is_some()));
+        let server = if is_new(server) { self.schedule.follow_rota(server, new.into_iter(), now)? } else { server };
         Some(self.call_server(client, now, server, false))
     }
 

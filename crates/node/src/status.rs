@@ -32,6 +32,7 @@ pub struct Status {
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
     lacks_quorum: AtomicBool,
+    pub link_is_full: AtomicBool,
     /// By validator, whether this one has a link to it. A mirror has none.
     links: Mutex<Vec<bool>>,
 }

@@ -269,6 +269,7 @@ impl Timekeeper {
         self.last_beat = clock.current();
         self.peers.age(beat);
         let queueing = self.peers.queueing();
+        self.status.link_is_full.store(troth_client::switch("door") > 0 && !self.rounds.is_empty() && queueing > Duration::from_millis(troth_client::switch("door")), std::sync::atomic::Ordering::Relaxed);
         self.spacing_left =
             if queueing > QUEUEING_TO_SPACE_OUT { SPACING_LIFE } else { self.spacing_left.saturating_sub(beat) };
     }

@@ -178,6 +178,9 @@ pub fn serve(
     let states = service.states.clone();
     let is_catching_up = move || states.is_catching_up_with_quorum();
     let listener = listener.with_throttle(StartThrottle::new(is_catching_up));
+    let status = service.status.clone();
+    let mut listener = listener;
+    listener.is_link_full = Box::new(move || status.link_is_full.load(std::sync::atomic::Ordering::Relaxed));
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));

@@ -10,8 +10,9 @@
 //! and only after that do the remaining servers get short ones. At the end the first few are called again, since the
 //! client's own link may have been down. See `docs/overload.md`.
 
+use super::rota::{Rota, switch};
 use crate::reaction::{Cause, Reaction, Situation};
-use crate::{Call, Expected, Fault, Limits, selector::ServerSelector};
+use crate::{Call, Expected, Fault, Limits, Now, selector::ServerSelector};
 use std::time::Duration;
 
 /// How long a server has to itself when there is no hedge.
@@ -49,6 +50,9 @@ pub(super) struct CallSchedule {
     owed_on_full_link_at: Duration,
     /// Whether a handshake of this query was slow. A later one that happens to be prompt does not undo that.
     is_link_full: bool,
+    rota: Rota,
+    /// Whether the next call is one that a crowd would make in an overload, and so must wait for its server's slot.
+    is_on_rota: bool,
     late_at: Duration,
     first_late_at: Duration,
     patience: Duration,
@@ -92,6 +96,8 @@ impl CallSchedule {
             owed_at: now,
             owed_on_full_link_at: now,
             is_link_full: false,
+            rota: Rota::new(selector.servers()),
+            is_on_rota: false,
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
@@ -138,6 +144,7 @@ impl CallSchedule {
             return false;
         }
         if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
+            self.is_on_rota |= now < self.owed_on_full_link_at;
             self.is_link_full = true;
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
@@ -146,6 +153,24 @@ impl CallSchedule {
             self.late_at = self.owed_at;
         }
         is_due
+    }
+
+    /// Returns whom to call now: `best`, or else the one of the `new` servers whose slot it is. It may rest until a slot.
+    pub fn follow_rota(&mut self, best: usize, new: impl Iterator<Item = usize>, now: Now) -> Option<usize> {
+        if !self.is_on_rota || !self.has_time_for_rota() {
+            return Some(best);
+        }
+        let (wait, server) = new.map(|server| (self.rota.wait(server, now.wall), server)).min()?;
+        if wait.is_zero() || now.steady + wait + TURN > self.turns_end {
+            return Some(server);
+        }
+        self.rest(Some(now.steady + wait));
+        None
+    }
+
+    /// Whether a whole lap fits into the second half of a query's time.
+    fn has_time_for_rota(&self) -> bool {
+        switch("rota") > 0 && self.is_plain_query() && self.rota.lap() + TURN <= (self.turns_end - self.began) / 2
     }
 
     pub fn is_late(&self, took: Duration) -> bool {
@@ -169,6 +194,7 @@ impl CallSchedule {
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
         self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
         self.patience = patience;
+        self.is_on_rota = !self.has_short_turns();
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
         self.owed_on_full_link_at = now + self.turn_of_at_least(QUERY_TURN, unasked, now);
@@ -219,6 +245,8 @@ impl CallSchedule {
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
         if unasked > 0 {
             let half = (self.turns_end - self.began) / 2;
+            // A longer turn could miss the next slot.
+            let share = if self.has_time_for_rota() { share.min(self.rota.slot() / 2) } else { share };
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
             let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
             least.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
@@ -260,6 +288,10 @@ impl CallSchedule {
             was_alone: self.calls <= 1 || !self.upload.is_zero(),
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
+        if is_owed_now {
+            let is_link_full = self.is_link_full || selector.budget.suspects_full_link();
+            self.is_on_rota = is_link_full && !matches!(cause, Cause::Nobody | Cause::Server);
+        }
         self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
         let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };
         self.owed_on_full_link_at = self.owed_on_full_link_at.min(now + long_turn);

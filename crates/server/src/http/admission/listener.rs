@@ -42,6 +42,7 @@ pub struct Listener {
     /// When it last began to act as if there were a bystander. A paused port would never hear of one.
     searched_at: Option<Instant>,
     throttle: StartThrottle,
+    pub is_link_full: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +69,7 @@ impl Listener {
             bystander_seen_at: None,
             bystander: None,
             searched_at: None,
+            is_link_full: Box::new(|| false),
             throttle: StartThrottle::new(|| false),
         })
     }
@@ -121,12 +123,16 @@ impl Listener {
     }
 
     async fn listen(&mut self, newcomers: &Newcomers, is_saturated: bool) -> Option<(TcpStream, SocketAddr)> {
+        if (self.is_link_full)() {
+            self.phase = Phase::Draining { room: newcomers.room_in_memory() };
+            return None;
+        }
         if self.regulate(newcomers) > 0 {
             let accepted = tokio::select! {
                 biased;
                 accepted = self.port.accept() => accepted,
                 () = sleep(RECHECK), if !self.ignored.is_empty() => return None,
-                () = sleep(THROTTLE_STEP), if self.throttle.is_active() => return None,
+                () = sleep(THROTTLE_STEP / 10) => return None,
             };
             if accepted.is_err() {
                 // Most likely it is out of files, until some connection closes.
@@ -165,7 +171,7 @@ impl Listener {
         }
         sleep(RECHECK).await;
         let has_room = 2 * self.regulate(newcomers) > newcomers.places();
-        if has_room && since.elapsed() >= PAUSE_MIN && self.port.resume().is_ok() {
+        if has_room && !(self.is_link_full)() && since.elapsed() >= PAUSE_MIN && self.port.resume().is_ok() {
             self.phase = Phase::Listening;
             newcomers.paused_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
         }
