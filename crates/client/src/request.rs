@@ -440,8 +440,12 @@ impl<Q: Question> RequestTask<Q> {
             self.schedule.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
-        let is_new = |server| self.attempts.iter().all(|attempt| attempt.server != server);
-        let new = Vec::from_iter((0..client.selector.servers()).filter(|&server| is_new(server) && place(server).is_some()));
+        let is_new = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
+            Some(attempt) => attempt.tries > 0 && self.schedule.is_crowded_out(),
+            None => true,
+        };
+        let round = |server| place(server).map(|(round, _)| round);
+        let new = Vec::from_iter((0..client.selector.servers()).filter(|&other| is_new(other) && round(other) == round(server)));
         let server = if is_new(server) { self.schedule.follow_rota(server, new.into_iter(), now)? } else { server };
         Some(self.call_server(client, now, server, false))
     }

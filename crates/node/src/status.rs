@@ -32,7 +32,8 @@ pub struct Status {
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
     lacks_quorum: AtomicBool,
-    pub link_is_full: AtomicBool,
+    link_is_full: AtomicBool,
+    had_overload: AtomicBool,
     /// By validator, whether this one has a link to it. A mirror has none.
     links: Mutex<Vec<bool>>,
 }
@@ -96,6 +97,16 @@ impl Status {
         self.lacks_quorum.load(Ordering::Relaxed)
     }
 
+    /// Whether all peers are so late with their stamps that packets must be waiting on this validator's link.
+    pub fn link_is_full(&self) -> bool {
+        self.link_is_full.load(Ordering::Relaxed)
+    }
+
+    /// The server is refusing new clients, so its time readings should take as little as they can.
+    pub fn note_overload(&self) {
+        self.had_overload.store(true, Ordering::Relaxed);
+    }
+
     /// The validators from which this one has heard nothing directly for two seconds.
     pub fn missing_links(&self) -> Vec<u16> {
         self.links().into_iter().filter(|(_, is_up)| !is_up).map(|(peer, _)| peer).collect()
@@ -125,6 +136,7 @@ impl Status {
         self.note_silent_through(u64::MAX);
         self.note_yet_to_vote(true);
         self.note_lacks_quorum(false);
+        self.note_link_is_full(false);
         self.peers_signed.lock().clear();
     }
 
@@ -154,6 +166,15 @@ impl Status {
 
     pub(crate) fn note_lacks_quorum(&self, lacks_quorum: bool) {
         self.lacks_quorum.store(lacks_quorum, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_link_is_full(&self, is_full: bool) {
+        self.link_is_full.store(is_full, Ordering::Relaxed);
+    }
+
+    /// Whether an overload was noted since the last call.
+    pub(crate) fn take_overload(&self) -> bool {
+        self.had_overload.swap(false, Ordering::Relaxed)
     }
 
     pub(crate) fn note_missing_links(&self, validators: usize, missing: &[u16]) {

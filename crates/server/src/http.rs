@@ -180,7 +180,9 @@ pub fn serve(
     let listener = listener.with_throttle(StartThrottle::new(is_catching_up));
     let status = service.status.clone();
     let mut listener = listener;
-    listener.is_link_full = Box::new(move || status.link_is_full.load(std::sync::atomic::Ordering::Relaxed));
+    listener.is_link_full = Box::new(move || status.link_is_full());
+    let status = service.status.clone();
+    listener.on_pause = Box::new(move || status.note_overload());
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));
@@ -205,7 +207,7 @@ pub fn serve(
     let begin_reading: BeginReading = Arc::new(move |nonce| EarlyReading::new(nonce, readings.read_time(nonce)));
     let states = api.service.states.clone();
     let is_chain_late = Arc::new(move || is_header_late(&states));
-    let throttle = cpu_quota::cores().map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
+    let throttle = cpu_quota::cores().filter(|_| troth_client::switch("nopace") == 0).map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
     let (validators, throttle) = (validators.as_ref(), throttle.as_ref());
     connections::serve(listener, threads.desks, &table, &handler(api), &begin_reading, validators, throttle);
 }

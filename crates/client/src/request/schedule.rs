@@ -53,6 +53,8 @@ pub(super) struct CallSchedule {
     rota: Rota,
     /// Whether the next call is one that a crowd would make in an overload, and so must wait for its server's slot.
     is_on_rota: bool,
+    /// How many connections were refused only after a slow handshake.
+    slow_refusals: u32,
     late_at: Duration,
     first_late_at: Duration,
     patience: Duration,
@@ -98,6 +100,7 @@ impl CallSchedule {
             is_link_full: false,
             rota: Rota::new(selector.servers()),
             is_on_rota: false,
+            slow_refusals: 0,
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
@@ -157,7 +160,7 @@ impl CallSchedule {
 
     /// Returns whom to call now: `best`, or else the one of the `new` servers whose slot it is. It may rest until a slot.
     pub fn follow_rota(&mut self, best: usize, new: impl Iterator<Item = usize>, now: Now) -> Option<usize> {
-        if !self.is_on_rota || !self.has_time_for_rota() {
+        if !(self.is_on_rota && self.has_time_for_rota() || self.is_write && self.is_crowded_out()) {
             return Some(best);
         }
         let (wait, server) = new.map(|server| (self.rota.wait(server, now.wall), server)).min()?;
@@ -166,6 +169,11 @@ impl CallSchedule {
         }
         self.rest(Some(now.steady + wait));
         None
+    }
+
+    /// Whether servers have refused it through full links. One such refusal could be that of the only server in reach.
+    pub fn is_crowded_out(&self) -> bool {
+        switch("crowded") > 0 && self.slow_refusals > 1
     }
 
     /// Whether a whole lap fits into the second half of a query's time.
@@ -278,7 +286,9 @@ impl CallSchedule {
         let was_lost = cause == Cause::Silence && now < self.began.saturating_add(Call::TIME_MAX);
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
         // A server puts a write ahead of the crowd, but only once it has a connection.
-        let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
+        let is_shut_out = matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
+        self.slow_refusals += u32::from(is_shut_out && selector.budget.suspects_full_link());
+        let is_write_shut_out = self.is_write && is_shut_out;
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.
         let is_third_busy = self.calls > 2 && matches!(fault, Fault::Refused { status: 429, .. });
         let reaction = cause.reaction(Situation {

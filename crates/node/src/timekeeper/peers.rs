@@ -83,6 +83,11 @@ impl Peers {
         excesses.get(self.faults).copied().unwrap_or_default()
     }
 
+    pub fn is_overdue(&self, server: u16, waited: Duration) -> bool {
+        let least = self.peers.iter().find(|peer| peer.server == server).and_then(|peer| peer.least);
+        waited > least.unwrap_or(FIRST_PACE) + Duration::from_millis(troth_client::switch("door"))
+    }
+
     pub fn age(&mut self, by: Duration) {
         self.peers.iter_mut().filter_map(|peer| peer.least.as_mut()).for_each(|least| *least += by / FORGETTING);
     }

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use troth_client::Stall;
 use troth_model::{Committee, Hash, Stamp, TimeReading, Timestamp, Tree};
 
-use super::peers::Plan;
+use super::peers::{Peers, Plan};
 
 /// How long a narrow stamp waits for better ones, if fewer than 2f + 1 servers answer.
 const RESERVE_TIME: Duration = Duration::from_millis(500);
@@ -29,6 +29,8 @@ pub struct Round {
     /// counts against its peers.
     pub age: Duration,
     pub nonces: usize,
+    /// Whether any peer has promptly answered this round or a later one.
+    pub has_seen_clear_link: bool,
     /// By the monotonic clock.
     pub started: SystemTime,
     /// Who has not answered, and at what age each was asked. A round outlives its reading, to learn their pace.
@@ -81,6 +83,7 @@ impl Round {
             epoch,
             age: Duration::ZERO,
             nonces: wishes.len(),
+            has_seen_clear_link: false,
             started,
             awaited,
             unasked,
@@ -105,6 +108,12 @@ impl Round {
 
     pub fn is_open(&self) -> bool {
         !self.wishes.is_empty()
+    }
+
+    /// If every peer is late, their messages wait on this server's own link.
+    pub fn shows_full_link(&self, peers: &Peers) -> bool {
+        let is_overdue = |(server, waited)| peers.is_overdue(server, waited);
+        self.is_open() && !self.has_seen_clear_link && !self.awaited.is_empty() && self.awaited().all(is_overdue)
     }
 
     /// Who has not answered, and for how long.

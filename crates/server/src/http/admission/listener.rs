@@ -42,6 +42,9 @@ pub struct Listener {
     /// When it last began to act as if there were a bystander. A paused port would never hear of one.
     searched_at: Option<Instant>,
     throttle: StartThrottle,
+    rested_at: Instant,
+    pause_min: Duration,
+    pub on_pause: Box<dyn Fn() + Send + Sync>,
     pub is_link_full: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
@@ -69,6 +72,9 @@ impl Listener {
             bystander_seen_at: None,
             bystander: None,
             searched_at: None,
+            rested_at: Instant::now(),
+            pause_min: PAUSE_MIN,
+            on_pause: Box::new(|| ()),
             is_link_full: Box::new(|| false),
             throttle: StartThrottle::new(|| false),
         })
@@ -123,7 +129,8 @@ impl Listener {
     }
 
     async fn listen(&mut self, newcomers: &Newcomers, is_saturated: bool) -> Option<(TcpStream, SocketAddr)> {
-        if (self.is_link_full)() {
+        if self.must_spare_link() {
+            self.pause_min = Duration::from_millis(troth_client::switch("hold"));
             self.phase = Phase::Draining { room: newcomers.room_in_memory() };
             return None;
         }
@@ -158,6 +165,7 @@ impl Listener {
             return Some(accepted);
         }
         self.port.pause();
+        (self.on_pause)();
         self.phase = Phase::Paused { since: Instant::now() };
         None
     }
@@ -171,10 +179,15 @@ impl Listener {
         }
         sleep(RECHECK).await;
         let has_room = 2 * self.regulate(newcomers) > newcomers.places();
-        if has_room && !(self.is_link_full)() && since.elapsed() >= PAUSE_MIN && self.port.resume().is_ok() {
+        if has_room && !((self.is_link_full)() && since.elapsed().as_secs() < 1) && since.elapsed() >= self.pause_min && self.port.resume().is_ok() {
             self.phase = Phase::Listening;
+            self.pause_min = PAUSE_MIN;
             newcomers.paused_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
         }
+    }
+
+    fn must_spare_link(&self) -> bool {
+        (self.is_link_full)() && self.rested_at > Instant::now() + Duration::from_millis(600)
     }
 
     fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
@@ -186,6 +199,8 @@ impl Listener {
         if !address.to_canonical().is_loopback() && !self.throttle.admits() {
             return false;
         }
+        let now = Instant::now();
+        self.rested_at = (self.rested_at.max(now) + Duration::from_millis(100)).min(now + Duration::from_millis(1200));
         self.note_attempt(address_prefix, newcomers);
         true
     }
