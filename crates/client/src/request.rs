@@ -410,6 +410,13 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let second_calls = self.schedule.begin_lap(now.steady);
+        for attempt in self.attempts.iter_mut().take(second_calls) {
+            if attempt.fault == Some(Fault::Silent) && attempt.paused_until().is_some() {
+                attempt.tries = 0;
+                self.schedule.second_calls -= 1;
+            }
+        }
         let tries = |server| self.tries(server, now);
         let is_hedge = self.schedule.is_hedge(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
@@ -441,7 +448,7 @@ impl<Q: Question> RequestTask<Q> {
             return None;
         };
         let is_new = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
-            Some(attempt) => attempt.tries > 0 && self.schedule.is_crowded_out(),
+            Some(attempt) => attempt.fault == Some(Fault::Silent) && (attempt.tries == 0 || self.schedule.is_write),
             None => true,
         };
         let round = |server| place(server).map(|(round, _)| round);

@@ -53,8 +53,11 @@ pub(super) struct CallSchedule {
     rota: Rota,
     /// Whether the next call is one that a crowd would make in an overload, and so must wait for its server's slot.
     is_on_rota: bool,
-    /// How many connections were refused only after a slow handshake.
-    slow_refusals: u32,
+    /// How many attempts to connect got no answer.
+    lost_connections: u32,
+    has_begun_lap: bool,
+    /// Whether a server has refused it. That one is in reach, and so must get a second call.
+    was_refused: bool,
     late_at: Duration,
     first_late_at: Duration,
     patience: Duration,
@@ -66,7 +69,7 @@ pub(super) struct CallSchedule {
     pub is_arriving: bool,
     calls: u32,
     /// How many of [`SECOND_CALLS`] are still to come.
-    second_calls: u32,
+    pub second_calls: u32,
     has_asked_all: bool,
     faults: u32,
     /// Whether it fetches a state, or a later page of an answer. Few requests do, and they meet every bad server in turn.
@@ -100,7 +103,9 @@ impl CallSchedule {
             is_link_full: false,
             rota: Rota::new(selector.servers()),
             is_on_rota: false,
-            slow_refusals: 0,
+            lost_connections: 0,
+            has_begun_lap: false,
+            was_refused: false,
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
@@ -160,7 +165,7 @@ impl CallSchedule {
 
     /// Returns whom to call now: `best`, or else the one of the `new` servers whose slot it is. It may rest until a slot.
     pub fn follow_rota(&mut self, best: usize, new: impl Iterator<Item = usize>, now: Now) -> Option<usize> {
-        if !(self.is_on_rota && self.has_time_for_rota() || self.is_write && self.is_crowded_out()) {
+        if !(self.is_on_rota && self.has_time_for_rota() || self.is_write_on_rota()) {
             return Some(best);
         }
         let (wait, server) = new.map(|server| (self.rota.wait(server, now.wall), server)).min()?;
@@ -171,9 +176,17 @@ impl CallSchedule {
         None
     }
 
-    /// Whether servers have refused it through full links. One such refusal could be that of the only server in reach.
-    pub fn is_crowded_out(&self) -> bool {
-        switch("crowded") > 0 && self.slow_refusals > 1
+    /// Once, when a query's lap is due, returns how many second calls are to be a part of it. No later slot would be in time.
+    pub fn begin_lap(&mut self, now: Duration) -> usize {
+        let is_due = self.is_on_rota && self.has_time_for_rota() && 2 * now >= self.began + self.turns_end;
+        let begins = is_due && !self.was_refused && !std::mem::replace(&mut self.has_begun_lap, true);
+        if begins { self.second_calls as usize } else { 0 }
+    }
+
+    /// A write expires too soon to wait for half of its time. So it begins its lap once two servers have ignored it.
+    fn is_write_on_rota(&self) -> bool {
+        let has_time = self.rota.lap() + 4 * TURN <= self.turns_end - self.began;
+        switch("writes") > 0 && self.is_write && self.lost_connections > 1 && self.upload.is_zero() && has_time
     }
 
     /// Whether a whole lap fits into the second half of a query's time.
@@ -202,7 +215,7 @@ impl CallSchedule {
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
         self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
         self.patience = patience;
-        self.is_on_rota = !self.has_short_turns();
+        self.is_on_rota = self.is_link_full || !self.has_short_turns() && !selector.is_overloaded(now);
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
         self.owed_on_full_link_at = now + self.turn_of_at_least(QUERY_TURN, unasked, now);
@@ -251,10 +264,12 @@ impl CallSchedule {
         let last_turns = if self.upload.is_zero() { 2 } else { 4 };
         let to_come = unasked as u32 + self.second_calls;
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
-        if unasked > 0 {
+        if unasked > 0 && self.is_write_on_rota() {
+            share.min(self.rota.slot() / 2)
+        } else if unasked > 0 {
             let half = (self.turns_end - self.began) / 2;
             // A longer turn could miss the next slot.
-            let share = if self.has_time_for_rota() { share.min(self.rota.slot() / 2) } else { share };
+            let share = if self.is_on_rota && self.has_time_for_rota() { share.min(self.rota.slot() / 2) } else { share };
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
             let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
             least.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
@@ -285,10 +300,12 @@ impl CallSchedule {
         // This call too may have fallen into a time when the client's link was down. One that had all its time outlasted that.
         let was_lost = cause == Cause::Silence && now < self.began.saturating_add(Call::TIME_MAX);
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
+        self.lost_connections += u32::from(cause == Cause::Silence && selector.budget.suspects_full_link());
+        if matches!(cause, Cause::Load | Cause::Chain) && !std::mem::replace(&mut self.was_refused, true) {
+            self.second_calls += u32::from(self.has_begun_lap);
+        }
         // A server puts a write ahead of the crowd, but only once it has a connection.
-        let is_shut_out = matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
-        self.slow_refusals += u32::from(is_shut_out && selector.budget.suspects_full_link());
-        let is_write_shut_out = self.is_write && is_shut_out;
+        let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.
         let is_third_busy = self.calls > 2 && matches!(fault, Fault::Refused { status: 429, .. });
         let reaction = cause.reaction(Situation {
@@ -298,7 +315,8 @@ impl CallSchedule {
             was_alone: self.calls <= 1 || !self.upload.is_zero(),
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
-        if is_owed_now {
+        // Prompt refusals show that the links have room, and then retries are best spread over all servers.
+        if is_owed_now || selector.is_overloaded(now) {
             let is_link_full = self.is_link_full || selector.budget.suspects_full_link();
             self.is_on_rota = is_link_full && !matches!(cause, Cause::Nobody | Cause::Server);
         }

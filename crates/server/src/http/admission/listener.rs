@@ -43,6 +43,7 @@ pub struct Listener {
     searched_at: Option<Instant>,
     throttle: StartThrottle,
     rested_at: Instant,
+ stepped_at: Instant, was_full: bool, share: f64, admitted: f64,
     pause_min: Duration,
     pub on_pause: Box<dyn Fn() + Send + Sync>,
     pub is_link_full: Box<dyn Fn() -> bool + Send + Sync>,
@@ -73,6 +74,7 @@ impl Listener {
             bystander: None,
             searched_at: None,
             rested_at: Instant::now(),
+ stepped_at: Instant::now(), was_full: false, share: 1.0, admitted: 1.0,
             pause_min: PAUSE_MIN,
             on_pause: Box::new(|| ()),
             is_link_full: Box::new(|| false),
@@ -129,10 +131,18 @@ impl Listener {
     }
 
     async fn listen(&mut self, newcomers: &Newcomers, is_saturated: bool) -> Option<(TcpStream, SocketAddr)> {
-        if self.must_spare_link() {
-            self.pause_min = Duration::from_millis(troth_client::switch("hold"));
-            self.phase = Phase::Draining { room: newcomers.room_in_memory() };
-            return None;
+        if self.stepped_at.elapsed().as_millis() >= 50 {
+            self.stepped_at = Instant::now();
+            let part = |name| troth_client::switch(name) as f64 / 100.0;
+            let is_full = (self.is_link_full)();
+            if is_full && !self.was_full { self.share = (self.share / 2.0).max(part("floor")); }
+            if !is_full { self.share = (self.share + part("grow") / 20.0).min(1.0); }
+            self.was_full = is_full;
+            let admitted = if is_full { part("leak") } else { self.share };
+            if admitted != self.admitted {
+                self.admitted = admitted;
+                syn_filter::ignore(self.port.socket().into(), &[], admitted).unwrap();
+            }
         }
         if self.regulate(newcomers) > 0 {
             let accepted = tokio::select! {
@@ -179,16 +189,13 @@ impl Listener {
         }
         sleep(RECHECK).await;
         let has_room = 2 * self.regulate(newcomers) > newcomers.places();
-        if has_room && !((self.is_link_full)() && since.elapsed().as_secs() < 1) && since.elapsed() >= self.pause_min && self.port.resume().is_ok() {
+        if has_room  && since.elapsed() >= self.pause_min && self.port.resume().is_ok() {
             self.phase = Phase::Listening;
             self.pause_min = PAUSE_MIN;
             newcomers.paused_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
         }
     }
 
-    fn must_spare_link(&self) -> bool {
-        (self.is_link_full)() && self.rested_at > Instant::now() + Duration::from_millis(600)
-    }
 
     fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
         let address_prefix = AddressPrefix::from(address);
@@ -233,7 +240,7 @@ impl Listener {
             flooders.clear();
         }
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();
-        if flooders != self.ignored && !is_too_soon && syn_filter::ignore(self.port.socket().into(), &flooders).is_ok()
+        if flooders != self.ignored && !is_too_soon && syn_filter::ignore(self.port.socket().into(), &flooders, 1.0).is_ok()
         {
             (self.ignored, self.filtered_at) = (flooders, now);
         }

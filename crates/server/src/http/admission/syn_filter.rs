@@ -11,14 +11,14 @@ use super::address_prefix::AddressPrefix;
 
 /// Replaces the filter on `socket`. It fails on systems other than Linux.
 #[cfg(not(target_os = "linux"))]
-pub fn ignore(_: SockRef, _: &[AddressPrefix]) -> io::Result<()> {
+pub fn ignore(_: SockRef, _: &[AddressPrefix], _: f64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
 /// Replaces the filter on `socket`.
 #[cfg(target_os = "linux")]
-pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix]) -> io::Result<()> {
-    use nix::libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, SKF_NET_OFF};
+pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> io::Result<()> {
+    use nix::libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGE, BPF_JMP, SKF_AD_OFF, SKF_AD_RANDOM, BPF_LD, BPF_RET, BPF_W, SKF_NET_OFF};
     use socket2::SockFilter;
 
     const TCP_FLAGS: u32 = 13;
@@ -28,7 +28,7 @@ pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix]) -> io::Result<()> 
     const IPV4_SOURCE: u32 = IP_VERSION + 12;
     const IPV6_SOURCE: u32 = IP_VERSION + 8;
 
-    if subscribers.is_empty() {
+    if subscribers.is_empty() && admitted >= 1.0 {
         return socket.detach_filter();
     }
     let step = |code: u32, operand| SockFilter::new(code as u16, 0, 0, operand);
@@ -52,6 +52,10 @@ pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix]) -> io::Result<()> 
                 program.extend([load_word(IPV6_SOURCE + 4), skip_unless(prefix as u32, 1), discard()]);
             }
         }
+    }
+    if admitted < 1.0 {
+        let skip_if_below = SockFilter::new((BPF_JMP | BPF_JGE) as u16, 0, 1, (admitted * f64::from(u32::MAX)) as u32);
+        program.extend([load_word((SKF_AD_OFF + SKF_AD_RANDOM) as u32), skip_if_below, discard()]);
     }
     program.push(pass());
     socket.attach_filter(&program)
