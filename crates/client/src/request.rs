@@ -410,13 +410,6 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
-        let second_calls = self.schedule.begin_lap(now.steady);
-        for attempt in self.attempts.iter_mut().take(second_calls) {
-            if attempt.fault == Some(Fault::Silent) && attempt.paused_until().is_some() {
-                attempt.tries = 0;
-                self.schedule.second_calls -= 1;
-            }
-        }
         let tries = |server| self.tries(server, now);
         let is_hedge = self.schedule.is_hedge(now.steady);
         // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
@@ -447,14 +440,25 @@ impl<Q: Question> RequestTask<Q> {
             self.schedule.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
-        let is_new = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
-            Some(attempt) => attempt.fault == Some(Fault::Silent) && (attempt.tries == 0 || self.schedule.is_write),
-            None => true,
-        };
-        let round = |server| place(server).map(|(round, _)| round);
-        let new = Vec::from_iter((0..client.selector.servers()).filter(|&other| is_new(other) && round(other) == round(server)));
-        let server = if is_new(server) { self.schedule.follow_rota(server, new.into_iter(), now)? } else { server };
+        let server = self.follow_rota(server, client, now)?;
         Some(self.call_server(client, now, server, false))
+    }
+
+    /// Returns whom to call in place of `best`, or `None` if the request is to rest until the next slot of the [`rota`].
+    fn follow_rota(&mut self, best: usize, client: &Client, now: Now) -> Option<usize> {
+        let attempt = |server| self.attempts.iter().find(|attempt| attempt.server == server);
+        let is_in_reach = attempt(best).is_some_and(|attempt| !matches!(attempt.fault, Some(Fault::Silent)));
+        if is_in_reach || !self.schedule.is_on_rota(self.unasked(client), now.steady) {
+            return Some(best);
+        }
+        let skew = self.began_at.0 * 7919 % rota::switch("skew").max(1);
+        let (server, left) = rota::slot(client.selector.servers(), Timestamp(now.wall.0 + skew));
+        let has_had_slot = attempt(server).is_some_and(|attempt| now.steady < attempt.called_at + rota::SLOT);
+        if !has_had_slot && self.tries(server, now).and(self.turn_of(server).rank(false)).is_some() {
+            return Some(server);
+        }
+        self.schedule.rest(Some(now.steady + left));
+        None
     }
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {

@@ -269,9 +269,11 @@ impl Timekeeper {
         self.last_beat = clock.current();
         self.peers.age(beat);
         let queueing = self.peers.queueing();
-        self.status.note_link_is_full(troth_client::switch("door") > 0 && self.rounds.iter().any(|round| round.shows_full_link(&self.peers)));
+        self.status.note_link_is_full(
+            troth_client::switch("door") > 0 && self.rounds.iter().any(|round| round.shows_full_link(&self.peers)),
+        );
         if self.status.take_overload() && troth_client::switch("busy") > 0 {
-            self.spacing_left = SPACING_LIFE;
+            self.spacing_left = self.spacing_left.max(Duration::from_millis(troth_client::switch("busy")));
         }
         self.spacing_left =
             if queueing > QUEUEING_TO_SPACE_OUT { SPACING_LIFE } else { self.spacing_left.saturating_sub(beat) };
@@ -301,7 +303,8 @@ impl Timekeeper {
 
     fn note_present(&mut self, root: Hash, peer: usize) {
         let is_prompt = |(server, waited)| usize::from(server) == peer && !self.peers.is_overdue(server, waited);
-        if let Some(last) = self.rounds.iter().position(|round| round.root() == root && round.awaited().any(is_prompt)) {
+        if let Some(last) = self.rounds.iter().position(|round| round.root() == root && round.awaited().any(is_prompt))
+        {
             self.rounds.range_mut(..=last).for_each(|round| round.has_seen_clear_link = true);
         }
         for round in self.rounds.iter_mut().filter(|round| round.root() == root) {

@@ -60,6 +60,7 @@ use admission::{
     cpu_quota,
     cpu_throttle::CpuThrottle,
     fair_queue::{Class, Source},
+    link_throttle::LinkThrottle,
     policy::HEADER_AGE_MAX,
     start_throttle::StartThrottle,
 };
@@ -177,12 +178,13 @@ pub fn serve(
     let acceptor = listener.acceptor();
     let states = service.states.clone();
     let is_catching_up = move || states.is_catching_up_with_quorum();
-    let listener = listener.with_throttle(StartThrottle::new(is_catching_up));
     let status = service.status.clone();
-    let mut listener = listener;
-    listener.is_link_full = Box::new(move || status.link_is_full());
+    let link_throttle = LinkThrottle::new(move || status.link_is_full());
     let status = service.status.clone();
-    listener.on_pause = Box::new(move || status.note_overload());
+    let listener = listener
+        .with_throttle(StartThrottle::new(is_catching_up))
+        .with_link_throttle(link_throttle)
+        .on_pause(move || status.note_overload());
     let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table =
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));
@@ -207,7 +209,9 @@ pub fn serve(
     let begin_reading: BeginReading = Arc::new(move |nonce| EarlyReading::new(nonce, readings.read_time(nonce)));
     let states = api.service.states.clone();
     let is_chain_late = Arc::new(move || is_header_late(&states));
-    let throttle = cpu_quota::cores().filter(|_| troth_client::switch("nopace") == 0).map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
+    let throttle = cpu_quota::cores()
+        .filter(|_| troth_client::switch("nopace") == 0)
+        .map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
     let (validators, throttle) = (validators.as_ref(), throttle.as_ref());
     connections::serve(listener, threads.desks, &table, &handler(api), &begin_reading, validators, throttle);
 }

@@ -109,7 +109,7 @@ impl Service<Uri> for WatchedConnector {
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
             let addresses =
                 resolver::SYSTEM.resolve(host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 })).await?;
-            let connecting = timeout(if crate::switch("onesyn") > 0 && is_slow.load(Relaxed) { Duration::from_millis(950) } else { Call::CONNECT_TIME_MAX }, connect_to_any(addresses));
+            let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses));
             let tcp = note_if_slow(connecting, &is_slow).await??;
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })

@@ -10,9 +10,9 @@
 //! and only after that do the remaining servers get short ones. At the end the first few are called again, since the
 //! client's own link may have been down. See `docs/overload.md`.
 
-use super::rota::{Rota, switch};
+use super::rota;
 use crate::reaction::{Cause, Reaction, Situation};
-use crate::{Call, Expected, Fault, Limits, Now, selector::ServerSelector};
+use crate::{Call, Expected, Fault, Limits, selector::ServerSelector};
 use std::time::Duration;
 
 /// How long a server has to itself when there is no hedge.
@@ -27,6 +27,9 @@ const LONG_REPLY_LEAD: Duration = Duration::from_millis(50);
 const SECOND_WRITE_TURN: Duration = Duration::from_millis(1200);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
+
+/// A request leaves the rota once it has only a turn left, and this much for each server that it has yet to ask.
+const LAST_TURN: Duration = Duration::from_millis(200);
 
 /// A short query has gone to every server within this time, however long its timeout.
 const FIRST_ROUND: Duration = Duration::from_secs(20);
@@ -50,14 +53,8 @@ pub(super) struct CallSchedule {
     owed_on_full_link_at: Duration,
     /// Whether a handshake of this query was slow. A later one that happens to be prompt does not undo that.
     is_link_full: bool,
-    rota: Rota,
-    /// Whether the next call is one that a crowd would make in an overload, and so must wait for its server's slot.
-    is_on_rota: bool,
-    /// How many attempts to connect got no answer.
-    lost_connections: u32,
-    has_begun_lap: bool,
-    /// Whether a server has refused it. That one is in reach, and so must get a second call.
-    was_refused: bool,
+    /// Whether an attempt to connect has got no answer at all, as when a full link or its server has dropped it.
+    was_ignored: bool,
     late_at: Duration,
     first_late_at: Duration,
     patience: Duration,
@@ -69,7 +66,7 @@ pub(super) struct CallSchedule {
     pub is_arriving: bool,
     calls: u32,
     /// How many of [`SECOND_CALLS`] are still to come.
-    pub second_calls: u32,
+    second_calls: u32,
     has_asked_all: bool,
     faults: u32,
     /// Whether it fetches a state, or a later page of an answer. Few requests do, and they meet every bad server in turn.
@@ -101,11 +98,7 @@ impl CallSchedule {
             owed_at: now,
             owed_on_full_link_at: now,
             is_link_full: false,
-            rota: Rota::new(selector.servers()),
-            is_on_rota: false,
-            lost_connections: 0,
-            has_begun_lap: false,
-            was_refused: false,
+            was_ignored: false,
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
@@ -152,7 +145,6 @@ impl CallSchedule {
             return false;
         }
         if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
-            self.is_on_rota |= now < self.owed_on_full_link_at;
             self.is_link_full = true;
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
@@ -163,35 +155,9 @@ impl CallSchedule {
         is_due
     }
 
-    /// Returns whom to call now: `best`, or else the one of the `new` servers whose slot it is. It may rest until a slot.
-    pub fn follow_rota(&mut self, best: usize, new: impl Iterator<Item = usize>, now: Now) -> Option<usize> {
-        if !(self.is_on_rota && self.has_time_for_rota() || self.is_write_on_rota()) {
-            return Some(best);
-        }
-        let (wait, server) = new.map(|server| (self.rota.wait(server, now.wall), server)).min()?;
-        if wait.is_zero() || now.steady + wait + TURN > self.turns_end {
-            return Some(server);
-        }
-        self.rest(Some(now.steady + wait));
-        None
-    }
-
-    /// Once, when a query's lap is due, returns how many second calls are to be a part of it. No later slot would be in time.
-    pub fn begin_lap(&mut self, now: Duration) -> usize {
-        let is_due = self.is_on_rota && self.has_time_for_rota() && 2 * now >= self.began + self.turns_end;
-        let begins = is_due && !self.was_refused && !std::mem::replace(&mut self.has_begun_lap, true);
-        if begins { self.second_calls as usize } else { 0 }
-    }
-
-    /// A write expires too soon to wait for half of its time. So it begins its lap once two servers have ignored it.
-    fn is_write_on_rota(&self) -> bool {
-        let has_time = self.rota.lap() + 4 * TURN <= self.turns_end - self.began;
-        switch("writes") > 0 && self.is_write && self.lost_connections > 1 && self.upload.is_zero() && has_time
-    }
-
-    /// Whether a whole lap fits into the second half of a query's time.
-    fn has_time_for_rota(&self) -> bool {
-        switch("rota") > 0 && self.is_plain_query() && self.rota.lap() + TURN <= (self.turns_end - self.began) / 2
+    /// Whether its calls go by the [`rota`]. They never do for so long that a server could miss its turn.
+    pub fn is_on_rota(&self, unasked: usize, now: Duration) -> bool {
+        self.was_ignored && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
     }
 
     pub fn is_late(&self, took: Duration) -> bool {
@@ -215,7 +181,6 @@ impl CallSchedule {
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
         self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
         self.patience = patience;
-        self.is_on_rota = self.is_link_full || !self.has_short_turns() && !selector.is_overloaded(now);
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
         self.owed_on_full_link_at = now + self.turn_of_at_least(QUERY_TURN, unasked, now);
@@ -264,12 +229,11 @@ impl CallSchedule {
         let last_turns = if self.upload.is_zero() { 2 } else { 4 };
         let to_come = unasked as u32 + self.second_calls;
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
-        if unasked > 0 && self.is_write_on_rota() {
-            share.min(self.rota.slot() / 2)
+        if self.is_on_rota(unasked, now) {
+            // A whole slot could miss the next one.
+            rota::SLOT / 2
         } else if unasked > 0 {
             let half = (self.turns_end - self.began) / 2;
-            // A longer turn could miss the next slot.
-            let share = if self.is_on_rota && self.has_time_for_rota() { share.min(self.rota.slot() / 2) } else { share };
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
             let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
             least.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
@@ -300,10 +264,8 @@ impl CallSchedule {
         // This call too may have fallen into a time when the client's link was down. One that had all its time outlasted that.
         let was_lost = cause == Cause::Silence && now < self.began.saturating_add(Call::TIME_MAX);
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
-        self.lost_connections += u32::from(cause == Cause::Silence && selector.budget.suspects_full_link());
-        if matches!(cause, Cause::Load | Cause::Chain) && !std::mem::replace(&mut self.was_refused, true) {
-            self.second_calls += u32::from(self.has_begun_lap);
-        }
+        let is_small = !self.is_bulk && self.upload.is_zero() && rota::switch("rota") > 0;
+        self.was_ignored |= is_small && cause == Cause::Silence && selector.budget.suspects_full_link();
         // A server puts a write ahead of the crowd, but only once it has a connection.
         let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.
@@ -315,11 +277,6 @@ impl CallSchedule {
             was_alone: self.calls <= 1 || !self.upload.is_zero(),
         });
         let is_owed_now = reaction == Reaction::CallNow && (unasked > 0 || cause == Cause::Nobody);
-        // Prompt refusals show that the links have room, and then retries are best spread over all servers.
-        if is_owed_now || selector.is_overloaded(now) {
-            let is_link_full = self.is_link_full || selector.budget.suspects_full_link();
-            self.is_on_rota = is_link_full && !matches!(cause, Cause::Nobody | Cause::Server);
-        }
         self.owed_at = self.owed_at.min(if is_owed_now { now } else { now + self.turn(unasked, now) });
         let long_turn = if is_owed_now { Duration::ZERO } else { self.turn_of_at_least(QUERY_TURN, unasked, now) };
         self.owed_on_full_link_at = self.owed_on_full_link_at.min(now + long_turn);

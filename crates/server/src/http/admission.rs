@@ -5,6 +5,7 @@ pub mod connection_table;
 pub mod cpu_quota;
 pub mod cpu_throttle;
 pub mod fair_queue;
+pub mod link_throttle;
 pub mod listener;
 pub mod newcomers;
 pub mod policy;

@@ -174,7 +174,12 @@ impl Connection {
             async { self.caller.turn_or_refusal().await.is_ok() && self.thread.table.wait_for_room().await };
         let began = std::time::Instant::now();
         let is_admitted = unless_hung_up(stream, pin!(admission)).await?;
-        counted.end_wait(is_admitted && !(troth_client::switch("patient") > 0 && began.elapsed().as_millis() > 80 && self.thread.scheduler.is_saturated()));
+        counted.end_wait(
+            is_admitted
+                && !(troth_client::switch("patient") > 0
+                    && began.elapsed().as_millis() > 80
+                    && self.thread.scheduler.is_saturated()),
+        );
         if !is_admitted {
             listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
             return Err(io::ErrorKind::ConnectionRefused.into());

@@ -13,6 +13,7 @@ use tokio::{net::TcpStream, task::coop::consume_budget, time::sleep};
 
 use super::{
     address_prefix::AddressPrefix,
+    link_throttle::LinkThrottle,
     newcomers::Newcomers,
     policy::{BYSTANDER_MEMORY, FLOODER_MEMORY, PAUSE_MIN, SEARCH_INTERVAL, SEARCH_TIME, THROTTLE_STEP},
     port::Port,
@@ -33,6 +34,8 @@ pub struct Listener {
     /// Whose connection attempts the kernel drops.
     ignored: Vec<AddressPrefix>,
     filtered_at: Instant,
+    /// Whether the kernel has yet to take the share that `link_throttle` admits.
+    is_filter_stale: bool,
     /// When each of the recent flooders was last found to be one.
     flooders: BTreeMap<AddressPrefix, Instant>,
     /// When anyone else last connected.
@@ -42,11 +45,8 @@ pub struct Listener {
     /// When it last began to act as if there were a bystander. A paused port would never hear of one.
     searched_at: Option<Instant>,
     throttle: StartThrottle,
-    rested_at: Instant,
- stepped_at: Instant, was_full: bool, share: f64, admitted: f64,
-    pause_min: Duration,
-    pub on_pause: Box<dyn Fn() + Send + Sync>,
-    pub is_link_full: Box<dyn Fn() -> bool + Send + Sync>,
+    link_throttle: LinkThrottle,
+    on_pause: Box<dyn Fn() + Send + Sync>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -69,16 +69,14 @@ impl Listener {
             acceptor: Acceptor::Plain,
             ignored: Vec::new(),
             filtered_at: Instant::now(),
+            is_filter_stale: false,
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
             bystander: None,
             searched_at: None,
-            rested_at: Instant::now(),
- stepped_at: Instant::now(), was_full: false, share: 1.0, admitted: 1.0,
-            pause_min: PAUSE_MIN,
-            on_pause: Box::new(|| ()),
-            is_link_full: Box::new(|| false),
             throttle: StartThrottle::new(|| false),
+            link_throttle: LinkThrottle::new(|| false),
+            on_pause: Box::new(|| ()),
         })
     }
 
@@ -88,6 +86,14 @@ impl Listener {
 
     pub fn with_throttle(self, throttle: StartThrottle) -> Self {
         Self { throttle, ..self }
+    }
+
+    pub fn with_link_throttle(self, link_throttle: LinkThrottle) -> Self {
+        Self { link_throttle, ..self }
+    }
+
+    pub fn on_pause(self, on_pause: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { on_pause: Box::new(on_pause), ..self }
     }
 
     pub fn acceptor(&self) -> Acceptor {
@@ -131,25 +137,12 @@ impl Listener {
     }
 
     async fn listen(&mut self, newcomers: &Newcomers, is_saturated: bool) -> Option<(TcpStream, SocketAddr)> {
-        if self.stepped_at.elapsed().as_millis() >= 50 {
-            self.stepped_at = Instant::now();
-            let part = |name| troth_client::switch(name) as f64 / 100.0;
-            let is_full = (self.is_link_full)();
-            if is_full && !self.was_full { self.share = (self.share / 2.0).max(part("floor")); }
-            if !is_full { self.share = (self.share + part("grow") / 20.0).min(1.0); }
-            self.was_full = is_full;
-            let admitted = if is_full { part("leak") } else { self.share };
-            if admitted != self.admitted {
-                self.admitted = admitted;
-                syn_filter::ignore(self.port.socket().into(), &[], admitted).unwrap();
-            }
-        }
         if self.regulate(newcomers) > 0 {
             let accepted = tokio::select! {
                 biased;
                 accepted = self.port.accept() => accepted,
                 () = sleep(RECHECK), if !self.ignored.is_empty() => return None,
-                () = sleep(THROTTLE_STEP / 10) => return None,
+                () = sleep(THROTTLE_STEP / 2), if self.throttle.is_active() || self.link_throttle.is_active() => return None,
             };
             if accepted.is_err() {
                 // Most likely it is out of files, until some connection closes.
@@ -189,13 +182,11 @@ impl Listener {
         }
         sleep(RECHECK).await;
         let has_room = 2 * self.regulate(newcomers) > newcomers.places();
-        if has_room  && since.elapsed() >= self.pause_min && self.port.resume().is_ok() {
+        if has_room && since.elapsed() >= PAUSE_MIN && self.port.resume().is_ok() {
             self.phase = Phase::Listening;
-            self.pause_min = PAUSE_MIN;
             newcomers.paused_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
         }
     }
-
 
     fn admits(&mut self, address: IpAddr, newcomers: &Newcomers) -> bool {
         let address_prefix = AddressPrefix::from(address);
@@ -203,11 +194,12 @@ impl Listener {
             return false;
         }
         // An operator on this machine must still get its status.
-        if !address.to_canonical().is_loopback() && !self.throttle.admits() {
-            return false;
+        if !address.to_canonical().is_loopback() {
+            self.link_throttle.note_connection();
+            if !self.throttle.admits() {
+                return false;
+            }
         }
-        let now = Instant::now();
-        self.rested_at = (self.rested_at.max(now) + Duration::from_millis(100)).min(now + Duration::from_millis(1200));
         self.note_attempt(address_prefix, newcomers);
         true
     }
@@ -226,6 +218,11 @@ impl Listener {
             self.ignore(flooders);
         }
         self.throttle.step(Instant::now());
+        self.is_filter_stale |= self.link_throttle.step(Instant::now());
+        if self.is_filter_stale {
+            self.is_filter_stale =
+                self.filter(&self.ignored).is_err_and(|error| error.kind() == io::ErrorKind::OutOfMemory);
+        }
         let waiting = if self.has_bystanders() { newcomers.visitors(&self.ignored) } else { newcomers.total() };
         newcomers.places().saturating_sub(waiting)
     }
@@ -240,10 +237,13 @@ impl Listener {
             flooders.clear();
         }
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();
-        if flooders != self.ignored && !is_too_soon && syn_filter::ignore(self.port.socket().into(), &flooders, 1.0).is_ok()
-        {
+        if flooders != self.ignored && !is_too_soon && self.filter(&flooders).is_ok() {
             (self.ignored, self.filtered_at) = (flooders, now);
         }
+    }
+
+    fn filter(&self, flooders: &[AddressPrefix]) -> io::Result<()> {
+        syn_filter::ignore(self.port.socket().into(), flooders, self.link_throttle.admitted())
     }
 
     fn has_bystanders(&self) -> bool {

@@ -18,7 +18,10 @@ pub fn ignore(_: SockRef, _: &[AddressPrefix], _: f64) -> io::Result<()> {
 /// Replaces the filter on `socket`.
 #[cfg(target_os = "linux")]
 pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> io::Result<()> {
-    use nix::libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGE, BPF_JMP, SKF_AD_OFF, SKF_AD_RANDOM, BPF_LD, BPF_RET, BPF_W, SKF_NET_OFF};
+    use nix::libc::{
+        BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET, BPF_W, SKF_AD_OFF, SKF_AD_RANDOM,
+        SKF_NET_OFF,
+    };
     use socket2::SockFilter;
 
     const TCP_FLAGS: u32 = 13;
