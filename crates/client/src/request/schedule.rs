@@ -53,8 +53,8 @@ pub(super) struct CallSchedule {
     owed_on_full_link_at: Duration,
     /// Whether a handshake of this query was slow. A later one that happens to be prompt does not undo that.
     is_link_full: bool,
-    /// Whether an attempt to connect has got no answer at all, as when a full link or its server has dropped it.
-    was_ignored: bool,
+    /// How many attempts to connect have got no answer at all, as when a full link or its server drops them.
+    ignored: u32,
     late_at: Duration,
     first_late_at: Duration,
     patience: Duration,
@@ -98,7 +98,7 @@ impl CallSchedule {
             owed_at: now,
             owed_on_full_link_at: now,
             is_link_full: false,
-            was_ignored: false,
+            ignored: 0,
             late_at: now,
             first_late_at: now,
             patience: Duration::ZERO,
@@ -157,7 +157,7 @@ impl CallSchedule {
 
     /// Whether its calls go by the [`rota`]. They never do for so long that a server could miss its turn.
     pub fn is_on_rota(&self, unasked: usize, now: Duration) -> bool {
-        self.was_ignored && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
+        self.ignored >= rota::switch("lost") as u32 && (unasked > 0 || self.is_write || rota::switch("last") == 0) && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
     }
 
     pub fn is_late(&self, took: Duration) -> bool {
@@ -265,7 +265,7 @@ impl CallSchedule {
         let was_lost = cause == Cause::Silence && now < self.began.saturating_add(Call::TIME_MAX);
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
         let is_small = !self.is_bulk && self.upload.is_zero() && rota::switch("rota") > 0;
-        self.was_ignored |= is_small && cause == Cause::Silence && selector.budget.suspects_full_link();
+        self.ignored += u32::from(is_small && cause == Cause::Silence && selector.budget.suspects_full_link());
         // A server puts a write ahead of the crowd, but only once it has a connection.
         let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.
