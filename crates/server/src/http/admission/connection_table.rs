@@ -29,6 +29,7 @@ use super::{
 };
 use troth_node::Limits;
 
+const SPARE_SOCKETS_MAX: usize = 128;
 /// A state sync fetches up to twelve chunks at once, in replies of about 1 MiB.
 const VALIDATOR_CONNECTIONS: usize = 16;
 const VALIDATOR_BYTES_MIN: usize = 16 << 20;
@@ -96,9 +97,10 @@ struct State {
 impl ConnectionTable {
     pub fn new(limits: &Limits, sockets: usize, threads: usize, validators: usize) -> Arc<Self> {
         // An evicted connection keeps its socket until its thread has dropped it, so some are left spare.
-        let spare = (sockets / 32 + validators * VALIDATOR_CONNECTIONS).min(sockets / 2);
+        let spare = ((sockets / 32).min(SPARE_SOCKETS_MAX) + validators * VALIDATOR_CONNECTIONS).min(sockets / 2);
         let newcomers = (threads * NEWCOMERS_PER_THREAD).min(sockets / 16);
-        let connections = limits.connections.min(sockets - spare - 2 * newcomers);
+        // Twice as many wait only if silent connections all speak at once, and those have left their own places free.
+        let connections = limits.connections.min(sockets - spare - newcomers);
         let validator_bytes = VALIDATOR_BYTES_MIN.max(2 * limits.peer_queue_bytes);
         let for_validator = |_| Allocation::new(1, VALIDATOR_CONNECTIONS, usize::MAX, validator_bytes);
         Arc::new(Self {
