@@ -40,7 +40,6 @@ pub use native::{
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
 pub use platform::{Platform, SharedClient};
-pub use request::rota::switch;
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use subscription::{Change, Subscription};
 pub use trust::{

@@ -11,7 +11,7 @@
 
 pub(crate) mod buffers;
 pub(crate) mod lag;
-pub mod rota;
+mod rota;
 mod route;
 mod schedule;
 
@@ -451,8 +451,7 @@ impl<Q: Question> RequestTask<Q> {
         if is_in_reach || !self.schedule.is_on_rota(self.unasked(client), now.steady) {
             return Some(best);
         }
-        let skew = self.began_at.0 * 7919 % rota::switch("skew").max(1);
-        let (server, left) = rota::slot(client.selector.servers(), Timestamp(now.wall.0 + skew));
+        let (server, left) = rota::slot(client.selector.servers(), now.wall);
         let has_had_slot = attempt(server).is_some_and(|attempt| now.steady < attempt.called_at + rota::SLOT);
         if !has_had_slot && self.tries(server, now).and(self.turn_of(server).rank(false)).is_some() {
             return Some(server);

@@ -11,6 +11,7 @@ mod late_writes;
 mod native;
 mod overlapping;
 mod platform;
+mod rota;
 pub(crate) mod stage;
 mod stalls;
 mod waits;

@@ -46,6 +46,9 @@ const SPARE_BATCHES_MAX: u32 = 8;
 const QUEUEING_TO_SPACE_OUT: Duration = Duration::from_millis(80);
 const SPACING: Duration = Duration::from_millis(100);
 const SPACING_LIFE: Duration = Duration::from_secs(10);
+/// Each batch takes several signatures here and at the peers. So batches are also spaced out for this long after it has
+/// had to refuse new clients.
+const OVERLOAD_LIFE: Duration = Duration::from_secs(2);
 /// For so long after a round has found no quorum, later ones prove the stall without waiting for one.
 const NO_QUORUM_LIFE: Duration = Duration::from_millis(500);
 /// It starts to look for a quorum this soon, so that the crowd need not wait when the proof is due. Each query that waited
@@ -269,11 +272,9 @@ impl Timekeeper {
         self.last_beat = clock.current();
         self.peers.age(beat);
         let queueing = self.peers.queueing();
-        self.status.note_link_is_full(
-            troth_client::switch("door") > 0 && self.rounds.iter().any(|round| round.shows_full_link(&self.peers)),
-        );
-        if self.status.take_overload() && troth_client::switch("busy") > 0 {
-            self.spacing_left = self.spacing_left.max(Duration::from_millis(troth_client::switch("busy")));
+        self.status.note_link_is_full(self.rounds.iter().any(|round| round.shows_full_link(&self.peers)));
+        if self.status.take_overload() {
+            self.spacing_left = self.spacing_left.max(OVERLOAD_LIFE);
         }
         self.spacing_left =
             if queueing > QUEUEING_TO_SPACE_OUT { SPACING_LIFE } else { self.spacing_left.saturating_sub(beat) };

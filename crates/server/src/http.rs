@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     pin::{Pin, pin},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use strum::VariantArray;
 use tokio::{
@@ -57,11 +57,8 @@ use super::{
 };
 use admission::{
     connection_table::{ConnectionCounts, ConnectionTable},
-    cpu_quota,
-    cpu_throttle::CpuThrottle,
     fair_queue::{Class, Source},
     link_throttle::LinkThrottle,
-    policy::HEADER_AGE_MAX,
     start_throttle::StartThrottle,
 };
 use early_reading::{BeginReading, EarlyReading};
@@ -207,18 +204,7 @@ pub fn serve(
     health::note_serving(&api);
     let readings = api.service.readings.clone();
     let begin_reading: BeginReading = Arc::new(move |nonce| EarlyReading::new(nonce, readings.read_time(nonce)));
-    let states = api.service.states.clone();
-    let is_chain_late = Arc::new(move || is_header_late(&states));
-    let throttle = cpu_quota::cores()
-        .filter(|_| troth_client::switch("nopace") == 0)
-        .map(|cores| CpuThrottle::new(cores, threads.desks.len(), is_chain_late));
-    let (validators, throttle) = (validators.as_ref(), throttle.as_ref());
-    connections::serve(listener, threads.desks, &table, &handler(api), &begin_reading, validators, throttle);
-}
-
-fn is_header_late(states: &States) -> bool {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    !states.newest().is_ok_and(|newest| now <= Duration::from_millis(newest.header.time.0) + HEADER_AGE_MAX)
+    connections::serve(listener, threads.desks, &table, &handler(api), &begin_reading, validators.as_ref());
 }
 
 /// Queries and writes are nearly all of the requests, so they go straight to their endpoints. The router takes the rest.

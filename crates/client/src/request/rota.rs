@@ -9,22 +9,15 @@
 use std::time::Duration;
 use troth_model::Timestamp;
 
-/// Twelve slots fit into the usual life of a write, after its first attempt to connect.
+/// Twelve slots fit into the usual timeout, after two attempts to connect.
 pub(super) const SLOT: Duration = Duration::from_millis(SLOT_MS);
 const SLOT_MS: u64 = 1000;
-
-pub fn switch(name: &str) -> u64 {
-    static ALL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TROTH_TRY").unwrap_or_default());
-    ALL.split(',')
-        .find_map(|one| one.strip_prefix(name))
-        .map_or(0, |rest| rest.trim_start_matches('=').parse().unwrap_or(1))
-}
+/// Neighbours in the list tend to share a site, and to stamp for each other. So a slot's server is this far from the last one.
+const STRIDE: u64 = 5;
 
 /// The server whose slot it is `now`, and how long that slot still lasts.
 pub(super) fn slot(servers: usize, now: Timestamp) -> (usize, Duration) {
-    (
-        (now.0 / SLOT_MS * switch("stride").max(1) % servers as u64) as usize,
-        Duration::from_millis(SLOT_MS - now.0 % SLOT_MS),
-    )
+    let servers = servers as u64;
+    let stride = if servers.is_multiple_of(STRIDE) { 1 } else { STRIDE };
+    ((now.0 / SLOT_MS * stride % servers) as usize, Duration::from_millis(SLOT_MS - now.0 % SLOT_MS))
 }

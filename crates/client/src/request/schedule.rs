@@ -28,7 +28,10 @@ const SECOND_WRITE_TURN: Duration = Duration::from_millis(1200);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
-/// A request leaves the rota once it has only a turn left, and this much for each server that it has yet to ask.
+/// A request joins the rota once so many of its attempts to connect have been ignored. After only one, a few
+/// losses would flood a server that the chain may need.
+const IGNORED_BEFORE_ROTA: u32 = 2;
+/// It leaves the rota once it has only a turn left, and this much for each server that it has yet to ask.
 const LAST_TURN: Duration = Duration::from_millis(200);
 
 /// A short query has gone to every server within this time, however long its timeout.
@@ -157,7 +160,8 @@ impl CallSchedule {
 
     /// Whether its calls go by the [`rota`]. They never do for so long that a server could miss its turn.
     pub fn is_on_rota(&self, unasked: usize, now: Duration) -> bool {
-        self.ignored >= rota::switch("lost") as u32 && (unasked > 0 || self.is_write || rota::switch("last") == 0) && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
+        self.ignored >= IGNORED_BEFORE_ROTA
+            && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
     }
 
     pub fn is_late(&self, took: Duration) -> bool {
@@ -264,7 +268,7 @@ impl CallSchedule {
         // This call too may have fallen into a time when the client's link was down. One that had all its time outlasted that.
         let was_lost = cause == Cause::Silence && now < self.began.saturating_add(Call::TIME_MAX);
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
-        let is_small = !self.is_bulk && self.upload.is_zero() && rota::switch("rota") > 0;
+        let is_small = !self.is_bulk && self.upload.is_zero();
         self.ignored += u32::from(is_small && cause == Cause::Silence && selector.budget.suspects_full_link());
         // A server puts a write ahead of the crowd, but only once it has a connection.
         let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+/// A stamp is overdue once it has taken this much longer than its peer's least.
+const OVERDUE: Duration = Duration::from_millis(60);
 /// A peer that answers sooner is near. If it then takes longer, even once, it is doubted.
 const NEAR: Duration = Duration::from_millis(20);
 /// Between near and far, so that a stranger is tried before a far peer, and is not relied on.
@@ -85,7 +87,7 @@ impl Peers {
 
     pub fn is_overdue(&self, server: u16, waited: Duration) -> bool {
         let least = self.peers.iter().find(|peer| peer.server == server).and_then(|peer| peer.least);
-        waited > least.unwrap_or(FIRST_PACE) + Duration::from_millis(troth_client::switch("door"))
+        waited > least.unwrap_or(FIRST_PACE) + OVERDUE
     }
 
     pub fn age(&mut self, by: Duration) {

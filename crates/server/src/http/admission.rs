@@ -2,8 +2,6 @@
 
 pub mod address_prefix;
 pub mod connection_table;
-pub mod cpu_quota;
-pub mod cpu_throttle;
 pub mod fair_queue;
 pub mod link_throttle;
 pub mod listener;

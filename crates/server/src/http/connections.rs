@@ -13,7 +13,6 @@ use super::{
     admission::{
         address_prefix::AddressPrefix,
         connection_table::{ConnectionTable, Slot},
-        cpu_throttle::CpuThrottle,
         fair_queue::{Class, Source},
         listener::{self, Listener},
         scheduler::{Caller, Scheduler},
@@ -70,11 +69,10 @@ pub fn serve(
     handler: &Handler,
     begin_reading: &BeginReading,
     validators: Option<&Validators>,
-    throttle: Option<&CpuThrottle>,
 ) {
     let start = |runtime| {
         Arc::new(ServingThread {
-            scheduler: Scheduler::start(&runtime, throttle.cloned()),
+            scheduler: Scheduler::start(&runtime),
             runtime,
             table: table.clone(),
             acceptor: listener.acceptor(),
@@ -172,14 +170,8 @@ impl Connection {
         let counted = self.slot.note_waiting_for_first_turn(self.address_prefix);
         let admission =
             async { self.caller.turn_or_refusal().await.is_ok() && self.thread.table.wait_for_room().await };
-        let began = std::time::Instant::now();
         let is_admitted = unless_hung_up(stream, pin!(admission)).await?;
-        counted.end_wait(
-            is_admitted
-                && !(troth_client::switch("patient") > 0
-                    && began.elapsed().as_millis() > 80
-                    && self.thread.scheduler.is_saturated()),
-        );
+        counted.end_wait(is_admitted);
         if !is_admitted {
             listener::reset_on_close(stream.socket(), &self.thread.table.newcomers);
             return Err(io::ErrorKind::ConnectionRefused.into());

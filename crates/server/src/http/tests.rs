@@ -53,7 +53,7 @@ fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
 }
 
 fn admission() -> Extension<Admission> {
-    let turns = Scheduler::start(&tokio::runtime::Handle::current(), None);
+    let turns = Scheduler::start(&tokio::runtime::Handle::current());
     Extension(Admission {
         validator: None,
         caller: Caller::new(&turns, Source::numbered(0)),

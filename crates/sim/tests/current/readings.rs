@@ -57,6 +57,24 @@ fn a_reading_takes_one_round_trip_with_three_servers_dead_and_is_refused_with_ni
 }
 
 #[test]
+fn a_link_is_full_only_while_every_peer_is_late() {
+    Simulation::run(1, 4, async |simulation| {
+        let service = simulation.service(0);
+        service.states.reached(Height(2)).await;
+        read_promptly(simulation, "all prompt").await;
+        for (delayed, is_full) in [(1, false), (2, false), (0, true)] {
+            simulation.delay_links_of(delayed, Duration::from_millis(300)).await;
+            let reading = service.readings.read_time(Nonce([delayed as u8; 32]));
+            simulation.wait(SECOND / 2).await;
+            assert_eq!(service.status.link_is_full(), is_full, "once server {delayed} is delayed too");
+            reading.await.unwrap();
+            simulation.wait(SECOND / 10).await;
+            assert!(!service.status.link_is_full());
+        }
+    });
+}
+
+#[test]
 fn three_faulty_signers_can_neither_stop_a_reading_nor_move_it_far() {
     Simulation::run(2, 12, async |simulation| {
         simulation.wait(30 * SECOND).await;

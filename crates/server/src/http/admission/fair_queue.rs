@@ -86,7 +86,7 @@ impl Class {
         match self {
             Self::Write => None,
             Self::Blocks | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
-            Self::NewConnection => Some(if troth_client::switch("patient") > 0 { QUERY_WAIT_MAX } else { WAIT_MAX }),
+            Self::NewConnection => Some(WAIT_MAX),
         }
     }
 }

@@ -6,10 +6,14 @@
 
 use std::time::Instant;
 
-use super::policy::{THROTTLE_CONNECTIONS_MIN, THROTTLE_STEP};
+use super::policy::{
+    LINK_FULL_STEPS_MIN, LINK_MEMORY, LINK_SHARE_GROWTH, LINK_SHARE_MIN, LINK_THROTTLE_STEP, THROTTLE_CONNECTIONS_MIN,
+};
 
 pub struct LinkThrottle {
     is_link_full: Box<dyn Fn() -> bool + Send + Sync>,
+    /// How often it has lately found the link full.
+    full_steps: f64,
     was_full: bool,
     /// The share for times when the link has room. It halves whenever the link fills, and then grows steadily.
     allowance: f64,
@@ -23,6 +27,7 @@ impl LinkThrottle {
     pub fn new(is_link_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
             is_link_full: Box::new(is_link_full),
+            full_steps: 0.0,
             was_full: false,
             allowance: 1.0,
             admitted: 1.0,
@@ -46,21 +51,52 @@ impl LinkThrottle {
     /// Revises the share that is admitted, if that is due. Returns whether it has changed.
     pub fn step(&mut self, now: Instant) -> bool {
         let elapsed = now.saturating_duration_since(self.stepped_at);
-        if elapsed < THROTTLE_STEP / 2 {
+        if elapsed < LINK_THROTTLE_STEP {
             return false;
         }
-        let part = |name| troth_client::switch(name) as f64 / 100.0;
         self.stepped_at = now;
         self.attempts *= (-elapsed.as_secs_f64()).exp();
-        let least = (THROTTLE_CONNECTIONS_MIN * part("least") / self.attempts.max(0.01)).clamp(0.02, 1.0);
-        let is_full = (self.is_link_full)();
+        let least = (THROTTLE_CONNECTIONS_MIN / self.attempts).clamp(LINK_SHARE_MIN, 1.0);
+        let seems_full = (self.is_link_full)();
+        self.full_steps = self.full_steps * (-elapsed.div_duration_f64(LINK_MEMORY)).exp() + f64::from(seems_full);
+        let is_full = seems_full && self.full_steps >= LINK_FULL_STEPS_MIN;
         let allowance = match (std::mem::replace(&mut self.was_full, is_full), is_full) {
             (false, true) => self.allowance / 2.0,
             (true, true) => self.allowance,
-            (_, false) => self.allowance + part("grow") * elapsed.as_secs_f64(),
+            (_, false) => self.allowance + LINK_SHARE_GROWTH * elapsed.as_secs_f64(),
         };
         self.allowance = allowance.clamp(least, 1.0);
         let admitted = if is_full { least } else { self.allowance };
         std::mem::replace(&mut self.admitted, admitted) != admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers so many attempts a second for so many seconds. Returns how many a second it admits at the end.
+    fn run(throttle: &mut LinkThrottle, is_full: bool, attempts: f64, seconds: f64) -> f64 {
+        throttle.is_link_full = Box::new(move || is_full);
+        let step = LINK_THROTTLE_STEP.as_secs_f64();
+        let mut due = 0.0;
+        for _ in 0..(seconds / step) as u32 {
+            due += attempts * step * throttle.admitted();
+            (0..due as u32).for_each(|_| throttle.note_connection());
+            due = due.fract();
+            throttle.step(throttle.stepped_at + LINK_THROTTLE_STEP);
+        }
+        attempts * throttle.admitted()
+    }
+
+    #[test]
+    fn a_full_link_holds_back_a_crowd_but_never_everyone_and_not_for_long() {
+        let mut throttle = LinkThrottle::new(|| false);
+        assert_eq!(run(&mut throttle, true, 5.0, 10.0), 5.0, "a few clients fill no link");
+        assert_eq!(run(&mut throttle, false, 200.0, 10.0), 200.0);
+        assert_eq!(run(&mut throttle, true, 200.0, 0.11), 200.0, "it was only a hiccup");
+        assert!((8.0..12.0).contains(&run(&mut throttle, true, 200.0, 10.0)));
+        assert!((20.0..150.0).contains(&run(&mut throttle, false, 200.0, 1.0)), "the whole crowd would fill it again");
+        assert_eq!(run(&mut throttle, false, 200.0, 5.0), 200.0);
     }
 }

@@ -15,7 +15,7 @@ use super::{
     address_prefix::AddressPrefix,
     link_throttle::LinkThrottle,
     newcomers::Newcomers,
-    policy::{BYSTANDER_MEMORY, FLOODER_MEMORY, PAUSE_MIN, SEARCH_INTERVAL, SEARCH_TIME, THROTTLE_STEP},
+    policy::{BYSTANDER_MEMORY, FLOODER_MEMORY, LINK_THROTTLE_STEP, PAUSE_MIN, SEARCH_INTERVAL, SEARCH_TIME},
     port::Port,
     start_throttle::StartThrottle,
     syn_filter,
@@ -142,7 +142,7 @@ impl Listener {
                 biased;
                 accepted = self.port.accept() => accepted,
                 () = sleep(RECHECK), if !self.ignored.is_empty() => return None,
-                () = sleep(THROTTLE_STEP / 2), if self.throttle.is_active() || self.link_throttle.is_active() => return None,
+                () = sleep(LINK_THROTTLE_STEP), if self.throttle.is_active() || self.link_throttle.is_active() => return None,
             };
             if accepted.is_err() {
                 // Most likely it is out of files, until some connection closes.

@@ -88,18 +88,19 @@ pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
 /// That share does not fall while it accepts fewer connections a second than this, since they take little of its time.
 pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 
-/// A server whose newest header is older than this puts the chain before waiting requests, and keeps that up for a while.
-pub const HEADER_AGE_MAX: Duration = Duration::from_secs(1);
-pub const CHAIN_FIRST_TIME: Duration = Duration::from_secs(5);
+/// Once its link has been full, a server has the kernel ignore a share of the attempts to connect, and revises it this often.
+pub const LINK_THROTTLE_STEP: Duration = Duration::from_millis(50);
 
-/// Under a quota of CPU, requests then wait while the whole process uses more than this share of it.
-pub const QUOTA_SHARE_MAX: f64 = 0.95;
+/// It begins only once it has found the link full at so many revisions, each of which counts for about this long. An ignored
+/// attempt costs its client a second, so one hiccup of the machine must cause none.
+pub const LINK_FULL_STEPS_MIN: f64 = 3.0;
+pub const LINK_MEMORY: Duration = Duration::from_secs(3);
 
-/// The process may run this far ahead of that pace, which is enough to use its whole quota for half a second.
-pub const QUOTA_BURST: Duration = Duration::from_millis(25);
+/// While the link has room, the share that it admits grows by this much in a second.
+pub const LINK_SHARE_GROWTH: f64 = 0.2;
 
-/// The serving threads keep this share of the quota, so that neither heavy writes nor catching up can shut clients out.
-pub const SERVING_SHARE_MIN: f64 = 0.3;
+/// It always admits [`THROTTLE_CONNECTIONS_MIN`] a second, and this share, from which it estimates how many are trying.
+pub const LINK_SHARE_MIN: f64 = 0.02;
 
 /// The kernel's queue of connections. When a server dies its clients all turn to the others at once, and a connection
 /// that overflows this waits for a second.

@@ -17,15 +17,12 @@ use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot},
     task::yield_now,
-    time::sleep,
 };
 
 use super::{
-    cpu_throttle::{CpuThrottle, CpuTimes},
     fair_queue::{Class, FairQueue, Source},
     policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX, TURNS_WITHOUT_READING_MAX},
 };
-use crate::usage::cpu_time;
 use troth_node::Refusal;
 
 pub struct Scheduler {
@@ -56,24 +53,19 @@ struct State {
 }
 
 impl Scheduler {
-    /// Gives turns on `thread` for as long as that runs. It has a `throttle` if the process has a quota of CPU.
-    pub fn start(thread: &Handle, throttle: Option<CpuThrottle>) -> Arc<Self> {
+    /// Gives turns on `thread` for as long as that runs.
+    pub fn start(thread: &Handle) -> Arc<Self> {
         let turns = Arc::new(Self { queue: FairQueue::new(), arrived: Notify::new(), reading: Mutex::default() });
-        thread.spawn(turns.clone().give(throttle));
+        thread.spawn(turns.clone().give());
         turns
     }
 
-    async fn give(self: Arc<Self>, mut throttle: Option<CpuThrottle>) {
+    async fn give(self: Arc<Self>) {
         let mut read_at = Instant::now();
         loop {
             while self.queue.is_empty() {
                 self.arrived.notified().await;
                 read_at = Instant::now();
-            }
-            let read_clocks = || CpuTimes { process: cpu_time(), thread: thread_time() };
-            if let Some(rest) = throttle.as_mut().and_then(|throttle| throttle.rest(Instant::now(), read_clocks)) {
-                // Meanwhile the thread still sends replies, and serves the callers that need no turn.
-                sleep(rest).await;
             }
             let now = Instant::now();
             // A caller whose turn is dropped takes that as a refusal.

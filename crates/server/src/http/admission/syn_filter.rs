@@ -1,5 +1,6 @@
 //! Has the kernel drop the connection attempts of a few flooding addresses, before they cost anything or take a
-//! place in its queue. Nobody else's attempt is dropped, since a browser repeats one at a cost of 20 packets.
+//! place in its queue. Anyone else's is dropped only on [a full link](super::link_throttle), which would drop it anyway, since
+//! a browser repeats one at a cost of 20 packets.
 //!
 //! The filter is a classic BPF program on the listening socket, which needs no privileges. Accepted sockets inherit it,
 //! so it lets every packet pass but the first of a connection.
@@ -15,7 +16,7 @@ pub fn ignore(_: SockRef, _: &[AddressPrefix], _: f64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// Replaces the filter on `socket`.
+/// Replaces the filter on `socket`. Of the attempts of all others, it lets the share `admitted` pass.
 #[cfg(target_os = "linux")]
 pub fn ignore(socket: SockRef, subscribers: &[AddressPrefix], admitted: f64) -> io::Result<()> {
     use nix::libc::{

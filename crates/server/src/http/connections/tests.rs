@@ -64,7 +64,7 @@ impl Server {
         let handler: Handler = Arc::new(move |request| request.route(routes.clone()).boxed());
         let table = ConnectionTable::new(&limits, crate::sockets::available(), count, seen_by(0).count());
         let begin_reading: BeginReading = Arc::new(|nonce| EarlyReading::new(nonce, std::future::pending()));
-        serve(listener, threads.handles().desks, &table, &handler, &begin_reading, Some(&seen_by(0)), None);
+        serve(listener, threads.handles().desks, &table, &handler, &begin_reading, Some(&seen_by(0)));
         Self { address, io_thread, table, served, _threads: (runtime, threads) }
     }
 

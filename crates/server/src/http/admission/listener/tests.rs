@@ -1,7 +1,7 @@
 //! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
 
 use super::{
-    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD, STALL_TIME_MAX},
+    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD, STALL_TIME_MAX, THROTTLE_STEP},
     super::port::UNSENT_BYTES_MAX,
     *,
 };
@@ -87,6 +87,26 @@ async fn the_listener_throttles_a_start_by_itself_and_open_connections_still_wor
     accepted.set_nonblocking(false).unwrap();
     earlier.write_all(b"still open").unwrap();
     accepted.read_exact(&mut [0; 10]).unwrap();
+}
+
+#[tokio::test]
+async fn on_a_full_link_most_attempts_are_ignored_until_it_has_room_and_open_connections_still_work() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_link_throttle(LinkThrottle::new(|| true));
+    let newcomers = Newcomers::new(ENOUGH);
+    let mut earlier = TcpStream::connect(listener.address()).unwrap();
+    let mut accepted = listener.accept(&newcomers, || false).await.0.into_std().unwrap();
+    while !listener.link_throttle.is_active() {
+        (0..10_000).for_each(|_| _ = listener.admits([192, 0, 2, 1].into(), &newcomers));
+        listener.regulate(&newcomers);
+    }
+    assert!((0..100).any(|_| connect(local(2), &listener).is_none()));
+    accepted.set_nonblocking(false).unwrap();
+    earlier.write_all(b"still open").unwrap();
+    accepted.read_exact(&mut [0; 10]).unwrap();
+
+    (listener.link_throttle, listener.is_filter_stale) = (LinkThrottle::new(|| false), true);
+    listener.regulate(&newcomers);
+    assert!((0..100).all(|_| connect(local(2), &listener).is_some()));
 }
 
 #[tokio::test]
@@ -213,7 +233,7 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     }
     let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
     let can_connect = |ignored: &[AddressPrefix]| {
-        syn_filter::ignore(listener.port.socket().into(), ignored).unwrap();
+        syn_filter::ignore(listener.port.socket().into(), ignored, 1.0).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
     let others = [AddressPrefix::V4(0), AddressPrefix::V6(1), AddressPrefix::V6(1 << 32)];
