@@ -32,7 +32,7 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 /// losses would flood a server that the chain may need.
 const IGNORED_BEFORE_ROTA: u32 = 2;
 /// It leaves the rota once it has only a turn left, and this much for each server that it has yet to ask.
-const LAST_TURN: Duration = Duration::from_millis(200);
+const LAST_TURN: Duration = Duration::from_millis(600);
 
 /// A short query has gone to every server within this time, however long its timeout.
 const FIRST_ROUND: Duration = Duration::from_secs(20);

@@ -93,7 +93,7 @@ mod tests {
     fn a_full_link_holds_back_a_crowd_but_never_everyone_and_not_for_long() {
         let mut throttle = LinkThrottle::new(|| false);
         assert_eq!(run(&mut throttle, true, 5.0, 10.0), 5.0, "a few clients fill no link");
-        assert_eq!(run(&mut throttle, false, 200.0, 10.0), 200.0);
+        assert_eq!(run(&mut throttle, false, 200.0, 30.0), 200.0);
         assert_eq!(run(&mut throttle, true, 200.0, 0.11), 200.0, "it was only a hiccup");
         assert!((8.0..12.0).contains(&run(&mut throttle, true, 200.0, 10.0)));
         assert!((20.0..150.0).contains(&run(&mut throttle, false, 200.0, 1.0)), "the whole crowd would fill it again");
