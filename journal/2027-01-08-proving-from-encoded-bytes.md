@@ -1,6 +1,6 @@
 # Proving from encoded bytes
 
-**The aim was half of the first release's CPU for a query with memory capped. Proving now takes a fifth less with a small cache, and a third less when all is cached. That does not reach the aim.**
+**The aim was half of the first release's CPU for a query with memory capped. Proving now takes a fifth less with a small cache, and a third less when all is cached. A capped server saves about a tenth, so the aim was missed.**
 
 ## The problem
 
@@ -49,6 +49,18 @@ Each change was compared with the build before it, in one or two runs.
 | 7 | 1 to 3% | 1% | | |
 
 Change 8 acts only in a server, and was not measured by itself. Change 3 costs reads, because a busy base now keeps its idle pages too, and change 6 wins them back.
+
+### In a server
+
+`scripts/measure-server capped --seconds 7` ran release builds in turn on an otherwise idle AMD EPYC of 32 cores, over 45M rows with one seed. No query failed or was wrong (*measured*).
+
+| Build | µs of the server's CPU for a query | Median | Query p99, ms |
+|---|---|--:|---|
+| `13c4edff` | 278, 237, 278, 277 | 278 | 31 to 32 |
+| `6f2008d5` | 224, 234, 261, 251 | 243 | 30 to 31 |
+
+A pair of warm-up runs took 247 and 236. The new build won all five pairs, by 1 to 19% and by 8% on average. The ranges overlap, so the size of the gain is uncertain.
+Neither `troth compare` nor the benchmark on one machine was run for these changes alone.
 
 ## The roofline
 
