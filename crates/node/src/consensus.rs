@@ -258,7 +258,11 @@ impl ConsensusContext {
         let for_rejoin = fence.clone();
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
-            let Ok(Decision { highest_view, silent_through, unsure_through, floor }) = decision.await else { return };
+            let Ok(Decision { highest_view, silent_through, unsure_through, notarized_through, floor }) =
+                decision.await
+            else {
+                return;
+            };
             // The engine begins in the round after its floor, and that may have come from a liar.
             lease.wait_for(view_of(floor.as_ref())).await;
             seat.anchor = floor;
@@ -284,18 +288,19 @@ impl ConsensusContext {
                 clock_check.note_rejoined_at(silent_through);
             });
             let (recorder, wal) = (fence.clone(), log.wal());
-            let record_vote = move |vote| {
+            let record_vote = move |step: Option<_>| {
                 wal.note_sending();
-                recorder.record_vote(vote, silent_through)
+                step.is_none_or(|step| recorder.record_vote(step, silent_through))
             };
             let wal = log.wal();
-            seat.scheme = seat.scheme.fenced(move || {
+            seat.scheme = seat.scheme.notarizing_above(notarized_through).fenced(move || {
                 wal.note_signing();
                 fence.is_open()
             });
             let votes =
                 (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
-            let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
+            let application =
+                Application { orderer, clock_check, timing: seat.timing, silent_through, notarized_through };
             let timeouts = Timeouts::new(runtime.child("timeouts"), seat.clone());
             let pacing =
                 pacemaker::run(runtime.child("pacemaker"), timeouts.clone(), log.clone(), certificates.0.clone());

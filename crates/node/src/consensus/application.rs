@@ -26,8 +26,9 @@ pub struct Application {
     pub orderer: Orderer,
     pub clock_check: ClockCheck,
     pub timing: Timing,
-    /// Up to this view it may have proposed a block already, and forgotten.
+    /// Up to either of these views it may have proposed a block already, and forgotten.
     pub silent_through: u64,
+    pub notarized_through: u64,
 }
 
 impl<R: Runtime> commonware_consensus::Application<R> for Application {
@@ -42,7 +43,7 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         ancestry: impl Ancestry<Block>,
         (): (),
     ) -> Option<Digested<Block>> {
-        if slot.round.view().get() <= self.silent_through.max(EMPTY_VIEWS) {
+        if slot.round.view().get() <= self.silent_through.max(self.notarized_through).max(EMPTY_VIEWS) {
             return None;
         }
         let parent = ancestry.peek()?.clone();

@@ -25,17 +25,23 @@ use std::{fmt, sync::Arc};
 pub struct GuardedScheme {
     keys: Keys,
     silent_through: u64,
+    notarized_through: u64,
     may_sign: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl GuardedScheme {
     /// It is shut, and only verifies.
     pub fn new(keys: Keys) -> Self {
-        Self { keys, silent_through: u64::MAX, may_sign: None }
+        Self { keys, silent_through: u64::MAX, notarized_through: 0, may_sign: None }
     }
 
     pub fn open_above(self, view: u64) -> Self {
         Self { silent_through: view, ..self }
+    }
+
+    /// Up to `view` it still signs the other two kinds of vote, if the gate is open.
+    pub fn notarizing_above(self, view: u64) -> Self {
+        Self { notarized_through: view, ..self }
     }
 
     /// `may_sign` is asked before each signature. It must never allow one after it has refused one.
@@ -54,8 +60,10 @@ impl Scheme for GuardedScheme {
     type Signature = <Keys as Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        let view = subject.view().get();
+        let may_be_repeat = matches!(subject, Subject::Notarize { .. }) && view <= self.notarized_through;
         let is_open =
-            self.may_sign.as_ref().is_none_or(|may_sign| may_sign()) && subject.view().get() > self.silent_through;
+            self.may_sign.as_ref().is_none_or(|may_sign| may_sign()) && view > self.silent_through && !may_be_repeat;
         is_open.then(|| self.keys.sign(subject)).flatten().map(retag)
     }
 

@@ -11,6 +11,7 @@
 //! That is the last defence, for a whole disk that was rolled back unnoticed. Any other loss shows in the [`VoteRecord`]:
 //!
 //! - A server whose record is ahead of its journal knows the last round in which it voted, and is silent through that.
+//! - A server whose journal matches its record may still have lost a vote to notarize in the record's view, so it casts none.
 //! - A server with no record to trust is silent through M + 2 whatever it is shown. Others may have forgotten too, so it
 //!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
 //!   If its operator has said that only k servers may lie, f + 1 + k will do.
@@ -36,6 +37,7 @@ use troth_client::Restore;
 use super::{
     seconding::WholePeers,
     takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
+    vote_record::record_for,
     vote_tracker::{Certificate, Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
 use crate::{
@@ -100,6 +102,8 @@ pub struct Decision {
     pub silent_through: u64,
     /// What the [`VoteRecord`] calls for. The next start finds that again, unless an operator has vouched for the disk.
     pub unsure_through: u64,
+    /// It may have voted to notarize a block in this view, whatever its journal says.
+    pub notarized_through: u64,
     /// Where the engine begins, if not at the first block.
     pub floor: Option<Finalization>,
 }
@@ -110,6 +114,8 @@ struct Remembered {
     /// The view of the highest takeover that this folder has announced, or has doubted its record for.
     takeover: Option<u64>,
     vote: Option<Step>,
+    /// What the record became for that vote.
+    record_of_vote: Step,
     highest_view: u64,
     /// The view of the snapshot that the state began from, or 0.
     snapshot_view: u64,
@@ -135,7 +141,8 @@ impl RejoinCheck {
         let disk = Remembered {
             record,
             takeover,
-            vote: vote.map(|vote| vote.step()),
+            vote: vote.as_ref().map(Signed::step),
+            record_of_vote: vote.as_ref().map(record_for).unwrap_or_default(),
             highest_view: highest.map_or(0, |certificate| certificate.step().view),
             snapshot_view: view_of(seat.anchor.as_ref()),
         };
@@ -404,7 +411,14 @@ impl RejoinCheck {
             _ if self.is_in_doubt() => self.lost_votes_bound(),
             _ => 0,
         };
-        Decision { highest_view: self.highest_view, silent_through, unsure_through, floor: self.finalized }
+        let notarized_through = if let VoteRecord::Last(vote) = self.disk.record { vote.view } else { 0 };
+        Decision {
+            highest_view: self.highest_view,
+            silent_through,
+            unsure_through,
+            notarized_through,
+            floor: self.finalized,
+        }
     }
 
     /// Whether only its peers can tell it how far it may have voted.
@@ -450,7 +464,7 @@ impl RejoinCheck {
 
 impl Remembered {
     fn lacks(&self, vote: Step) -> bool {
-        self.vote.unwrap_or_default() < vote
+        self.record_of_vote < vote
     }
 }
 

@@ -2,6 +2,10 @@
 //!
 //! The record is kept apart from the journal, in a way that a copy does not preserve. Each vote is journalled, then
 //! recorded, and only then sent. So a crash can leave the journal ahead of the record, but never behind it.
+//!
+//! The record of a vote to finalize also covers the next view's vote to notarize, which therefore needs no sync here. A
+//! server that starts cannot tell whether it has cast that vote and lost it, so it notarizes nothing in its record's view.
+//!
 //! A [second](super::seconding) is recorded and not journalled, so the server sits its round out after any restart.
 
 use commonware_actor::{Feedback, Unreliable};
@@ -14,6 +18,12 @@ use std::{sync::Arc, time::SystemTime};
 use super::vote_tracker::{Signed, Vote};
 use crate::{PeerKey, Step, VoteRecord};
 
+/// What the record must have reached before `vote` leaves.
+pub fn record_for(vote: &Vote) -> Step {
+    let step = vote.step();
+    if let Vote::Finalize(_) = vote { Step { view: step.view + 1, is_second: false, ..step } } else { step }
+}
+
 /// The engine's channel for votes, which lets none out before it is recorded.
 ///
 /// It blocks the engine's voter meanwhile. That task also sends the certificates, so none that holds the vote can leave
@@ -22,22 +32,22 @@ use crate::{PeerKey, Step, VoteRecord};
 pub struct RecordingSender<S> {
     network: S,
     recorded: Arc<Mutex<Step>>,
-    record: Arc<dyn Fn(Step) -> bool + Send + Sync>,
+    record: Arc<dyn Fn(Option<Step>) -> bool + Send + Sync>,
 }
 
 pub struct Checked<'a, S>(&'a mut RecordingSender<S>, Recipients<PeerKey>);
 
 impl<S> RecordingSender<S> {
-    /// `record` says whether it has made a vote durable.
-    pub fn new(network: S, found: VoteRecord, record: impl Fn(Step) -> bool + Send + Sync + 'static) -> Self {
+    /// `record` is called before each vote, with the step to record if there is a new one. It says whether that is durable.
+    pub fn new(network: S, found: VoteRecord, record: impl Fn(Option<Step>) -> bool + Send + Sync + 'static) -> Self {
         let recorded = if let VoteRecord::Last(vote) = found { vote } else { Step::default() };
         Self { network, recorded: Arc::new(recorded.into()), record: Arc::new(record) }
     }
 
     fn record(&self, vote: Step) -> bool {
         let mut recorded = self.recorded.lock();
-        if vote > *recorded && (self.record)(vote) {
-            *recorded = vote;
+        if (self.record)((vote > *recorded).then_some(vote)) {
+            *recorded = vote.max(*recorded);
         }
         vote <= *recorded
     }
@@ -64,7 +74,7 @@ impl<S: Sender<PublicKey = PeerKey>> CheckedSender for Checked<'_, S> {
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let (Self(sender, recipients), bytes) = (self, message.into().coalesce());
         let vote = Vote::decode(bytes.clone()).expect("the engine has just encoded it");
-        if !sender.record(vote.step()) {
+        if !sender.record(record_for(&vote)) {
             return Unreliable::Rejected;
         }
         sender.network.check(recipients).map_or(Unreliable::Rejected, |checked| checked.send(bytes, priority))

@@ -105,7 +105,7 @@ impl Engines {
             (Outbox { from: seat.key.clone(), to: Vec::new(), inboxes: inboxes.clone() }, Inbox(receiver))
         });
         let to_voters = RecordingSender::new(votes.0, VoteRecord::Missing, move |vote| {
-            (hooks.record)(vote.view);
+            vote.inspect(|vote| (hooks.record)(vote.view));
             true
         });
         let fetches = (fetches.0, Leased::new(fetches.1, Carrying::Fetches(SERVERS), hooks.fetch_lease));
