@@ -10,6 +10,7 @@ mod block_dates;
 mod counts;
 mod reporter;
 mod samples;
+mod sync_times;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_p2p::{Receiver, Recipients, Sender};
@@ -23,6 +24,7 @@ use troth_model::{CLOCK_SKEW_MAX, Committee, Coverage, Stamp, Timestamp, wire};
 use crate::{
     PeerKey, Status,
     runtime::{WallClock, elapsed, now},
+    settings::millis,
 };
 use counts::{Count, before};
 use reporter::Reporter;
@@ -49,6 +51,10 @@ enum Message {
         sent: Timestamp,
         wall_time: Timestamp,
         count: Option<Count>,
+    },
+    /// How long the sender's disk takes to sync. Release 0.2.0 ignores this, and sends none.
+    SyncTime {
+        ms: u32,
     },
 }
 
@@ -137,6 +143,17 @@ impl ClockCheck {
         samples.honest_round_trip(now)
     }
 
+    /// The peers are told this with each probe, if it is long.
+    pub fn note_own_sync_time(&self, time: Duration) {
+        self.0.lock().sync_times.own = time;
+    }
+
+    /// What `peer` has lately said of its disk, which may be any lie.
+    pub fn sync_time_of(&self, peer: &PeerKey, clock: &impl WallClock) -> Duration {
+        let (samples, now) = self.read(clock);
+        samples.sync_times.of(peer, now.monotonic)
+    }
+
     /// Call this before the block's header is signed.
     pub fn note_final_block(&self, date: Timestamp, clock: &impl WallClock) {
         let (mut samples, now) = self.read(clock);
@@ -183,6 +200,10 @@ impl ClockCheck {
                     let is_far = self.longest_round_trip(&clock) > NEAR_ROUND_TRIP_MAX;
                     if verdict != Verdict::Right || !is_covered || is_far || ticks % TICKS_PER_PROBE == 0 {
                         to_peers.send(Recipients::All, wire::encode(&Message::Probe { sent: now.monotonic }), true);
+                        let report = self.0.lock().sync_times.own_report_ms();
+                        if let Some(ms) = report {
+                            to_peers.send(Recipients::All, wire::encode(&Message::SyncTime { ms }), true);
+                        }
                     }
                     ticks += 1;
                     next_tick = clock.current() + TICK;
@@ -205,6 +226,10 @@ impl ClockCheck {
                                 samples.counts.add(peer.clone(), count, sent, now);
                             }
                             samples.add(peer, sent, wall_time, now);
+                        }
+                        Ok(Message::SyncTime { ms }) => {
+                            let (mut samples, now) = self.read(&clock);
+                            samples.sync_times.add(peer, millis(ms), now.monotonic);
                         }
                         Err(_) => {}
                     }

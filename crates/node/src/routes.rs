@@ -74,6 +74,14 @@ impl Routes {
         is_silent(peer) && table.others().filter(|&other| is_silent(other)).count() <= table.faults
     }
 
+    /// Whether `peer` was heard in the last second. A validator repeats its signature of a header twice as often.
+    pub fn is_present(&self, peer: usize) -> bool {
+        let table = self.0.lock();
+        let Peer { heard_directly_at, heard_through_relay_at, .. } = table.peers[peer];
+        let heard_at = heard_directly_at.max(heard_through_relay_at.unwrap_or(0));
+        peer == table.own || table.tick - heard_at < TICKS_PER_SECOND as u64
+    }
+
     pub(crate) fn missing_links(&self) -> Vec<u16> {
         self.0.lock().missing_links().map(|peer| peer as u16).collect()
     }

@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, Committee, TimeReading, Timestamp};
 
-use super::{Verdict, block_dates::BlockDates, counts::Counts};
+use super::{Verdict, block_dates::BlockDates, counts::Counts, sync_times::SyncTimes};
 use crate::PeerKey;
 
 /// After this long, a peer that has not replied may have had its clock set.
@@ -33,6 +33,7 @@ pub struct Samples {
     by_peer: BTreeMap<PeerKey, Sample>,
     pub blocks: BlockDates,
     pub counts: Counts,
+    pub sync_times: SyncTimes,
     /// The last reading in which the wall clock was believed.
     believed: Option<Now>,
     /// See [`super::ClockCheck::note_rejoined_at`].
@@ -61,6 +62,7 @@ impl Samples {
             by_peer: BTreeMap::new(),
             blocks: BlockDates::default(),
             counts: Counts::new(faults),
+            sync_times: SyncTimes::default(),
             believed: None,
             rejoined_at: u64::MAX,
             rejoined_earlier: false,

@@ -29,7 +29,7 @@ pub async fn run(clock: impl Clock, timeouts: Timeouts, log: Log, mut to_engines
     let mut previous = None;
     loop {
         clock.sleep(TICK).await;
-        timeouts.check_round();
+        timeouts.check_round(log.wal().sync_time());
         let newest = log.newest_finalization().await;
         if let Some(stalled) = newest.clone().filter(|_| newest == previous) {
             to_engines.send(Recipients::All, Certificate::Finalization(stalled).encode(), true);

@@ -24,6 +24,7 @@ use writer::Writer;
 
 /// A change for which nobody waits is written after this long.
 const DELAY_MAX: Duration = Duration::from_millis(400);
+const WRITES_TIMED: usize = 8;
 
 #[derive(Clone)]
 pub struct Wal(Arc<Shared>);
@@ -55,6 +56,8 @@ struct State {
     wanted: u64,
     durable: u64,
     vote: Vote,
+    /// How long the last writes took, the newest first.
+    write_times: [Duration; WRITES_TIMED],
     /// The partitions of which the disk is known to hold no files.
     adopted: BTreeSet<String>,
 }
@@ -113,11 +116,12 @@ impl Wal {
                 let unwritten = std::mem::take(&mut state.unwritten);
                 (if writer.wants_snapshot() { state.files.snapshot() } else { unwritten }, state.changes)
             };
+            let began = runtime.current();
             writer = match writer.write(&batch).await {
                 Ok(writer) => writer,
                 Err(damage) => return damage,
             };
-            state.lock().durable = changes;
+            state.lock().note_written(changes, runtime.current().duration_since(began).unwrap_or_default());
             written.notify_waiters();
         }
     }
@@ -161,6 +165,13 @@ impl Wal {
             }
             written.await;
         }
+    }
+
+    /// The second longest of the last few writes. So one hiccup or pause does not count, and an uneven disk counts as slow.
+    pub fn sync_time(&self) -> Duration {
+        let mut times = self.0.state.lock().write_times;
+        times.sort_unstable();
+        times[WRITES_TIMED - 2]
     }
 
     /// Call this before each vote is signed. Syncs of the votes are real from then until it has been sent.
@@ -223,6 +234,12 @@ impl Wal {
 }
 
 impl State {
+    fn note_written(&mut self, changes: u64, time: Duration) {
+        self.durable = changes;
+        self.write_times.rotate_right(1);
+        self.write_times[0] = time;
+    }
+
     fn is_write_wanted(&self) -> bool {
         self.wanted > self.durable
     }

@@ -12,6 +12,10 @@
 //! Between distant sites rounds are long and short in turn, which can hide the long ones from the median. So a round is also
 //! allowed twice the round trip that f + 1 peers have shown.
 //!
+//! A slow disk shows in no round until a crash makes the quorum need it, and the rounds that would then reveal it are all
+//! lost. So each validator says how long its syncs take, and a round is allowed a few syncs of the slowest disk in the quickest
+//! quorum that is present. The honest validators are a quorum, so liars cannot raise that above an honest one's time.
+//!
 //! Only slowness is met with more time. A round is *futile* once its leader is out of reach, or this server cannot date a
 //! block, as when a quorum is out of reach. The rest of such a round has the usual timeouts, and it lengthens no later one.
 //!
@@ -28,6 +32,7 @@ use std::{
 };
 
 use crate::{
+    PeerKey,
     consensus::{ConsensusContext, Scheme},
     runtime::{Dilation, WallClock},
     settings::millis,
@@ -35,6 +40,8 @@ use crate::{
 
 const MEDIANS_PER_TIMEOUT: u32 = 2;
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 2;
+/// A round waits for three syncs of a slow voter, and for one more of its block. It is allowed twice that.
+const SYNCS_PER_TIMEOUT: u32 = 8;
 /// A round that spans an outage counts as only this many timeouts.
 const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
 /// A leader that proposes late and withholds its block can draw its round out to a timeout and a quarter, but not to this many.
@@ -46,6 +53,7 @@ pub const PERCENT_MAX: u32 = 60_000;
 pub struct Timeouts {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     round_trip: Arc<dyn Fn() -> Duration + Send + Sync>,
+    sync_time_of: Arc<dyn Fn(&PeerKey) -> Duration + Send + Sync>,
     can_date_block: Arc<dyn Fn() -> bool + Send + Sync>,
     seat: Arc<ConsensusContext>,
     rounds: Arc<Mutex<Rounds>>,
@@ -61,6 +69,7 @@ struct Rounds {
     ended: SystemTime,
     lengths: VecDeque<Duration>,
     round_trip: Duration,
+    own_sync_time: Duration,
     /// Of the round after `view`.
     is_futile: bool,
 }
@@ -74,6 +83,10 @@ impl Timeouts {
             let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
             move || clock_check.honest_round_trip(&*clock)
         };
+        let sync_time_of = {
+            let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
+            move |peer: &PeerKey| clock_check.sync_time_of(peer, &*clock)
+        };
         let can_date_block = {
             let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
             move || clock_check.can_date_block(&*clock)
@@ -81,6 +94,7 @@ impl Timeouts {
         Self {
             clock: Arc::new(move || clock.current()),
             round_trip: Arc::new(round_trip),
+            sync_time_of: Arc::new(sync_time_of),
             can_date_block: Arc::new(can_date_block),
             seat: Arc::new(seat),
             rounds: Arc::new(rounds.into()),
@@ -88,14 +102,28 @@ impl Timeouts {
     }
 
     /// Call this regularly, since a round can become futile at any moment.
-    pub fn check_round(&self) {
-        self.apply(&mut self.rounds.lock());
+    pub fn check_round(&self, own_sync_time: Duration) {
+        self.seat.clock_check.note_own_sync_time(own_sync_time);
+        let rounds = &mut *self.rounds.lock();
+        rounds.own_sync_time = own_sync_time;
+        self.apply(rounds);
     }
 
     fn apply(&self, rounds: &mut Rounds) {
         let ConsensusContext { dilation, routes, chain, .. } = &*self.seat;
         rounds.is_futile |= routes.is_absent(chain.leader_number(rounds.view + 1)) || !(self.can_date_block)();
-        dilation.set(if rounds.is_futile { Dilation::NONE } else { rounds.percent }, &*self.clock);
+        let for_disks = rounds.percent_for(self.quorums_sync_time(rounds.own_sync_time) * SYNCS_PER_TIMEOUT);
+        dilation.set(if rounds.is_futile { Dilation::NONE } else { rounds.percent.max(for_disks) }, &*self.clock);
+    }
+
+    /// The sync time of the slowest disk that a quorum needs, among the validators that are present.
+    fn quorums_sync_time(&self, own: Duration) -> Duration {
+        let ConsensusContext { routes, chain, faults, key, .. } = &*self.seat;
+        let present = chain.servers.iter().enumerate().filter(|&(number, _)| routes.is_present(number));
+        let mut times =
+            Vec::from_iter(present.map(|(_, peer)| if peer == key { own } else { (self.sync_time_of)(peer) }));
+        times.sort_unstable();
+        times.get(chain.servers.len() - faults - 1).copied().unwrap_or_default()
     }
 
     fn note_end(&self, view: u64) {
@@ -126,6 +154,7 @@ impl Rounds {
             ended: now,
             lengths: vec![Duration::ZERO; rounds].into(),
             round_trip: Duration::ZERO,
+            own_sync_time: Duration::ZERO,
             is_futile: false,
         }
     }
@@ -147,8 +176,11 @@ impl Rounds {
         } else {
             by_median
         };
-        let wanted = timeout.max(self.round_trip * ROUND_TRIPS_PER_TIMEOUT) * Dilation::NONE;
-        self.percent = (wanted.div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX);
+        self.percent = self.percent_for(timeout.max(self.round_trip * ROUND_TRIPS_PER_TIMEOUT));
+    }
+
+    fn percent_for(&self, timeout: Duration) -> u32 {
+        ((timeout * Dilation::NONE).div_duration_f64(self.timeout) as u32).clamp(Dilation::NONE, PERCENT_MAX)
     }
 }
 
@@ -238,6 +270,27 @@ mod tests {
         Notarization::from_notarizes(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential).unwrap()
     }
 
+    #[test]
+    fn it_takes_more_than_f_reports_of_slow_disks_to_lengthen_a_round() {
+        for (own_ms, peers_ms, percent) in
+            [(0, [u32::MAX, 0, 0], 100), (500, [0; 3], 100), (500, [0, u32::MAX, 0], 400)]
+        {
+            let seat = Arc::new(seat(1));
+            let peers = seat.chain.servers.iter().filter(|&peer| *peer != seat.key).cloned();
+            let reports = std::collections::BTreeMap::from_iter(peers.zip(peers_ms.map(millis)));
+            let timeouts = Timeouts {
+                clock: Arc::new(|| SystemTime::UNIX_EPOCH),
+                round_trip: Arc::new(Duration::default),
+                sync_time_of: Arc::new(move |peer| reports[peer]),
+                can_date_block: Arc::new(|| true),
+                seat: seat.clone(),
+                rounds: Arc::new(Rounds::new(millis(1000), 1, SystemTime::UNIX_EPOCH).into()),
+            };
+            timeouts.check_round(millis(own_ms));
+            assert_eq!(seat.dilation.percent(), percent);
+        }
+    }
+
     /// Three leaders of ten propose when half of their time is up, and date their blocks so that voters wait out the rest.
     #[test]
     fn a_faulty_leader_cannot_pass_a_part_of_its_round_off_as_the_next_leaders() {
@@ -249,6 +302,7 @@ mod tests {
         let mut timeouts = Timeouts {
             clock: Arc::new(move || *clock.lock()),
             round_trip: Arc::new(Duration::default),
+            sync_time_of: Arc::new(|_| Duration::ZERO),
             can_date_block: Arc::new(|| true),
             seat,
             rounds,
