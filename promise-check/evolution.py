@@ -1,16 +1,22 @@
 """A network changes its members, its schema, its servers and its rules, under load and among liars."""
 
+import contextlib
 import json
 import re
+import signal
 import subprocess
+from collections import Counter
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import traitors
+import upgrades
 import wire
 import workload
 from cluster import MIRRORS, PORT, SERVERS, Machine, address, sh
-from common import Halted, now
-from scenarios import LIGHT, scenario
+from common import Halted, now, read_records
+from scenarios import EVERYONE, LIGHT, scenario
 
 if TYPE_CHECKING:
     from run import Run
@@ -127,7 +133,8 @@ def change_the_schema(run: "Run", members: Members) -> None:
         CREATE INDEX large_gifts ON entries (fund, amount) WHERE kind = 'donation'"""
     run.record(k="also", p=67, t=members.enact(members.approved(changes)))
     run.record.probe(67, "no query uses an unfinished index", "entries_by_donor" not in (used := index_for_donors(run)), used)
-    with run.fault("indexes are built, while one server loses power and one its disk", harmed := run.pick(2), restarts=True):
+    harmed = sorted(cluster.traitors)[:2] or run.pick(2)  # so that no more than f are faulty
+    with run.fault("indexes are built, while one server loses power and one its disk", harmed, restarts=True):
         jobs = members.start_jobs()
         while jobs.poll() is None and not run.rows("SELECT sum(rows_done) FROM troth_jobs")[0][0]:
             run.wait(0.2)
@@ -198,8 +205,50 @@ def move_a_server(run: "Run", members: Members, mover: int) -> None:
 
 def evolution(run: "Run") -> None:
     """A charity joins, indexes are built, three servers are replaced, one moves and the rules are set, while a phone sleeps."""
-    cluster = run.cluster
     run.start()
+    evolve(run, first_epoch=1, pause_s=PAUSE_S, at_boundary=contextlib.nullcontext)
+
+
+def byzantine_evolution(run: "Run") -> None:
+    """The same story on a network that first goes from rules 1 to rules 2, while the three liars also forge blocks, votes and headers."""
+    run.start()
+    run.wait(5)
+    with run.fault("SIGTERM, and the upgrade", EVERYONE, restarts=True, promises=(12, 68)):
+        run.cluster.kill(EVERYONE, signal.SIGTERM)
+        lies_to_all = traitors.corrupt(run, list(run.liars))
+        upgrades.install(run, EVERYONE, signal.SIGTERM)
+        run.cluster.troth = run.troth  # for the newcomers
+    epochs = run.rows("SELECT number, rules FROM troth_epochs ORDER BY number")
+    run.record.probe(68, "the network comes to rules 2 beside three traitors", epochs == [[0, 1], [1, 2]], epochs)
+
+    @contextlib.contextmanager
+    def without_a_true_vote() -> Iterator[None]:
+        """The quorum then needs every honest validator, and so each newcomer."""
+        lies_to_all.set()
+        yield
+        lies_to_all.set(False)
+
+    run.record(k="traitors", machines=sorted(run.liars))
+    evolve(run, first_epoch=2, pause_s=PAUSE_BESIDE_FAULTS_S, at_boundary=without_a_true_vote)
+    confirm_treason(run)
+
+
+def confirm_treason(run: "Run") -> None:
+    """A validator names a peer only for a signature that it has verified, so this shows that the forgeries were good."""
+    lies: Counter[str] = Counter()
+    for treason in (r for r in read_records(run.out) if r["k"] == "treason"):
+        lies[treason["kind"]] += treason["count"]
+    run.say(f"the traitors sent so many forgeries: {dict(lies)}")
+    cluster = run.cluster
+    honest = cluster.machines.keys() - cluster.traitors
+    named = [{server for i in honest for _, server in cluster.accusations(i, words)} for words in ("conflicting votes", "signed another header")]
+    if not lies["block"] or not all(servers >= cluster.traitors for servers in named):
+        raise RuntimeError(f"the traitors did not lie, or only {named} were caught; if a format has changed, change traitors.py")
+
+
+def evolve(run: "Run", first_epoch: int, pause_s: int, at_boundary: Callable[[], contextlib.AbstractContextManager[None]]) -> None:
+    """The servers are replaced within `at_boundary`, which begins `first_epoch`, and writes may then wait for `pause_s`."""
+    cluster = run.cluster
     members, phone = Members(run), run.client("normal")
     phone.query(PHONES_QUERY)
     phone.stop()
@@ -210,7 +259,8 @@ def evolution(run: "Run") -> None:
     later_phone.query(PHONES_QUERY)
     later_phone.stop()
     mover, *leavers = run.rng.sample([i for i in SERVERS if i != run.honest and i not in run.liars], 4)
-    boundaries = [(replace_servers(run, members, leavers), PAUSE_S)]
+    with at_boundary():
+        boundaries = [(replace_servers(run, members, leavers), pause_s)]
     move_a_server(run, members, mover)
     # Each newcomer and the mover is now needed for a quorum. The liars come back two epochs behind.
     rules = run.rows("SELECT max(rules) FROM troth_epochs")[0][0]
@@ -228,7 +278,7 @@ def evolution(run: "Run") -> None:
         sleeper.stop()
         run.say(f"a phone's first answer took {first} bytes, and its second {second}")
         run.record(k="woken", first=first, second=second, allowed=BYTES_PER_EPOCH * len(boundaries) + extra)
-    for epoch, (sent, limit) in enumerate(boundaries, 1):
+    for epoch, (sent, limit) in enumerate(boundaries, first_epoch):
         run.record(k="boundary", epoch=epoch, sent=sent, limit=limit)
     run.finish()
     run.read_all([i for i in cluster.machines if i not in SERVERS + MIRRORS])
@@ -271,4 +321,5 @@ def approvals(run: "Run") -> None:
 
 
 scenario("features")(evolution)
+scenario("features", released=True, default_schema=True)(byzantine_evolution)
 scenario("features", **LIGHT | {"writers": 0, "rows_per_s": 0})(approvals)  # any member may be the one that is dropped

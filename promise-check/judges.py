@@ -37,6 +37,7 @@ def note_ms(found: "Findings", what: str, seconds: float) -> None:
 
 def features(found: "Findings", of: Lines, order: list[Line], headers: list["Header"], chain: dict[int, str]) -> None:
     approvals(found, of)
+    gaps_between_headers(found, of)
     boundaries(found, of, headers)
     upgrade(found, of, headers)
     backups(found, of, chain)
@@ -56,6 +57,18 @@ def approvals(found: "Findings", of: Lines) -> None:
 def longest_gap(moments: list[float], start: float, end: float) -> float:
     inside = sorted([start, end, *(moment for moment in moments if start < moment < end)])
     return max(later - earlier for earlier, later in itertools.pairwise(inside))
+
+
+def gaps_between_headers(found: "Findings", of: Lines) -> None:
+    """A header counts from when any machine first served it."""
+    tip, arrivals = 0, []
+    for poll in sorted(of["s"], key=lambda poll: poll["t1"]):
+        if poll["h"] > tip:
+            tip = poll["h"]
+            arrivals.append(poll["t1"])
+    for span in of["steady"]:
+        note_ms(found, "the longest gap between headers", gap := longest_gap(arrivals, span["t0"], span["t1"]))
+        found.hold(10, f"headers come at most {span['limit']} s apart", gap <= span["limit"], gap)
 
 
 def boundaries(found: "Findings", of: Lines, headers: list["Header"]) -> None:

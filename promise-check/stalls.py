@@ -4,6 +4,7 @@ import itertools
 from typing import TYPE_CHECKING
 
 from cluster import SERVERS
+from common import now
 from scenarios import cut_power, scenario
 
 if TYPE_CHECKING:
@@ -90,8 +91,10 @@ def one_slow_disk(run: "Run") -> None:
         run.wait(300)
         run.say(f"it lags by {run.cluster[slow].status().get('lag_ms')} ms")
         run.cluster.kill(dead)
+        killed = now()
         for _ in range(12):
             run.record.probe(10, "a block is made in every 10 s", blocks_within(run, 10) > 0, slow)
+        run.record(k="steady", t0=killed - 10, t1=now(), limit=10)
         run.set_sync_time([slow], 0)
         run.cluster.start(dead)
 
