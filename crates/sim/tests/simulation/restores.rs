@@ -133,6 +133,50 @@ fn three_restored_servers_of_12_join_no_three_liars_in_a_fork() {
     NOTICED.into_iter().for_each(|way| stage_a_fork(12, 3..6, 6..9, way));
 }
 
+/// Returns the view that server 3 leads, between its vote to finalize the view before and its proposal.
+async fn until_just_before_its_proposal(simulation: &Simulation) -> u64 {
+    commit(simulation, 0, 1).await;
+    until(simulation, || simulation.last_vote(3).is_final && simulation.last_vote(3).view % 4 == 2).await;
+    simulation.last_vote(3).view + 1
+}
+
+/// The record is the same before and after that vote, so only its caution keeps it from proposing a second block.
+#[test]
+fn a_vote_to_notarize_that_no_peer_heard_is_not_contradicted_after_a_restore() {
+    Simulation::run(75, 4, async |simulation| {
+        let view = until_just_before_its_proposal(simulation).await;
+        let copy = simulation.backup(3);
+        simulation.meddle(Some(NetworkFault::NoVotes));
+        until(simulation, || simulation.last_vote(3).view == view).await;
+        simulation.crash(&[3], 0.0).await;
+        simulation.replace_data(3, copy);
+        let sent = simulation.votes_sent(3);
+        simulation.start(3).await;
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.votes_sent(3) > sent, "it must still help to end that view");
+        assert_eq!((simulation.last_vote(3).view, simulation.violations()), (view, vec![]));
+    });
+}
+
+#[test]
+fn records_that_are_a_vote_ahead_of_all_journals_do_not_pass_for_restores() {
+    Simulation::run(76, 4, async |simulation| {
+        let view = until_just_before_its_proposal(simulation).await;
+        simulation.meddle(Some(NetworkFault::NoVotes));
+        until(simulation, || (0..4).all(|server| simulation.recorded_view(server) == Some(view))).await;
+        assert!((0..3).all(|server| simulation.last_vote(server).view < view));
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        simulation.meddle(None);
+        for server in 0..3 {
+            simulation.start(server).await;
+            simulation.wait(SECOND / 10).await;
+            assert_eq!(simulation.service(server).status.restore(), None);
+        }
+        commit(simulation, 0, 2).await;
+        assert_eq!(simulation.violations(), []);
+    });
+}
+
 /// Stops a server, and runs a copy of its folder until that has voted. Returns the folder that is left behind.
 pub async fn move_away(simulation: &mut Simulation, server: usize, is_vouched_for: bool) -> Disk {
     simulation.kill(server).await;
@@ -342,15 +386,15 @@ fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
         simulation.wait(SECOND).await;
         let first_view = simulation.last_vote(0).view;
         simulation.route(|_, _| true);
-        until(simulation, || simulation.recorded_view(3) > Some(first_view + 10)).await;
+        until(simulation, || simulation.last_vote(3).view > first_view + 10).await;
         simulation.wait(SECOND / 6).await;
 
         // No peer sees the original's vote in the next round.
-        let seen_view = simulation.recorded_view(3);
+        let seen_view = simulation.last_vote(3).view;
         simulation.route(|_, _| false);
         simulation.meddle(Some(NetworkFault::NoVotes));
         simulation.wait(10 * SECOND).await;
-        assert!(simulation.recorded_view(3) > seen_view);
+        assert!(simulation.last_vote(3).view > seen_view);
         assert!(copy.status.restore().is_some(), "the copy has voted in a round of its original");
         simulation.meddle(None);
         until(simulation, || copy.status.restore().is_none()).await;

@@ -63,6 +63,35 @@ fn twelve_servers_go_on_when_three_are_dead_and_four_have_slow_disks() {
     });
 }
 
+/// The longest that the chain stands still in the 20 s after `dead` have crashed. Server 6 has a slow disk.
+fn longest_gap_beside_a_slow_disk(dead: [usize; 3]) -> Duration {
+    Simulation::run(89, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        // The simulated record of votes takes no time, so a view takes as long as with real syncs of 500 ms.
+        simulation.change_sync_time(6, Duration::from_millis(750));
+        simulation.wait(8 * SECOND).await;
+        simulation.crash(&dead, 0.0).await;
+        let (mut longest, mut newest) = (Duration::ZERO, (height(simulation, 0), simulation.now()));
+        for _ in 0..200 {
+            simulation.wait(SECOND / 10).await;
+            longest = longest.max(simulation.now().since(newest.1));
+            if height(simulation, 0) > newest.0 {
+                newest = (height(simulation, 0), simulation.now());
+            }
+        }
+        longest
+    })
+}
+
+/// Regression: views were lost until their lengths had made the timeouts grow.
+#[test]
+fn the_timeouts_are_ready_for_a_slow_disk_when_the_quorum_comes_to_need_it() {
+    for dead in [[1, 2, 3], [2, 5, 9]] {
+        let gap = longest_gap_beside_a_slow_disk(dead);
+        assert!(gap < 8 * SECOND, "no header came for {gap:?} after {dead:?} had crashed");
+    }
+}
+
 /// The leader that is dead costs what it cost before, once the links are quick again.
 #[test]
 fn the_chain_moves_on_slow_links_and_regains_its_pace() {

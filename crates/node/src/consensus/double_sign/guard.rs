@@ -175,3 +175,22 @@ fn retag<A: Scheme, B: Scheme<Signature = A::Signature>>(attestation: Attestatio
 fn retag_all(verification: Verification<Keys>) -> Verification<GuardedScheme> {
     Verification::new(verification.verified.into_iter().map(retag).collect(), verification.invalid)
 }
+
+#[test]
+fn in_the_view_of_its_record_it_signs_all_but_a_vote_to_notarize() {
+    use commonware_consensus::{
+        simplex::types::{Finalize, Notarize, Nullify, Proposal},
+        types::{Epoch, Round, View},
+    };
+    use commonware_cryptography::blake3;
+
+    let (epoch, key) = (crate::Epoch::first(&crate::fixtures::founding()), troth_model::SecretKey::from_seed([1; 32]));
+    let seat = crate::consensus::ConsensusContext::new(&epoch, &key, Default::default(), Default::default()).unwrap();
+    let scheme = seat.scheme.open_above(0).notarizing_above(7);
+    let round = |view| Round::new(Epoch::zero(), View::new(view));
+    let proposal = |view| Proposal::new(round(view), View::zero(), blake3::Digest([0; 32]));
+    assert!(Notarize::sign(&scheme, proposal(7)).is_none());
+    assert!(Notarize::sign(&scheme, proposal(8)).is_some());
+    assert!(Finalize::sign(&scheme, proposal(7)).is_some());
+    assert!(Nullify::sign::<blake3::Digest>(&scheme, round(7)).is_some());
+}
