@@ -372,7 +372,7 @@ impl ConsensusContext {
         let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
-        let leaders = LeaderReputation::new(self.chain.clone(), self.faults);
+        let leaders = LeaderReputation::new(self.chain.clone(), self.faults, self.routes.clone());
         let (to_log, watch) = log::certificates::Certificates::new(deferred.clone(), log.clone());
         runtime.child("finalizations").spawn(|_| watch);
         let (to_peers, send) = double_sign::journalled::JournalledSender::new(certificates.0, log.wal());

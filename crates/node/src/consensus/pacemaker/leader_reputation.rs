@@ -15,6 +15,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use crate::{
     block::Chain,
     consensus::{EMPTY_VIEWS, Scheme},
+    routes::Routes,
 };
 
 /// A leader is named once it has lost this many of its rounds in a row, and again each time that the count has doubled.
@@ -27,6 +28,7 @@ const TURNS_PER_TRIAL: u64 = 4;
 pub struct LeaderReputation {
     chain: Chain,
     faults: usize,
+    routes: Routes,
     seen: Arc<Mutex<Seen>>,
 }
 
@@ -37,9 +39,9 @@ struct Seen {
 }
 
 impl LeaderReputation {
-    pub fn new(chain: Chain, faults: usize) -> Self {
+    pub fn new(chain: Chain, faults: usize, routes: Routes) -> Self {
         let seen = Seen { streaks: vec![(0, 0); chain.servers.len()], equivocators: BTreeSet::new() };
-        Self { chain, faults, seen: Arc::new(seen.into()) }
+        Self { chain, faults, routes, seen: Arc::new(seen.into()) }
     }
 
     pub fn passes_over(&self, view: u64) -> bool {
@@ -48,10 +50,11 @@ impl LeaderReputation {
         let leader = self.chain.leader_number(view);
         // The view alone decides, so all servers give a trial at once. Neighbours get theirs in different turns.
         let is_trial = (view / streaks.len() as u64 + leader as u64).is_multiple_of(TURNS_PER_TRIAL);
-        // If more than f keep losing, the network is at fault, and every leader is needed as soon as it heals.
-        keeps_losing(&streaks[leader])
-            && !is_trial
-            && streaks.iter().filter(|one| keeps_losing(one)).count() <= self.faults
+        // If more than f keep losing, the network is at fault, and every leader is needed as soon as it heals. An absent one
+        // counts at once: beside f of those, no round can be given up before its own leader has timed out.
+        let failing =
+            streaks.iter().enumerate().filter(|&(number, one)| keeps_losing(one) || self.routes.is_absent(number));
+        keeps_losing(&streaks[leader]) && !is_trial && failing.count() <= self.faults
     }
 
     /// Returns how many rounds in a row the leader of `view` has lost, if it is time to say so.
@@ -97,14 +100,14 @@ impl Reporter for LeaderReputation {
 
 #[test]
 fn a_leader_is_named_ever_more_rarely_until_it_makes_a_block() {
-    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1);
+    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1, Routes::new(0, 4, 1));
     let named = (1..100).filter_map(|view| Some((view, watch.note_round(view, view % 4 == 1 && view != 41)?)));
     assert_eq!(Vec::from_iter(named), [(13, 4), (29, 8), (57, 4), (73, 8)]);
 }
 
 #[test]
 fn up_to_f_leaders_that_keep_losing_are_passed_over_but_for_their_trials() {
-    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1);
+    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1, Routes::new(0, 4, 1));
     let passed_over = || Vec::from_iter((16..32).filter(|&view| watch.passes_over(view)));
     let note = |rounds: &[(u64, bool)]| rounds.iter().for_each(|&(view, is_lost)| _ = watch.note_round(view, is_lost));
     note(&[(1, true), (2, true)]);
@@ -115,4 +118,17 @@ fn up_to_f_leaders_that_keep_losing_are_passed_over_but_for_their_trials() {
     assert_eq!(passed_over(), [0; 0]);
     note(&[(9, false)]);
     assert_eq!(passed_over(), [18, 22, 30]);
+}
+
+#[test]
+fn a_leader_that_the_quorum_needs_is_not_passed_over() {
+    let routes = Routes::new(0, 4, 1);
+    let watch = LeaderReputation::new(Chain::new(&crate::fixtures::founding()).unwrap(), 1, routes.clone());
+    [1, 5].into_iter().for_each(|view| _ = watch.note_round(view, true));
+    assert!(watch.passes_over(17));
+    while !routes.is_absent(3) {
+        routes.tick(|_| 0);
+        [1, 2].into_iter().for_each(|peer| routes.note_heard_directly(peer));
+    }
+    assert!(!watch.passes_over(17));
 }
