@@ -7,6 +7,7 @@
 mod context;
 mod dilation;
 mod disk;
+mod housekeeper;
 mod log_failure;
 mod logged;
 mod wal;

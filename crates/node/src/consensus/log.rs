@@ -47,6 +47,8 @@ use hedged_fetch::{HedgeWatch, hedge};
 
 /// The log delivers no further block while this many wait for the checkpointer, which acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
+/// How many views share a file of the caches of blocks. This is a stored format.
+const VIEWS_PER_SECTION: u64 = 64;
 
 pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
 
@@ -98,7 +100,7 @@ impl Log {
             partition_prefix: seat.partition("marshal"),
             mailbox_size: MAILBOX_SIZE,
             view_retention: VIEWS_KEPT,
-            prunable_items_per_section: NZU64!(64),
+            prunable_items_per_section: NZU64!(VIEWS_PER_SECTION),
             page_cache: seat.pages.clone(),
             replay_buffer: LARGE_BUFFER_BYTES,
             key_write_buffer: SMALL_BUFFER_BYTES,
@@ -185,6 +187,14 @@ impl Log {
         self.mailbox.prune(types::Height::new(saved.0.saturating_sub(self.chain.base.0 + kept)));
     }
 
+    /// Has the caches' next files made, once their last ones are no longer needed. Call this regularly.
+    pub(super) fn prepare_files(&self, final_view: u64) {
+        if let Some(oldest_view) = final_view.checked_sub(VIEWS_KEPT.get()) {
+            let oldest = oldest_view - oldest_view % VIEWS_PER_SECTION;
+            self.wal.housekeeper().prepare(oldest + VIEWS_PER_SECTION, oldest);
+        }
+    }
+
     /// It must be told what the engine does.
     pub(super) fn hedge_watch(&self) -> HedgeWatch {
         self.hedge_watch.clone()
@@ -206,7 +216,14 @@ fn small_files(seat: &ConsensusContext) -> Partitions {
         .into_iter()
         .flat_map(|cache| ["key", "value", "metadata"].map(|part| format!("marshal-cache-cache-0-{cache}-{part}")));
     let others = caches.chain(["marshal-application-metadata".into()]).map(|name| seat.partition(&name));
-    Partitions { own: seat.partition("votes-wal"), votes: seat.partition(JOURNAL), others: others.collect() }
+    let rotating = ["verified-value", "verified-key", "notarized-value", "notarized-key"]
+        .map(|name| seat.partition(&format!("marshal-cache-cache-0-{name}")));
+    Partitions {
+        own: seat.partition("votes-wal"),
+        votes: seat.partition(JOURNAL),
+        others: others.collect(),
+        rotating: rotating.into(),
+    }
 }
 
 pub(super) fn archive<C>(seat: &ConsensusContext, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {

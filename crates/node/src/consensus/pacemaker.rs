@@ -6,6 +6,7 @@ pub mod pause;
 pub mod timeouts;
 
 use commonware_codec::Encode;
+use commonware_consensus::Viewable;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub async fn run(clock: impl Clock, timeouts: Timeouts, log: Log, mut to_engines
         clock.sleep(TICK).await;
         timeouts.check_round(log.wal().sync_time());
         let newest = log.newest_finalization().await;
+        log.prepare_files(newest.as_ref().map_or(0, |newest| newest.view().get()));
         if let Some(stalled) = newest.clone().filter(|_| newest == previous) {
             to_engines.send(Recipients::All, Certificate::Finalization(stalled).encode(), true);
         }

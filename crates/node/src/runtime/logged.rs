@@ -53,6 +53,9 @@ impl<E: Engine, M: Machine> Storage for Context<E, M> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let Some(wal) = self.wal_of(partition).await? else {
+            if let Some(wal) = self.wal() {
+                wal.housekeeper().hand_over(partition, name).await;
+            }
             let (file, len, version) = self.guarded_disk().open(partition, name, versions).await?;
             return Ok((File::OnDisk(file), len, version));
         };
@@ -67,14 +70,21 @@ impl<E: Engine, M: Machine> Storage for Context<E, M> {
             wal.remove(partition, name);
             return Ok(());
         }
-        // Only what the log holds may show that this file is no longer needed.
         if let Some(wal) = self.wal() {
+            if name.is_some_and(|name| wal.housekeeper().remove_later(partition, name)) {
+                return Ok(());
+            }
+            wal.housekeeper().finish(partition).await;
+            // Only what the log holds may show that this file is no longer needed.
             wal.flush().await;
         }
         self.guarded_disk().remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        if let Some(wal) = self.wal() {
+            wal.housekeeper().finish(partition).await;
+        }
         match self.wal_of(partition).await? {
             Some(wal) => Ok(wal.names(partition)),
             None => self.guarded_disk().scan(partition).await,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, future, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
-use super::LogFailure;
+use super::{LogFailure, housekeeper::Housekeeper};
 use crate::{Error, Runtime};
 use files::{Change, Contents, Edit, Files};
 use writer::Writer;
@@ -36,10 +36,13 @@ pub struct Partitions {
     pub votes: String,
     /// Those that the log holds beside the votes.
     pub others: Vec<String>,
+    /// Those on the disk whose files the [`Housekeeper`] makes and removes.
+    pub rotating: Vec<String>,
 }
 
 struct Shared {
     partitions: Partitions,
+    housekeeper: Housekeeper,
     state: Mutex<State>,
     changed: Notify,
     wanted: Notify,
@@ -84,6 +87,7 @@ impl Wal {
         let opened = Writer::open(runtime.child("journal"), partitions.own.clone()).await;
         let (writer, files) = opened.map_err(|cause| Error::DamagedLog(unusable(cause)))?;
         let wal = Self(Arc::new(Shared {
+            housekeeper: Housekeeper::new(partitions.rotating.clone()),
             partitions,
             state: State { files, ..State::default() }.into(),
             changed: Notify::new(),
@@ -91,7 +95,13 @@ impl Wal {
             written: Notify::new(),
         }));
         let own = wal.clone();
-        runtime.spawn(async move |runtime| failure.note_damage(unusable(own.keep_writing(&runtime, writer).await)));
+        runtime.spawn(async move |runtime| {
+            failure.note_damage(tokio::select! {
+                biased;
+                damage = own.keep_writing(&runtime, writer) => unusable(damage),
+                cause = own.housekeeper().run(&runtime, || own.flush()) => format!("a cache of blocks cannot be used: {cause}"),
+            })
+        });
         Ok(wal)
     }
 
@@ -124,6 +134,10 @@ impl Wal {
             state.lock().note_written(changes, runtime.current().duration_since(began).unwrap_or_default());
             written.notify_waiters();
         }
+    }
+
+    pub fn housekeeper(&self) -> &Housekeeper {
+        &self.0.housekeeper
     }
 
     /// Returns once every change so far is durable. It never returns if the disk fails.

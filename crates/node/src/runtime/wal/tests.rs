@@ -7,7 +7,8 @@ use std::path::Path;
 use super::*;
 
 async fn open(runtime: Context) -> Result<Wal, Error> {
-    let partitions = Partitions { own: "wal".into(), votes: "votes".into(), others: vec!["cursor".into()] };
+    let partitions =
+        Partitions { own: "wal".into(), votes: "votes".into(), others: vec!["cursor".into()], rotating: Vec::new() };
     Wal::open(runtime, partitions, LogFailure::new(Path::new("log"))).await
 }
 
