@@ -66,7 +66,6 @@ use double_sign::{
     vote_store::VoteStore,
     vote_tracker::Finalization,
 };
-use log::backfill_first::{BackfillFirst, Lag};
 use pacemaker::{
     leader_reputation::LeaderReputation, leader_skip::LeaderSkip, pause::PausingSender, timeouts::Timeouts,
 };
@@ -312,7 +311,7 @@ impl ConsensusContext {
                 &log,
                 application,
                 timeouts,
-                Lag { status, vote_tracker },
+                vote_tracker,
                 blocker,
                 votes,
                 [certificates, missing],
@@ -365,7 +364,7 @@ impl ConsensusContext {
         log: &Log,
         application: Application,
         timeouts: Timeouts,
-        lag: Lag,
+        vote_tracker: VoteTracker,
         blocker: impl Blocker<PublicKey = PeerKey>,
         votes: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
         [certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
@@ -378,22 +377,15 @@ impl ConsensusContext {
         runtime.child("finalizations").spawn(|_| watch);
         let (to_peers, send) = double_sign::journalled::JournalledSender::new(certificates.0, log.wal());
         runtime.child("journalled").spawn(|_| send);
-        let (vote_tracker, hedge_watch) = (lag.vote_tracker.clone(), log.hedge_watch(lag.clone()));
-        let automaton = BackfillFirst {
-            automaton: deferred.clone(),
-            runtime: Arc::new(runtime.child("backfill_first")),
-            lag,
-            proposal_buffer: hedge_watch.proposal_buffer.clone(),
-        };
         let config = simplex::Config {
             scheme,
             elector: RoundRobin::<Blake3>::default(),
             blocker,
-            automaton: LeaderSkip { automaton, leaders: leaders.clone() },
+            automaton: LeaderSkip { automaton: deferred.clone(), leaders: leaders.clone() },
             relay: deferred,
             reporter: Reporters::from((
                 Reporters::from((to_log, vote_tracker)),
-                Reporters::from((Reporters::from((leaders, timeouts)), hedge_watch)),
+                Reporters::from((Reporters::from((leaders, timeouts)), log.hedge_watch())),
             )),
             track_historical_votes: false,
             strategy: Sequential,

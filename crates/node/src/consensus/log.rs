@@ -1,7 +1,6 @@
 //! The block log. A block is on disk here before this server's final vote, so it is also the state's write-ahead log.
 
 pub(crate) mod archives;
-pub(crate) mod backfill_first;
 pub(crate) mod certificates;
 pub(crate) mod deliveries;
 pub(crate) mod fetch_timeout;
@@ -197,8 +196,8 @@ impl Log {
     }
 
     /// It must be told what the engine does.
-    pub(super) fn hedge_watch(&self, lag: backfill_first::Lag) -> HedgeWatch {
-        self.hedge_watch.clone().unless_far_behind(lag)
+    pub(super) fn hedge_watch(&self) -> HedgeWatch {
+        self.hedge_watch.clone()
     }
 
     /// It also holds the engine's votes.

@@ -27,7 +27,7 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-use super::{Mailbox, backfill_first::Lag};
+use super::Mailbox;
 use crate::{
     PeerKey,
     block::Block,
@@ -58,9 +58,8 @@ type Asked = Arc<Mutex<BTreeMap<PeerKey, (u64, mpsc::UnboundedSender<IoBuf>)>>>;
 #[derive(Clone)]
 pub struct HedgeWatch {
     clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
-    pub proposal_buffer: ProposalBuffer,
+    proposal_buffer: ProposalBuffer,
     lacks: mpsc::Sender<Lack>,
-    lag: Option<Lag>,
 }
 
 pub struct Hedge<C> {
@@ -93,7 +92,7 @@ pub fn hedge<C: Clock, R>(
         lacks,
         asked: asked.clone(),
     };
-    let watch = HedgeWatch { clock: Arc::new(move || clock.current()), proposal_buffer, lacks: sender, lag: None };
+    let watch = HedgeWatch { clock: Arc::new(move || clock.current()), proposal_buffer, lacks: sender };
     (watch, hedge, HedgeReceiver { network, asked })
 }
 
@@ -143,19 +142,12 @@ impl<C: Clock> Hedge<C> {
     }
 }
 
-impl HedgeWatch {
-    pub fn unless_far_behind(self, lag: Lag) -> Self {
-        Self { lag: Some(lag), ..self }
-    }
-}
-
 impl Reporter for HedgeWatch {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         if let Activity::Notarization(notarization) = activity
             && !self.proposal_buffer.has(notarization.proposal.payload)
-            && !self.lag.as_ref().is_some_and(Lag::is_far_behind)
         {
             let _ = self.lacks.try_send((notarization, (self.clock)())); // The block log fetches it in any case.
         }
