@@ -22,8 +22,9 @@ use crate::{Error, Runtime};
 use files::{Change, Contents, Edit, Files};
 use writer::Writer;
 
-/// A change for which nobody waits is written after this long.
-const DELAY_MAX: Duration = Duration::from_millis(400);
+/// A change for which nobody waits is written after this long, unless the disk is slow.
+const DELAY: Duration = Duration::from_millis(400);
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
 const WRITES_TIMED: usize = 8;
 
 #[derive(Clone)]
@@ -119,7 +120,7 @@ impl Wal {
             tokio::select! {
                 biased;
                 () = is_wanted => {}
-                () = async { runtime.sleep(DELAY_MAX).await } => {}
+                () = async { runtime.sleep(DELAY.max(self.patience())).await } => {}
             }
             let (batch, changes) = {
                 let state = &mut *state.lock();
@@ -186,6 +187,11 @@ impl Wal {
         let mut times = self.0.state.lock().write_times;
         times.sort_unstable();
         times[WRITES_TIMED - 2]
+    }
+
+    /// How long it pays to wait for a vote's write. On a slow disk, any other write would hold that vote up for a whole sync.
+    pub fn patience(&self) -> Duration {
+        self.sync_time().min(PATIENCE_MAX)
     }
 
     /// Call this before each vote is signed. Syncs of the votes are real from then until it has been sent.

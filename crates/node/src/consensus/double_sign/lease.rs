@@ -189,7 +189,7 @@ pub async fn keep_granting(
 ) {
     loop {
         let view = seat.vote_tracker.until_certified_after(seat.vote_tracker.durable_view()).await;
-        wal.flush_after(clock.sleep(VOTE_WAIT)).await;
+        wal.flush_after(clock.sleep(VOTE_WAIT.max(wal.patience()))).await;
         seat.vote_tracker.note_durable(view);
         for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
             to_peers.send(Recipients::One(peer.clone()), grant(view, takeovers, Participant::new(number), None), true);

@@ -47,7 +47,7 @@ fn a_sync_is_real_from_the_signing_of_a_vote_until_it_is_sent_and_covers_every_e
         run(&runtime, async |wal, runtime| {
             assert_eq!((contents(&wal, "votes"), contents(&wal, "cursor")), (vec![2, 3], vec![1]));
             append(&wal, "cursor", 6).await;
-            runtime.sleep(2 * DELAY_MAX).await;
+            runtime.sleep(2 * DELAY).await;
         })
         .await;
         run(&runtime, async |wal, _| assert_eq!(contents(&wal, "cursor"), [1, 6])).await;
