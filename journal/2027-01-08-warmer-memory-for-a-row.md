@@ -1,7 +1,7 @@
 # Warmer memory for a row
 
 **The aims were half of the first release's CPU for a row, half of an update's CPU and reads, and fewer device writes. All were missed.**
-One database takes 12% less CPU for a row, and 6% less again when a block runs on one thread. An update takes 20% less. Roots, charges, the file's format, and the bytes that are read and written are unchanged.
+A row costs a whole validator 15% less CPU than in 0.2.0, and an update costs a database 20% less. Roots, charges, the file's format, and the bytes that are read and written are unchanged.
 
 ## Where the time goes
 
@@ -47,11 +47,29 @@ A server freed them on whichever thread let go of a state last, usually the cert
 
 **The price is latency.** A block of 1,250 rows took 86 ms on one thread and 55 on two, and a write waits for that. A thread that changes bases also keeps up to 160 KB more.
 
+## A whole validator
+
+Four validators took 5,000 rows a second from `troth bench --ids random --rows 4000000 --queries-per-s 0`, on an idle AMD EPYC virtual machine with 32 cores. Their CPU time was read for 8 s, after 3 s of warming up.
+The builds had no LTO, differed only by the changes above, and ran in turn (*measured*).
+
+| | 0.2.0 | With these changes |
+|---|--:|--:|
+| µs of a validator for a row | 139, 139, 154 | **117, 117, 134** |
+| Of those, on the threads that execute | 72, 72, 78 | 57, 57, 67 |
+| A write's p99, in ms, at two moments of each run | 371 to 403 | 391 to 424 |
+
+The first release was not run beside them. 0.2.0 took 70% of its CPU, so this is about 60% (*computed*).
+
+In three more runs, one validator was held to two threads. It took 136, 125 and 144 µs, where the other three averaged 128, 120 and 135. Two of those had the longer waits that are listed below.
+
+With `scripts/catch-up --rows 2000000 --away 60`, a validator was ready after **15.3, 16.0** and 13.1 s, against a target of 15. That is no better than [before](2027-01-08-catching-up-on-four-cores.md#all-together).
+
 ## What failed
 
 - **Storing every other fold as a patch** needs only a higher `ADDED_WEIGHT_MAX`, of 44. In one run it saved 6% of the CPU, and cut the bytes written from 3.7 to 2.1 KB a row. Some of that was only put off.
   But the patches would take 12 to 17 more bytes of memory a row (*computed*), which a capped server would take from its tails. It was not committed.
-- **A longer delay before the allocator gives memory back** cut a validator's page faults from about 20 to 2 for each 1,000 rows. One database's CPU stayed within the noise.
+- **A longer delay before the allocator gives memory back** cut a validator's page faults from about 20 to 2 for each 1,000 rows. In those three runs it took 125, 119 and 134 µs, against 135, 122 and 135 for the unchanged one, which is too little to pay memory for.
+- **Gathering signatures for 40 ms,** from clients and for a leader, took 122, 119 and 137 µs in the same runs. That is within the noise, and delays every write.
 
 ## Why the device writes stay
 
