@@ -178,7 +178,7 @@ fn a_date_is_read_only_if_its_order_is_known() {
     let cases = "2026/3/4 => 2026-03-04; 4 Mar 2026 => 2026-03-04; Wed, March 4th, 2026 => 2026-03-04; \
                  04MAR2026 => 2026-03-04; 1 August 2026 => 2026-08-01; 03/04/2026 => !--dates dmy; 25/04/2026 => !--dates dmy; \
                  4-Mar-26 => !--dates; 46085 => !--dates serial; 20260304 => !--dates; 4 Mai 2026 => !English; \
-                 March 10-12 => !--dates mdy; 4 Mar 0930 => !no year; 4 Mar 2026 9:00-11:00 => !span of time";
+                 March 10-12 => !--dates mdy; Mar 4 1230 => !time of day; 4 Mar 2026 9:00-11:00 => !span of time";
     expect_values("DATE", "", cases);
     let cases = "03/04/2026 => 2026-04-03; 3.4.26 => 2026-04-03; 4-Mar-99 => 1999-03-04; 04032026 => 2026-03-04; \
                  2026-03-04 => 2026-03-04; 03/25/2026 => !--dates right; 20120304 => !order; 4032026 => !may be a date";

@@ -148,7 +148,10 @@ fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<Stri
     let named = || MONTHS.iter().position(|name| name.starts_with(&month.to_lowercase())).map(|place| place + 1);
     let month = month.parse().ok().or_else(named).context("has no English name of a month: write it as 2026-03-01")?;
     let year = match (year.len(), year.parse::<u16>()) {
-        (4, Ok(year)) if year >= 1000 || !is_name(first) && !is_name(second) => year,
+        (4, Ok(..1900 | 2100..)) if is_name(first) || is_name(second) => {
+            bail!("has a year that may be a time of day: write it as 2026-03-01")
+        }
+        (4, Ok(year)) => year,
         (2, Ok(year)) => year + if year < 69 { 2000 } else { 1900 },
         _ => bail!("has no year of two or four digits where one is expected"),
     };
