@@ -52,15 +52,17 @@ We infer that once those had used it up, queries got 2 ms in every 22, and each 
 | 5,500, twelve servers | Yes | No | 6,989 to 9,471 | 20 |
 | 5,500, twelve servers | Yes | For 10 s | 8,725 to 9,710 | 3 |
 
-(\*) Other runs shared its cores. No write failed without pacing, so it is deleted. Letting a newcomer wait 2 s in place of 80 ms cut the connections to a fifth, but that run shared its cores too, and collapsed.
+(\*) Other runs shared its cores. No write failed without pacing, so it is deleted. Letting a newcomer wait 2 s in place of 80 ms made far fewer connections, but that run shared its cores too, and collapsed.
 
 ## Two smaller causes
 
-- **A returning validator** stopped holding the crowd back at its first header, when it was still up to a minute behind. It then made each handshake only to send the client away. It now holds back until it is within a second. This was found by reading, and not measured on twelve machines.
+- **A returning validator** stops holding the crowd back at its first header, when it can still be a minute behind. It then makes each handshake only to send the client away. This was found by reading, and **is not fixed.**
+  We tried holding back until it is within a second. An independent review rejected that, since a server that never draws level would reset most connections for good. It needs a bound on the time.
 - **The table of connections** left 2,285 of 17,824 sockets unused, and now leaves 1,088. At 7,000 queries a second that took the connections for each query from 0.24 to 0.20, which is the share of new visitors.
 
 ## What is left
 
+- The published runs lack the last change, by which a write leaves the rota about 2 s sooner. The reference run and `near-capacity` were not repeated for this entry.
 - The recovery from a deep collapse is slow. While any link is flooded, some first calls are lost, and each of those feeds the next flood.
 - In a stall, a write is still copied to every server over connections that are open already. At 950 packets those copies seemed to take over half of each link that was not flooded.
 - All clients in these runs shared one clock. Clocks that are seconds apart spread the floods over more links, as the late load generator did.
