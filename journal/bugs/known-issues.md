@@ -22,7 +22,7 @@ These bugs are open, worst first. Each names its tests, which run in `./check` a
   In the model of a crowd, at 0.6 of the capacity, waits are normal [24 to 34 s](../2027-01-08-the-models-old-limits.md) after an overload or an outage. Tests: `an_overload_is_no_worse_for_hedging`, `the_crowd_that_an_outage_leaves` (two), `with_a_time_reading_in_each_query_the_recovery`, `unfinished_replies_do_not_add_up`.
 - **L2: a server that cannot execute `limits.work_per_s` can still fall behind,** if the load exceeds what it can do. Its clients are answered, but if another server crashes, writes wait until it has caught up.
   The chain cannot slow down further for it, or a liar could stop the peak from being carried. Lower the setting to what the slowest machine executes. Test: `a_crash_does_not_stop_writes_beside_a_machine_below`.
-- **P15: when more than f disks turn slow at once, requests can time out although no server is faulty.** Rounds are lost until their timeouts have grown, and each takes four syncs in a row.
+- **P15: when more than f disks turn slow at once, requests can time out although no server is faulty.** Rounds are lost until their timeouts have grown, and each takes three syncs in a row.
   With syncs of 500 ms on four of twelve servers requests took up to 15 s. With syncs of 1 s a few reads timed out, and on slower disks writes do too. Nothing is lost. Test: `four_disks_of_twelve_take_seconds_to_sync`.
 - **H1: on slow links between servers, a member and a faulty server together can slow the chain,** by giving each leader transactions that its voters must ask for. In a simulation a quarter of the pace was left for the first 10 s.
   Several members together can do the same, and so can one that searches for transaction ids that begin alike. Test: `a_member_and_a_faulty_server_together`.
