@@ -62,6 +62,19 @@ A new test again shows that the listener steps it, and that an open connection w
 | The golden state sync that was interrupted (fe5dfbcf) | The peers start first | As strict. It has the same assertions |
 | `scripts/overload stall` | Writes of the last second before the pause may fail | One second more lenient. Those writes meet the stall, like the ones that it excused already |
 
+## Changed after 0.2.0
+
+A later independent review read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_copy_sits_out_the_rounds_that_its_original_entered…` | Its staging reads the votes that were sent, since the record is now a vote ahead | As strict, with the same seed and limits |
+| `one-slow-disk` | It also measures every gap between headers | Stricter |
+| The checker's reading of logs, and its limit on requests | Seats are mapped by epoch, and the traitors of `byzantine-evolution` are excused | As strict, since no older scenario has a traitor |
+| `twins` | Its handshake moved to another file | As strict. A twin must still vote twice |
+| `audits` | A question that [had been narrowed](2027-01-08-a-second-review-of-scripts-imports-and-drafts.md) is whole again | Stricter. The review made this change itself |
+| The unit tests of pacing by the CPU quota | They went with that mechanism | Dropped |
+
 ## Other tests that were dropped or loosened
 
 - A browser's whole download had a limit of 285 KB. The first download now has 250 KB, and the deferred part has 420 KB, which 5de9a2bb raised from 400 KB. So a page that writes downloads more than before.
