@@ -7,6 +7,7 @@ It made 62 runs of 47 of the 58 scenarios, and 4 broke a promise. All seeds were
 
 **The check is incomplete.** Time ran out before `greedy-member`, `grown-timeouts`, `entry-point`, `sync-liars`, `doled-blocks`, `trimmed-logs`, `backups`, `upgrade-in-turn`, `upgrade-from-copies`, `approvals`, `key-scopes`. Some others ran twice, through a mistake in scheduling them.
 The build lacks 26c732e6, which refuses one more form of date in imports.
+`golden/check_upgrade.py` kept every confirmed write in all four ways from 0.1.0, on four servers. It cannot start from 0.2.0, since it expects an epoch under rules 1.
 
 Nine or more runs shared 24 cores. The load average was 220 to 670 during the four runs below, and 110 to 320 afterwards.
 
