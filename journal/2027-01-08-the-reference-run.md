@@ -88,7 +88,23 @@ An empty cell was not kept, and the results of run 7 were lost before they were 
 ## The released code
 
 Runs 9 to 11 had a release build of f676edd1. Beside run 8's code, it has [cheaper misses](2027-01-08-cheaper-misses-under-the-cap.md), [reading ahead](2027-01-08-catching-up-on-four-cores.md) and [pacing within the quota](2027-01-08-stay-within-the-quota.md).
-[Performance](../docs/performance.md#twelve-machines-in-three-sites) has their figures. These were the only runs of that build, and every load machine counts in them.
+These were the only runs of that build, and every load machine counts in them.
+
+**None of their 100 million requests failed, and none of the 3,075 answers that were compared with a plain database was wrong.**
+
+| Measure | Target: healthy; 3 faulty | Healthy | 3 killed | Those 3 restarted |
+|---|--:|--:|--:|--:|
+| Queries a second, in the lowest run | 50,000 offered at random | 49,964 | 49,978 | 49,995 |
+| Rows a second, in the lowest run | 5,000 offered at random | 5,001 | 4,994 | 5,002 |
+| Query p99, open connection | 150; 250 | 140, 93, 93 | 168, 167, 164 | 168, 189, 163 |
+| Query p99, new connection | 300; 600 | 271, 208, 205 | 325, 322, 319 | 421, 431, 409 |
+| Write p99 | 1,000; 4,000 | 688, 673, 681 | 748, 874, 923 | 958, 1,115, 1,002 |
+| Age of the answer's header, p99 | 2,000; 4,000 | 673, 647, 673 | 794, 918, 1,002 | 821, 1,000, 842 |
+| Cores that the busiest validator used | 4 | 2.3, 2.4, 2.6 | 2.8, 3.0, 3.1 | 3.0, 3.4, 3.1 |
+
+The restarted validators answered again after 47 to 71 s in the two runs whose logs were kept, and were then still up to a minute behind.
+
+A few clients ran as phones, with a quarter of a core and 10 Mbit/s. Over whole runs, their p99 was 197 to 208 on an open connection, and 398 to 410 on a first visit. Their `whole` queries took **140 to 150%** of the limit, which is 1.25 times the download of the bare rows and 100 ms.
 
 - We started 28 load machines, and gave back the two that were slowest at hashing before any run. No server was replaced. No load machine was then more than 94 ms late.
 - **These hosts were quicker than run 8's.** The first state took 91 to 124 s to build, against 103 to 158. So the runs do not show what the last changes gained, or that this code passes on the hosts of runs 5 and 6.
