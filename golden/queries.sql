@@ -86,3 +86,7 @@ SELECT now(), count(*) FROM gifts WHERE made_at > now() - INTERVAL '1 day'
 SELECT now() FROM funds FOR SYSTEM_TIME AS OF HEIGHT 2 WHERE id = 1
 SELECT p.title, count(*) FROM troth_proposals p JOIN troth_approvals a ON a.proposal = p.id GROUP BY p.title
 SELECT number, rules, first_height FROM troth_epochs
+SELECT sum(CASE kind WHEN 'donation' THEN amount ELSE -amount END) FROM entries WHERE fund = 2
+SELECT fund, sum(amount * 3), sum(abs(amount)), min(-amount), max(date_trunc('month', at)) FROM entries GROUP BY fund
+SELECT id FROM entries WHERE fund = 1 AND amount / 100.0 > 300 ORDER BY amount / 100.0 DESC LIMIT 3
+SELECT max(round(amount)), min(made_at::date) FROM gifts WHERE charity = 1

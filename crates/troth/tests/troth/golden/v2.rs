@@ -1,17 +1,44 @@
-//! The files that Troth 0.2.0 wrote.
+//! The files that were written under version 2 of the rules: by Troth 0.2.0, and by the later release with planner 3.
 
 use super::*;
 use crate::{governance::proposal, watch::Watcher};
 
-#[test]
-fn servers_that_were_stopped_keep_everything_and_go_on() {
-    let (site, _) = assert_resumes("v2/folders/stopped.tar.xz");
+/// Makes each function a test of both releases' archives.
+macro_rules! test_both_releases {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[test]
+            fn planner_2() {
+                super::$test("v2/folders");
+            }
+
+            #[test]
+            fn planner_3() {
+                super::$test("v2/planner-3");
+            }
+        }
+    )*};
+}
+
+test_both_releases! {
+    servers_that_were_stopped_keep_everything_and_go_on,
+    servers_that_were_killed_keep_their_votes_and_clients_and_jobs_resume,
+    state_sync_that_was_interrupted_keeps_what_it_had_fetched,
+    servers_and_homes_go_on_after_a_validator_has_retired,
+    backup_passes_its_check_and_starts_a_network,
+    network_with_tls_that_never_ran_starts,
+    saved_answers_and_fork_evidence_prove_the_same,
+    home_that_has_seen_a_fork_still_refuses,
+    saved_proposal_gets_the_same_approval_offline,
+}
+
+fn servers_that_were_stopped_keep_everything_and_go_on(archives: &str) {
+    let (site, _) = assert_resumes(&format!("{archives}/stopped.tar.xz"));
     assert_chain_goes_on(&site);
 }
 
-#[test]
-fn servers_that_were_killed_keep_their_votes_and_clients_and_jobs_resume() {
-    let (site, expected) = assert_resumes("v2/folders/killed.tar.xz");
+fn servers_that_were_killed_keep_their_votes_and_clients_and_jobs_resume(archives: &str) {
+    let (site, expected) = assert_resumes(&format!("{archives}/killed.tar.xz"));
     for log in (0..MIRROR).map(|server| said(&site, server)) {
         assert!(!log.contains("sits some out"), "{log}");
     }
@@ -33,15 +60,13 @@ fn servers_that_were_killed_keep_their_votes_and_clients_and_jobs_resume() {
     assert_chain_goes_on(&site);
 }
 
-#[test]
-fn state_sync_that_was_interrupted_keeps_what_it_had_fetched() {
-    let log = assert_state_sync_is_finished("v2/folders/syncing.tar.xz");
+fn state_sync_that_was_interrupted_keeps_what_it_had_fetched(archives: &str) {
+    let log = assert_state_sync_is_finished(&format!("{archives}/syncing.tar.xz"));
     assert!(log.contains("kept=") && !log.contains("kept=0"), "{log}");
 }
 
-#[test]
-fn servers_and_homes_go_on_after_a_validator_has_retired() {
-    let (mut site, expected) = unpack("v2/folders/retired.tar.xz");
+fn servers_and_homes_go_on_after_a_validator_has_retired(archives: &str) {
+    let (mut site, expected) = unpack(&format!("{archives}/retired.tar.xz"));
     move_to_own_ports(&site, &expected);
     succeed(&site, &[&["disk", "vouch"], &VALIDATORS[..3]].concat());
     (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
@@ -55,9 +80,8 @@ fn servers_and_homes_go_on_after_a_validator_has_retired() {
     }
 }
 
-#[test]
-fn backup_passes_its_check_and_starts_a_network() {
-    let (mut site, expected) = unpack("v2/folders/retired.tar.xz");
+fn backup_passes_its_check_and_starts_a_network(archives: &str) {
+    let (mut site, expected) = unpack(&format!("{archives}/retired.tar.xz"));
     move_to_own_ports(&site, &expected);
     succeed(&site, &["backup", "check", "backup", "--network", "net/network.json"]);
     // The home has seen blocks after the backup's.
@@ -72,24 +96,20 @@ fn backup_passes_its_check_and_starts_a_network() {
     succeed(&site, &["backup", "take", "backup", "--network", "net/network.json"]);
 }
 
-#[test]
-fn network_with_tls_that_never_ran_starts() {
-    assert_starts_with_tls("v2/folders/unstarted-tls.tar.xz");
+fn network_with_tls_that_never_ran_starts(archives: &str) {
+    assert_starts_with_tls(&format!("{archives}/unstarted-tls.tar.xz"));
 }
 
-#[test]
-fn saved_answers_and_fork_evidence_prove_the_same() {
-    assert_evidence_proves_the_same("v2/folders/evidence.tar.xz");
+fn saved_answers_and_fork_evidence_prove_the_same(archives: &str) {
+    assert_evidence_proves_the_same(&format!("{archives}/evidence.tar.xz"));
 }
 
-#[test]
-fn home_that_has_seen_a_fork_still_refuses() {
-    assert_home_refuses("v2/folders/evidence.tar.xz");
+fn home_that_has_seen_a_fork_still_refuses(archives: &str) {
+    assert_home_refuses(&format!("{archives}/evidence.tar.xz"));
 }
 
-#[test]
-fn saved_proposal_gets_the_same_approval_offline() {
-    let (site, expected) = unpack("v2/folders/evidence.tar.xz");
+fn saved_proposal_gets_the_same_approval_offline(archives: &str) {
+    let (site, expected) = unpack(&format!("{archives}/evidence.tar.xz"));
     let id = expected["proposal"].as_str().unwrap();
     let signed = proposal(&site, &format!("sign {id} --from proposal.json --key net/keys/charity-1.key"));
     assert!(signed.stdout.trim() == expected["approval"] && signed.stderr.contains("validator"), "{}", signed.stderr);
