@@ -7,11 +7,13 @@
 mod against_postgres;
 mod compact_times;
 mod csv;
+mod doubts;
 mod field;
 pub mod fuzzing;
 mod ids;
 mod input;
 mod layout;
+mod line_list;
 mod mapping;
 mod number;
 mod options;
@@ -20,6 +22,7 @@ mod record;
 mod tests;
 mod time;
 mod totals;
+mod truncation;
 mod workbook;
 
 pub use mapping::Mapping;
@@ -30,9 +33,13 @@ use field::Field;
 use ids::Ids;
 use input::Input;
 use layout::Layout;
+use line_list::LineList;
+use options::Totals;
 use record::Record;
-use std::{io::Read, path::Path};
+use std::{io::Read, mem, path::Path};
+use totals::Tally;
 use troth_model::{Catalogue, ColumnId, RuleKind, Table, TableId, Value, system};
+use truncation::Endings;
 
 pub struct Rows<'a> {
     input: Input<'a>,
@@ -41,14 +48,16 @@ pub struct Rows<'a> {
     table: &'a Table,
     options: &'a Options,
     record: Record,
+    /// The record after it, and whether there is one.
+    next: (Record, Result<bool>),
     row: Vec<Value>,
     /// Why the current record is no row.
     flaw: Option<anyhow::Error>,
-    /// For each declared column, the sum of the numbers in the rows so far.
-    sums: Vec<i128>,
-    rows_read: u64,
-    are_all_dated: bool,
+    tally: Tally<'a>,
+    endings: Endings,
+    /// How many the mapping's filters have left out.
     lines_left_out: u64,
+    lines_of_totals: LineList,
 }
 
 /// One of the schema's own tables.
@@ -74,45 +83,49 @@ pub fn keys(table: &Table) -> impl Iterator<Item = &[ColumnId]> {
     [&table.primary_key[..]].into_iter().chain(unique)
 }
 
+/// Whether the column at this place names a row or a member, so that its sum means nothing.
+pub fn is_identifier(table: &Table, sought: usize) -> bool {
+    let in_rules = table.rules.iter().flat_map(|rule| match &rule.kind {
+        RuleKind::OwnedBy(column) => std::slice::from_ref(column),
+        RuleKind::References { columns, .. } => columns,
+        _ => &[],
+    });
+    table.primary_key.iter().chain(in_rules).any(|&column| place(column) == sought)
+}
+
 impl<'a> Rows<'a> {
     /// Reads up to the header. Scratch files are made in `dir`.
     pub fn open(bytes: impl Read + 'a, table: &'a Table, mapping: &'a Mapping, dir: &Path) -> Result<Self> {
         let options = &mapping.options;
-        let input = Input::open(bytes, &mapping.expected_names(table), options, dir)?;
+        let mut input = Input::open(bytes, &mapping.expected_names(table), options, dir)?;
         let in_header = || format!("line {}", input.header.line);
         let layout = Layout::bind(&input, table, mapping).with_context(in_header)?;
         let ids = Ids::new(&layout, table, mapping, dir)?;
         let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
-        let sums = vec![0; row.len()];
-        let record = Record::default();
+        let mut next = Record::default();
+        let has_next = input.read(&mut next);
         Ok(Self {
+            tally: Tally::new(table, &layout.fields),
+            endings: Endings::new(&layout.fields, input.width),
             input,
             layout,
             ids,
             table,
             options,
-            record,
+            record: Record::default(),
+            next: (next, has_next),
             row,
             flaw: None,
-            sums,
-            rows_read: 0,
-            are_all_dated: true,
             lines_left_out: 0,
+            lines_of_totals: LineList::default(),
         })
     }
 
     /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
     pub fn advance(&mut self) -> Result<bool> {
-        while self.input.read(&mut self.record)? {
-            let mut is_wanted = self.read_row();
-            if !matches!(is_wanted, Ok(false)) && self.is_totals(is_wanted.is_ok()) {
-                is_wanted = self.skip_totals(is_wanted.is_ok()).map(|()| false);
-            }
-            match is_wanted {
-                Ok(false) => {
-                    self.lines_left_out += 1;
-                    continue;
-                }
+        while self.next_record()? {
+            match self.read_row() {
+                Ok(false) => continue,
                 Ok(true) => self.accept_row()?,
                 // Two stray quotes can make one record of many lines, and none of those lines may go unnamed.
                 Err(why) if self.record.last_line > self.record.line => {
@@ -156,8 +169,9 @@ impl<'a> Rows<'a> {
 
     /// Call it after the last row. It refuses the file for a doubt that only a whole column raises.
     pub fn check_columns(&self) -> Result<()> {
-        let check =
-            |field: &Field| field.compact_times.check().with_context(|| format!("column {}", field.column.name));
+        let check = |field: &Field| {
+            field.check_column(self.input.is_comma_separated()).with_context(|| format!("column {}", field.column.name))
+        };
         self.layout.fields.iter().try_for_each(check)
     }
 
@@ -172,22 +186,57 @@ impl<'a> Rows<'a> {
         }
         if self.lines_left_out > 0 {
             let lines = crate::show::count(self.lines_left_out, "line");
-            notes.push(format!("Left out as totals or by the mapping: {lines}."));
+            notes.push(format!("Left out by the mapping: {lines}."));
         }
+        notes.extend(self.lines_of_totals.note("Left out as totals"));
         notes
     }
 
-    /// Returns whether the mapping wants the record.
+    fn next_record(&mut self) -> Result<bool> {
+        let has_next = mem::replace(&mut self.next.1, Ok(false));
+        if !matches!(has_next, Ok(false)) {
+            mem::swap(&mut self.record, &mut self.next.0);
+        }
+        if matches!(has_next, Ok(true)) {
+            self.next.0.line = self.record.line;
+            self.next.1 = self.input.read(&mut self.next.0);
+        }
+        has_next
+    }
+
+    /// Returns false if the record is left out.
     fn read_row(&mut self) -> Result<bool> {
+        let is_wanted = self.is_wanted();
+        if matches!(is_wanted, Ok(false)) {
+            self.lines_left_out += 1;
+            return Ok(false);
+        }
+        let read = is_wanted
+            .and(self.layout.read(&self.record, &mut self.row))
+            .and_then(|()| self.ids.iter().try_for_each(|ids| ids.check(&self.record)));
+        let is_last = matches!(self.next.1, Ok(false));
+        let verdict = self.tally.judge(&self.layout.fields, &self.record, read.is_ok(), is_last);
+        if verdict.is_left_out(self.options.totals.or(self.options.verbatim.then_some(Totals::Keep)))? {
+            self.tally.end_section();
+            self.lines_of_totals.push(self.record.line);
+            return Ok(false);
+        }
+        read?;
+        if !self.options.verbatim {
+            self.endings.check(&self.layout.fields, &self.record)?;
+        }
+        Ok(true)
+    }
+
+    /// Whether the mapping's filters admit the record.
+    fn is_wanted(&mut self) -> Result<bool> {
         // A footer that the mapping leaves out may have fewer fields than the header.
-        if self.record.flaw.is_none() && self.record.len() <= self.input.width && self.layout.is_excepted(&self.record)
-        {
+        let can_be_matched = self.record.flaw.is_none() && self.record.len() <= self.input.width;
+        if can_be_matched && self.layout.is_excepted(&self.record)? {
             return Ok(false);
         }
         self.check_shape()?;
-        let is_wanted = self.layout.read(&self.record, &mut self.row)?;
-        self.ids.iter().filter(|_| is_wanted).try_for_each(|ids| ids.check(&self.record))?;
-        Ok(is_wanted)
+        self.layout.admits(&self.record)
     }
 
     fn check_shape(&self) -> Result<()> {
@@ -202,11 +251,9 @@ impl<'a> Rows<'a> {
         if let Some(ids) = &mut self.ids {
             self.row[ids.place] = ids.make(&self.record, &self.row)?;
         }
-        for (sum, value) in self.sums.iter_mut().zip(&self.row) {
-            *sum += i128::from(value.cell().int().unwrap_or(0));
-        }
-        self.rows_read += 1;
-        self.are_all_dated &= self.is_dated();
+        self.layout.fields.iter_mut().for_each(|field| field.accept(&self.record, &self.row[field.place]));
+        self.tally.add(&self.layout.fields, &self.record);
+        self.endings.see(&self.layout.fields, &self.record);
         self.flaw = None;
         Ok(())
     }

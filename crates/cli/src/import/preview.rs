@@ -2,11 +2,11 @@
 
 use super::groups::Groups;
 use crate::{
-    reader::place,
+    reader::is_identifier,
     show::{Format, Sheet, Style},
 };
 use std::{collections::BTreeMap, io};
-use troth_model::{Cell, Column, Datum, Decimal, RuleKind, Table, Type, Value};
+use troth_model::{Cell, Column, Datum, Decimal, Table, Type, Value};
 
 const ROWS_SHOWN: u64 = 10;
 
@@ -60,16 +60,6 @@ pub fn print(table: &Table, filled_places: &[usize], mut groups: Groups) -> io::
 fn shown((column, value): (&Column, &Value)) -> Datum {
     let is_generated = column.is_placeholder(value.cell());
     if is_generated { Datum::Text("(generated)".into()) } else { Datum::new(&column.kind, value.cell()) }
-}
-
-/// The sum of such a column means nothing.
-fn is_identifier(table: &Table, sought: usize) -> bool {
-    let in_rules = table.rules.iter().flat_map(|rule| match &rule.kind {
-        RuleKind::OwnedBy(column) => std::slice::from_ref(column),
-        RuleKind::References { columns, .. } => columns,
-        _ => &[],
-    });
-    table.primary_key.iter().chain(in_rules).any(|&column| place(column) == sought)
 }
 
 impl Total {

@@ -3,14 +3,14 @@
 //! One number cannot tell, since some ordinary unix times look the same. A whole column can.
 
 use anyhow::{Result, bail};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 use troth_model::time::WrittenTime;
 
 const FORMS: [&str; 5] = ["YYMMDDhhmm", "DDMMYYhhmm", "MMDDYYhhmm", "DDMMYYYYhh", "MMDDYYYYhh"];
 /// At most a quarter of the unix times of any day fit a form, so a column with this many dates does not fit by chance.
 const TELLING_DATES: usize = 6;
-/// The unix time of May 2033. From there on, a number that fits a form is more likely a date of our own years.
-const FAR_FUTURE: &str = "2000000000";
+/// The unix times from September 2020 to May 2033. Outside these, a number that fits a form is as likely to be a date.
+const OUR_YEARS: Range<&str> = "1600000000".."2000000000";
 
 pub struct CompactTimes {
     /// Those that every number so far has fitted.
@@ -36,7 +36,7 @@ impl CompactTimes {
         self.forms.retain(|form| fits(text, form));
         if self.example.is_none() {
             self.dates.insert(text[..6].into());
-            self.example = (text >= FAR_FUTURE || self.dates.len() == TELLING_DATES).then(|| text.into());
+            self.example = (!OUR_YEARS.contains(&text) || self.dates.len() == TELLING_DATES).then(|| text.into());
         }
     }
 

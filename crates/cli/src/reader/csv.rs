@@ -13,6 +13,7 @@ use troth_model::row;
 
 /// Room for the longest row, even if it is written in hex.
 const RECORD_BYTES_MAX: usize = 4 * row::BYTES_MAX;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 const STRAY_QUOTE: &str =
     "a quote stands in a field that does not start with one; quote the field, and double the quote";
@@ -22,7 +23,7 @@ const EMPTY_LINE: &str = "the line is empty; remove it, or write \"\" for empty 
 
 pub struct Records<R> {
     input: BufReader<R>,
-    separator: u8,
+    pub separator: u8,
     /// Whether spaces around a field belong to it.
     is_verbatim: bool,
     next_line: u64,
@@ -77,6 +78,7 @@ impl<R: Read> Records<R> {
         record.text.clear();
         record.fields.clear();
         (record.flaw, record.line, record.last_line) = (None, self.next_line, self.next_line);
+        record.is_unterminated = false;
         self.next_line += 1;
         let has_bare_returns = self.layout.map(|layout| layout.has_bare_returns);
         let (mut start, mut place) = (0, Place::Start);
@@ -107,7 +109,11 @@ impl<R: Read> Records<R> {
                     self.end_field(record, start, place);
                     (start, place) = (record.text.len(), Place::Start);
                 }
-                (_, None | Some(b'\n')) => break false,
+                (_, Some(b'\n')) => break false,
+                (_, None) => {
+                    record.is_unterminated = matches!(place, Place::Start | Place::Unquoted);
+                    break false;
+                }
                 (_, Some(b'\r')) if has_bare_returns == Some(true) => break !self.skip(b'\n')?,
                 (_, Some(b'\r')) => {
                     let mut more_returns = 0;
@@ -130,6 +136,11 @@ impl<R: Read> Records<R> {
                     }
                     record.text.push(byte);
                     place = Place::Unquoted;
+                    // Where exports were joined, each begins with its own mark.
+                    if record.text == BYTE_ORDER_MARK && record.fields.is_empty() && !self.is_verbatim {
+                        record.text.clear();
+                        place = Place::Start;
+                    }
                 }
             }
             // The lines within its quotes may be other records, and the next line may be the middle of a field.

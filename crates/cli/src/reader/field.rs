@@ -3,14 +3,16 @@
 use super::{
     Options,
     compact_times::CompactTimes,
+    doubts::Doubts,
     mapping::{Rule, Text},
-    number::Numbers,
+    number::{Amount, Numbers, Sign, absolute},
+    options::CreditSign,
     record::{Form, Record, find_name},
     time,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::borrow::Cow;
-use troth_model::{Column, Decimal, Operator, Type, Value};
+use troth_model::{Column, Datum, Decimal, Operator, Type, Value};
 
 pub struct Field<'a> {
     /// Among the table's declared columns.
@@ -18,7 +20,8 @@ pub struct Field<'a> {
     pub column: &'a Column,
     /// The record's fields for the rule's `from`, and then for its `minus`.
     pub sources: Vec<usize>,
-    pub compact_times: CompactTimes,
+    compact_times: CompactTimes,
+    doubts: Doubts,
     rule: &'a Rule,
     options: &'a Options,
     numbers: Numbers,
@@ -28,6 +31,8 @@ pub struct Field<'a> {
     translations: Vec<Value>,
     positive: Option<Value>,
     negative: Option<Value>,
+    /// What the sources held in the last record, if they hold amounts.
+    amounts: Vec<Amount>,
     /// Whether the first amount under `minus` had a minus sign.
     are_debits_negative: Option<bool>,
 }
@@ -46,13 +51,15 @@ impl<'a> Field<'a> {
             column,
             sources,
             compact_times: CompactTimes::default(),
+            doubts: Doubts::default(),
             rule,
             options,
-            numbers: Numbers::new(&column.kind, rule.multiply, options.decimal),
+            numbers: Numbers::new(&column.kind, rule.multiply, options),
             fallback: rule.value.as_ref().or(rule.default.as_ref()).map(constant).transpose()?,
             translations: rule.translate.values().map(constant).collect::<Result<_>>()?,
             positive: rule.positive.as_ref().map(constant).transpose()?,
             negative: rule.negative.as_ref().map(constant).transpose()?,
+            amounts: Vec::new(),
             are_debits_negative: None,
         })
     }
@@ -61,7 +68,49 @@ impl<'a> Field<'a> {
         self.sources.is_empty()
     }
 
+    pub fn reads_amounts(&self) -> bool {
+        self.positive.is_some()
+            || self.negative.is_some()
+            || self.column.kind.is_number() && self.translations.is_empty()
+    }
+
+    pub fn is_filled(&self, record: &Record) -> bool {
+        self.sources.iter().any(|&source| record.is_filled(source))
+    }
+
+    /// Takes note that the record, from which this has just read `value`, is a row.
+    pub fn accept(&mut self, record: &Record, value: &Value) {
+        let text = |source| record.str(source).unwrap_or_default().trim();
+        for (&source, amount) in self.sources.iter().zip(&self.amounts) {
+            self.doubts.see_amount(record.line, text(source), amount, self.rule.minus.is_none());
+        }
+        if let Some(&source) = self.sources.first().filter(|_| self.column.kind.is_time() && self.is_filled(record)) {
+            self.doubts.see_time(record.line, text(source), &Datum::new(&self.column.kind, value.cell()));
+        }
+    }
+
+    /// Call it after the last row. It fails for a doubt that only the whole column raises.
+    pub fn check_column(&self, is_comma_separated: bool) -> Result<()> {
+        self.compact_times.check()?;
+        self.doubts.check(self.options, is_comma_separated)
+    }
+
+    /// The money that the last record had coming in, and that under `minus`. A column without `minus` has only the first.
+    pub fn sides(&self) -> [Decimal; 2] {
+        // In either of two columns, CR with --cr negative is money coming in.
+        let has_turned_marks = self.rule.minus.is_some() && self.options.cr == Some(CreditSign::Negative);
+        let coming_in = |credit: &Amount| match credit.sign {
+            Sign::Credit | Sign::Debit if has_turned_marks => {
+                Decimal { digits: -credit.number.digits, ..credit.number }
+            }
+            _ => credit.number,
+        };
+        let out = |debit: &Amount| if debit.sign == Sign::Credit { debit.number } else { absolute(debit.number) };
+        [self.amounts.first().map(coming_in), self.amounts.get(1).map(out)].map(|side| side.unwrap_or(0.into()))
+    }
+
     pub fn read(&mut self, record: &Record) -> Result<Value> {
+        self.amounts.clear();
         let column = self.column;
         match self.read_sources(record)?.or_else(|| self.fallback.clone()) {
             Some(value) => Ok(value),
@@ -119,35 +168,39 @@ impl<'a> Field<'a> {
     }
 
     fn amount(&mut self, record: &Record) -> Result<Decimal> {
-        let mut read = |source| match record.str(source)?.trim() {
-            "" if self.rule.minus.is_some() => Ok(Decimal::from(0)),
-            text if record.form(source) == Form::Number => Decimal::parse(text).context("the number is too small"),
-            text if self.options.verbatim && Decimal::parse(text).is_none() => {
-                bail!("{text:?} is not a number as SQL writes them, which --verbatim requires")
-            }
-            text => self.numbers.parse(text),
-        };
-        let credit = read(self.sources[0])?;
-        let Some(&source) = self.sources.get(1) else { return Ok(credit) };
-        // Banks write money going out with or without a minus sign. If one does both, either could be a reversal.
-        let debit = read(source)?;
-        ensure!(
-            debit.digits == 0 || *self.are_debits_negative.get_or_insert(debit.digits < 0) == (debit.digits < 0),
-            "the column under minus has amounts of both signs, so it is unclear which are money going out; move the \
-             reversals to the other column"
-        );
-        credit.apply(Operator::Subtract, absolute(debit)).map_err(|_| anyhow!("the amount is too large"))
+        for &source in &self.sources {
+            self.amounts.push(match record.str(source)?.trim() {
+                "" if self.rule.minus.is_some() => Decimal::from(0).into(),
+                text if record.form(source) == Form::Number => self.numbers.parse_cell(text)?,
+                text if self.options.verbatim && Decimal::parse(text).is_none() => {
+                    bail!("{text:?} is not a number as SQL writes them, which --verbatim requires")
+                }
+                text => self.numbers.parse(text)?,
+            });
+        }
+        match self.amounts.get(1).filter(|debit| debit.number.digits != 0) {
+            None => {}
+            Some(Amount { sign: Sign::Credit, .. }) => ensure!(
+                self.options.cr.is_some(),
+                "an amount under minus is marked CR, so it may be a refund or money going out; give --cr negative if it \
+                 is a refund, or --cr positive if it is not"
+            ),
+            // Banks write money going out with or without a minus sign. If one does both, either could be a reversal.
+            Some(Amount { number, .. }) => ensure!(
+                *self.are_debits_negative.get_or_insert(number.digits < 0) == (number.digits < 0),
+                "the column under minus has amounts of both signs, so it is unclear which are money going out; move the \
+                 reversals to the other column"
+            ),
+        }
+        let [credit, debit] = self.sides();
+        credit.apply(Operator::Subtract, debit).map_err(|_| anyhow!("the amount is too large"))
     }
-}
-
-fn absolute(number: Decimal) -> Decimal {
-    Decimal { digits: number.digits.saturating_abs(), ..number }
 }
 
 /// A value in the mapping itself. A number there has a decimal point, whatever the file has.
 fn constant(text: &str, kind: &Type, options: &Options) -> Result<Value> {
     match Decimal::parse(text).filter(|_| kind.is_number()) {
-        Some(number) => Numbers::new(kind, None, None).fit(number, text),
+        Some(number) => Numbers::new(kind, None, options).fit(number, text),
         None => parse(text, kind, options),
     }
 }

@@ -97,6 +97,10 @@ impl<'a> Input<'a> {
         Ok(false)
     }
 
+    pub fn is_comma_separated(&self) -> bool {
+        matches!(&self.source, Source::Csv { records, .. } if records.separator == b',')
+    }
+
     fn read_any(&mut self, record: &mut Record) -> Result<bool> {
         match &mut self.source {
             Source::Csv { records, is_transcoded } => {
@@ -157,9 +161,8 @@ impl<'a> Input<'a> {
     /// As it does where exports were joined, or at the top of each page of a report.
     fn repeats_header(&self, record: &Record) -> bool {
         let count = self.header.filled_len();
-        let field = |n| record.bytes(n).strip_prefix("\u{feff}".as_bytes()).unwrap_or(record.bytes(n));
         count > 1
-            && (0..count).all(|n| field(n) == self.header.bytes(n))
+            && (0..count).all(|n| record.bytes(n) == self.header.bytes(n))
             && record.filled_len() == count
             && record.flaw.is_none()
     }

@@ -3,12 +3,12 @@
 use super::{
     field::{self, Field},
     input::Input,
-    mapping::{Mapping, Rule, Texts, column_names},
-    record::{NOT_UTF_8, Record, find_name, is_alike},
+    mapping::{Choices, Mapping, Rule, column_names},
+    record::{Form, NOT_UTF_8, Record, find_name, is_alike},
 };
 use anyhow::{Context, Result, bail, ensure};
 use std::{collections::BTreeMap, sync::LazyLock};
-use troth_model::{Column, Table, Value};
+use troth_model::{Column, Decimal, Table, Value};
 
 static AS_IT_IS: LazyLock<Rule> = LazyLock::new(Rule::default);
 
@@ -22,12 +22,14 @@ pub struct Layout<'a> {
     require: Vec<Filter<'a>>,
     /// For each field of the header, whether a record may have a value there.
     may_be_filled: Vec<bool>,
+    /// The fields with no name that are not stored, until one has had a value and is among the unused names.
+    unnamed: Vec<usize>,
 }
 
 struct Filter<'a> {
     name: &'a str,
     field: usize,
-    texts: &'a [String],
+    choices: &'a Choices,
 }
 
 /// The names in the header.
@@ -47,11 +49,21 @@ impl<'a> Layout<'a> {
             only: names.filters(&mapping.only)?,
             except: names.filters(&mapping.except)?,
             require: names.filters(&mapping.require)?,
-            may_be_filled: Vec::from_iter(
-                names.0.iter().map(|name| !name.is_empty() || is_skipped("") || !mapping.columns.is_empty()),
-            ),
+            may_be_filled: Vec::new(),
+            unnamed: Vec::new(),
         };
         layout.bind_rules(&names, table, mapping)?;
+        // A separator within a field pushes a value beyond the last name, so not even a mapping passes over one there.
+        let is_passed_over = |n| !mapping.columns.is_empty() && (header.is_blank() || n < header.filled_len());
+        let is_explained = |n: usize| {
+            is_passed_over(n)
+                || is_skipped("")
+                || is_skipped(&format!("#{}", n + 1))
+                || layout.stores(n)
+                || layout.consults(n)
+        };
+        layout.may_be_filled = (0..header.len()).map(|n| !names.0[n].is_empty() || is_explained(n)).collect();
+        layout.unnamed = (0..header.len()).filter(|&n| names.0[n].is_empty() && !layout.stores(n)).collect();
         for (source, name) in names.0.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
             if !is_skipped(name) && !layout.stores(source) {
                 layout.bind_by_name(source, name, table, mapping)?;
@@ -85,13 +97,25 @@ impl<'a> Layout<'a> {
         }
     }
 
-    pub fn is_excepted(&self, record: &Record) -> bool {
-        self.except.iter().any(|filter| filter.field < record.len() && filter.matches(record).unwrap_or(false))
+    /// It fails if that depends on a field that cannot be read.
+    pub fn is_excepted(&self, record: &Record) -> Result<bool> {
+        let mut verdict = Ok(false);
+        for filter in self.except.iter().filter(|filter| filter.field < record.len()) {
+            // In whatever encoding it is, a field with an accent equals no text without one.
+            let may_match =
+                || record.form(filter.field) == Form::Error || !filter.choices.texts.iter().all(|text| text.is_ascii());
+            match self.matches(filter, record) {
+                Ok(true) => return Ok(true),
+                Err(error) if may_match() => verdict = Err(error),
+                _ => {}
+            }
+        }
+        verdict
     }
 
-    /// Fills `row`, or returns false if the mapping does not want the record.
-    pub fn read(&mut self, record: &Record, row: &mut [Value]) -> Result<bool> {
-        let is_stray = |&n: &usize| self.may_be_filled.get(n) != Some(&true) && !record.bytes(n).is_empty();
+    /// Whether `[only]` admits the record. It fails if the record has a stray value, or lacks what is required.
+    pub fn admits(&mut self, record: &Record) -> Result<bool> {
+        let is_stray = |&n: &usize| self.may_be_filled.get(n) != Some(&true) && record.is_filled(n);
         if let Some(field) = (0..record.len()).find(is_stray) {
             bail!(
                 "field {} has no name in the header; quote a field that holds the separator, or give \
@@ -99,23 +123,43 @@ impl<'a> Layout<'a> {
                 field + 1
             );
         }
+        let newly_filled = self.unnamed.extract_if(.., |&mut n| record.is_filled(n));
+        self.unused_names.extend(newly_filled.map(|n| format!("#{} (no name)", n + 1)));
         for filter in &self.only {
-            if !filter.matches(record)? {
+            if !self.matches(filter, record)? {
                 return Ok(false);
             }
         }
-        for filter @ Filter { name, field, texts } in &self.require {
+        for filter @ Filter { name, field, choices } in &self.require {
             ensure!(
-                filter.matches(record)?,
+                self.matches(filter, record)?,
                 "{name} is {:?}, but the mapping requires {}",
                 record.str(*field)?,
-                texts.join(" or ")
+                choices.texts.join(" or ")
             );
         }
-        for field in &mut self.fields {
-            row[field.place] = field.read(record).with_context(|| format!("column {}", field.column.name))?;
-        }
         Ok(true)
+    }
+
+    /// Fills `row` as far as it can, and returns the first error. The amounts of a row of totals count even if its date is missing.
+    pub fn read(&mut self, record: &Record, row: &mut [Value]) -> Result<()> {
+        let mut outcome = Ok(());
+        for field in &mut self.fields {
+            let read = field.read(record).with_context(|| format!("column {}", field.column.name));
+            outcome = outcome.and(read.map(|value| row[field.place] = value));
+        }
+        outcome
+    }
+
+    /// Amounts are compared by their values, since a spreadsheet saves 1.00 as 1.
+    fn matches(&self, &Filter { name, field, choices }: &Filter, record: &Record) -> Result<bool> {
+        let found = record.str(field).with_context(|| format!("column {name}"))?;
+        let is_amount = record.form(field) == Form::Number
+            || self.fields.iter().any(|stored| stored.reads_amounts() && stored.sources.contains(&field));
+        let quoted = choices.texts.iter().filter(|_| is_amount).filter_map(|text| Decimal::parse(text));
+        let is_found = |number| Decimal::parse(found.trim()).is_some_and(|found| found.compare(number).is_eq());
+        Ok(choices.texts.iter().any(|text| is_alike(text, found))
+            || quoted.chain(choices.numbers.iter().copied()).any(is_found))
     }
 
     fn bind_rules(&mut self, names: &Names, table: &'a Table, mapping: &'a Mapping) -> Result<()> {
@@ -173,13 +217,6 @@ fn may_be_meant_for(column: &Column, source: usize, rows: &[Record]) -> bool {
     column.kind.is_text() || texts.peek().is_none() || texts.any(|text| fits(&text))
 }
 
-impl Filter<'_> {
-    fn matches(&self, record: &Record) -> Result<bool> {
-        let found = record.str(self.field).with_context(|| format!("column {}", self.name))?;
-        Ok(self.texts.iter().any(|text| is_alike(text, found)))
-    }
-}
-
 impl Names {
     /// `#3` is the third column, whatever its name.
     fn find(&self, wanted: &str) -> Result<usize> {
@@ -196,7 +233,7 @@ impl Names {
         bail!("the mapping names a column {wanted:?}, but the file has only: {names}")
     }
 
-    fn filters<'a>(&self, section: &'a BTreeMap<String, Texts>) -> Result<Vec<Filter<'a>>> {
-        section.iter().map(|(name, texts)| Ok(Filter { name, field: self.find(name)?, texts: &texts.0 })).collect()
+    fn filters<'a>(&self, section: &'a BTreeMap<String, Choices>) -> Result<Vec<Filter<'a>>> {
+        section.iter().map(|(name, choices)| Ok(Filter { name, field: self.find(name)?, choices })).collect()
     }
 }

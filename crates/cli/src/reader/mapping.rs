@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, FromArgMatches};
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{collections::BTreeMap, num::NonZeroI64, path::Path};
-use troth_model::{Column, Table};
+use troth_model::{Column, Decimal, Table};
 
 #[derive(Default)]
 pub struct Mapping {
@@ -14,11 +14,11 @@ pub struct Mapping {
     /// By the names of the table's columns. If there are none, the file's columns fill those of the same names.
     pub(super) columns: BTreeMap<String, Rule>,
     /// A line is read only if each of these columns of the file holds one of its texts.
-    pub(super) only: BTreeMap<String, Texts>,
+    pub(super) only: BTreeMap<String, Choices>,
     /// A line is left out if any of these does.
-    pub(super) except: BTreeMap<String, Texts>,
+    pub(super) except: BTreeMap<String, Choices>,
     /// A line is bad unless each of these does.
-    pub(super) require: BTreeMap<String, Texts>,
+    pub(super) require: BTreeMap<String, Choices>,
 }
 
 /// How one column of the table is filled.
@@ -47,6 +47,13 @@ pub struct Text(pub String);
 /// One text, or a list.
 #[derive(Default)]
 pub struct Texts(pub Vec<String>);
+
+/// What a filter compares a field with.
+pub struct Choices {
+    pub texts: Vec<String>,
+    /// Those that have decimals and no quotes. TOML does not keep how they were written.
+    pub numbers: Vec<Decimal>,
+}
 
 impl Mapping {
     /// Without a file, the mapping has only the options. Those that are `given` override the file's.
@@ -97,7 +104,7 @@ impl Mapping {
         let columns = self.columns.iter().map(|(name, rule)| {
             (name, &rule.from.0, &rule.minus, rule.value.as_ref().map(|text| &text.0), &rule.make_id)
         });
-        let only = self.only.iter().map(|(name, texts)| (name, &texts.0));
+        let only = self.only.iter().map(|(name, choices)| (name, &choices.texts));
         troth_model::wire::encode(&(Vec::from_iter(columns), Vec::from_iter(only)))
     }
 }
@@ -169,11 +176,22 @@ impl<'de> Deserialize<'de> for Text {
 
 impl<'de> Deserialize<'de> for Texts {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let values = match toml::Value::deserialize(deserializer)? {
-            toml::Value::Array(values) => values,
-            one => vec![one],
-        };
-        let texts = values.into_iter().map(|value| Text::deserialize(value).map(|text| text.0));
+        let texts = one_or_more(deserializer)?.into_iter().map(|value| Text::deserialize(value).map(|text| text.0));
         texts.collect::<Result<_, _>>().map(Self).map_err(D::Error::custom)
     }
+}
+
+impl<'de> Deserialize<'de> for Choices {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let values = one_or_more(deserializer)?;
+        let numbers = values.iter().filter_map(|value| Decimal::parse(&value.as_float()?.to_string())).collect();
+        Ok(Self { texts: Texts::deserialize(toml::Value::Array(values)).map_err(D::Error::custom)?.0, numbers })
+    }
+}
+
+fn one_or_more<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<toml::Value>, D::Error> {
+    Ok(match toml::Value::deserialize(deserializer)? {
+        toml::Value::Array(values) => values,
+        one => vec![one],
+    })
 }

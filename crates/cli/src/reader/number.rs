@@ -1,6 +1,6 @@
 //! Numbers as people and banks write them: `-1,250.00`, `1.250,00 €`, `(£25)`, `25.00 DR`.
 
-use super::options::DecimalMark;
+use super::options::{CreditSign, DecimalMark, Options};
 use anyhow::{Result, anyhow, bail, ensure};
 use regex::Regex;
 use std::{num::NonZeroI64, sync::LazyLock};
@@ -33,23 +33,66 @@ pub struct Numbers {
     /// How many of the column's units make one of the file's, if the mapping says.
     factor: Option<NonZeroI64>,
     mark: Option<DecimalMark>,
-    /// That of the first amount that named one.
+    is_credit_negative: bool,
+    /// The stated one, or else that of the first amount that named one.
     currency: Option<String>,
 }
 
+/// A number, and how it was written.
+pub struct Amount {
+    pub number: Decimal,
+    pub sign: Sign,
+    pub currency: Option<String>,
+    pub point: Point,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sign {
+    Absent,
+    Plus,
+    Minus,
+    Credit,
+    Debit,
+}
+
+#[derive(Clone, Copy)]
+pub enum Point {
+    Absent,
+    Decimal,
+    /// It was read as the decimal mark, and could separate thousands.
+    Doubtful,
+}
+
+impl From<Decimal> for Amount {
+    fn from(number: Decimal) -> Self {
+        let sign = if number.digits < 0 { Sign::Minus } else { Sign::Absent };
+        Self { number, sign, currency: None, point: Point::Absent }
+    }
+}
+
 impl Numbers {
-    pub fn new(kind: &Type, factor: Option<NonZeroI64>, mark: Option<DecimalMark>) -> Self {
-        Self { kind: kind.clone(), factor, mark, currency: None }
+    pub fn new(kind: &Type, factor: Option<NonZeroI64>, options: &Options) -> Self {
+        let is_credit_negative = options.cr == Some(CreditSign::Negative);
+        Self {
+            kind: kind.clone(),
+            factor,
+            mark: options.decimal,
+            is_credit_negative,
+            currency: options.currency.clone(),
+        }
     }
 
-    pub fn parse(&mut self, text: &str) -> Result<Decimal> {
+    pub fn parse(&mut self, text: &str) -> Result<Amount> {
         if let Ok(whole) = text.parse::<i64>() {
-            return Ok(i128::from(whole).into());
+            return Ok(Decimal::from(i128::from(whole)).into());
         }
-        let Some(parts) = AMOUNT.captures(text) else { return self.parse_exponent(text) };
+        let Some(parts) = AMOUNT.captures(text) else { return self.parse_exponent(text).map(Amount::from) };
         for currency in ["currency", "currency_after"].into_iter().filter_map(|name| parts.name(name)) {
             let first = self.currency.get_or_insert_with(|| currency.as_str().into());
-            ensure!(first == currency.as_str(), "{text:?} is in another currency than the amounts in {first} above");
+            ensure!(
+                first == currency.as_str(),
+                "{text:?} is in another currency than {first}, which the others are in"
+            );
         }
         ensure!(
             !(parts["digits"].ends_with('.') && parts["after"].trim_start().starts_with('-')),
@@ -61,13 +104,37 @@ impl Numbers {
         );
         let around = [&parts["before"], &parts["after"]].concat();
         let around = self.currency.as_ref().map_or(around.clone(), |currency| around.replace(currency, ""));
-        let is_negative = match String::from_iter(around.split_whitespace()).to_uppercase().as_str() {
-            "" | "+" | "CR" => false,
-            "-" | "−" | "–" | "()" | "DR" => true,
+        let (sign, is_negative) = match String::from_iter(around.split_whitespace()).to_uppercase().as_str() {
+            "" => (Sign::Absent, false),
+            "+" => (Sign::Plus, false),
+            "-" | "−" | "–" | "()" => (Sign::Minus, true),
+            "CR" => (Sign::Credit, self.is_credit_negative),
+            "DR" => (Sign::Debit, !self.is_credit_negative),
             _ => return Err(self.no_number(text)),
         };
-        let number = self.parse_digits(&parts["digits"], text)?;
-        Ok(Decimal { digits: if is_negative { -number.digits } else { number.digits }, ..number })
+        let digits = &parts["digits"];
+        let number = self.parse_digits(digits, text)?;
+        let point = match with_mark(digits, '.').filter(|_| digits.contains('.')) {
+            None => Point::Absent,
+            Some(_) if self.mark.is_none() && with_mark(digits, ',').is_some() => Point::Doubtful,
+            Some(_) => Point::Decimal,
+        };
+        let currency = parts.name("currency").or(parts.name("currency_after")).map(|found| found.as_str().into());
+        let number = Decimal { digits: if is_negative { -number.digits } else { number.digits }, ..number };
+        Ok(Amount { number, sign, currency, point })
+    }
+
+    /// Reads a sheet's number. Binary arithmetic leaves noise in a difference: 70 - 68.82 is saved as 1.18000000000001.
+    pub fn parse_cell(&self, text: &str) -> Result<Amount> {
+        /// The noise of a difference of amounts below a hundred million lies beyond so many places.
+        const SURE_PLACES: u8 = 7;
+        let number = Decimal::parse(text).ok_or_else(|| anyhow!("the number is too small"))?;
+        let places = self.kind.scale() + self.factor.map_or(0, |factor| factor.unsigned_abs().ilog10() as u8);
+        let rounded = number.rounded(SURE_PLACES as i8).map_or(number, Decimal::trimmed);
+        // Noise fills all the digits that a spreadsheet keeps, as a small number that was typed does not.
+        let is_noise =
+            number.digits.unsigned_abs() >= 10u128.pow(11) && places + 3 <= SURE_PLACES && rounded.scale <= places;
+        Ok(if is_noise { rounded } else { number }.into())
     }
 
     /// Refuses money in a column of whole numbers, unless the mapping states the unit.
@@ -137,6 +204,10 @@ impl Numbers {
             anyhow!("{text:?} is not a number")
         }
     }
+}
+
+pub fn absolute(number: Decimal) -> Decimal {
+    Decimal { digits: number.digits.saturating_abs(), ..number }
 }
 
 /// Reads digits with this decimal mark. One other character may part them in threes, or in India's twos and a last three.

@@ -12,6 +12,16 @@ pub struct Options {
     /// The zone of times that have no offset, such as Europe/London [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = time_zone, help_heading = HEADING)]
     pub time_zone: Option<TimeZone>,
+    /// Which of its two instants a local time is, if the clocks of --time-zone repeat it [default: refuse it]
+    #[arg(long, value_enum, value_name = "WHICH", help_heading = HEADING)]
+    pub repeated_hour: Option<RepeatedHour>,
+    /// The first of the hundred years in which a year of two digits lies
+    /// [default: 1969, but refuse one that is over five years ahead]
+    #[arg(long, value_name = "YEAR", value_parser = clap::value_parser!(u16).range(1..=9899), help_heading = HEADING)]
+    pub years_from: Option<u16>,
+    /// Take a year such as 1447 or 2569 as it is written, and not for one of another calendar
+    #[arg(long, help_heading = HEADING)]
+    pub gregorian: bool,
     // With this, a file can hold any time as a number. It is off because a spreadsheet's date, such as 46085, would become
     // a time in 1970. Turn it on if a program wrote the file. See journal/2027-01-08-an-import-checks-and-gathers-first.md.
     /// Take every whole number in a column of times as seconds since 1970
@@ -22,6 +32,13 @@ pub struct Options {
     /// What stands before the decimals of a number
     #[arg(long, value_enum, value_name = "MARK", help_heading = HEADING)]
     pub decimal: Option<DecimalMark>,
+    /// The sign of an amount that is marked CR. One that is marked DR has the other
+    /// [default: positive, but refuse it among amounts with no sign]
+    #[arg(long, value_enum, value_name = "SIGN", help_heading = HEADING)]
+    pub cr: Option<CreditSign>,
+    /// The currency of all the amounts, as the file writes it, if only some of them name it
+    #[arg(long, value_name = "SIGN", help_heading = HEADING)]
+    pub currency: Option<String>,
     /// The encoding of a CSV file with no byte order mark, such as windows-1252 [default: UTF-8]
     #[arg(long, value_name = "NAME", value_parser = encoding, help_heading = HEADING)]
     pub encoding: Option<&'static Encoding>,
@@ -72,6 +89,22 @@ pub enum DecimalMark {
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum RepeatedHour {
+    /// Before the clocks go back
+    Earlier,
+    /// After they have gone back
+    Later,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum CreditSign {
+    /// As an amount with no sign
+    Positive,
+    /// As a refund among a card's charges
+    Negative,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Totals {
     /// Leave it out
     Skip,
@@ -85,8 +118,13 @@ impl Options {
         Self {
             dates: self.dates.or(saved.dates),
             time_zone: self.time_zone.or(saved.time_zone),
+            repeated_hour: self.repeated_hour.or(saved.repeated_hour),
+            years_from: self.years_from.or(saved.years_from),
+            gregorian: self.gregorian || saved.gregorian,
             unix_seconds: self.unix_seconds || saved.unix_seconds,
             decimal: self.decimal.or(saved.decimal),
+            cr: self.cr.or(saved.cr),
+            currency: self.currency.or(saved.currency),
             encoding: self.encoding.or(saved.encoding),
             separator: self.separator.or(saved.separator),
             sheet: self.sheet.or(saved.sheet),

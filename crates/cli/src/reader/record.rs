@@ -1,20 +1,10 @@
 //! One record of a CSV file, or one row of a sheet.
 
 use anyhow::{Result, bail};
-use regex::bytes::Regex;
-use std::{ops::Range, sync::LazyLock};
+use std::ops::Range;
+use unicode_normalization::UnicodeNormalization;
 
 pub const NOT_UTF_8: &str = "this is not UTF-8; name the file's encoding, as in --encoding windows-1252";
-
-static TOTALS_LABEL: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?ix) ^\W* (
-        (grand\ |sub-?\ ?)? total(s|e|es)? | totaa?l\ \w+ | totaal | totaux | sum | summa | somme | razem
-        | (gesamt|zwischen|end)? summe | gesamt
-        | (opening|closing|beginning|ending)\ balance | balance\ (brought|carried)\ forward
-        | (anfangs|end|schluss)? saldo | (alter\ |neuer\ )? kontostand | solde
-    ) [\W\d]*$";
-    Regex::new(pattern).expect("the pattern is sound")
-});
 
 #[derive(Clone, Default)]
 pub struct Record {
@@ -25,6 +15,8 @@ pub struct Record {
     /// Where it starts, counted from 1.
     pub line: u64,
     pub last_line: u64,
+    /// The file ends in its last field, with neither a closing quote nor a line end.
+    pub is_unterminated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,9 +56,13 @@ impl Record {
         }
     }
 
-    /// The fields that hold more than spaces.
+    /// Whether the field holds more than spaces.
+    pub fn is_filled(&self, field: usize) -> bool {
+        !self.bytes(field).trim_ascii().is_empty()
+    }
+
     pub fn filled_fields(&self) -> impl DoubleEndedIterator<Item = usize> {
-        (0..self.len()).filter(|&field| !self.bytes(field).trim_ascii().is_empty())
+        (0..self.len()).filter(|&field| self.is_filled(field))
     }
 
     /// The number of fields up to the last that is filled.
@@ -92,18 +88,13 @@ impl Record {
                 || bytes.get(..3).is_some_and(|start| start.eq_ignore_ascii_case(b"sum"))
         })
     }
-
-    /// The field that says "Total" or the like, if no other has words.
-    pub fn totals_label(&self) -> Option<usize> {
-        let mut worded = self.worded_fields();
-        worded.next().filter(|&field| worded.next().is_none() && TOTALS_LABEL.is_match(self.bytes(field)))
-    }
 }
 
-/// Names and labels are compared without regard to letter case, and to spaces, hyphens or underscores between words.
+/// Names and labels are compared without regard to letter case, to how accents are encoded, and to spaces, hyphens or
+/// underscores between words.
 pub fn is_alike(one: &str, other: &str) -> bool {
     fn letters(text: &str) -> impl Iterator<Item = char> {
-        let words = text.split_whitespace().flat_map(|word| word.chars().chain([' ']));
+        let words = text.split_whitespace().flat_map(|word| word.nfc().chain([' ']));
         words.map(|letter| if matches!(letter, '_' | '-') { ' ' } else { letter }).flat_map(char::to_lowercase)
     }
     letters(one).eq(letters(other))

@@ -1,3 +1,7 @@
+mod cells;
+mod lines;
+mod values;
+
 use super::*;
 use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook};
 use troth_model::Datum;
@@ -8,6 +12,10 @@ const CLEAN_ROWS: [&str; 2] = ["1|gift|25.50|2026-03-04|März", "2|fee|3.00|2026
 
 /// Each row with `|` between its values. A bad line, or an error that ends the reading, is its message after `!`.
 fn read(columns: &str, mapping: &str, file: impl AsRef<[u8]>) -> Vec<String> {
+    read_with_notes(columns, mapping, file).0
+}
+
+fn read_with_notes(columns: &str, mapping: &str, file: impl AsRef<[u8]>) -> (Vec<String>, Vec<String>) {
     let mut schema = troth_sql::Schema::new();
     schema.read(&format!("CREATE TYPE kind AS ENUM ('gift', 'fee'); CREATE TABLE t ({columns});")).unwrap();
     let catalogue = schema.finish();
@@ -16,16 +24,17 @@ fn read(columns: &str, mapping: &str, file: impl AsRef<[u8]>) -> Vec<String> {
         let data = table.declared().iter().zip(row).map(|(column, value)| Datum::new(&column.kind, value.cell()));
         Vec::from_iter(data.map(|datum| datum.to_string())).join("|")
     };
-    let mut all = Vec::new();
+    let (mut all, mut notes) = (Vec::new(), Vec::new());
     let ended = Mapping::parse(mapping, table).and_then(|mapping| {
         let mut rows = Rows::open(file.as_ref(), table, &mapping, &std::env::temp_dir())?;
         while rows.advance()? {
             all.push(rows.row().map_or_else(|why| format!("!{why:#}"), show));
         }
-        Ok(())
+        notes = rows.notes();
+        rows.check_columns()
     });
     all.extend(ended.err().map(|why| format!("!{why:#}")));
-    all
+    (all, notes)
 }
 
 /// An expected text that starts with `!` need only be part of a message.
@@ -170,7 +179,7 @@ fn money_goes_in_a_column_of_whole_numbers_only_with_its_unit() {
     expect_values("BIGINT", "", cases);
     let cases = "50 => 5000; 12.5 => 1250; £0.29 => 29; 0.125 => !round it; 92233720368547759 => !64 bits";
     expect_values("BIGINT", "columns.v = { from = 'v', multiply = 100 }", cases);
-    expect(read("v NUMERIC(9, 2) PRIMARY KEY", "", "v\n£1\n2\n$3\n"), &["1.00", "2.00", "!another currency"]);
+    expect(read("v NUMERIC(9, 2) PRIMARY KEY", "", "v\n£1\n£2\n$3\n"), &["1.00", "2.00", "!another currency"]);
 }
 
 #[test]
@@ -200,7 +209,7 @@ fn no_multiple_passes_for_a_currency_and_no_dash_for_cents_passes_for_a_sign() {
 fn a_time_without_an_offset_is_in_the_stated_zone() {
     let cases = "2026-07-01 12:30 AM => 2026-06-30T23:30:00Z; 1 Jan 2026, 1:02:03.5 pm => 2026-01-01T13:02:03.5Z; \
                  2026-07-01T12:00:00Z => 2026-07-01T12:00:00Z; 2026/07/01 12:00 -0500 => 2026-07-01T17:00:00Z; \
-                 2026-10-25 01:30 => 2026-10-25T01:30:00Z; 1782907200 => 2026-07-01T12:00:00Z; 2026-07-01 12:00 BST => !not a";
+                 2026-03-29 01:30 => 2026-03-29T01:30:00Z; 1782907200 => 2026-07-01T12:00:00Z; 2026-07-01 12:00 BST => !not a";
     expect_values("TIMESTAMPTZ", "time-zone = 'Europe/London'", cases);
     expect_values("DATE", "time-zone = 'Asia/Tokyo'", "2026-07-01 00:30 => 2026-07-01");
 }
@@ -259,7 +268,7 @@ fn made_ids_depend_on_the_values_and_on_earlier_equal_lines_alone() {
     };
     let ids = ["7759753559812624807|7|5.00", "2592869682109292607|7|5.00", "4724672865445501107|7|6.00"];
     assert_eq!(rows("BIGINT", "a\n5\n5\n6\n"), ids);
-    assert_eq!(rows("BIGINT", "b;a\nx;6,0\ny;£5\nz;5.00\n"), [ids[2], ids[0], ids[1]]);
+    assert_eq!(rows("BIGINT", "b;a\nx;£6,0\ny;£5\nz;£5.00\n"), [ids[2], ids[0], ids[1]]);
     assert_eq!(
         [rows("UUID", "a\n5\n"), rows("TEXT", "a\n5\n")],
         [["343e5fc2-2548-4dda-ae08-c1b50d3732f0|7|5.00"], ["343e5fc22548adda6e08c1b50d3732f0|7|5.00"]]

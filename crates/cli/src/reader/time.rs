@@ -1,8 +1,11 @@
 //! Dates and times as files have them. Each is rewritten in ISO 8601, and then read as SQL reads it.
 
-use super::options::{Dates, Options};
+use super::options::{Dates, Options, RepeatedHour};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use jiff::{Timestamp, tz::Offset};
+use jiff::{
+    Timestamp,
+    tz::{AmbiguousOffset, Offset},
+};
 use regex::{Captures, Regex};
 use std::sync::LazyLock;
 use troth_model::{
@@ -47,35 +50,45 @@ pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
         return kind.fit(seconds.into()).with_context(outside);
     }
     let iso = match number {
-        Some(number) => from_number(text, number, options.dates),
-        None if let Some(value) = read_iso(text, kind, options) => return Ok(value),
+        Some(number) => from_number(text, number, options),
+        None if let Some(value) = read_iso(text, kind, options)? => return Ok(value),
         None => match DATE_AND_TIME.captures(text) {
-            Some(parts) => from_parts(&parts, options.dates),
+            Some(parts) => from_parts(&parts, options),
             None => Err(anyhow!("is not a {kind}: write it as 2026-03-01 or 2026-03-01T12:00:00Z")),
         },
     };
-    let value = read_iso(&iso.map_err(|flaw| anyhow!("{text:?} {flaw}"))?, kind, options);
+    let value = read_iso(&iso.map_err(|flaw| anyhow!("{text:?} {flaw}"))?, kind, options)?;
     let hint = if options.dates.is_some() { "; is --dates right?" } else { "" };
     value.with_context(|| format!("{text:?} names a day or a time of day that does not exist{hint}"))
 }
 
-fn read_iso(text: &str, kind: &Type, options: &Options) -> Option<Value> {
+/// Returns `None` if the text is no such time.
+fn read_iso(text: &str, kind: &Type, options: &Options) -> Result<Option<Value>> {
     let is_instant = matches!(kind, Type::Time | Type::PreciseTime { has_zone: true, .. });
     let has_offset = || text.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-', 'z', 'Z', 'u', 'U']));
     let Some(zone) = options.time_zone.as_ref().filter(|_| is_instant && !has_offset()) else {
-        return kind.parse_literal(text);
+        return Ok(kind.parse_literal(text));
     };
-    let local = WrittenTime::parse(text)?.without_zone();
-    let seconds = time::checked(local.floor())?;
-    // As in PostgreSQL, a time that the clocks skip or repeat is the later of its two readings.
-    let instant = zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(Timestamp::from_second(seconds).ok()?)).later();
-    let offset = i128::from(seconds - instant.ok()?.as_second());
-    kind.fit(local.apply(Operator::Subtract, offset.into()).ok()?)
+    let Some(local) = WrittenTime::parse(text).map(|written| written.without_zone()) else { return Ok(None) };
+    let Some(Ok(clock)) = time::checked(local.floor()).map(Timestamp::from_second) else { return Ok(None) };
+    let readings = zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(clock));
+    let is_repeated = matches!(readings.offset(), AmbiguousOffset::Fold { .. }) && text.contains(':');
+    let instant = match options.repeated_hour {
+        Some(RepeatedHour::Earlier) if is_repeated => readings.earlier(),
+        None if is_repeated && !options.verbatim => bail!(
+            "the clocks show {text} twice, before and after they go back; write its offset, or give --repeated-hour \
+             earlier or --repeated-hour later"
+        ),
+        // As in PostgreSQL, a time that the clocks skip is read by the offset from before.
+        _ => readings.later(),
+    };
+    let offset = instant.ok().map(|instant| i128::from(clock.as_second() - instant.as_second()));
+    Ok(offset.and_then(|offset| kind.fit(local.apply(Operator::Subtract, offset.into()).ok()?)))
 }
 
-fn from_number(text: &str, number: Decimal, order: Option<Dates>) -> Result<String> {
+fn from_number(text: &str, number: Decimal, options: &Options) -> Result<String> {
     let is_whole = text.bytes().all(|byte| byte.is_ascii_digit());
-    match order {
+    match options.dates {
         // Spreadsheets disagree about the days before March 1900.
         Some(Dates::Serial) if (61..1_000_000).contains(&number.floor()) => {
             let days: f64 = number.to_string().parse()?;
@@ -84,7 +97,7 @@ fn from_number(text: &str, number: Decimal, order: Option<Dates>) -> Result<Stri
         }
         Some(order @ (Dates::Dmy | Dates::Mdy | Dates::Ymd)) if is_whole && text.len() == 8 => {
             let (first, rest) = text.split_at(if order == Dates::Ymd { 4 } else { 2 });
-            let iso = date([first, &rest[..2], &rest[2..]], Some(order))?;
+            let iso = date([first, &rest[..2], &rest[2..]], options)?;
             // Otherwise 20120304 would pass for 20 December 304.
             Some(iso).filter(|iso| matches!(&iso[..2], "19" | "20")).context("is not in the order that --dates states")
         }
@@ -100,7 +113,7 @@ fn from_number(text: &str, number: Decimal, order: Option<Dates>) -> Result<Stri
     }
 }
 
-fn from_parts(parts: &Captures, order: Option<Dates>) -> Result<String> {
+fn from_parts(parts: &Captures, options: &Options) -> Result<String> {
     let part = |name| parts.name(name).map(|found| found.as_str());
     let names = if part("first").is_some() { ["first", "second", "third"] } else { ["day", "month", "year"] };
     let has_name = names.iter().any(|&name| parts[name].starts_with(char::is_alphabetic));
@@ -108,7 +121,7 @@ fn from_parts(parts: &Captures, order: Option<Dates>) -> Result<String> {
         has_name || part("gap") == part("second_gap"),
         "has unlike marks between its parts: write it as 2026-03-01"
     );
-    let date = date(names.map(|name| &parts[name]), order)?;
+    let date = date(names.map(|name| &parts[name]), options)?;
     let Some(hour) = part("hour") else { return Ok(date) };
     let hour = match (hour.parse::<u8>()?, part("half")) {
         (hour, None) => hour,
@@ -127,9 +140,9 @@ fn from_parts(parts: &Captures, order: Option<Dates>) -> Result<String> {
 /// A date's own form tells its order if it starts with a full year, or names its month and has a full year.
 ///
 /// A day above 12 would tell it too, but only for that line, and a file is read in one way throughout.
-fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<String> {
+fn date([first, second, third]: [&str; 3], options: &Options) -> Result<String> {
     let is_name = |part: &str| part.starts_with(char::is_alphabetic);
-    let (year, month, day) = match stated {
+    let (year, month, day) = match options.dates {
         None if is_name(first) && third.len() < 4 => {
             bail!("gives its month by name, but the last number may not be the year; give --dates mdy if it is")
         }
@@ -152,10 +165,24 @@ fn date([first, second, third]: [&str; 3], stated: Option<Dates>) -> Result<Stri
             bail!("has a year that may be a time of day: write it as 2026-03-01")
         }
         (4, Ok(year)) => year,
-        (2, Ok(year)) => year + if year < 69 { 2000 } else { 1900 },
+        (2, Ok(year)) => full_year(year, options.years_from)?,
         _ => bail!("has no year of two or four digits where one is expected"),
     };
     Ok(format!("{year:04}-{month:02}-{day:0>2}"))
+}
+
+/// The year that ends in these two digits. The clock decides only whether it is refused, and never which it is.
+fn full_year(short: u16, first: Option<u16>) -> Result<u16> {
+    /// A date that is further ahead is as likely to be one of birth.
+    const YEARS_AHEAD_MAX: i16 = 5;
+    let start = first.unwrap_or(1969);
+    let year = start + (short + 100 - start % 100) % 100;
+    ensure!(
+        first.is_some() || year as i16 <= Offset::UTC.to_datetime(Timestamp::now()).year() + YEARS_AHEAD_MAX,
+        "may be in {} or in {year}: write the year in full, or give --years-from with the earliest that the file can mean",
+        year - 100
+    );
+    Ok(year)
 }
 
 /// Whether a whole number has ten digits, no sign or leading zero, and no reading as YYYYMMDDHH in 1900 to 2099.

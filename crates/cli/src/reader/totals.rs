@@ -1,61 +1,186 @@
-//! Tells a file's rows of totals from its data.
+//! Tells a file's rows of totals and balances from its data.
+//!
+//! A label alone does not settle it, since firms are named "Total" and "Summa". Nor does a sum alone, since a gift of 20
+//! may follow two of 10. A row of totals has two signs of these three: such a word, a sum, and a gap where the rows above
+//! have a value.
 
-use super::{Rows, field::Field, options::Totals, place};
-use anyhow::{Result, ensure};
-use troth_model::Value;
+use super::{field::Field, is_identifier, options::Totals, place, record::Record};
+use anyhow::{Result, bail};
+use regex::bytes::Regex;
+use std::sync::LazyLock;
+use troth_model::{Decimal, Operator, Table};
 
-impl Rows<'_> {
-    /// A row of totals has a label such as "Total", or else lacks what the other rows have and holds the sum of a column.
-    pub(super) fn is_totals(&mut self, is_readable: bool) -> bool {
-        if self.options.totals.map_or(self.options.verbatim, |totals| totals == Totals::Keep) {
-            return false;
-        }
-        let label = self.record.totals_label();
-        if is_readable && self.has_own_key(label) {
-            return false;
-        }
-        let is_incomplete = if is_readable {
-            self.are_all_dated && !self.is_dated()
-        } else {
-            self.record.bytes(0).is_empty() && self.record.worded_fields().next().is_none()
-        };
-        label.is_some() || is_incomplete && self.rows_read >= 2 && self.holds_a_sum()
+const WORDS: &str = r"(sub-?\ ?)? total(s|e|es)? | totaal | totaux | sum | summa | somme | razem
+    | (gesamt|zwischen|end)? summe | gesamt | saldo | kontostand | solde";
+/// What may follow a label: a period or a date.
+const PERIOD: &str = r"( [\W\d] | \b ( for|of|as|at|on|to|the|this|date|day|week|month|quarter|year|period|page
+    | (jan|febr?)(uary)? | mar(ch)? | apr(il)? | may | june? | july? | aug(ust)? | (sept?|nov|dec)(ember)? | oct(ober)?
+    ) \b | \d(st|nd|rd|th) | q[1-4] )*";
+
+static WORD: LazyLock<Regex> = LazyLock::new(|| regex(&format!(r"\b( {WORDS} | balance )\b")));
+/// A whole field that names a total.
+static LABEL: LazyLock<Regex> = LazyLock::new(|| {
+    let kinds = "grand|overall|net|running|page|day|daily|week|weekly|month|monthly|quarterly|year|yearly|annual";
+    regex(&format!(r"^\W* ( (({kinds})\ )? ({WORDS}) | totaa?l\ \w+ ) {PERIOD} $"))
+});
+/// Those of the labels that could be a payee's name.
+static PAYEE: LazyLock<Regex> =
+    LazyLock::new(|| regex(r"^\W* (totale? | totaal | sum | summa | somme | razem) (\b|\d)"));
+/// A whole field that names a balance, as no payee is named.
+static BALANCE: LazyLock<Regex> = LazyLock::new(|| {
+    regex(&format!(
+        r"^\W* ( (opening|closing|beginning|starting|ending|previous)\ balance
+            | (bal(ance|\.)?\ )? ( (brought|carried)\ (forward|fwd|down) | [bc]/(f|d|fwd) )
+            | (anfangs|end|schluss)saldo | (alter|neuer)\ kontostand ) {PERIOD} $"
+    ))
+});
+
+/// A row in the middle of a file seldom holds the sum of so many rows by chance.
+const TELLING_ROWS: u64 = 5;
+
+fn regex(pattern: &str) -> Regex {
+    Regex::new(&format!("(?ix){pattern}")).expect("the pattern is sound")
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    Data,
+    Totals,
+    /// It is a sound row with the label of a total.
+    Either,
+}
+
+/// What the rows so far have in common, and their sums.
+pub struct Tally<'a> {
+    table: &'a Table,
+    /// The places among the fields of those that hold amounts.
+    amounts: Vec<usize>,
+    /// The places of the other fields that every row has filled.
+    always_filled: Vec<usize>,
+    whole: Sums,
+    /// Since the last row of totals.
+    section: Sums,
+}
+
+#[derive(Clone)]
+struct Sums {
+    rows: u64,
+    /// For each field that holds amounts.
+    sums: Vec<Figures>,
+}
+
+/// The ways in which an amount is added up: net, without its sign, the money coming in, and the money going out.
+type Figures = [Decimal; 4];
+
+impl<'a> Tally<'a> {
+    pub fn new(table: &'a Table, fields: &[Field]) -> Self {
+        let (amounts, always_filled): (Vec<_>, _) = (0..fields.len())
+            .filter(|&n| !fields[n].is_constant())
+            .partition(|&n| fields[n].reads_amounts() && !is_identifier(table, fields[n].place));
+        let sums = Sums::new(amounts.len());
+        Self { table, amounts, always_filled, whole: sums.clone(), section: sums }
     }
 
-    /// Fails unless the record, which looks like a row of totals, may be left out.
-    pub(super) fn skip_totals(&mut self, is_readable: bool) -> Result<()> {
-        // Firms are named "Total Fitness" and the like.
-        let may_name_a_firm = self.record.totals_label().is_some_and(|label| {
-            self.record.bytes(label).get(..5).is_some_and(|start| start.eq_ignore_ascii_case(b"total"))
-        });
-        ensure!(
-            !(may_name_a_firm && is_readable && self.is_dated()) || self.holds_a_sum(),
-            "this may be data or a row of totals; give --totals keep, and leave out any rows of totals by [except] in \
-             a --mapping"
-        );
-        ensure!(
-            self.options.totals == Some(Totals::Skip),
-            "this looks like a row of totals; give --totals skip to leave such rows out, or --totals keep if it is data"
-        );
-        Ok(())
+    /// Counts the record, which the fields have just read, as data.
+    pub fn add(&mut self, fields: &[Field], record: &Record) {
+        self.always_filled.retain(|&n| fields[n].is_filled(record));
+        for sums in [&mut self.whole, &mut self.section] {
+            sums.add(self.amounts.iter().map(|&n| figures(&fields[n])));
+        }
+    }
+
+    pub fn end_section(&mut self) {
+        self.section = Sums::new(self.amounts.len());
+    }
+
+    /// Judges the record that the fields have just read.
+    pub fn judge(&self, fields: &[Field], record: &Record, is_readable: bool, is_last: bool) -> Verdict {
+        let mut worded = record.worded_fields();
+        let label = worded.next().filter(|&field| worded.next().is_none() && LABEL.is_match(record.bytes(field)));
+        let balance = record.filled_fields().find(|&field| BALANCE.is_match(record.bytes(field)));
+        if is_readable && self.has_own_key(fields, record, label.or(balance)) {
+            return Verdict::Data;
+        }
+        let usual = || self.always_filled.iter().map(|&n| &fields[n]);
+        let gaps = || usual().filter(|field| !field.is_filled(record));
+        let lacks_date = gaps().any(|field| field.column.kind.is_time());
+        let is_incomplete = lacks_date || !is_readable && gaps().next().is_some();
+        if balance.is_some() || label.is_some_and(|label| is_incomplete || !PAYEE.is_match(record.bytes(label))) {
+            return Verdict::Totals;
+        }
+        let summed = [&self.whole, &self.section]
+            .into_iter()
+            .find(|sums| sums.are_held_by(self.amounts.iter().map(|&n| figures(&fields[n]))));
+        let is_totals = match summed.map_or(0, |sums| sums.rows) {
+            0 => false,
+            1 => is_last && label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total")),
+            rows => {
+                let is_bare = usual().all(|field| !field.is_filled(record));
+                record.filled_fields().any(|field| WORD.is_match(record.bytes(field)))
+                    || gaps().next().is_some() && (lacks_date || is_bare || is_last || rows >= TELLING_ROWS)
+            }
+        };
+        match label {
+            _ if is_totals => Verdict::Totals,
+            Some(_) if is_readable => Verdict::Either,
+            // The label stands in place of a date or a number.
+            Some(label) if !fields.iter().any(|f| f.column.kind.is_text() && f.sources.contains(&label)) => {
+                Verdict::Totals
+            }
+            _ => Verdict::Data,
+        }
     }
 
     /// Whether the record gives a key in other fields than its `label`.
-    fn has_own_key(&self, label: Option<usize>) -> bool {
+    fn has_own_key(&self, fields: &[Field], record: &Record, label: Option<usize>) -> bool {
         let is_key = |field: &&Field| self.table.primary_key.iter().any(|&column| place(column) == field.place);
-        let is_given = |&source: &usize| Some(source) != label && !self.record.bytes(source).is_empty();
-        self.layout.fields.iter().filter(is_key).any(|field| !field.is_constant() && field.sources.iter().all(is_given))
+        let is_given = |&source: &usize| Some(source) != label && !record.bytes(source).is_empty();
+        fields.iter().filter(is_key).any(|field| !field.is_constant() && field.sources.iter().all(is_given))
+    }
+}
+
+impl Verdict {
+    /// Fails if the record may be neither stored nor left out.
+    pub fn is_left_out(self, option: Option<Totals>) -> Result<bool> {
+        match (self, option) {
+            (Self::Data, _) | (_, Some(Totals::Keep)) => Ok(false),
+            (Self::Totals, Some(Totals::Skip)) => Ok(true),
+            (Self::Totals, None) => bail!(
+                "this looks like a row of totals; give --totals skip to leave such rows out, or --totals keep if it is \
+                 data"
+            ),
+            (Self::Either, _) => bail!(
+                "this may be data or a row of totals; give --totals keep, and leave out any rows of totals by [except] \
+                 in a --mapping"
+            ),
+        }
+    }
+}
+
+impl Sums {
+    fn new(fields: usize) -> Self {
+        Self { rows: 0, sums: vec![[0.into(); 4]; fields] }
     }
 
-    pub(super) fn is_dated(&self) -> bool {
-        let times = self.layout.fields.iter().filter(|field| field.column.kind.is_time());
-        times.flat_map(|field| &field.sources).any(|&source| !self.record.bytes(source).is_empty())
+    fn add(&mut self, row: impl Iterator<Item = Figures>) {
+        self.rows += 1;
+        for (sum, figure) in self.sums.iter_mut().flatten().zip(row.flatten()) {
+            // No field can hold a sum that overflows, so it does not matter what is kept in its place.
+            *sum = sum.apply(Operator::Add, figure).unwrap_or(*sum);
+        }
     }
 
-    fn holds_a_sum(&mut self) -> bool {
-        let mut numbers = self.layout.fields.iter_mut().filter(|field| field.column.kind.is_number());
-        numbers.any(|field| {
-            matches!(field.read(&self.record), Ok(Value::Int(n)) if n != 0 && i128::from(n) == self.sums[field.place])
+    fn are_held_by(&self, row: impl Iterator<Item = Figures>) -> bool {
+        self.sums.iter().zip(row).any(|(sums, [net, _, credit, debit])| {
+            // A payment of 20 is not the total of two gifts of 10, so the row's own amount keeps its sign.
+            let mut pairs = sums.iter().zip([net, net, credit, debit]);
+            pairs.any(|(sum, figure)| figure.digits != 0 && figure.compare(*sum).is_eq())
         })
     }
+}
+
+fn figures(field: &Field) -> Figures {
+    let [credit, debit] = field.sides();
+    let net = credit.apply(Operator::Subtract, debit).unwrap_or(0.into());
+    [net, super::number::absolute(net), credit, debit]
 }

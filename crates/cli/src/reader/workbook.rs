@@ -2,6 +2,7 @@
 //!
 //! A cell is read by its value and not as it is shown, so its numbers and dates are never ambiguous.
 
+mod ods_drawings;
 mod ods_size;
 
 use super::{
@@ -9,7 +10,9 @@ use super::{
     record::{Form, Record},
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use calamine::{Data, ExcelDateTime, Reader, SheetType, SheetVisible, Sheets};
+use calamine::{Data, ExcelDateTime, ExcelDateTimeType, Range, Reader, SheetType, SheetVisible, Sheets};
+use jiff::SignedDuration;
+use quick_xml::events::Event;
 use std::{
     fs::File,
     io::{self, Read, Seek},
@@ -28,7 +31,11 @@ const UNPACKED_BYTES_MAX: u64 = 1 << 30;
 const ZIP_START: [u8; 4] = *b"PK\x03\x04";
 const COMPOUND_FILE_START: [u8; 4] = *b"\xd0\xcf\x11\xe0";
 
-type Workbook = Sheets<Arc<File>>;
+struct Workbook {
+    sheets: Sheets<Arc<File>>,
+    /// The program that wrote it asks for its formulas to be computed when it is opened.
+    awaits_computing: bool,
+}
 
 /// The library's stream of cells borrows its workbook, so a thread owns both.
 pub struct Sheet {
@@ -47,13 +54,13 @@ impl Sheet {
         // An archive is read from its end, which a pipe does not allow.
         let mut copy = tempfile::tempfile_in(dir)?;
         io::copy(&mut bytes, &mut copy)?;
-        check_archive(&copy).context("the workbook cannot be read")?;
+        let (mut copy, awaits_computing) = prepare(copy, dir).context("the workbook cannot be read")?;
         copy.rewind()?;
         let (sender, rows) = mpsc::sync_channel(256);
         let options = options.clone();
         thread::spawn(move || {
             let send = |record| sender.send(Ok(Some(record))).map_or(ControlFlow::Break(()), ControlFlow::Continue);
-            drop(sender.send(read_sheet(copy, &options, send).map(|()| None)));
+            drop(sender.send(read_sheet(copy, awaits_computing, &options, send).map(|()| None)));
         });
         Ok(Self { rows, has_ended: false })
     }
@@ -75,30 +82,56 @@ pub fn pad(record: &mut Record, width: usize) {
     record.fields.resize(width.max(record.filled_len()), (0..0, Form::Nothing));
 }
 
-/// Refuses an archive that is damaged or too large.
+/// Returns the file for the library to read, and whether it awaits computing. It refuses an archive that is damaged or too large.
 ///
 /// The library stops reading each part before its checksum, so it could take damaged digits for sound ones.
-fn check_archive(file: &File) -> Result<()> {
+fn prepare(file: File, dir: &Path) -> Result<(File, bool)> {
     let mut start = [0; 4];
     file.read_exact_at(&mut start, 0)?;
     if start != ZIP_START {
-        return Ok(());
+        return Ok((file, false));
     }
-    let mut archive = zip::ZipArchive::new(file)?;
+    let mut archive = zip::ZipArchive::new(&file)?;
     let mut room = UNPACKED_BYTES_MAX;
     for part in 0..archive.len() {
         room -= io::copy(&mut archive.by_index(part)?.take(room), &mut io::sink())?;
         ensure!(room > 0, "it unpacks to over {} GiB; save the sheet as CSV", UNPACKED_BYTES_MAX >> 30);
     }
-    if let Some(part) = archive.index_for_name("content.xml") {
+    if let Some(part) = archive.index_for_name(ods_drawings::CONTENT) {
         ods_size::check(io::BufReader::new(archive.by_index(part)?))?;
+        return Ok((ods_drawings::remove(&mut archive, dir)?, false));
     }
-    Ok(())
+    let awaits_computing = match archive.index_for_name("xl/workbook.xml") {
+        Some(part) => asks_to_be_computed(io::BufReader::new(archive.by_index(part)?))?,
+        None => false,
+    };
+    Ok((file, awaits_computing))
 }
 
-fn read_sheet(file: File, options: &Options, mut send: impl FnMut(Record) -> ControlFlow<()>) -> Result<()> {
-    let mut workbook = calamine::open_workbook_auto_from_rs(Arc::new(file))
+fn asks_to_be_computed(workbook_xml: impl io::BufRead) -> Result<bool> {
+    let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(workbook_xml), Vec::new());
+    loop {
+        buffer.clear();
+        match xml.read_event_into(&mut buffer)? {
+            Event::Start(tag) | Event::Empty(tag) if tag.local_name().as_ref() == "calcPr" => {
+                let flag = tag.try_get_attribute("fullCalcOnLoad")?;
+                return Ok(flag.is_some_and(|flag| matches!(&*flag.value, "1" | "true")));
+            }
+            Event::Eof => return Ok(false),
+            _ => {}
+        }
+    }
+}
+
+fn read_sheet(
+    file: File,
+    awaits_computing: bool,
+    options: &Options,
+    mut send: impl FnMut(Record) -> ControlFlow<()>,
+) -> Result<()> {
+    let sheets = calamine::open_workbook_auto_from_rs(Arc::new(file))
         .map_err(|_| anyhow!("this is no workbook that can be read; is it damaged, or protected by a password?"))?;
+    let mut workbook = Workbook { sheets, awaits_computing };
     let name = choose_sheet(&mut workbook, options.sheet.as_deref())?;
     let mut record = Record::default();
     let mut is_in_order = true;
@@ -132,12 +165,12 @@ fn read_sheet(file: File, options: &Options, mut send: impl FnMut(Record) -> Con
 
 fn choose_sheet(workbook: &mut Workbook, wanted: Option<&str>) -> Result<String> {
     if let Some(wanted) = wanted {
-        let names = workbook.sheet_names();
+        let names = workbook.sheets.sheet_names();
         let found = super::record::find_name(names.iter(), wanted).map(|place| names[place].clone());
         return found.with_context(|| format!("there is no sheet {wanted:?}; use one of: {}", names.join(", ")));
     }
     let mut filled = Vec::new();
-    for sheet in workbook.sheets_metadata().to_vec() {
+    for sheet in workbook.sheets.sheets_metadata().to_vec() {
         if sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible {
             visit_cells(workbook, &sheet.name, |_, _, _| {
                 filled.push(sheet.name.clone());
@@ -158,17 +191,33 @@ fn visit_cells(
     sheet: &str,
     mut visit: impl FnMut(usize, usize, &Data) -> ControlFlow<()>,
 ) -> Result<()> {
-    let Sheets::Xlsx(xlsx) = workbook else {
-        let range = workbook.worksheet_range(sheet)?;
+    let flaw = |what: &str| Data::Error(calamine::CellErrorType::Other(what.into()));
+    let uncomputed = flaw("a formula that was never computed");
+    let Sheets::Xlsx(xlsx) = &mut workbook.sheets else {
+        let mut range = workbook.sheets.worksheet_range(sheet)?;
+        if !matches!(workbook.sheets, Sheets::Ods(_)) {
+            for position in uncomputed_formulas(&workbook.sheets.worksheet_formula(sheet)?, &range) {
+                range.set_value(position, uncomputed.clone());
+            }
+        }
+        // The library decodes each 8 KB of an xls file's texts by itself, and so loses an emoji that lies on a boundary.
+        let garbled = flaw("a character that can be read only from xlsx or ods");
+        let is_xls = matches!(workbook.sheets, Sheets::Xls(_));
         let (top, left) = range.start().map_or((0, 0), |(row, column)| (row as usize, column as usize));
-        let _ = range.used_cells().try_for_each(|(row, column, cell)| visit(top + row, left + column, cell));
+        let _ = range.used_cells().try_for_each(|(row, column, cell)| {
+            let is_garbled = is_xls && matches!(cell, Data::String(text) if text.contains(char::REPLACEMENT_CHARACTER));
+            visit(top + row, left + column, if is_garbled { &garbled } else { cell })
+        });
         return Ok(());
     };
     let mut cells = xlsx.worksheet_cells_reader(sheet)?;
     while let Some(cell) = cells.next_cell_with_formula()? {
         let value = match Data::from(cell.value) {
             Data::Empty if cell.formula.is_none() => continue,
-            Data::Empty => Data::Error(calamine::CellErrorType::Other("a formula that was never computed".into())),
+            Data::Empty => uncomputed.clone(),
+            value if cell.formula.is_some() && workbook.awaits_computing && is_placeholder(&value) => {
+                uncomputed.clone()
+            }
             value => value,
         };
         if visit(cell.pos.0 as usize, cell.pos.1 as usize, &value).is_break() {
@@ -176,6 +225,22 @@ fn visit_cells(
         }
     }
     Ok(())
+}
+
+/// Whether a program that computes no formulas may have written this in place of a result.
+fn is_placeholder(result: &Data) -> bool {
+    match result {
+        Data::DateTime(time) => time.as_f64() == 0.0,
+        other => matches!(other.to_string().as_str(), "" | "0"),
+    }
+}
+
+/// An xls file has empty text in place of a missing result. A formula can also yield that, so it tells only if all do.
+fn uncomputed_formulas(formulas: &Range<String>, values: &Range<Data>) -> Vec<(u32, u32)> {
+    let (top, left) = formulas.start().unwrap_or_default();
+    let positions = formulas.used_cells().map(|(row, column, _)| (top + row as u32, left + column as u32));
+    let without_result = |at| values.get_value(at).filter(|value| value.to_string().is_empty()).map(|_| at);
+    positions.map(without_result).collect::<Option<_>>().unwrap_or_default()
 }
 
 fn text_of(cell: &Data) -> (String, Form) {
@@ -189,7 +254,13 @@ fn text_of(cell: &Data) -> (String, Form) {
             (format!("a spreadsheet keeps only {DIGITS} digits of {number}; give the cell as text"), Form::Error)
         }
         Data::DateTime(time) => time_text(time),
-        Data::Error(error) => (format!("the cell holds {error}; mend it, and save the workbook again"), Form::Error),
+        Data::DurationIso(text) if let Ok(time) = text.parse::<SignedDuration>() => {
+            let days = time.div_duration_f64(SignedDuration::from_hours(24));
+            time_text(&ExcelDateTime::new(days, ExcelDateTimeType::TimeDelta, false))
+        }
+        Data::Error(error) => {
+            (format!("the cell holds {error}; mend it in a spreadsheet, and save the workbook again"), Form::Error)
+        }
         other => (other.to_string(), Form::Text),
     }
 }

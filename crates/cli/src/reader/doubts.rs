@@ -1,0 +1,108 @@
+//! Doubts that no single value raises or settles, but only its whole column.
+
+use super::{
+    Options,
+    number::{Amount, Point, Sign},
+};
+use anyhow::{Result, bail};
+use std::fmt;
+use troth_model::{Datum, time};
+
+/// The first value of each kind that the column has had.
+#[derive(Default)]
+pub struct Doubts {
+    unsigned: Option<Example>,
+    credit: Option<Example>,
+    without_currency: Option<Example>,
+    with_currency: Option<(Example, String)>,
+    doubtful_point: Option<Example>,
+    has_decimal_point: bool,
+    /// With what else it could be.
+    odd_year: Option<(Example, &'static str)>,
+}
+
+struct Example {
+    line: u64,
+    text: String,
+}
+
+impl Doubts {
+    /// `is_signed` says that only its sign tells which way the money goes.
+    pub fn see_amount(&mut self, line: u64, text: &str, amount: &Amount, is_signed: bool) {
+        let example = || Example { line, text: text.into() };
+        match amount.point {
+            Point::Absent => {}
+            Point::Decimal => self.has_decimal_point = true,
+            Point::Doubtful => _ = self.doubtful_point.get_or_insert_with(example),
+        }
+        if amount.number.digits == 0 {
+            return;
+        }
+        match amount.sign {
+            Sign::Absent => _ = self.unsigned.get_or_insert_with(example),
+            Sign::Credit if is_signed => _ = self.credit.get_or_insert_with(example),
+            _ => {}
+        }
+        match &amount.currency {
+            Some(currency) => _ = self.with_currency.get_or_insert_with(|| (example(), currency.clone())),
+            None => _ = self.without_currency.get_or_insert_with(example),
+        }
+    }
+
+    pub fn see_time(&mut self, line: u64, text: &str, value: &Datum) {
+        /// The mean length of a Gregorian year. The ranges below need not be exact to the day.
+        const YEAR: i64 = 146_097 * time::DAY / 400;
+        let seconds = match *value {
+            Datum::Time(seconds) | Datum::Date(seconds) => seconds,
+            Datum::PreciseTime(microseconds) => microseconds / 1_000_000,
+            _ => return,
+        };
+        let other = match 1970 + seconds.div_euclid(YEAR) {
+            1300..1500 => "a date of the Hijri or the Persian calendar",
+            2400..2700 => "a date of the Thai calendar",
+            // A spreadsheet shows the numbers from 1990 to 2060 as these days.
+            1905 if ("1905-06-12"..="1905-08-21").contains(&text) => "a year in a cell that has the format of a date",
+            _ => return,
+        };
+        // A unix time names no year.
+        if text.len() == 8 || text.parse::<i64>().is_err() {
+            self.odd_year.get_or_insert_with(|| (Example { line, text: text.into() }, other));
+        }
+    }
+
+    /// Call it after the last value. A file whose fields are separated by commas is taken to have decimal points.
+    pub fn check(&self, options: &Options, is_comma_separated: bool) -> Result<()> {
+        if let (Some(credit), Some(unsigned), None) = (&self.credit, &self.unsigned, options.cr) {
+            bail!(
+                "{credit} may have the sign of {unsigned}, or the opposite one, as a refund among a card's charges \
+                 has; give --cr positive if it is the same, or --cr negative if it is the opposite"
+            );
+        }
+        if let (Some((named, currency)), Some(plain), None) =
+            (&self.with_currency, &self.without_currency, &options.currency)
+        {
+            bail!(
+                "{named} names a currency and {plain} does not, so they may differ; convert it, or give --currency \
+                 '{currency}' if all the amounts are in that"
+            );
+        }
+        if let Some(example) = &self.doubtful_point
+            && !(self.has_decimal_point || is_comma_separated || options.verbatim)
+        {
+            bail!(
+                "in {example}, the point may mark decimals or separate thousands; give --decimal point or --decimal \
+                 comma"
+            );
+        }
+        if let Some((example, other)) = self.odd_year.as_ref().filter(|_| !(options.gregorian || options.verbatim)) {
+            bail!("{example} may be {other}; write the date that is meant, or give --gregorian if it is as written");
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Example {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?} on line {}", self.text, self.line)
+    }
+}

@@ -1,0 +1,117 @@
+//! Every line and every cell is stored, left out by the user's own rule, or named.
+
+use super::{expect, read, read_with_notes};
+
+const BOOK: &str = "id BIGINT PRIMARY KEY DEFAULT 0, fund INT, day DATE, memo TEXT, n INT";
+const MAPPING: &str = "columns = { fund.value = 1, day = 'day', memo = 'memo', n = { from = 'n', absolute = true } }\n";
+const GIFT: &str = "0|1|2026-03-04|Gift|5";
+
+/// A file of so many gifts of 5, and then these lines.
+fn after_gifts(count: usize, lines: &str) -> String {
+    format!("day,memo,n\n{}{lines}\n", "2026-03-04,Gift,5\n".repeat(count))
+}
+
+#[test]
+fn a_payee_with_the_name_of_a_total_is_never_skipped() {
+    let skipping = format!("{MAPPING}totals = 'skip'");
+    for payee in ["TOTAL 4411", "Summa", "Somme 12", "Sum", "Razem"] {
+        let payment = format!("2026-03-05,{payee},-10");
+        expect(read(BOOK, &skipping, after_gifts(1, &payment)), &[GIFT, "!may be data"]);
+        expect(read(BOOK, &skipping, after_gifts(2, &payment)), &[GIFT, GIFT, "!may be data"]);
+        expect(read(BOOK, &skipping, after_gifts(1, &format!("{payment}x"))), &[GIFT, "!column n"]);
+        expect(read(BOOK, "totals = 'skip'", format!("memo,n\n{payee},-10\n")), &["!may be data"]);
+    }
+}
+
+#[test]
+fn each_line_that_is_left_out_as_totals_is_named() {
+    let file =
+        after_gifts(2, "2026-03-31,Subtotal,10\n2026-04-01,A,1\n2026-04-02,B,2\n2026-04-30,Subtotal,3\n,Total,13");
+    let (rows, notes) = read_with_notes(BOOK, &format!("{MAPPING}totals = 'skip'"), file);
+    expect(rows, &[GIFT, GIFT, "0|1|2026-04-01|A|1", "0|1|2026-04-02|B|2"]);
+    assert_eq!(notes, ["Left out as totals: line 4, lines 7 to 8."]);
+}
+
+#[test]
+fn a_total_or_a_balance_is_not_stored_whatever_its_label() {
+    let totals = ["Total for December", "Monthly total", "Relief fund: total received", "Balance in hand", ""];
+    let balances = ["Closing balance as at 31/12/2026", "Balance b/f", "Brought forward", "Bal c/fwd", "Saldo"];
+    let lines =
+        totals.map(|label| format!("{label},10")).into_iter().chain(balances.map(|label| format!("{label},77")));
+    for line in lines {
+        let file = after_gifts(2, &format!("2026-03-31,{line}"));
+        expect(read(BOOK, MAPPING, &file), &[GIFT, GIFT, "!--totals skip"]);
+        expect(read(BOOK, &format!("{MAPPING}totals = 'skip'"), &file), &[GIFT, GIFT]);
+    }
+    expect(read(BOOK, "", "memo,n\nAna,5\nBen,6\n,11\n"), &["0|||Ana|5", "0|||Ben|6", "!--totals skip"]);
+    expect(read(BOOK, MAPPING, "day,memo,n,account\n2026-03-31,Closing balance,7,Current\n"), &["!--totals skip"]);
+    let two_columns = "columns = { memo = 'memo', n = { from = 'in', minus = 'out' } }";
+    let file = "memo,in,out\nAna,5,\nFuel,,2\nTotals of the appeal,5,2\n";
+    expect(read(BOOK, two_columns, file), &["0|||Ana|5", "0|||Fuel|-2", "!--totals skip"]);
+}
+
+#[test]
+fn a_gift_that_happens_to_equal_a_sum_is_data() {
+    for memo in ["Gift", "", "Summer fair"] {
+        let file = after_gifts(2, &format!("2026-03-05,{memo},10\n2026-03-04,Gift,5"));
+        expect(read(BOOK, MAPPING, file), &[GIFT, GIFT, &format!("0|1|2026-03-05|{memo}|10"), GIFT]);
+    }
+    let file = after_gifts(2, "2026-03-05,Balance of the grant,70");
+    expect(read(BOOK, MAPPING, file), &[GIFT, GIFT, "0|1|2026-03-05|Balance of the grant|70"]);
+}
+
+#[test]
+fn a_filter_goes_by_what_a_field_means() {
+    let columns = "n NUMERIC(9, 2) PRIMARY KEY";
+    let western = encoding_rs::WINDOWS_1252.encode("n,status\n1,OK\n2,Annulé\n").0;
+    expect(read(columns, "except.status = 'Annulé'", &western), &["1.00", "!--encoding"]);
+    expect(read(columns, "except.status = 'Annulé'\nencoding = 'latin1'", &western), &["1.00"]);
+    expect(read(columns, "except.status = 'OK'", &western), &["2.00"]);
+    expect(read(columns, "except.status = 'Annulé'", "n,status\n1,OK\n2,Annule\u{301}\n"), &["1.00"]);
+    for mapping in ["except.n = 1.00", "except.n = '1.00'", "only.n = 2.50"] {
+        expect(read(columns, mapping, "n\n1.00\n1\n2.5\n"), &["2.50"]);
+    }
+    expect(read(columns, "except.code = '1.10'", "n,code\n1,1.1\n2,1.10\n"), &["1.00"]);
+}
+
+#[test]
+fn a_value_in_a_column_with_no_name_is_refused_or_named_under_a_mapping_too() {
+    let file = "day,memo,n,\n2026-03-04,Gift,5,\n2026-03-04,Gift,5,250\n";
+    expect(read(BOOK, MAPPING, file), &[GIFT, "!field 4 has no name"]);
+    for skipped in ["", "#4"] {
+        expect(read(BOOK, &format!("{MAPPING}skip-column = '{skipped}'"), file), &[GIFT, GIFT]);
+    }
+    let (rows, notes) = read_with_notes(BOOK, MAPPING, ",day,memo,n\n0,2026-03-04,Gift,5\n");
+    expect(rows, &[GIFT]);
+    assert_eq!(notes, ["These columns of the file are not stored: #1 (no name)."]);
+}
+
+#[test]
+fn joined_exports_may_each_begin_with_a_byte_order_mark_and_a_quote() {
+    let export = "\u{feff}\"day\",\"memo\",\"n\"\r\n\"2026-03-04\",\"Gift\",\"5\"\r\n";
+    expect(read(BOOK, MAPPING, export.repeat(2)), &[GIFT, GIFT]);
+}
+
+const CUT: &str = "id INT PRIMARY KEY, amount NUMERIC(9, 2), day DATE";
+
+#[test]
+fn a_file_that_is_cut_within_its_last_amount_or_date_is_refused() {
+    for (start, last) in [("id,amount\n1,20.00\n2,", "-1250.50"), ("id,day\n1,03/03/2026\n2,", "04/03/2026")] {
+        for length in 0..=last.len() {
+            let rows = read(CUT, "dates = 'dmy'", format!("{start}{}", &last[..length]));
+            assert_eq!(rows[1].starts_with('!'), length < last.len(), "{rows:?}");
+        }
+    }
+    for whole in ["id,amount\n1,20.00\n2,5\n", "id,amount\n1,20.00\n2,\"5\"", "id,amount\n1,20\n2,5"] {
+        expect(read(CUT, "", whole), &["1|20.00|", "2|5.00|"]);
+    }
+    // A spreadsheet drops the zeros at the end of a number.
+    expect(read(CUT, "", "id,amount\n1,20.5\n2,5"), &["1|20.50|", "2|5.00|"]);
+}
+
+#[test]
+#[should_panic(expected = "a cut that leaves no sign is not noticed")]
+fn a_file_that_is_cut_within_a_whole_number_is_refused() {
+    let rows = read(CUT, "", "id,amount\n1,20\n2,1250\n".trim_end_matches("50\n"));
+    assert!(rows[1].starts_with('!'), "a cut that leaves no sign is not noticed");
+}
