@@ -1,7 +1,7 @@
 // The funds that this phone follows, each by a proven subscription. Only the height up to which the donor has seen a
 // fund is stored. The news above it is proven again at each start, so closing the app loses none.
 
-import { type RowChange, sql } from "troth";
+import { type RowChange, type Subscription, sql } from "troth";
 import { Cell } from "./cell";
 import { isIdle } from "./checked";
 import { type Entry, ofFund } from "./ledger";
@@ -21,6 +21,8 @@ export interface Followed {
   news: typeof NO_NEWS;
   /** Why there may be more news than this. */
   error?: unknown;
+  /** The greatest height that a poll has proven, with or without news. */
+  proven?: bigint;
   running?: AbortController;
 }
 
@@ -75,22 +77,34 @@ function startOrPause() {
 async function listen(one: Followed) {
   one.running = new AbortController();
   const { signal } = one.running;
-  try {
-    const statement = sql`SELECT * FROM entries WHERE ${ofFund(one.fund)}`;
-    const changes = await trusted.phone.watch<Entry>(statement, { after: one.height, signal });
+  let changes: Subscription<Entry> | undefined;
+  // A subscription can start although no server can prove anything new, so only progress ends a warning.
+  function noteProgress() {
+    if (!changes || changes.height <= (one.proven ?? one.seen)) return;
+    one.proven = changes.height;
+    if (!one.error) return;
     one.error = undefined;
     announce();
+  }
+  // A poll that finds no news yields nothing, and shows only in the subscription's height.
+  const timer = setInterval(noteProgress, TICK_MS);
+  try {
+    const statement = sql`SELECT * FROM entries WHERE ${ofFund(one.fund)}`;
+    changes = await trusted.phone.watch<Entry>(statement, { after: one.height, signal });
     for await (const change of changes) {
       addNews(one, change);
+      noteProgress();
       announce();
     }
   } catch (error) {
     if (signal.aborted) return;
     note(error);
+    noteProgress();
     one.error = error;
     announce();
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
   } finally {
+    clearInterval(timer);
     one.running = undefined;
   }
 }

@@ -1,5 +1,6 @@
 // Real clusters for the tests.
 
+import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -46,7 +47,17 @@ export async function startNetwork(schemas: Schema[], tables: Record<string, obj
   const site = await host({ ...appFiles("/app/"), "/app/network.json": readFileSync(network) });
   return {
     url: `${site.url}/app/`,
+    file: network,
     sql: (statement: string, charity: number) => runSql(dir, statement, charity),
+    /** Signals one of this cluster's servers, which is known by its folder. */
+    signal(server: number, signal: "SIGSTOP" | "SIGCONT") {
+      const lines = execFileSync("ps", ["-Aww", "-o", "pid=,args="], { encoding: "utf8", maxBuffer: 1 << 26 }).split(
+        "\n",
+      );
+      const own = lines.find((line) => line.includes(join(dir, `net/server-${server}`)));
+      if (!own) throw new Error(`server ${server} is not running`);
+      process.kill(Number.parseInt(own, 10), signal);
+    },
     async stop() {
       site.stop();
       await stop();

@@ -71,3 +71,22 @@ test("offline, silence does not pass for no news, and the news comes afterwards"
   await expect(notice).toContainText("Fund 2: 2 new entries.", { timeout: 60_000 });
   await expect(notice).not.toContainText("cannot be checked");
 });
+
+test("the warning stays for as long as the network is halted, and then goes without any news", async ({ page }) => {
+  const notice = page.locator(".news");
+  await follow(page, 3);
+  await give(31, 3);
+  await expect(notice).toContainText("Fund 3: 1 new entry.");
+  try {
+    for (const server of [2, 3]) net.signal(server, "SIGSTOP");
+    await expect(notice).toContainText("cannot be checked", { timeout: 90_000 });
+    // The app tries again after at most four seconds.
+    for (let n = 0; n < 30; n++) {
+      await page.waitForTimeout(500);
+      expect(await notice.textContent()).toContain("cannot be checked");
+    }
+  } finally {
+    for (const server of [2, 3]) net.signal(server, "SIGCONT");
+  }
+  await expect(notice).not.toContainText("cannot be checked", { timeout: 60_000 });
+});
