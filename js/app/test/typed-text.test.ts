@@ -157,3 +157,14 @@ test("saving while offline fails without asking a server", async ({ page, contex
   await enter(page, "As CSV");
   await expect(page.getByRole("dialog")).toContainText("This phone is offline. Try again once it is back.");
 });
+
+test("gifts name their donor, whatever number is left in the box", async ({ page }) => {
+  await page.goto(`${site}/app/#/gifts`);
+  await page.getByLabel("Donor number").fill("5");
+  await enter(page, "Find");
+  await expectChecked(page);
+  await page.getByLabel("Donor number").fill("6");
+  await page.reload();
+  await expect(page.getByLabel("Donor number")).toHaveValue("6");
+  await expect(page.getByText("Shown for donor 5")).toBeVisible();
+});

@@ -51,6 +51,10 @@ function Given({ donor }: { donor: bigint }) {
   // Nothing is asked while the filter is wrong, so a stamp would wait for ever.
   return isRead ? (
     <Stamp of={checked}>
+      {/* The box above may hold another number, which was typed and not yet looked up. */}
+      <p>
+        Shown for donor <b>{`${donor}`}</b>
+      </p>
       {revised}
       {element}
     </Stamp>
