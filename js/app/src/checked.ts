@@ -26,6 +26,8 @@ export interface Ask extends AskAsOf {
    * `last`, the last version of the question's height. It cannot be a question's first.
    */
   history<Row>(statement: (last: bigint) => Sql): Promise<Row[]>;
+  /** That same `last`. */
+  lastVersion(): Promise<bigint>;
 }
 
 /** It may `show` what it has so far, so that a view need not stay empty until all of it has come. */
@@ -126,11 +128,15 @@ function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
     rememberServer(trusted.phone.servers[answer.warrant.server]);
     return answer;
   }
-  async function history<Row>(statement: (last: bigint) => Sql) {
+  async function lastVersion() {
     if (!first) throw new Error("a question cannot begin with its history");
-    const { asOf } = await first;
-    const answer = await witness(trusted.phone.query<Row>(statement((asOf + 1n) * VERSIONS_PER_BLOCK - 1n), options));
-    if (answer.warrant.asOf < asOf) throw new Error("this view's history is older than its figures");
+    return ((await first).asOf + 1n) * VERSIONS_PER_BLOCK - 1n;
+  }
+  async function history<Row>(statement: (last: bigint) => Sql) {
+    const last = await lastVersion();
+    const answer = await witness(trusted.phone.query<Row>(statement(last), options));
+    if (answer.warrant.asOf < last / VERSIONS_PER_BLOCK)
+      throw new Error("this view's history is older than its figures");
     warrants.push(answer.warrant);
     return answer.rows;
   }
@@ -141,7 +147,7 @@ function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
     await first;
     return (await asking).rows;
   }
-  return Object.assign(ask, { history });
+  return Object.assign(ask, { history, lastVersion });
 }
 
 /** How far a view can be believed: as far as its oldest warrant, and not while a part is missing. */

@@ -58,19 +58,29 @@ export function parseDay(text: string): Date | undefined {
   return /^(?!0000|9999)\d{4}-\d\d-\d\d$/.test(text) && iso(date).startsWith(text) ? date : undefined;
 }
 
+/**
+ * Amounts are compared by size, so that a reversal passes exactly if its entry does. `abs(amount)` would say the same,
+ * but its totals cannot come from summaries. Columns are qualified, because a saved file joins `entries` to itself.
+ */
 export function condition(scope: Sql, { kind, over, upto, since, until }: Filter): Sql {
   const terms = [
-    kind && sql`kind = ${kind}`,
-    over !== undefined && sql`amount > ${over}`,
-    upto !== undefined && sql`amount <= ${upto}`,
-    since && sql`at >= ${since}`,
-    until && sql`at <= ${new Date(+until + DAY_MS - 1000)}`,
+    kind && sql`entries.kind = ${kind}`,
+    over !== undefined && sql`(entries.amount > ${over} OR entries.amount < ${-over})`,
+    upto !== undefined && sql`entries.amount <= ${upto} AND entries.amount >= ${-upto}`,
+    since && sql`entries.at >= ${since}`,
+    until && sql`entries.at <= ${lastSecondOf(until)}`,
   ];
   return terms.reduce<Sql>((all, term) => (term ? sql`${all} AND ${term}` : all), scope);
 }
 
+export const isWithinDates = (at: Date, { since, until }: Filter) =>
+  (!since || at >= since) && (!until || at <= lastSecondOf(until));
+
+const lastSecondOf = (date: Date) => new Date(+date + DAY_MS - 1000);
+
 export function ordering({ order }: Filter): Sql {
-  return { newest: sql`at DESC`, oldest: sql`at`, largest: sql`amount DESC` }[order ?? "newest"];
+  const orders = { newest: sql`entries.at DESC`, oldest: sql`entries.at`, largest: sql`entries.amount DESC` };
+  return orders[order ?? "newest"];
 }
 
 /** An amount may cut through a subtree in every month, so a total over many months can cost megabytes. */

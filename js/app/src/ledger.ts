@@ -1,4 +1,4 @@
-// The app's statements, except those of revisions.ts and names.ts. journal/app.md has the size of each one's proof.
+// The app's statements about funds, entries and keys. journal/app.md has the size of each one's proof.
 
 import { type Sql, sql } from "troth";
 import type { Ask, AskAsOf } from "./checked";
@@ -68,8 +68,8 @@ export const balanceOf = (totals: Total[]) => sumOf(totals, "donation") - sumOf(
 export const balanceOfFund = (totals: (Total & { fund: bigint })[], id: bigint) =>
   balanceOf(totals.filter(({ fund }) => fund === id));
 
-export const ofFund = (fund: bigint) => sql`fund = ${fund}`;
-export const ofDonor = (donor: bigint) => sql`party = ${donor} AND kind = 'donation'`;
+export const ofFund = (fund: bigint) => sql`entries.fund = ${fund}`;
+export const ofDonor = (donor: bigint) => sql`entries.party = ${donor} AND entries.kind = 'donation'`;
 
 /** By charity, since a charity chooses its funds' ids and could put its own first. */
 export const funds = (ask: Ask, limit?: number) =>
@@ -98,8 +98,6 @@ const TOTAL = sql`kind, count(*) AS count, sum(amount) AS sum`;
 export const totals = (ask: Ask, where: Sql) =>
   ask<Total>((asOf) => sql`SELECT ${TOTAL} FROM entries ${asOf} WHERE ${where} GROUP BY kind`);
 
-export const reversals = (ask: Ask, where: Sql) => totals(ask, sql`${where} AND amount < 0`);
-
 export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
   ids.length
     ? ask<Total & { fund: bigint }>(
@@ -118,26 +116,13 @@ export async function overview(ask: Ask, id: bigint) {
   return { fund: rows[0] as Fund | undefined, totals: rows.filter(({ kind }) => kind !== null) };
 }
 
-export const everyEntry = (where: Sql, order: Sql) => sql`SELECT * FROM entries WHERE ${where} ORDER BY ${order}`;
-
 export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
   ask<Entry & { version: bigint }>(
     (asOf) => sql`SELECT *, _since AS version FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
   );
 
-export const reversalMemo = (id: bigint) => `Reversal of entry ${id}`;
-
-/** Without closed books, only a reversal's memo names its entry. */
-export function entriesReversing(ask: Ask, { id, charity, fund, kind, amount, at, reverses }: Entry) {
-  const namesIt =
-    reverses === undefined
-      ? sql`fund = ${fund} AND kind = ${kind} AND amount = ${-amount} AND at >= ${at} AND memo = ${reversalMemo(id)}`
-      : sql`reverses = ${id} AND charity = ${charity}`;
-  return ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${namesIt}`);
-}
-
-export const entriesNumbered = async (ask: Ask, ids: bigint[]) =>
-  ids.length ? ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${sql.list(ids)})`) : [];
+export const entriesNumbered = (ask: Ask, ids: bigint[]) =>
+  inBatches(ids, (list) => ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${list})`));
 
 /** Newest first. `table` is `entries` or `funds`. */
 export const everyVersion = (table: Sql, id: bigint) => sql`

@@ -22,8 +22,10 @@ export function grouped(number: string | bigint): string {
 /**
  * Reads `1,250.50`, `1 250,50`, `1.250,50` or `.50`. A comma before three digits groups thousands, since no amount has
  * three decimals. A point does so only before a decimal comma, since `1.250` may be a slip for 1.25.
+ * One amount cannot use commas in both ways, since `1,000,00` may lack a zero.
  */
 export function parseMoney(typed: string): bigint | undefined {
+  if (/,.*,\d\d?$/.test(typed.trim())) return undefined;
   const text = /^[1-9]\d{0,2}(\.\d{3})+,\d\d?$/.test(typed.trim()) ? typed.replaceAll(".", " ") : typed;
   const parts = /^(\d{1,20}|[1-9]\d{0,2}(?:(?:,\d{3}){1,6}|(?:\s\d{3}){1,6})|(?=[.,]))(?:[.,](\d{1,2}))?$/.exec(
     text.trim(),

@@ -4,6 +4,7 @@
 // that was on time, so were all the others. So the proof grows with the number of months, and not with that of entries.
 
 import { type Sql, sql } from "troth";
+import { arrivals } from "./arrivals";
 import type { Ask } from "./checked";
 import { type Cutoff, cutoffsOf, isBackDated } from "./cutoffs";
 import { type Entry, inBatches } from "./ledger";
@@ -15,7 +16,7 @@ export interface Writer {
   at: Date;
 }
 
-export type Mark = "Changed" | "Deleted" | "Back-dated";
+export type Mark = "Changed" | "Deleted" | "Back-dated" | "Reversed";
 
 export interface Revision {
   mark: Mark;
@@ -24,6 +25,8 @@ export interface Revision {
   /** For a change or a deletion, the entry as it was before. */
   entry: Entry;
   after?: Entry;
+  /** Whether the change brought the entry here from another fund or donor. */
+  isArrival?: boolean;
   writer?: Writer;
 }
 
@@ -33,23 +36,37 @@ export interface Revisions {
   hasMore: boolean;
   /** Whether any entry was ever changed or deleted, also beyond `newest`. */
   hasRewrites: boolean;
+  /** Whether the search for entries that were moved here was finished. */
+  hasAllArrivals: boolean;
   cutoffs: Cutoff[];
 }
 
 type Versioned = Entry & { version: bigint };
 
-export async function revisions(ask: Ask, scope: Sql, limit: number): Promise<Revisions> {
-  const [rewrites, { cutoffs, late }] = await Promise.all([
+/** `rowsMax` limits the search for entries that were moved here. */
+export async function revisions(ask: Ask, scope: Sql, limit: number, rowsMax: number): Promise<Revisions> {
+  const [ended, arrived, { cutoffs, late }] = await Promise.all([
     rewritten(ask, scope, limit + 1),
+    arrivals(ask, scope, rowsMax),
     backDated(ask, scope, limit + 1),
   ]);
+  const moves = arrived.found.map(
+    ({ version, before, after }): Revision => ({ mark: "Changed", version, entry: before, after, isArrival: true }),
+  );
+  const rewrites = [...ended, ...moves].sort((a, b) => Number(b.version - a.version));
   // A change to an old entry is also a late write. Late writes are shown only once every change is known.
   const changes = new Set(rewrites.map(({ version, entry }) => `${version} ${entry.id}`));
   const all = [...rewrites, ...late.filter(({ version, entry }) => !changes.has(`${version} ${entry.id}`))];
   const shown = all.slice(0, limit);
   const writerOf = await writers(ask, shown);
   const newest = shown.map((revision) => ({ ...revision, writer: writerOf(revision.version) }));
-  return { newest, hasMore: all.length > limit, hasRewrites: rewrites.length > 0, cutoffs };
+  return {
+    newest,
+    hasMore: all.length > limit,
+    hasRewrites: rewrites.length > 0,
+    hasAllArrivals: arrived.isComplete,
+    cutoffs,
+  };
 }
 
 /** The marks of a statement's rows, by id. They do not depend on how many revisions are listed. */
@@ -57,14 +74,18 @@ export async function marks(ask: Ask, rows: Versioned[], { cutoffs }: Revisions)
   const changed = await inBatches(
     rows.filter(hasReceipt).map(({ id }) => id),
     (ids) =>
-      ask.history<{ id: bigint }>(
+      ask.history<{ id: bigint; charity: bigint }>(
         (last) =>
-          sql`SELECT id FROM entries FOR SYSTEM_TIME ALL WHERE id IN (${ids}) AND _until <= ${last} GROUP BY id`,
+          sql`SELECT id, charity FROM entries FOR SYSTEM_TIME ALL WHERE id IN (${ids}) AND _until <= ${last} GROUP BY id, charity`,
       ),
   );
   const marks = new Map<bigint, Mark>();
-  for (const row of rows) if (isBackDated(row, cutoffs)) marks.set(row.id, "Back-dated");
-  for (const { id } of changed) marks.set(id, "Changed");
+  // Another charity's deleted entry may have had the same id.
+  const changedKeys = new Set(changed.map(({ id, charity }) => `${charity} ${id}`));
+  for (const row of rows) {
+    if (changedKeys.has(`${row.charity} ${row.id}`)) marks.set(row.id, "Changed");
+    else if (isBackDated(row, cutoffs)) marks.set(row.id, "Back-dated");
+  }
   return marks;
 }
 

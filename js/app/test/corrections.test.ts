@@ -50,6 +50,16 @@ test("staff reverse their own charity's entry of a closed month, also offline, a
   await look(page, "reversed");
 });
 
+test("the staff's own list marks an entry that was reversed", async ({ page }) => {
+  await net.sql("INSERT INTO funds (id, charity) VALUES (12, 12)", 12);
+  await enrolIn(net, page, 12);
+  await record(page, "donation", "5", "Raffle");
+  await page.getByRole("link", { name: "See it" }).press("Enter");
+  await enter(page, "Reverse this donation");
+  await enter(page, "Record the reversal");
+  await expect(slip(page, "Raffle").locator(".tag")).toHaveText(["Reversed", "Saved"]);
+});
+
 test("a payment that the fund could not afford is sent again once it can", async ({ page }) => {
   await enrolIn(net, page, 8);
   await record(page, "payment", "2,000", "Tents");

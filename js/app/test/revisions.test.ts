@@ -92,3 +92,37 @@ test("later changes hide no earlier revision, and each is listed once", async ({
   await expect(page.locator(".revisions .tag")).toHaveText([...Array(6).fill("Changed"), "Back-dated"]);
   await expect(page.getByRole("button", { name: "More revisions" })).toHaveCount(0);
 });
+
+const gifts = (first: number, count: number, charity: number, fund: number) =>
+  `${INSERT} ${Array.from({ length: count }, (_, n) => `(${first + n}, ${charity}, ${fund}, 'donation', 500, now(), '')`)}`;
+
+test("an entry that was moved is a change for the fund and the donor that it came to", async ({ page }) => {
+  await net.sql("INSERT INTO funds (id, charity) VALUES (10, 10), (110, 10)", 10);
+  await net.sql(`${gifts(100, 2, 10, 10)}; ${gifts(110, 20, 10, 110)}`, 10);
+  await page.goto(`${net.url}#/fund/110`);
+  await expect(page.getByText("No entry was changed")).toBeVisible();
+  await net.sql("UPDATE entries SET fund = 110, party = 53 WHERE id = 100", 10);
+  const moved = /^Changed Donation of 5.00.*Now in fund 110 instead of 10, under donor 53 instead of 0\./;
+  for (const view of ["gifts?donor=53", "fund/110"]) {
+    await page.goto(`${net.url}#/${view}`);
+    await expect(page.locator(".revisions li")).toHaveText([moved]);
+  }
+
+  await net.sql("DELETE FROM entries WHERE id = 101", 10);
+  await net.sql(gifts(101, 1, 10, 110), 10);
+  await page.reload();
+  await expect(page.locator(".revisions li")).toHaveText([/in fund 110 instead of 10\./, moved]);
+});
+
+test("where the search for moved entries is long, no all-clear is given without it", async ({ page }) => {
+  await net.sql("INSERT INTO funds (id, charity) VALUES (11, 11), (111, 11)", 11);
+  await net.sql(gifts(1000, 520, 11, 11), 11);
+  await net.sql(gifts(2000, 520, 11, 111), 11);
+  await net.sql("UPDATE entries SET fund = 111 WHERE id = 1000", 11);
+  await net.sql("UPDATE entries SET memo = 'Tidied' WHERE fund = 11", 11);
+  await page.goto(`${net.url}#/fund/111`);
+  await expectChecked(page);
+  await expect(page.getByText("No entry was changed")).toHaveCount(0);
+  await press(page, "Check that too");
+  await expect(page.locator(".revisions li")).toHaveText([/Now in fund 111 instead of 11\./]);
+});

@@ -43,7 +43,8 @@ function row(id: number, fund: number, kind: string, amount: bigint, at: number,
 }
 
 export function asCsv(rows: object[]): string {
-  const line = (cells: unknown[]) => `${cells.map((cell) => `"${String(cell).replaceAll('"', '""')}"`).join(",")}\n`;
+  const quoted = (cell: unknown) => (cell === null ? "" : `"${String(cell).replaceAll('"', '""')}"`);
+  const line = (cells: unknown[]) => `${cells.map(quoted).join(",")}\n`;
   return line(Object.keys(rows[0] ?? {})) + rows.map((row) => line(Object.values(row))).join("");
 }
 

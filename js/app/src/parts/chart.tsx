@@ -91,6 +91,7 @@ export function Chart({ totals, now, view }: { totals: (Total & { month: Date })
         <span class="key out">Out {chosen && <b>{money(chosen.paid)}</b>}</span>
         {!chosen && <span class="hint">{isCut ? "A broken bar runs off the scale" : "Choose a month to list it"}</span>}
       </p>
+      <p class="quiet small">A reversal counts in its own month. Choose a month to see what was reversed later.</p>
       <details>
         <summary>These months as a table</summary>
         <table>

@@ -1,12 +1,13 @@
 import type { ComponentChildren } from "preact";
 import { useId, useMemo, useState } from "preact/hooks";
 import { allCountries, countryName } from "../countries";
-import type { Draft } from "../draft";
-import { fundName, type Kind } from "../ledger";
+import type { Draft, Fields } from "../draft";
+import { type Fund, fundName, type Kind } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { money } from "../money";
 import type { Choices, Name } from "../names";
-import { dateWarning, PARTY, parseEntry, payeesOf } from "../staff/entry";
+import { dateWarning, paidTo, parseEntry } from "../staff/entry";
+import { PARTY, type Payee, payeesLike, payeesOf } from "../staff/party";
 import { kept, type Recording, type Staff } from "../staff/store";
 import { day, iso } from "../words";
 import { Field, Form } from "./form";
@@ -26,21 +27,29 @@ interface Props {
   /** Why the last entry could not be stored. */
   problem: ComponentChildren;
   onRecord(recording: Recording): void;
+  /** Throws the draft away. It is given if the form opened with an earlier draft. */
+  onRestart?(): void;
   onClose(): void;
 }
 
 /** The form for an entry. A row is public and permanent, so it is read back before it is recorded. */
-export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onClose }: Props) {
+export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRestart, onClose }: Props) {
   const { funds, grant, choices } = staff;
-  const [reviewed, setReviewed] = useState<Recording>();
-  const { entry, newPayee } = reviewed ?? {};
+  const [reviewed, setReviewed] = useState<Recording & { alike?: Payee[] }>();
+  const { entry, newPayee, alike = [] } = reviewed ?? {};
   const [today] = useState(() => iso(estimatedTime()).slice(0, 10));
-  const [lastFund] = useState(kept.value?.slips.at(-1)?.entry.fund);
   const fund = funds.find(({ id }) => id === entry?.fund);
   const nameOf = (names: Name[] = [], sought?: bigint) => names.find(({ id }) => id === sought)?.name;
   const payee = kind === "payment" ? nameOf(choices?.payees, entry?.party) : undefined;
   const warning = entry && dateWarning(entry.at);
 
+  function review(fields: Fields) {
+    // The id stays in the draft until that is edited, so tabs that review the same draft record the same entry.
+    const recording = parseEntry(kind, { ...fields, row: draft.value?.row ?? "" }, staff);
+    draft.set({ ...fields, row: `${recording.entry.id}` });
+    const alike = kind === "payment" ? payeesLike(fields.party ?? "", staff) : [];
+    setReviewed({ ...recording, alike: alike.filter(({ id }) => id !== recording.entry.party) });
+  }
   return (
     <Sheet title={entry ? `Is this ${kind} right?` : `Record a ${kind}`} onClose={onClose}>
       {grant?.revoked && (
@@ -53,22 +62,18 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onClos
         </p>
       )}
       <div hidden={!!entry}>
-        <Form
-          class="stack"
-          draft={draft}
-          keepsDraft
-          onSubmit={(fields) => setReviewed(parseEntry(kind, fields, staff))}
-        >
-          <label class="field">
-            <span>Fund</span>
-            <select name="fund">
-              {funds.map((fund) => (
-                <option key={`${fund.id}`} value={`${fund.id}`} selected={fund.id === lastFund}>
-                  {`${fund.id}: ${fundName(fund).slice(0, 60)}`}
-                </option>
-              ))}
-            </select>
-          </label>
+        <Form key={onRestart ? "resumed" : "empty"} class="stack" draft={draft} keepsDraft onSubmit={review}>
+          {onRestart && (
+            <p class="notice">
+              <span>
+                This is the unfinished {kind} that was begun earlier, with its date.{" "}
+                <button type="button" class="link" onClick={onRestart}>
+                  Empty the form
+                </button>
+              </span>
+            </p>
+          )}
+          <FundField funds={funds} />
           <div class="pair">
             <Field label="Amount" name="amount" inputMode="decimal" placeholder="0.00" required />
             <Field label="Date (UTC)" name="date" type="date" defaultValue={today} required />
@@ -108,6 +113,24 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onClos
             <dt>Memo</dt>
             <dd>{entry.memo || "None"}</dd>
           </dl>
+          {alike.length > 0 && (
+            <div class="notice" role="alert">
+              <Icon name="warning" />
+              <div class="stack">
+                <b>Did you mean a payee that your charity already has?</b>
+                {alike.map((other) => (
+                  <button
+                    key={`${other.id}`}
+                    type="button"
+                    disabled={busy}
+                    onClick={() => setReviewed(paidTo(entry, other))}
+                  >
+                    Pay <bdi>{other.name}</bdi> instead
+                  </button>
+                ))}
+              </div>
+            </div>
+          )}
           {warning && (
             <p class="notice" role="alert">
               <Icon name="warning" />
@@ -136,6 +159,26 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onClos
         </div>
       )}
     </Sheet>
+  );
+}
+
+/** A fund that goes while the form is open stays in the list, or the browser would select another in its place. */
+function FundField({ funds }: { funds: Fund[] }) {
+  const [lastFund] = useState(kept.value?.slips.at(-1)?.entry.fund);
+  const [offered] = useState(new Set<bigint>());
+  const names = new Map(funds.map((fund) => [fund.id, fundName(fund).slice(0, 60)]));
+  for (const id of names.keys()) offered.add(id);
+  return (
+    <label class="field">
+      <span>Fund</span>
+      <select name="fund">
+        {[...offered].map((id) => (
+          <option key={`${id}`} value={`${id}`} selected={id === lastFund}>
+            {`${id}: ${names.get(id) ?? "(deleted)"}`}
+          </option>
+        ))}
+      </select>
+    </label>
   );
 }
 

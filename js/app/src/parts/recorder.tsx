@@ -3,8 +3,8 @@ import { Cell, useCell } from "../cell";
 import { type Draft, draftOf } from "../draft";
 import { parseDay } from "../filter";
 import type { Kind } from "../ledger";
-import { PARTY } from "../staff/entry";
 import { send } from "../staff/outbox";
+import { PARTY } from "../staff/party";
 import { addSlip, kept, type Recording, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { day, trouble } from "../words";
@@ -21,6 +21,7 @@ const recording = new Cell<{ busy?: boolean; error?: unknown }>({});
 /** Begins and records entries. It stays on the page while the phone may not write, so that no typed text is lost. */
 export function Recorder({ staff }: { staff: Staff }) {
   const [kind, setKind] = useState<Kind>();
+  const [isResumed, setResumed] = useState(false);
   const { busy, error } = useCell(recording);
   const isAuthorised = staff.grant?.revoked === false;
   const canRecord = isAuthorised && staff.funds.length > 0;
@@ -52,7 +53,12 @@ export function Recorder({ staff }: { staff: Staff }) {
     if (recording.value.busy) return;
     recording.set({});
     if (!isUnfinished(entryDraft(kind))) entryDraft(kind).set(undefined);
+    setResumed(!!entryDraft(kind).value);
     setKind(kind);
+  }
+  function restart(kind: Kind) {
+    entryDraft(kind).set(undefined);
+    begin(kind);
   }
   const problem = !!error && (
     <p class="problem" role="alert">
@@ -85,6 +91,7 @@ export function Recorder({ staff }: { staff: Staff }) {
           busy={busy}
           problem={problem}
           onRecord={record}
+          onRestart={isResumed ? () => restart(kind) : undefined}
           onClose={() => setKind(undefined)}
         />
       )}

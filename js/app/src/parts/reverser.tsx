@@ -1,7 +1,8 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
-import { type Entry, reversalMemo } from "../ledger";
+import type { Entry } from "../ledger";
 import { money } from "../money";
+import { reversalMemo } from "../reversals";
 import { reversalOf } from "../staff/entry";
 import { isRefused, send } from "../staff/outbox";
 import { addSlip, kept } from "../staff/store";

@@ -8,8 +8,18 @@ import { Icon } from "./icon";
 export const Tag = ({ mark }: { mark: Mark }) => <b class={`tag small ${mark.toLowerCase()}`}>{mark}</b>;
 
 /** What was changed, deleted or back-dated. It stands above the figures, and no filter hides it. */
-export function RevisionList({ newest, hasMore, hasRewrites, onMore }: Revisions & { onMore(): void }) {
-  if (!newest.length) return <p class="quiet small">No entry was changed, deleted or back-dated.</p>;
+export function RevisionList(props: Revisions & { onMore(): void; onSearch(): void }) {
+  const { newest, hasMore, hasRewrites, hasAllArrivals, onMore, onSearch } = props;
+  const unsearched = !hasAllArrivals && (
+    <p class="quiet small">
+      {!newest.length && "Entries were not revised while they were here. "}
+      Whether any was moved here from elsewhere is not checked, since that takes much data.{" "}
+      <button type="button" class="link" onClick={onSearch}>
+        Check that too
+      </button>
+    </p>
+  );
+  if (!newest.length) return unsearched || <p class="quiet small">No entry was changed, deleted or back-dated.</p>;
   return (
     <section class="card revisions">
       <h2>
@@ -25,6 +35,7 @@ export function RevisionList({ newest, hasMore, hasRewrites, onMore }: Revisions
       {newest.some(({ mark }) => mark === "Back-dated") && (
         <p class="quiet small">Back-dated means recorded over {GRACE_DAYS} days after its month ended.</p>
       )}
+      {unsearched}
       {hasMore && (
         <button type="button" class="wide" onClick={onMore}>
           More revisions
@@ -34,13 +45,13 @@ export function RevisionList({ newest, hasMore, hasRewrites, onMore }: Revisions
   );
 }
 
-function RevisionLine({ mark, entry, after, writer }: Revision) {
+function RevisionLine({ mark, entry, after, isArrival, writer }: Revision) {
   return (
     <a href={`#/entry/${entry.id}`}>
       <span class="what">
         <span>
           <Tag mark={mark} /> {entry.kind === "donation" ? "Donation" : "Payment"} of {money(entry.amount)}, dated{" "}
-          {day(entry.at)}. {after && <b>{differences(entry, after)}</b>}
+          {day(entry.at)}. {after && <b>{differences(entry, after, isArrival)}</b>}
         </span>
         {writer && (
           <span class="quiet small">
@@ -53,13 +64,15 @@ function RevisionLine({ mark, entry, after, writer }: Revision) {
   );
 }
 
-function differences(before: Entry, after: Entry): string {
+function differences(before: Entry, after: Entry, isArrival = false): string {
+  const party = after.kind === "donation" ? "donor" : "payee";
   const news = [
     after.amount !== before.amount && money(after.amount),
     after.kind !== before.kind && `a ${after.kind}`,
     !Object.is(+after.at, +before.at) && `dated ${moment(after.at)}`,
-    after.fund !== before.fund && `in fund ${after.fund}`,
-    after.party !== before.party && `under another ${after.kind === "donation" ? "donor" : "payee"}`,
+    after.fund !== before.fund && `in fund ${after.fund}${isArrival ? ` instead of ${before.fund}` : ""}`,
+    after.party !== before.party &&
+      (isArrival ? `under ${party} ${after.party} instead of ${before.party}` : `under another ${party}`),
     after.category !== before.category && "in another category",
     after.country !== before.country && "in another country",
     after.memo !== before.memo && "with another memo",

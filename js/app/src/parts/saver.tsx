@@ -10,7 +10,8 @@ interface Props {
   /** The file's name, without its block and its ending. */
   name: string;
   what: string;
-  statement: Sql;
+  /** Gives the statement whose answer is saved. It may have to ask the servers first. */
+  statement(signal: AbortSignal): Sql | Promise<Sql>;
 }
 
 export function SaveButton(props: Props) {
@@ -38,7 +39,8 @@ function Saver({ name, what, statement }: Props) {
   async function save(as: typeof saveCsv) {
     if (!navigator.onLine) throw new Error("this phone is offline. Try again once it is back");
     say("Fetching and checking every row. Close this to stop.");
-    const rows = await as(name, statement, stop.signal, progress).finally(() => say(""));
+    const saving = async () => as(name, await statement(stop.signal), stop.signal, progress);
+    const rows = await saving().finally(() => say(""));
     say(`Saved ${count(rows, "row")}, all checked on this phone.`);
   }
   return (

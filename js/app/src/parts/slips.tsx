@@ -4,8 +4,8 @@ import type { Entry } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { grouped, money } from "../money";
 import type { Name } from "../names";
-import { payeesOf } from "../staff/entry";
 import { hindrance, isPending, isSaved, send } from "../staff/outbox";
+import { payeesOf } from "../staff/party";
 import { isUnaffordable, refusalOf } from "../staff/refusal";
 import { discardSlip, kept, resendSlip, restoreSlip, type Slip, type Staff } from "../staff/store";
 import { day, trouble } from "../words";
@@ -31,18 +31,21 @@ interface Props {
   showMore?(): void;
   staff: Staff;
   present?: Present;
+  /** By the id of the saved entry that each cancels. */
+  reversals?: Map<bigint, Entry>;
   /** Of each fund that could not afford one of the slips. */
   balances?: Map<bigint, bigint>;
 }
 
 /** What this phone has recorded. A saved entry is shown as the ledger has it now, since its charity can change it. */
-export function Slips({ shown, showMore, staff, present, balances }: Props) {
+export function Slips({ shown, showMore, staff, present, reversals, balances }: Props) {
   const payees = payeesOf(staff);
-  function namesOf({ charity, kind, party, category }: Entry) {
+  function namesOf({ charity, kind, party, category }: Entry, { entry, newPayee }: Slip) {
+    const own = newPayee ? [{ id: entry.party, name: newPayee }] : [];
     const naming = (names: Name[] = [], sought?: bigint) =>
       charity === staff.charity ? names.find(({ id }) => id === sought) : undefined;
     return {
-      payee: naming(kind === "payment" ? payees : [], party),
+      payee: naming(kind === "payment" ? [...payees, ...own] : [], party),
       category: naming(staff.choices?.categories, category),
     };
   }
@@ -61,7 +64,7 @@ export function Slips({ shown, showMore, staff, present, balances }: Props) {
             return (
               <li key={slip.number}>
                 <div class={now === null ? "line deleted" : "line"}>
-                  <EntryLine entry={entry} names={namesOf(entry)} />
+                  <EntryLine entry={entry} names={namesOf(entry, slip)} isReversed={reversals?.has(entry.id)} />
                 </div>
                 <p class="quiet small">{day(entry.at)}</p>
                 <FundLabel fund={fundOf(entry)} />

@@ -3,35 +3,35 @@ import type { Sql } from "troth";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { draftOf, type Fields } from "../draft";
-import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
+import { condition, FIELDS, type Filter, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
-import { money, signedMoney } from "../money";
+import { signedMoney } from "../money";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
 import { useLimit } from "../place";
+import { countReversals, everyEntry, partedBy, reversalsOf } from "../reversals";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
-import { count, day } from "../words";
+import { day } from "../words";
 import { Choice, Field, Form } from "./form";
 import { FundLabel } from "./fund-label";
 import { Icon } from "./icon";
 import { RevisionList, Tag } from "./revisions";
 import { SaveButton } from "./saver";
 import { Sheet } from "./sheet";
+import { PartedNotice, type Sums, Totals } from "./totals";
 
 const PAGE_ROWS = 25;
 const FIRST_REVISIONS = 3;
+/** A search that no summary shortens reads more rows than this only if the reader asks for it. */
+const UNASKED_ROWS_MAX = 512;
 
 interface List {
   rows: (ledger.Entry & { version: bigint; names?: EntryNames })[];
   hasMore: boolean;
+  /** By the id of the entry that each cancels. */
+  reversals: Map<bigint, ledger.Entry>;
   /** Those of a donor's gifts. */
   funds: ledger.Fund[];
-}
-
-interface Sums {
-  totals: ledger.Total[];
-  /** How many of a donor's entries take a gift back, and so must not be counted as gifts. */
-  reversals: bigint;
 }
 
 /**
@@ -56,21 +56,28 @@ export function useStatement<Above>(
   const [limit, setLimit] = useLimit("entries", PAGE_ROWS);
   const [revisionLimit, setRevisionLimit] = useLimit("revisions", FIRST_REVISIONS);
   const [totalled, setTotalled] = useState("");
+  const [searched, setSearched] = useState("");
+  const [rowsMax, searchAll] = [searched === name ? Infinity : UNASKED_ROWS_MAX, () => setSearched(name)];
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
 
   async function askList(ask: Ask, where: Sql, order: Sql): Promise<List> {
     const all = await ledger.entries(ask, where, order, limit + 1);
     const [rows, hasMore] = [all.slice(0, limit), all.length > limit];
-    if (of === "fund") return { rows: await withNames(ask, rows), hasMore, funds: [] };
-    const ids = rows.map(({ fund }) => fund);
-    return { rows, hasMore, funds: await withCharityNames(ask, await ledger.fundsNumbered(ask, ids)) };
-  }
-  async function askSums(ask: Ask, where: Sql): Promise<Sums> {
-    const [totals, reversals] = await Promise.all([
-      ledger.totals(ask, where),
-      of === "donor" ? ledger.reversals(ask, where) : [],
+    const fundIds = of === "donor" ? rows.map(({ fund }) => fund) : [];
+    const [named, reversals, funds] = await Promise.all([
+      of === "fund" ? withNames(ask, rows) : rows,
+      reversalsOf(ask, rows),
+      ledger.fundsNumbered(ask, fundIds).then((funds) => withCharityNames(ask, funds)),
     ]);
-    return { totals, reversals: ledger.countOf(reversals) };
+    return { rows: named, hasMore, reversals, funds };
+  }
+  async function askSums(ask: Ask, where: Sql, filter: Filter): Promise<Sums> {
+    const [totals, reversals, parted] = await Promise.all([
+      ledger.totals(ask, where),
+      of === "donor" ? countReversals(ask, where) : 0n,
+      partedBy(ask, scope, filter, rowsMax),
+    ]);
+    return { totals, reversals, parted };
   }
   const asked = JSON.stringify([where, order]);
   type Value = {
@@ -91,8 +98,8 @@ export function useStatement<Above>(
       if (askAbove) add({ above: await askAbove(ask) });
       if (!askAbove && !where) return value;
       const list = where && order && askList(ask, where, order);
-      const sums = where && wantsTotals ? askSums(ask, where) : undefined;
-      const past = revisions(ask, scope, revisionLimit);
+      const sums = where && wantsTotals ? askSums(ask, where, filter) : undefined;
+      const past = revisions(ask, scope, revisionLimit, rowsMax);
       const parts = [
         value.above && completeAbove?.(ask, value.above).then((above) => add({ above })),
         list?.then((list) => add({ list })),
@@ -108,7 +115,7 @@ export function useStatement<Above>(
       return value;
     },
     name,
-    JSON.stringify([asked, limit, wantsTotals, revisionLimit]),
+    JSON.stringify([asked, limit, wantsTotals, revisionLimit, rowsMax]),
   );
 
   // Until the answer for a new filter has come, only what stands above the statement stays on the screen.
@@ -116,7 +123,11 @@ export function useStatement<Above>(
   const { list: shown, sums, marks: rowMarks } = (isAsAsked && checked.answer?.value) || {};
   const past = checked.answer?.value.past;
   const revised = past ? (
-    <RevisionList {...past} onMore={() => setRevisionLimit(Math.max(PAGE_ROWS, 2 * past.newest.length))} />
+    <RevisionList
+      {...past}
+      onSearch={searchAll}
+      onMore={() => setRevisionLimit(Math.max(PAGE_ROWS, 2 * past.newest.length))}
+    />
   ) : (
     <p class="quiet small">Changes to past entries are not checked yet.</p>
   );
@@ -126,11 +137,11 @@ export function useStatement<Above>(
       <div class="heading">
         <h2>Statement</h2>
         <FilterButton hasKinds={of === "fund"} />
-        {isRead && where && order && (
+        {isRead && (
           <SaveButton
             name={`openhand-${name}${inName(filter)}`}
             what={what}
-            statement={ledger.everyEntry(where, order)}
+            statement={(signal) => everyEntry(scope, filter, signal)}
           />
         )}
       </div>
@@ -146,6 +157,7 @@ export function useStatement<Above>(
           )}
         </p>
       )}
+      {sums && <PartedNotice {...sums} of={of} onSearch={searchAll} />}
       {isRead && !shown && <p class="card empty">Waiting for proof of these entries…</p>}
       {shown && (shown.rows.length ? <Entries {...shown} marks={rowMarks} /> : <NoEntries past={past} />)}
       {shown?.hasMore && (
@@ -156,23 +168,6 @@ export function useStatement<Above>(
     </section>
   );
   return { element, revised, isRead, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
-}
-
-function Totals({ totals, reversals, of }: Sums & { of: "fund" | "donor" }) {
-  const rows = ledger.countOf(totals);
-  const word = { donation: of === "donor" ? "given" : "in", payment: "out" };
-  return (
-    <>
-      <span>{of === "donor" ? count(rows - reversals, "gift") : count(rows, "entry", "entries")}</span>
-      {reversals > 0n && <span> {count(reversals, "reversal")}</span>}
-      {totals.map(({ kind, sum }) => (
-        <span key={kind}>
-          {" "}
-          <b>{money(sum)}</b> {word[kind]}
-        </span>
-      ))}
-    </>
-  );
 }
 
 function NoEntries({ past }: { past?: Revisions }) {
@@ -186,7 +181,7 @@ function NoEntries({ past }: { past?: Revisions }) {
   );
 }
 
-function Entries({ rows, funds, marks }: List & { marks?: Map<bigint, Mark> }) {
+function Entries({ rows, funds, reversals, marks }: List & { marks?: Map<bigint, Mark> }) {
   const days: { date: string; entries: List["rows"] }[] = [];
   for (const entry of rows) {
     if (days.at(-1)?.date !== day(entry.at)) days.push({ date: day(entry.at), entries: [] });
@@ -206,6 +201,7 @@ function Entries({ rows, funds, marks }: List & { marks?: Map<bigint, Mark> }) {
                     fund={funds.find(({ id }) => id === entry.fund)}
                     names={entry.names}
                     mark={marks?.get(entry.id)}
+                    isReversed={reversals.has(entry.id)}
                   />
                 </a>
               </li>
@@ -222,11 +218,13 @@ export function EntryLine({
   fund,
   names: { payee, category } = {},
   mark,
+  isReversed,
 }: {
   entry: ledger.Entry;
   fund?: ledger.Fund;
   names?: EntryNames;
   mark?: Mark;
+  isReversed?: boolean;
 }) {
   const [noun, whom] = kind === "donation" ? ["Donation", "from donor"] : ["Payment", "to payee"];
   const change = ledger.effect(kind, amount);
@@ -241,6 +239,7 @@ export function EntryLine({
           {category && <Named lead=" · " {...category} />}
         </span>
         {mark && <Tag mark={mark} />}
+        {isReversed && <Tag mark="Reversed" />}
         {fund && <FundLabel fund={fund} />}
       </span>
       <span class={change > 0n ? "amount in" : "amount"}>{signedMoney(change)}</span>

@@ -2,13 +2,13 @@
 
 import type { Fields } from "../draft";
 import { parseDay } from "../filter";
-import { type Entry, type Kind, reversalMemo } from "../ledger";
+import type { Entry, Kind } from "../ledger";
 import { estimatedTime, provenTime } from "../ledger-time";
 import { parseMoney, parseNumber } from "../money";
-import type { Name } from "../names";
-import { fold } from "../search";
+import { reversalMemo } from "../reversals";
 import { count, DAY_MS, day } from "../words";
-import { kept, type Recording, type Staff } from "./store";
+import { type Payee, parseParty } from "./party";
+import type { Recording, Staff } from "./store";
 
 const MEMO_CHARACTERS_MAX = 200;
 /** As in names.sql. */
@@ -22,12 +22,11 @@ const HOUR_MS = 3_600_000;
 const HOURS_IN_IDS = 1_000_000n;
 const IDS_PER_HOUR = 9_000_000n;
 
-export const PARTY = { donation: "Donor", payment: "Payee" };
-
 /** Throws an error for the form to show if a field cannot be used. */
 export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording {
   const fund = staff.funds.find(({ id }) => `${id}` === fields.fund);
-  if (!fund) throw new Error("choose a fund");
+  if (!fund)
+    throw new Error(fields.fund ? `your charity no longer has fund ${fields.fund}. Choose another` : "choose a fund");
   const amount = parseMoney(fields.amount ?? "");
   if (/^[-−]/.test(fields.amount ?? "")) {
     throw new Error("write an amount above zero. To take an entry back, open it and choose Reverse");
@@ -41,34 +40,23 @@ export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording 
   const memo = limited("memo", fields.memo ?? "", MEMO_CHARACTERS_MAX);
   const [now, { charity }] = [estimatedTime(), fund];
   const at = day(date) === day(now) ? now : date;
-  const { party, newPayee } = parseParty(kind, fields.party || "0", staff, now);
+  const party = parseParty(kind, fields.party ?? "", staff);
   const [category, country] = [BigInt(fields.category ?? 0), BigInt(fields.country ?? 0)];
-  const entry = { id: newId(charity, now), charity, fund: fund.id, kind, amount, at, party, category, country, memo };
-  return { entry, newPayee };
+  // A draft that was reviewed before has its id, unless the phone has since moved to another charity.
+  const drawn = parseNumber(fields.row ?? "");
+  const id = drawn !== undefined && (drawn - charity) % 100n === 0n ? drawn : newId(charity, now);
+  const entry = { id, charity, fund: fund.id, kind, amount, at, party: 0n, category, country, memo };
+  if (typeof party === "bigint") return { entry: { ...entry, party } };
+  if (typeof party !== "string") return paidTo(entry, party);
+  return paidTo(entry, {
+    id: newId(charity, now),
+    name: limited("payee's name", party, NAME_CHARACTERS_MAX),
+    isNew: true,
+  });
 }
 
-/** A payee may be given by its name. A donor never is, since the ledger is public. */
-function parseParty(kind: Kind, text: string, staff: Staff, now: Date): { party: bigint; newPayee?: string } {
-  const party = parseNumber(text);
-  if (party !== undefined) return { party };
-  if (kind === "donation" || !staff.choices || !/\p{L}/u.test(text)) {
-    throw new Error(`a ${PARTY[kind].toLowerCase()} number is a whole number`);
-  }
-  const [known, another] = payeesOf(staff).filter(({ name }) => fold(name) === fold(text));
-  if (!known) return { party: newId(staff.charity, now), newPayee: limited("payee's name", text, NAME_CHARACTERS_MAX) };
-  if (another) throw new Error(`payees ${known.id} and ${another.id} both have this name. Write the number instead`);
-  return { party: known.id, newPayee: known.isNew ? known.name : undefined };
-}
-
-/** The charity's payees, oldest first. The last may be new ones, which only this phone's slips name so far. */
-export function payeesOf({ charity, choices }: Staff): (Name & { isNew?: boolean })[] {
-  const payees = new Map<bigint, Name & { isNew?: boolean }>(choices?.payees.map((payee) => [payee.id, payee]));
-  for (const { entry, newPayee } of kept.value?.slips ?? []) {
-    if (newPayee && entry.charity === charity && !payees.has(entry.party)) {
-      payees.set(entry.party, { id: entry.party, name: newPayee, isNew: true });
-    }
-  }
-  return [...payees.values()];
+export function paidTo(entry: Entry, { id, name, isNew }: Payee): Recording {
+  return { entry: { ...entry, party: id }, newPayee: isNew ? name : undefined };
 }
 
 function limited(what: string, text: string, charactersMax: number): string {

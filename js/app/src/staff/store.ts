@@ -6,6 +6,7 @@ import { Cell } from "../cell";
 import type { Entry, Fund, Grant } from "../ledger";
 import type { Choices } from "../names";
 import { trusted } from "../trust";
+import type { KeyScope } from "./key-scope";
 
 export interface Staff {
   network: string;
@@ -15,6 +16,7 @@ export interface Staff {
   proof: string;
   /** As last proven, so that an entry can be drafted offline. */
   grant?: Grant;
+  scope?: KeyScope;
   funds: Fund[];
   /** Missing on a network without names. */
   choices?: Choices;

@@ -6,12 +6,18 @@ import { Field } from "../parts/form";
 import { Page } from "../parts/page";
 import { Copy } from "../parts/share";
 import { Stamp } from "../parts/stamp";
-import { spaced } from "../words";
+import { expiredAt, keyScopeOf, limitsInWords } from "../staff/key-scope";
+import { moment, spaced } from "../words";
 
 /** What a charity sees when it opens a staff phone's link. The charity's own key never comes near a browser. */
 export function Authorise({ publicKey, proof, charity }: { publicKey: string; proof: string; charity?: bigint }) {
-  const checked = useChecked((ask) => grantOf(ask, publicKey), "");
-  const grant = checked.answer?.value;
+  const checked = useChecked(async (ask) => {
+    const grant = await grantOf(ask, publicKey);
+    return { grant, scope: grant && (await keyScopeOf(ask, publicKey)) };
+  }, "");
+  const { grant, scope } = checked.answer?.value ?? {};
+  const time = checked.answer?.warrants[0]?.time;
+  const expired = time && expiredAt(scope, time);
   const isTaken = grant && charity !== undefined && grant.charity !== charity;
   const own = isTaken ? undefined : grant;
   // The name is typed here and never taken from the link, whose maker must not choose what the charity runs.
@@ -36,8 +42,15 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
                 <span class="problem">{`Charity ${grant.charity} has authorised it, and this link names another.`}</span>
               )}
               {own?.revoked && `Charity ${own.charity} has revoked it, for good.`}
-              {own?.revoked === false && `It writes for charity ${own.charity}, as `}
-              {own?.revoked === false && <bdi>{own.staff || "the charity itself"}.</bdi>}
+              {own?.revoked === false &&
+                expired &&
+                `Charity ${own.charity} authorised it, but it expired on ${moment(expired)}.`}
+              {own?.revoked === false && !expired && (
+                <>
+                  It writes for charity {`${own.charity}`}, as <bdi>{own.staff || "the charity itself"}.</bdi>
+                  {scope && ` ${limitsInWords(scope)}`}
+                </>
+              )}
             </b>
           </p>
         )}

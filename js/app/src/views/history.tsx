@@ -10,9 +10,9 @@ import { Page } from "../parts/page";
 import { Reverser } from "../parts/reverser";
 import { SaveButton } from "../parts/saver";
 import { Stamp } from "../parts/stamp";
+import { reversalsOf } from "../reversals";
 import { type Writer, writers } from "../revisions";
 import { route } from "../route";
-import { kept } from "../staff/store";
 import { day, moment } from "../words";
 
 /** A row's fields, by the names that people read. */
@@ -41,28 +41,19 @@ export function EntryHistory({ id }: { id: bigint }) {
   type Stored = ledger.Entry & { category: bigint; country: bigint };
   type Row = Stored & Traced & { names: EntryNames };
   const statement = ledger.everyVersion(sql`entries`, id);
-  const ownCharity = useCell(kept)?.staff?.grant?.charity;
-  // Under closed books `reverses` is null for an entry that is no reversal. Without them no index finds an entry's
-  // reversal, so only the staff who could make one pay for the search.
-  const isReversible = ({ until, reverses, amount, charity }: Stored & Traced) =>
-    until === null && (reverses === undefined ? amount > 0n && charity === ownCharity : reverses === null);
-  const history = useChecked(
-    async (ask) => {
-      const versions = (await trace<Stored>(ask, statement)).map((row) => ({ ...row, version: row.since }));
-      const reversible = versions.find(isReversible);
-      const [fundIds, owners] = [versions.map(({ fund }) => fund), versions.map(({ charity }) => charity)];
-      const [rows, [reversal], funds, charities, hasCountryCodes] = await Promise.all([
-        withNames(ask, versions),
-        reversible ? ledger.entriesReversing(ask, reversible) : [],
-        ledger.fundsNumbered(ask, fundIds),
-        charityNames(ask, owners),
-        hasNames(),
-      ]);
-      return { rows, reversible, reversal, funds, charities, hasCountryCodes };
-    },
-    "",
-    ownCharity,
-  );
+  const history = useChecked(async (ask) => {
+    const versions = (await trace<Stored>(ask, statement)).map((row) => ({ ...row, version: row.since }));
+    const reversible = versions.find(({ until, amount }) => until === null && amount > 0n);
+    const [fundIds, owners] = [versions.map(({ fund }) => fund), versions.map(({ charity }) => charity)];
+    const [rows, reversals, funds, charities, hasCountryCodes] = await Promise.all([
+      withNames(ask, versions),
+      reversalsOf(ask, reversible ? [reversible] : []),
+      ledger.fundsNumbered(ask, fundIds),
+      charityNames(ask, owners),
+      hasNames(),
+    ]);
+    return { rows, reversible, reversal: reversals.get(id), funds, charities, hasCountryCodes };
+  }, "");
   const { rows, reversible, reversal, funds, charities, hasCountryCodes } = history.answer?.value ?? {};
   const facts = (row: Row): Facts => ({
     Kind: row.kind === "donation" ? "Donation" : "Payment",
@@ -140,7 +131,7 @@ function Versions<Row extends Traced>(props: { rows: Row[]; facts(row: Row): Fac
     <section>
       <div class="heading">
         <h2>History</h2>
-        <SaveButton name={`openhand-${name}-history`} what="Every version of this row" statement={statement} />
+        <SaveButton name={`openhand-${name}-history`} what="Every version of this row" statement={() => statement} />
       </div>
       <ol class="card timeline">
         {rows.flatMap((row, n) => {

@@ -5,6 +5,7 @@ import { useChecked } from "../checked";
 import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
 import { draftOf, type Fields } from "../draft";
 import { balanceOfFund, entriesNumbered, fundsOf, grantOf, isCharity, totalsByFund } from "../ledger";
+import { estimatedTime } from "../ledger-time";
 import { parseNumber } from "../money";
 import { charityNames, choicesOf } from "../names";
 import { Field, Form, useAction } from "../parts/form";
@@ -12,12 +13,14 @@ import { Recorder } from "../parts/recorder";
 import { Shareable } from "../parts/share";
 import { type Present, Slips, useShownSlips } from "../parts/slips";
 import { Stamp } from "../parts/stamp";
+import { reversalsOf } from "../reversals";
 import { parseRoute } from "../route";
+import { expiredAt, keyScopeOf, limitsInWords } from "../staff/key-scope";
 import { isPending, isSaved } from "../staff/outbox";
 import { isUnaffordable } from "../staff/refusal";
 import { changeStaff, kept, read, type Staff } from "../staff/store";
 import { trusted } from "../trust";
-import { spaced } from "../words";
+import { moment, spaced } from "../words";
 
 export function StaffView() {
   const [now, { run, problem }] = [useCell(kept), useAction()];
@@ -68,7 +71,7 @@ function NewKey({ label, old }: { label: string; old?: Staff }) {
 }
 
 function Desk({ staff }: { staff: Staff }) {
-  const { key, charity, proof, grant } = staff;
+  const { key, charity, proof, grant, scope } = staff;
   const isSending = useCell(kept)?.slips.some(isPending);
   // Someone who waits to be authorised is watching the screen.
   const [turn, setTurn] = useState(0);
@@ -78,7 +81,8 @@ function Desk({ staff }: { staff: Staff }) {
   const checked = useChecked(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
-      const [funds, choices, names, exists] = await Promise.all([
+      const [scope, funds, choices, names, exists] = await Promise.all([
+        grant && keyScopeOf(ask, key.publicKey),
         grant ? fundsOf(ask, charity) : [],
         grant &&
           choicesOf(
@@ -90,19 +94,26 @@ function Desk({ staff }: { staff: Staff }) {
         !!grant || isCharity(ask, charity),
       ]);
       await changeStaff((old) =>
-        old?.key.publicKey === key.publicKey ? { ...old, grant, funds, choices } : undefined,
+        old?.key.publicKey === key.publicKey ? { ...old, grant, scope, funds, choices } : undefined,
       );
       const [saved, totals] = await Promise.all([entriesNumbered(ask, savedIds), totalsByFund(ask, shortFunds)]);
       const rows = new Map(saved.map((row) => [row.id, row]));
       const present: Present = new Map(savedIds.map((id) => [id, rows.get(id) ?? null]));
       const balances = new Map(shortFunds.map((fund) => [fund, balanceOfFund(totals, fund)]));
-      return { present, balances, name: names.get(charity), isUnknown: !exists };
+      return {
+        present,
+        reversals: await reversalsOf(ask, saved),
+        balances,
+        name: names.get(charity),
+        isUnknown: !exists,
+      };
     },
     key.publicKey,
     `${turn} ${savedIds} ${shortFunds}`,
   );
-  const { present, balances, name, isUnknown } = checked.answer?.value ?? {};
-  const standing = !grant ? (isUnknown ? "unknown" : "waiting") : grant.revoked ? "revoked" : "writing";
+  const { present, reversals, balances, name, isUnknown } = checked.answer?.value ?? {};
+  const standing = !grant ? (isUnknown ? "unknown" : "waiting") : grant.revoked ? "revoked" : "granted";
+  const expired = expiredAt(scope, checked.answer?.warrants[0]?.time ?? estimatedTime());
   const called = name && <bdi> ({name})</bdi>;
   useEffect(() => {
     const timer = !grant && checked.answer ? setTimeout(() => setTurn(turn + 1), 2000) : undefined;
@@ -132,10 +143,13 @@ function Desk({ staff }: { staff: Staff }) {
             </>
           )}
           {standing === "revoked" && `Charity ${charity} has revoked this phone's key.`}
-          {standing === "writing" && (
+          {standing === "granted" &&
+            expired &&
+            `This phone's key expired on ${moment(expired)}. Its entries are refused until charity ${charity} extends it.`}
+          {standing === "granted" && !expired && (
             <>
               This phone writes for <a href={`#/charity/${charity}`}>charity {`${charity}`}</a>
-              {called}, as <bdi>{grant?.staff}</bdi>.
+              {called}, as <bdi>{grant?.staff}</bdi>.{scope && ` ${limitsInWords(scope)}`}
             </>
           )}
           {grant && !checked.answer && <span class="quiet"> That is as last checked.</span>}
@@ -145,8 +159,15 @@ function Desk({ staff }: { staff: Staff }) {
       {standing === "waiting" && <div class="card stack">{identity}</div>}
       {isSpent && newKey}
       <Recorder staff={staff} />
-      <Slips shown={shown} showMore={showMore} staff={staff} present={present} balances={balances} />
-      {standing === "writing" && (
+      <Slips
+        shown={shown}
+        showMore={showMore}
+        staff={staff}
+        present={present}
+        reversals={reversals}
+        balances={balances}
+      />
+      {standing === "granted" && (
         <details class="card">
           <summary>This phone's key</summary>
           <div class="stack">{identity}</div>

@@ -1,0 +1,62 @@
+import { countOf, sumOf, type Total } from "../ledger";
+import { money } from "../money";
+import type { Parted } from "../reversals";
+import { count } from "../words";
+
+export interface Sums {
+  totals: Total[];
+  /** How many of a donor's entries take a gift back, and so must not be counted as gifts. */
+  reversals: bigint;
+  parted: Parted | "too many";
+}
+
+type Props = Sums & { of: "fund" | "donor" };
+
+const KINDS = ["donation", "payment"] as const;
+const WORDS = { fund: { donation: "in", payment: "out" }, donor: { donation: "given", payment: "out" } };
+
+export function Totals({ totals, reversals, of }: Props) {
+  const rows = countOf(totals);
+  return (
+    <>
+      <span>{of === "donor" ? count(rows - reversals, "gift") : count(rows, "entry", "entries")}</span>
+      {reversals > 0n && <span> {count(reversals, "reversal")}</span>}
+      {totals.map(({ kind, sum }) => (
+        <span key={kind}>
+          {" "}
+          <b>{money(sum)}</b> {WORDS[of][kind]}
+        </span>
+      ))}
+    </>
+  );
+}
+
+/** Where a filter's dates part an entry from its reversal, this gives the totals that keep the two together. */
+export function PartedNotice({ totals, parted, of, onSearch }: Props & { onSearch(): void }) {
+  if (parted === "too many") {
+    return (
+      <p class="quiet small">
+        These totals count each reversal on its own date.{" "}
+        <button type="button" class="link" onClick={onSearch}>
+          Count each with its entry
+        </button>
+      </p>
+    );
+  }
+  const { later, ofEarlier } = parted;
+  if (!later.length && !ofEarlier.length) return null;
+  const negated = (rows: Total[]) => rows.map((row) => ({ ...row, sum: -row.sum }));
+  const inWords = (rows: Total[]) =>
+    KINDS.filter((kind) => rows.some((row) => row.kind === kind))
+      .map((kind) => `${money(sumOf(rows, kind))} ${WORDS[of][kind]}`)
+      .join(" and ");
+  return (
+    <p class="notice parted">
+      <span>
+        {later.length > 0 && `Later reversals take back ${inWords(negated(later))}. `}
+        {ofEarlier.length > 0 && `Reversals listed here take back ${inWords(negated(ofEarlier))} from earlier days. `}
+        With each reversal counted on its entry's date: <b>{inWords([...totals, ...later, ...negated(ofEarlier)])}</b>.
+      </span>
+    </p>
+  );
+}

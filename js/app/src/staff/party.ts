@@ -1,0 +1,68 @@
+// Works out which donor or payee staff mean by what they have typed.
+
+import type { Kind } from "../ledger";
+import { parseNumber } from "../money";
+import type { Name } from "../names";
+import { fold } from "../search";
+import { isRefused } from "./outbox";
+import { kept, type Staff } from "./store";
+
+export const PARTY = { donation: "Donor", payment: "Payee" };
+
+export interface Payee extends Name {
+  /** Whether only this phone's slips name it so far. */
+  isNew?: boolean;
+}
+
+/**
+ * A number, a known payee, or the name of a new payee. A donor is never given by name, since the ledger is public.
+ * Throws an error for the form to show if the text is none of these.
+ */
+export function parseParty(kind: Kind, text: string, staff: Staff): bigint | Payee | string {
+  const takesNames = kind === "payment" && !!staff.choices;
+  const known = takesNames && payeeCalled(text, staff);
+  if (known) return known;
+  if (takesNames && /\p{L}/u.test(text)) return text;
+
+  const [number, what] = [parseNumber(text || "0"), `a ${PARTY[kind].toLowerCase()} number`];
+  if (number === undefined) throw new Error(`${what} is a whole number`);
+  // Such text is more likely a telephone number or an amount. A charity may have named a negative number, though.
+  const isNamed = takesNames && payeesOf(staff).some(({ id }) => `${id}` === text);
+  if (/^[-0]./.test(text) && !isNamed) throw new Error(`${what} cannot begin with “${text[0]}”`);
+  return number;
+}
+
+function payeeCalled(text: string, staff: Staff): Payee | undefined {
+  const same = payeesOf(staff, text).filter(({ name }) => spelling(name) === spelling(text));
+  const exact = same.filter(({ name }) => name === text);
+  const [known, another] = exact.length ? exact : same;
+  if (known && another) {
+    throw new Error(`payees ${known.id} and ${another.id} both have this name. Write the number instead`);
+  }
+  return known;
+}
+
+/** Leaves out case, spacing and Unicode form. Accents and vowel signs stay, since they tell people apart. */
+const spelling = (name: string) => name.toLowerCase().normalize("NFC").trim().replace(/\s+/g, " ");
+
+/** The payees that `text` might also mean. Only the person who typed it can tell. */
+export function payeesLike(text: string, staff: Staff): Payee[] {
+  const letters = (name: string) => fold(name).replace(/[^\p{L}\p{N}]/gu, "");
+  const sought = letters(text);
+  return sought ? payeesOf(staff).filter(({ id, name }) => letters(name) === sought || `${id}` === text) : [];
+}
+
+/**
+ * The charity's payees, oldest first. A refused slip has named nobody. It counts only if its payee is spelled exactly
+ * as `typed`, so that sending it again cannot give that name a second number.
+ */
+export function payeesOf({ charity, choices }: Staff, typed?: string): Payee[] {
+  const payees = new Map<bigint, Payee>(choices?.payees.map((payee) => [payee.id, payee]));
+  for (const slip of kept.value?.slips ?? []) {
+    const { entry, newPayee } = slip;
+    if (!newPayee || entry.charity !== charity || payees.has(entry.party)) continue;
+    if (!isRefused(slip) || newPayee === typed)
+      payees.set(entry.party, { id: entry.party, name: newPayee, isNew: true });
+  }
+  return [...payees.values()];
+}
