@@ -178,3 +178,15 @@ fn servers_that_are_flooded_with_queries_refuse_none_and_still_serve_other_addre
     site.kill([3]);
     site.sql(&payment(2, 1, 7, 500)).expect("committed");
 }
+
+/// It mounts a file over `/etc/hosts`. A stand-in for `unshare` shows what it asks for first, which needs no root.
+#[test]
+fn the_overload_script_begins_by_entering_a_mount_namespace() {
+    let site = Site::new();
+    site.write("unshare", "#!/bin/sh\necho \"$@\"");
+    crate::restores::shell(&site, "chmod +x unshare");
+    let mut script = std::process::Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/overload"));
+    script.env("PATH", format!("{}:{}", site.path("").display(), std::env::var("PATH").unwrap()));
+    let asked = crate::harness::Output::of(script.args([env!("CARGO_BIN_EXE_troth"), "surge"]));
+    assert!(asked.stdout.starts_with("--net --mount "), "{}{}", asked.stdout, asked.stderr);
+}
