@@ -60,16 +60,21 @@ impl Phone {
     /// The home keeps the transaction from before it is sent until its outcome is proven.
     pub async fn submit(self: Arc<Self>, signed: Signed) -> Result<Outcome> {
         let phone = self.clone();
-        let (id, outcome) = background::run(async move {
+        // Once a cancellation has returned, the transaction is either outstanding or will never be sent.
+        let (id, outcome) = background::run_prepared(move || {
             let transaction = SignedTransaction::decode(phone.core.network(), &signed.bytes).ok();
             let transaction = transaction
                 .filter(|transaction| transaction.id().to_string() == signed.id && transaction.is_signed())
-                .ok_or_else(|| invalid("this signed transaction is damaged, or is another network's"))?;
-            let outcome = match phone.core.keep(&transaction) {
-                Ok(()) => phone.core.send(&transaction).await,
-                Err(error) => troth_client::Outcome::Unknown(error),
-            };
-            Result::<_>::Ok((transaction.id(), outcome))
+                .ok_or_else(|| invalid("this signed transaction is damaged, or is another network's"));
+            let prepared = transaction.map(|transaction| (phone.core.keep(&transaction), transaction));
+            async move {
+                let (kept, transaction) = prepared?;
+                let outcome = match kept {
+                    Ok(()) => phone.core.send(&transaction).await,
+                    Err(error) => troth_client::Outcome::Unknown(error),
+                };
+                Result::<_>::Ok((transaction.id(), outcome))
+            }
         })
         .await?;
         Ok(self.hand_over(id, outcome))

@@ -429,6 +429,19 @@ class Cancelling(WithPhone):
         await asyncio.wait([task])
         self.assertEqual((task.cancelled(), await self.phone.outstanding()), (True, [signed.id]))
 
+    async def test_no_write_becomes_outstanding_after_its_cancellation_has_returned(self):
+        # A long transaction takes a while to check, before it is kept.
+        sql = f"DELETE FROM samples WHERE id IN ({', '.join(str(-n) for n in range(1000, 1900))})"
+        for wait in 0.0005, 0.001, 0.002, 0.004, 0.008:
+            task = asyncio.create_task(self.waiting.submit(await self.phone.sign(self.key, sql)))
+            await asyncio.sleep(0)
+            sleep(wait)
+            task.cancel()
+            await asyncio.wait([task])
+            at_once = await self.phone.outstanding()
+            await asyncio.sleep(0.3)
+            self.assertEqual(await self.phone.outstanding(), at_once)
+
     async def test_a_cancelled_write_stays_outstanding(self):
         signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (20)")
         await self.cancel_once_sent(self.waiting.submit(signed))
