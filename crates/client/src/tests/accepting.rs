@@ -136,6 +136,27 @@ fn memory_is_restored_whole_and_never_lowers_the_floor() {
 }
 
 #[test]
+fn no_damage_to_a_stored_catalogue_goes_unnoticed() {
+    let stage = Stage::new();
+    let (mut client, certifier) = (stage.client(1, 0), stage.certifier());
+    run(&mut client, query(), |_, _| soon(stage.reply(Script { catalogue: wider_catalogue(), ..Script::at(5) })))
+        .result
+        .unwrap();
+    let bytes = client.memory().encode(&certifier);
+    for place in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[place] ^= 1;
+        assert!(TrustedState::decode(&damaged, &certifier).is_err(), "byte {place}");
+    }
+
+    // Version 2 had no hash at its end.
+    let old = TrustedState::decode(&[&[2], &bytes[1..bytes.len() - 32]].concat(), &certifier).unwrap();
+    assert_eq!((old.floor(), old.catalogue().hash()), (Height(5), certifier.catalogue().hash()));
+    client.recall(old);
+    assert_eq!(client.memory().catalogue().hash(), wider_catalogue().hash());
+}
+
+#[test]
 fn memory_that_is_damaged_or_of_another_network_is_refused() {
     let stage = Stage::new();
     let mut client = stage.client(1, 0);

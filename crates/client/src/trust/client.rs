@@ -135,7 +135,11 @@ impl Client {
         self.memory.addresses.merge(stored.addresses);
         let Some(newest) = stored.newest else { return };
         if !self.finds_fork(&newest) && newest.header().height >= self.memory.floor() {
-            (self.memory.newest, self.memory.catalogue) = (Some(newest), stored.catalogue);
+            self.memory.newest = Some(newest);
+            // The first catalogue also stands in for a stored one that could not be checked.
+            if stored.catalogue.hash() != self.certifier.catalogue().hash() {
+                self.memory.catalogue = stored.catalogue;
+            }
         }
     }
 

@@ -24,7 +24,8 @@ pub struct TrustedState {
     pub(crate) turns: Turns,
 }
 
-/// From version 2 on, the proofs of all ended epochs and an [`AddressBook`] with its checksum follow this. The turn is last.
+/// From version 2 on, the proofs of all ended epochs and an [`AddressBook`] with its checksum follow this. From version 3
+/// on, the catalogue's hash comes next. The turn is last.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
     version: u8,
@@ -47,7 +48,7 @@ pub enum StateError {
 impl TrustedState {
     /// The version of a client's home, which is the first byte of this record. It covers the outbox too, and is independent
     /// of the wire's version.
-    pub const VERSION: u8 = 2;
+    pub const VERSION: u8 = 3;
     /// No version will be higher, so that a file which was overwritten with text is not taken for a newer one.
     const VERSION_MAX: u8 = 31;
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + EpochProof::ALL_BYTES_MAX + (256 << 10);
@@ -73,7 +74,7 @@ impl TrustedState {
         self.fork.as_ref()
     }
 
-    /// The catalogue under the newest header.
+    /// The catalogue under the newest header, or the network's first if the stored one could not be checked.
     pub fn catalogue(&self) -> &Arc<Catalogue> {
         &self.catalogue
     }
@@ -88,7 +89,7 @@ impl TrustedState {
             fork: self.fork.as_ref().map(Fork::encode),
         });
         wire::put_bytes(&mut bytes, &EpochProof::encode_all(&certifier.trust().proofs()[..self.epoch as usize]));
-        wire::put(&mut bytes, &(&self.addresses, self.addresses.checksum()));
+        wire::put(&mut bytes, &(&self.addresses, self.addresses.checksum(), self.catalogue.hash()));
         bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
         bytes
     }
@@ -116,6 +117,7 @@ impl TrustedState {
                 (proofs, Some(addresses).filter(|book| book.checksum() == checksum).ok_or(Malformed(what))?)
             }
         };
+        let catalogue_hash: Option<Hash> = (stored.version >= 3).then(|| reader.get(what)).transpose()?;
         let turn = (!reader.0.is_empty()).then(|| wire::decode::<Turn>(reader.0, Self::BYTES_MAX, what)).transpose()?;
 
         // A newer network.json may contradict the home. That is a fork and not damage, and `Client::recall` will find it.
@@ -131,17 +133,23 @@ impl TrustedState {
         let epoch = trust.epoch().min(proofs.len() as u64);
         let mut memory = Self { newest, epoch, addresses, ..Self::blank(certifier) };
         memory.turns.turn = turn;
-        if let Some(catalogue) = stored.catalogue {
-            memory.catalogue = Catalogue::decode(&catalogue)?.into();
+        // Nothing would show damage to the catalogue of an older version, so it is left out. The next reply brings it again.
+        if let Some(hash) = catalogue_hash {
+            if let Some(catalogue) = stored.catalogue {
+                memory.catalogue = Catalogue::decode(&catalogue)?.into();
+            }
+            if memory.catalogue.hash() != hash {
+                return Err(Malformed(what).into());
+            }
         }
         memory.fork = stored.fork.map(|fork| Fork::decode(&fork, &trust)).transpose()?;
         Ok(memory)
     }
 
-    /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
-    fn essence(&self) -> (Option<Hash>, bool, u64, &AddressBook, Option<Turn>) {
+    /// Which servers signed the header makes no difference.
+    fn essence(&self) -> (Option<Hash>, Hash, bool, u64, &AddressBook, Option<Turn>) {
         let newest = self.newest.as_ref().map(CertifiedHeader::hash);
-        (newest, self.fork.is_some(), self.epoch, &self.addresses, self.turns.turn)
+        (newest, self.catalogue.hash(), self.fork.is_some(), self.epoch, &self.addresses, self.turns.turn)
     }
 }
 
