@@ -32,9 +32,19 @@ impl Core {
     }
 
     /// Gives `{outcome, retryAfterMs}`. The second is there only if the transaction is worth trying anew.
-    pub async fn send(&self, signed: Vec<u8>, began_ms: f64, cancelled: Promise) -> Result<JsValue, Thrown> {
+    pub async fn send(
+        &self,
+        signed: Vec<u8>,
+        was_outstanding: bool,
+        began_ms: f64,
+        cancelled: Promise,
+    ) -> Result<JsValue, Thrown> {
         let signed = self.decode(&signed)?;
-        let outcome = unless(cancelled, self.for_write_since(began_ms).send(&signed)).await?;
+        let light_client = self.for_write_since(began_ms);
+        let sent = async {
+            if was_outstanding { light_client.resend(&signed).await } else { light_client.send(&signed).await }
+        };
+        let outcome = unless(cancelled, sent).await?;
         let wait = self.light_client.wait_before_retry(&outcome).map(|wait| wait.as_secs_f64() * 1000.0);
         Ok(object(&[("outcome", values::outcome(signed.id(), outcome)), ("retryAfterMs", wait.into())]))
     }

@@ -159,12 +159,13 @@ export class LocalEngine {
   /** `elapsedMs` of its timeout have passed. `retryAfterMs` is there only if the transaction is worth trying anew. */
   async send(
     signed: Uint8Array,
+    wasOutstanding: boolean,
     elapsedMs: number,
     cancelled: Promise<void>,
   ): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
     const beganMs = this.#host.steady() - elapsedMs;
     await this.#loadWrites(cancelled);
-    return this.#core.send(signed, beganMs, cancelled);
+    return this.#core.send(signed, wasOutstanding, beganMs, cancelled);
   }
 
   async settle(id: string, cancelled: Promise<void>): Promise<{ outcome: Outcome }> {

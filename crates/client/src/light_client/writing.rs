@@ -6,7 +6,7 @@ use crate::{
 };
 use std::time::Duration;
 use troth_model::{
-    Datum, Ending, Hash, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
+    Datum, Ending, Hash, Height, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
 };
 use troth_sql::{Command, WritePlan};
 
@@ -91,6 +91,16 @@ impl<D: Platform> LightClientOn<D> {
     /// refused, there is no need to wait for those that are down: the list of keys proves whether they were right.
     pub async fn send(&self, transaction: &SignedTransaction) -> Outcome {
         self.for_one_write().send_in_time(transaction).await
+    }
+
+    /// Sends a transaction that an earlier run may have signed, once a server has shown that it continues this client's
+    /// history. A copy of a network has the same id, so the original would execute what was signed for the copy.
+    pub async fn resend(&self, transaction: &SignedTransaction) -> Outcome {
+        let light_client = self.for_one_write();
+        match light_client.header(Height(0)).await {
+            Ok(_) => light_client.send_in_time(transaction).await,
+            Err(error) => Outcome::Unknown(error),
+        }
     }
 
     async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {

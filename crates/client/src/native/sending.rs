@@ -46,7 +46,7 @@ impl LightClient {
     /// Sends the transaction again if it is kept here, and otherwise only asks how it ended.
     pub async fn settle(&self, id: TransactionId) -> Outcome {
         match self.platform.home.as_ref().and_then(|home| home.outbox.get(id)) {
-            Some(transaction) => self.send(&transaction).await,
+            Some(transaction) => self.resend(&transaction).await,
             None => self.outcome(id).await,
         }
     }

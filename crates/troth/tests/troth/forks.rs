@@ -77,6 +77,26 @@ fn a_mirror_stops_at_a_fork_and_keeps_all_that_it_has_executed() {
     until_ready(&site, 4);
 }
 
+#[test]
+fn an_outstanding_write_of_one_history_is_not_sent_to_another() {
+    let mut site = with_backups();
+    let seen = site.sql(&payment(1, 1, 7, 5)).expect("committed")["proven_at"].as_u64().unwrap();
+    let upstream = url(&site, 0);
+    let swallowing = relay(move |exchange| exchange.target.contains("query").then(|| exchange.pass_to(&upstream))?);
+    until("a write is signed, and reaches no validator", || {
+        site.sql_with(&["--server", &swallowing, "--timeout", "3"], &payment(2, 1, 7, 5)).statuses() == ["unknown"]
+    });
+    let seen = seen.max(status(&site, 0)["height"].as_u64().unwrap());
+    site.kill(0..4);
+    begin_second_history(&mut site, 4);
+    until("the second history is the longer", || status(&site, 0)["height"].as_u64() > Some(seen));
+
+    let asked = site.run(&["outcome", "--network", "net/network.json", "--home", "home", "--format", "json"]);
+    assert!(asked.expect("unknown")["reason"].as_str().unwrap().contains("fork"), "{}", asked.stdout);
+    let found = site.sql_with(&["--home", "new", "--strict"], "SELECT count(*) FROM entries").expect("verified");
+    assert_eq!(found["rows"], serde_json::json!([[0]]));
+}
+
 /// Server 3 is down, and has a payment that the second history lacks.
 fn with_an_absent_server() -> Site {
     let mut site = with_backups();

@@ -1,0 +1,13 @@
+# G2: a write for a copy of a network was sent to the original
+
+**How it showed.** The manual warned of copies, and an independent test of old disks showed the loss. A `DELETE` on a staging copy was interrupted. `troth outcome` for the real network then reported a fork, after the real network had executed the `DELETE`.
+
+**Cause.** The copy has the same id, so it shares the home's outbox. The client sent the transaction with its first request, and learnt of the fork only from the reply.
+
+**The fix.** `LightClientOn::resend` first has a server prove that it continues the home's newest header. The command, the bindings' `settle`, and the TypeScript package's `submit` of an outstanding transaction all use it.
+
+**Tests.** `troth: forks::an_outstanding_write_of_one_history_is_not_sent_to_another`.
+
+**Cost.** One more round trip for each transaction that is sent again. A first send costs the same as before.
+
+**What is left.** A copy is still the same network. Anyone who holds a transaction that was signed for it can send it to the original until it expires. Only a number for each history, under every signature, would end that.
