@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_model::{Datum, ServerAddress};
-use troth_server::backup::{self, Contents};
+use troth_server::backup::{self, Contents, Sources};
 
 /// How often progress is told where there is no terminal for a bar.
 const NOTE_EVERY: Duration = Duration::from_secs(10);
@@ -34,6 +34,11 @@ enum Command {
         /// Ask this validator in place of all the network's servers. May be repeated
         #[arg(long = "server", value_name = "URL")]
         servers: Vec<String>,
+        // This saves what a halted network still has. It is off because such a backup can lack confirmed writes. Give it
+        // by hand during a halt, and never in a regular job. See journal/bugs/2027-01-09-bug-G7-a-backup-lacked-confirmed-writes.md.
+        /// If the chain is halted, copy the highest state on offer. It may lack confirmed writes, and the backup records that
+        #[arg(long)]
+        allow_stale: bool,
     },
     /// Check every row of a backup against a certified header, without asking any server
     Check {
@@ -60,10 +65,10 @@ enum Command {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
-        Command::Take { backup, network, servers } => take(&backup, &network, servers)?,
+        Command::Take { backup, network, servers, allow_stale } => take(&backup, &network, servers, allow_stale)?,
         Command::Check { backup, network } => {
             let network = files::network(&network)?;
-            let contents = with_progress("checked", |report| backup::check(&backup, &network, report))?;
+            let contents = backup::check(&backup, &network, &Progress::new().of("checked"))?;
             print(&backup, &contents, "Every row is proven.")?;
         }
         Command::Restore { backup, dirs, lose_later_writes } => restore(&backup, &dirs, lose_later_writes)?,
@@ -71,21 +76,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn take(dir: &Path, network: &Path, servers: Vec<String>) -> Result<()> {
+fn take(dir: &Path, network: &Path, urls: Vec<String>, allows_stale: bool) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mut network = files::network(network)?;
-    if servers.is_empty() {
+    let servers = if urls.is_empty() {
         network = runtime.block_on(troth_server::network_of_newest_committee(&network))?;
+        network.servers.clone()
     } else {
-        network.servers = servers.into_iter().map(|url| ServerAddress { url }).collect();
-    }
-    let (contents, bytes) = with_progress("copied", |report| runtime.block_on(backup::take(dir, &network, report)))?;
+        urls.into_iter().map(|url| ServerAddress { url }).collect()
+    };
+    let (contents, bytes) = {
+        let (sources, progress) = (Sources { servers, allows_stale }, Progress::new());
+        runtime.block_on(backup::take(dir, &network, sources, &progress.of("copied"), &progress.of("checked")))?
+    };
     print(dir, &contents, &format!("Fetched {}.", DecimalBytes(bytes)))
 }
 
 fn restore(backup: &Path, dirs: &[PathBuf], loses_later_writes: bool) -> Result<()> {
     for dir in dirs {
-        let contents = with_progress("restored", |report| backup::restore(backup, dir, loses_later_writes, report))?;
+        let contents = backup::restore(backup, dir, loses_later_writes, &Progress::new().of("restored"))?;
         if !loses_later_writes {
             print(dir, &contents, "It votes again once the network has moved on without it.")?;
             continue;
@@ -104,7 +113,10 @@ fn restore(backup: &Path, dirs: &[PathBuf], loses_later_writes: bool) -> Result<
     Ok(())
 }
 
-fn print(dir: &Path, Contents { header, rows }: &Contents, outcome: &str) -> Result<()> {
+fn print(dir: &Path, Contents { header, rows, may_be_stale }: &Contents, outcome: &str) -> Result<()> {
+    if *may_be_stale {
+        show::complain("warning", "this backup was taken while no new block came, so it may lack confirmed writes");
+    }
     let (height, time, hash) = (header.height, Datum::Time(header.time.int() / 1000), header.hash());
     let rows = HumanCount(*rows);
     Ok(writeln!(
@@ -114,20 +126,31 @@ fn print(dir: &Path, Contents { header, rows }: &Contents, outcome: &str) -> Res
     )?)
 }
 
-fn with_progress<T>(verb: &str, work: impl FnOnce(backup::Report) -> T) -> T {
-    let style = ProgressStyle::with_template("{wide_bar} {msg}").expect("the template is valid");
-    let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-    let noted_at = Mutex::new(Instant::now());
-    work(&|done, all| {
-        let of_all = all.map_or_else(String::new, |all| format!(" of about {}", HumanCount(all)));
-        let message = format!("{verb} {}{of_all} index entries", HumanCount(done));
-        let mut noted_at = noted_at.lock().expect("no holder panics");
-        if bar.is_hidden() && noted_at.elapsed() >= NOTE_EVERY {
-            *noted_at = Instant::now();
-            show::note(&message);
+/// A bar that is cleared when it is dropped.
+struct Progress {
+    bar: ProgressBar,
+    noted_at: Mutex<Instant>,
+}
+
+impl Progress {
+    fn new() -> Self {
+        let style = ProgressStyle::with_template("{wide_bar} {msg}").expect("the template is valid");
+        let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+        Self { bar, noted_at: Instant::now().into() }
+    }
+
+    fn of(&self, verb: &'static str) -> impl Fn(u64, Option<u64>) + Sync {
+        move |done, all| {
+            let of_all = all.map_or_else(String::new, |all| format!(" of about {}", HumanCount(all)));
+            let message = format!("{verb} {}{of_all} index entries", HumanCount(done));
+            let mut noted_at = self.noted_at.lock().expect("no holder panics");
+            if self.bar.is_hidden() && noted_at.elapsed() >= NOTE_EVERY {
+                *noted_at = Instant::now();
+                show::note(&message);
+            }
+            all.into_iter().for_each(|all| self.bar.set_length(all));
+            self.bar.set_position(done);
+            self.bar.set_message(message);
         }
-        all.into_iter().for_each(|all| bar.set_length(all));
-        bar.set_position(done);
-        bar.set_message(message);
-    })
+    }
 }

@@ -8,6 +8,7 @@
 //!
 //! The proof of a height is durable before its state is. So saving the state turns one whole backup into the next.
 
+mod folder;
 mod proof;
 mod read;
 mod restore;
@@ -15,19 +16,23 @@ mod take;
 
 pub use read::check;
 pub use restore::restore;
-pub use take::take;
+pub use take::{Sources, take};
 
 use troth_model::Header;
 
 use crate::error::BackupError;
 
 const STATE: &str = "state";
+/// Where a first backup's store is made, until it holds a state that can be resumed.
+const STATE_DRAFT: &str = "state.draft";
 
 /// What a backup holds.
 pub struct Contents {
     pub header: Header,
     /// Every version counts.
     pub rows: u64,
+    /// Whether it was taken while no new block came, and so may lack writes that had been confirmed by then.
+    pub may_be_stale: bool,
 }
 
 /// It is told how many index entries are done, and of about how many, if that is known.

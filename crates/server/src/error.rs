@@ -98,6 +98,18 @@ pub enum BackupError {
     Unfinished,
     #[error("the backup is damaged: {0}. Take a new one in another folder")]
     Damaged(String),
+    #[error(
+        "the backup's rows are sound, but {} is missing or damaged. Copy the network's file there, or run \
+         `troth backup take` again",
+        .0.display()
+    )]
+    DamagedNetworkFile(PathBuf),
+    #[error(
+        "the servers in reach have shown no new block for {} s, so their state may lack confirmed writes. See \
+         `troth status`. To save the best state of a halted network all the same, give --allow-stale",
+        .0.as_secs()
+    )]
+    NoNewBlock(std::time::Duration),
     #[error("the backup is of another network")]
     OtherNetwork,
     #[error(

@@ -55,8 +55,11 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), Error> {
 }
 
 pub fn write_network(dir: &Path, network: &Network) -> Result<(), Error> {
-    let text = serde_json::to_string_pretty(network).expect("a network is plain data");
-    create(&dir.join(NETWORK), &(text + "\n"), 0o644)
+    create(&dir.join(NETWORK), &network_text(network), 0o644)
+}
+
+pub fn network_text(network: &Network) -> String {
+    serde_json::to_string_pretty(network).expect("a network is plain data") + "\n"
 }
 
 pub fn cannot(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {

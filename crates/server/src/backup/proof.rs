@@ -15,9 +15,13 @@ use super::BackupError;
 use crate::{Error, folder::cannot, state_sync::sync};
 use troth_node::{Anchor, Epoch, block::Block};
 
-pub const PREFIX: &str = "proof-";
+const PREFIX: &str = "proof-";
 /// The first byte of the file.
 const FORMAT: u8 = 1;
+/// The same layout, for a backup that [may be stale](Proof::may_be_stale).
+const FORMAT_OF_STALE: u8 = 2;
+/// No format will be higher, so that no text is taken for a proof.
+const FORMAT_MAX: u8 = 8;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Proof {
@@ -28,6 +32,9 @@ pub struct Proof {
     pub certificate: Vec<u8>,
     /// The engine can begin only at a block that it holds. It needs none after the last header of an epoch.
     pub block: Vec<u8>,
+    /// Whether the backup was taken while no new block came.
+    #[borsh(skip)]
+    pub may_be_stale: bool,
 }
 
 /// Where a validator begins after a backup.
@@ -42,10 +49,24 @@ impl Proof {
         dir.join(format!("{PREFIX}{height}"))
     }
 
+    /// The height whose proof would have this file name.
+    pub fn height_in(name: &str) -> Option<Height> {
+        let digits = name.strip_prefix(PREFIX)?;
+        digits.parse().ok().map(Height).filter(|height| height.to_string() == digits)
+    }
+
+    /// A write that was interrupted can leave no byte, or zeros.
+    pub fn may_begin_with(byte: Option<u8>) -> bool {
+        byte.is_none_or(|byte| byte <= FORMAT_MAX)
+    }
+
     pub fn read(dir: &Path, height: Height) -> Result<Self, Error> {
         let path = Self::path(dir, height);
         match fs::read(&path).map_err(cannot("read", &path))?.split_first() {
-            Some((&FORMAT, bytes)) => wire::decode(bytes, usize::MAX, "proof").map_err(BackupError::damaged),
+            Some((&format @ (FORMAT | FORMAT_OF_STALE), bytes)) => {
+                let proof = wire::decode(bytes, usize::MAX, "proof").map_err(BackupError::damaged)?;
+                Ok(Self { may_be_stale: format == FORMAT_OF_STALE, ..proof })
+            }
             Some((format @ FORMAT.., _)) => Err(StoreError::Unknown(format!("a backup of format {format}")).into()),
             _ => Err(BackupError::damaged("its proof is empty")),
         }
@@ -53,7 +74,8 @@ impl Proof {
 
     pub fn write(&self, dir: &Path, height: Height) -> Result<(), Error> {
         let path = Self::path(dir, height);
-        fs::write(&path, wire::encode(&(FORMAT, self))).map_err(cannot("write", &path))?;
+        let format = if self.may_be_stale { FORMAT_OF_STALE } else { FORMAT };
+        fs::write(&path, wire::encode(&(format, self))).map_err(cannot("write", &path))?;
         sync(&path)?;
         sync(dir)
     }

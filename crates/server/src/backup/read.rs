@@ -7,7 +7,7 @@ use troth_model::Network;
 use troth_trie::DiskStore;
 
 use super::{
-    BackupError, Contents, Report, STATE,
+    BackupError, Contents, Report, STATE, folder,
     proof::{Proof, Start},
 };
 use crate::{Error, folder::cannot};
@@ -21,6 +21,7 @@ pub struct Backup {
     pub anchor: Anchor,
     pub start: Start,
     pub state: State,
+    may_be_stale: bool,
 }
 
 /// Checks every row of the backup in `dir` against a header that a quorum of `network` has certified. It asks no server, and
@@ -28,6 +29,7 @@ pub struct Backup {
 pub fn check(dir: &Path, network: &Network, report: Report) -> Result<Contents, Error> {
     let backup = Backup::open(dir, network)?;
     backup.read(IndexRange::all_to_copy(backup.state.catalogue()), report, |_| Ok(()))?;
+    folder::check_network(dir, network)?;
     backup.contents()
 }
 
@@ -43,11 +45,12 @@ impl Backup {
         let (header, finalization) = database.anchor().ok_or_else(|| BackupError::Missing(dir.into()))?;
         database.header().ok_or(BackupError::Unfinished)?;
         let anchor = Anchor { header, finalization };
-        let start = Proof::read(dir, anchor.header.height)?.verify(&anchor, network)?;
+        let proof = Proof::read(dir, anchor.header.height)?;
+        let start = proof.verify(&anchor, network)?;
         if state.root() != anchor.header.state {
             return Err(BackupError::damaged("its state is not the one that its header names"));
         }
-        Ok(Self { anchor, start, state })
+        Ok(Self { anchor, start, state, may_be_stale: proof.may_be_stale })
     }
 
     /// Hands `take` the verified chunks of `ranges`, a few at a time.
@@ -72,7 +75,11 @@ impl Backup {
     }
 
     pub fn contents(&self) -> Result<Contents, Error> {
-        Ok(Contents { header: self.anchor.header.clone(), rows: self.state.versions()? })
+        Ok(Contents {
+            header: self.anchor.header.clone(),
+            rows: self.state.versions()?,
+            may_be_stale: self.may_be_stale,
+        })
     }
 
     /// `None` for a range that a restore would build from its table.

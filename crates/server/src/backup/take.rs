@@ -1,7 +1,7 @@
 //! Copying a recent state from running servers into a backup.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs,
     path::Path,
     sync::{
         Arc,
@@ -9,19 +9,19 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::block_in_place,
+    time::{sleep, timeout},
+};
 use troth_client::{Call, LightClient, Limits, Servers};
-use troth_database::{Database, MemoryBudget, Snapshot};
-use troth_model::{EpochProof, Header, HeaderId, Height, Network, wire::Reader};
+use troth_database::{MemoryBudget, Snapshot};
+use troth_model::{EpochProof, Header, HeaderId, Height, Network, ServerAddress, wire::Reader};
 use troth_trie::DiskStore;
 
-use super::{
-    BackupError, Contents, Report, STATE,
-    proof::{self, Proof},
-};
+use super::{BackupError, Contents, Report, STATE, STATE_DRAFT, check, folder, proof::Proof};
 use crate::{
     Error,
-    folder::{self, NETWORK, cannot},
+    folder::cannot,
     state_sync::{
         anchor::{self, Offer},
         blocking,
@@ -35,75 +35,61 @@ use troth_node::Anchor;
 const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 16 << 20, server_bytes: 1_500_000_000, lent_bytes: 0 };
 /// How long the servers may supply nothing.
 const PATIENCE: Duration = Duration::from_secs(60);
-const NEW_BLOCK_WAIT: Duration = Duration::from_secs(10);
+/// How long the chain may take to make a block, before it counts as halted.
+const NEW_BLOCK_WAIT: Duration = Duration::from_secs(30);
+/// The same, if a stale backup will do.
+const NEW_BLOCK_WAIT_BEFORE_STALE: Duration = Duration::from_secs(10);
+const REPLY_WAIT: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A full run of blocks, the largest block and their proof.
 const BLOCKS_REPLY_BYTES_MAX: usize = 16 << 20;
+
+/// Where a backup is taken from.
+pub struct Sources {
+    pub servers: Vec<ServerAddress>,
+    /// Whether the highest state on offer will do while no new block comes.
+    pub allows_stale: bool,
+}
 
 struct Taking<'a> {
     dir: &'a Path,
     network: &'a Network,
     servers: Servers,
+    allows_stale: bool,
     report: Report<'a>,
     progress: Progress,
 }
 
-/// Makes a backup in `dir` from the servers that `network` lists, or finishes and updates the one that is there. It also
+/// Makes a backup of `network` in `dir`, or finishes and updates the one that is there, and then checks all of it. It also
 /// returns how many bytes of the state it has fetched.
 ///
-/// The backup has every write that was confirmed before the call, unless the chain stands still.
-pub async fn take(dir: &Path, network: &Network, report: Report<'_>) -> Result<(Contents, u64), Error> {
-    let taking = Taking { dir, network, servers: Servers::new(network)?, report, progress: Progress::default() };
-    let _claim = claim(dir)?;
-    let file = dir.join(STATE).join(DiskStore::FILE_NAME);
-    let mut old = None;
-    if fs::metadata(&file).is_ok_and(|file| file.len() > 0) {
-        let (header, is_finished) = Snapshot::peek(taking.store()?).map_err(BackupError::of_store)?;
-        if header.network != network.id {
-            return Err(BackupError::OtherNetwork.into());
-        }
-        old = Some((header, is_finished));
-    }
-    let offer = taking.newest_offer().await?;
-    if !exists(&dir.join(NETWORK))? {
-        folder::write_network(dir, network)?;
-        sync(&dir.join(NETWORK))?;
-    }
-    if let Some((header, is_finished)) = &old {
+/// The backup has every write that was confirmed before the call, unless it [may be stale](Contents::may_be_stale).
+pub async fn take(
+    dir: &Path,
+    network: &Network,
+    Sources { servers, allows_stale }: Sources,
+    copied: Report<'_>,
+    checked: Report<'_>,
+) -> Result<(Contents, u64), Error> {
+    let servers = Servers::new(&Network { servers, ..network.clone() })?;
+    let taking = Taking { dir, network, servers, allows_stale, report: copied, progress: Progress::default() };
+    let _claim = folder::claim(dir)?;
+    let old = taking.earlier_backup()?;
+    let (offer, may_be_stale) = taking.newest_offer().await?;
+    if let Some((header, _)) = &old {
         taking.check_history(header, offer.height()).await?;
-        if !is_finished {
-            let (store, header) = (taking.store()?, header.clone());
-            let resumed = blocking(move || Snapshot::resume(store, BUDGET, &header).map_err(BackupError::of_store));
-            taking.complete(resumed.await?, true).await?;
-        }
     }
-    let contents = match old {
-        Some((header, _)) if header.height >= offer.height() => {
-            let (_, state) = Database::open(taking.store()?, BUDGET).map_err(BackupError::of_store)?;
-            Contents { header, rows: state.versions()? }
-        }
-        old => taking.advance(offer, old.is_none()).await?,
-    };
-    remove_other_proofs(dir, contents.header.height)?;
-    Ok((contents, taking.progress.bytes.into_inner()))
-}
-
-/// Creates the folder if need be, and locks it. A folder with anything else in it is left alone.
-fn claim(dir: &Path) -> Result<File, Error> {
-    fs::create_dir_all(dir).map_err(cannot("create", dir))?;
-    sync(&dir.join(".."))?;
-    let names = names_in(dir)?;
-    let is_own = |name: &String| [NETWORK, STATE].contains(&name.as_str()) || name.starts_with(proof::PREFIX);
-    let has_stray_state = names.contains(&STATE.into()) && !names.iter().any(|name| name.starts_with(proof::PREFIX));
-    if has_stray_state || !names.iter().all(|name| is_own(name) || name == "lost+found") {
-        return Err(BackupError::OtherFolder(dir.into()).into());
+    folder::keep_network(dir, network, old.is_some())?;
+    if let Some((header, false)) = &old {
+        taking.finish_first(header.clone()).await?;
     }
-    let folder = File::open(dir).map_err(cannot("open", dir))?;
-    match folder.try_lock() {
-        Ok(()) => Ok(folder),
-        Err(TryLockError::WouldBlock) => Err(BackupError::InUse(dir.into()).into()),
-        Err(TryLockError::Error(cause)) => Err(cannot("lock", dir)(cause)),
+    if old.as_ref().is_none_or(|(header, _)| header.height < offer.height()) {
+        taking.advance(offer, may_be_stale, old.is_none()).await?;
     }
+    // An update reads only what has changed, so nothing else would notice that the rest has been damaged.
+    let contents = block_in_place(|| check(dir, network, checked))?;
+    folder::remove_other_proofs(dir, contents.header.height)?;
+    Ok((Contents { may_be_stale, ..contents }, taking.progress.bytes.into_inner()))
 }
 
 impl Taking<'_> {
@@ -111,16 +97,33 @@ impl Taking<'_> {
         Ok(Arc::new(DiskStore::open(&self.dir.join(STATE))?))
     }
 
-    async fn newest_offer(&self) -> Result<Offer, Error> {
+    /// Its header, and whether it is finished.
+    fn earlier_backup(&self) -> Result<Option<(Header, bool)>, Error> {
+        let file = self.dir.join(STATE).join(DiskStore::FILE_NAME);
+        if !exists(&file)? || fs::metadata(&file).map_err(cannot("read", &file))?.len() == 0 {
+            return Ok(None);
+        }
+        let (header, is_finished) = Snapshot::peek(self.store()?).map_err(BackupError::of_store)?;
+        if header.network != self.network.id {
+            return Err(BackupError::OtherNetwork.into());
+        }
+        Ok(Some((header, is_finished)))
+    }
+
+    /// Also returns whether it may be stale. Only a new block rules that out. However many validators agree on their newest
+    /// state, one that is out of reach may have completed a later certificate, and confirmed a write by it.
+    async fn newest_offer(&self) -> Result<(Offer, bool), Error> {
         // This fails with each server's reason if none answers.
         self.header(Height(0)).await?;
         let light_client = LightClient::new(&self.servers, Limits::default());
-        match timeout(NEW_BLOCK_WAIT, plan::new_block(&light_client)).await {
-            Ok(newest) => patiently("a final block", anchor::find(&self.servers, newest?.height)).await,
-            Err(_) => {
-                patiently("a final block", async { Ok(anchor::find_highest(&self.servers, Height(0), true).await) })
-                    .await
+        let wait = if self.allows_stale { NEW_BLOCK_WAIT_BEFORE_STALE } else { NEW_BLOCK_WAIT };
+        match timeout(wait, plan::new_block(&light_client)).await {
+            Ok(newest) => Ok((patiently("a final block", anchor::find(&self.servers, newest?.height)).await?, false)),
+            Err(_) if self.allows_stale => {
+                let highest = async { Ok(anchor::find_highest(&self.servers, Height(0), true).await) };
+                Ok((patiently("a final block", highest).await?, true))
             }
+            Err(_) => Err(BackupError::NoNewBlock(wait).into()),
         }
     }
 
@@ -139,20 +142,38 @@ impl Taking<'_> {
         Ok(proven.value.into_inner().expect("the height has been reached"))
     }
 
-    async fn advance(&self, offer: Offer, is_first: bool) -> Result<Contents, Error> {
+    async fn advance(&self, offer: Offer, may_be_stale: bool, is_first: bool) -> Result<(), Error> {
         let height = offer.height();
-        patiently("the state's block", self.proof(&offer)).await?.write(self.dir, height)?;
+        patiently("the state's block", self.proof(&offer, may_be_stale)).await?.write(self.dir, height)?;
         let catalogue =
             patiently("the schema", queries::catalogue_at(&self.servers, height, &AtomicU64::new(0))).await?;
-        let (store, Anchor { header, finalization }) = (self.store()?, offer.anchor);
-        let open = if is_first { Snapshot::begin } else { Snapshot::update };
+        let Anchor { header, finalization } = offer.anchor;
+        let anchor = (header.clone(), finalization);
+        if is_first {
+            // A store that was interrupted before its first save could not be told from a damaged one.
+            let (draft, state) = (self.dir.join(STATE_DRAFT), self.dir.join(STATE));
+            remove(&draft)?;
+            let store = Arc::new(DiskStore::open(&draft)?);
+            blocking(move || Ok(Snapshot::begin(store, BUDGET, catalogue, anchor).map(drop)?)).await?;
+            remove(&state)?;
+            fs::rename(&draft, &state).map_err(cannot("create", &state))?;
+            sync(self.dir)?;
+            return self.finish_first(header).await;
+        }
+        let store = self.store()?;
         let opened =
-            blocking(move || open(store, BUDGET, catalogue, (header, finalization)).map_err(BackupError::of_store));
-        self.complete(opened.await?, is_first).await
+            blocking(move || Snapshot::update(store, BUDGET, catalogue, anchor).map_err(BackupError::of_store));
+        self.complete(opened.await?, false).await
+    }
+
+    async fn finish_first(&self, header: Header) -> Result<(), Error> {
+        let store = self.store()?;
+        let resumed = blocking(move || Snapshot::resume(store, BUDGET, &header).map_err(BackupError::of_store));
+        self.complete(resumed.await?, true).await
     }
 
     /// Asks each server in turn for the block, until one gives the right one.
-    async fn proof(&self, Offer { anchor, certificate }: &Offer) -> Result<Proof, Error> {
+    async fn proof(&self, Offer { anchor, certificate }: &Offer, may_be_stale: bool) -> Result<Proof, Error> {
         let certified: HeaderId = Reader(certificate).get("certificate").expect("it has been verified");
         let mut later_headers = Vec::new();
         for height in anchor.header.height.0 + 1..=certified.height.0 {
@@ -160,13 +181,14 @@ impl Taking<'_> {
         }
         let trust = self.servers.certifier().trust();
         let epochs = EpochProof::encode_all(trust.proofs());
-        let mut proof = Proof { epochs, later_headers, certificate: certificate.clone(), block: Vec::new() };
+        let mut proof =
+            Proof { epochs, later_headers, certificate: certificate.clone(), block: Vec::new(), may_be_stale };
         let target = format!("/v1/blocks?from={}&epoch={}", anchor.header.height, trust.epoch());
         let mut in_turn = (0..self.servers.urls().len()).cycle();
         while proof.verify(anchor, self.network).is_err() {
             let call = Call::new(in_turn.next().expect("there is a server"), target.clone(), Vec::new());
             let reply = self.servers.send(Call { bytes_max: BLOCKS_REPLY_BYTES_MAX, ..call });
-            let (reply, ()) = tokio::join!(timeout(NEW_BLOCK_WAIT, reply), sleep(LOOK_EVERY));
+            let (reply, ()) = tokio::join!(timeout(REPLY_WAIT, reply), sleep(LOOK_EVERY));
             if let Ok(Ok(reply)) = reply {
                 let mut run = Reader(&reply.body);
                 proof.block = run.bytes().and_then(|_proof| run.bytes()).unwrap_or_default().into();
@@ -176,20 +198,19 @@ impl Taking<'_> {
     }
 
     /// Only the size of a `whole` copy is known in advance.
-    async fn complete(&self, snapshot: Snapshot, is_whole: bool) -> Result<Contents, Error> {
+    async fn complete(&self, snapshot: Snapshot, is_whole: bool) -> Result<(), Error> {
         let (header, catalogue) = (snapshot.header().clone(), snapshot.catalogue().clone());
         let mut all = None;
         if is_whole {
             let (light_client, answered) = (LightClient::new(&self.servers, queries::of_any_age()), AtomicU64::new(0));
-            let size = timeout(NEW_BLOCK_WAIT, queries::size_at(&light_client, &catalogue, header.height, &answered));
+            let size = timeout(REPLY_WAIT, queries::size_at(&light_client, &catalogue, header.height, &answered));
             all = size.await.ok().transpose()?.map(|(_, entries)| entries);
         }
         let snapshot = tokio::select! {
             snapshot = download(&self.servers, snapshot, BUDGET.server_bytes, &self.progress) => snapshot?,
             () = self.report_until_stalled(all) => return Err(BackupError::Stalled("the rest of the state").into()),
         };
-        let rows = blocking(move || Ok(snapshot.finish(&[]).map_err(BackupError::of_store)?.versions()?)).await?;
-        Ok(Contents { header, rows })
+        blocking(move || snapshot.finish(&[]).map(drop).map_err(BackupError::of_store)).await
     }
 
     async fn report_until_stalled(&self, all: Option<u64>) {
@@ -207,14 +228,4 @@ impl Taking<'_> {
 
 async fn patiently<T>(what: &'static str, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(PATIENCE, work).await.map_err(|_| BackupError::Stalled(what))?
-}
-
-fn remove_other_proofs(dir: &Path, height: Height) -> Result<(), Error> {
-    let proofs = names_in(dir)?.into_iter().filter(|name| name.starts_with(proof::PREFIX)).map(|name| dir.join(name));
-    proofs.filter(|path| *path != Proof::path(dir, height)).try_for_each(|path| remove(&path))
-}
-
-fn names_in(dir: &Path) -> Result<Vec<String>, Error> {
-    let name = |entry: std::io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    fs::read_dir(dir).and_then(|entries| entries.map(name).collect()).map_err(cannot("read", dir))
 }

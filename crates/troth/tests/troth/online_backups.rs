@@ -172,7 +172,7 @@ fn a_halted_chain_can_be_backed_up_but_no_second_history_starts_without_the_flag
     site.sql(&payment(1, 1, 7, 5)).expect("committed");
     assert_eq!(rows_from(&site, 0, "SELECT count(*) FROM entries"), json!([[1]]));
     site.kill(1..4);
-    succeed(&backup(&site, "take", &["backup"]));
+    succeed(&backup(&site, "take", &["backup", "--allow-stale"]));
     site.kill([0]);
     destroy(&site, &FOLDERS);
     succeed(&site.run(&[&["backup", "restore", "backup"], &FOLDERS[..]].concat()));
@@ -277,4 +277,83 @@ fn damage_and_wrong_folders_are_refused() {
         fs::write(&path, whole).unwrap();
     }
     succeed(&backup(&site, "check", &["backup"]));
+}
+
+#[test]
+fn a_backup_that_may_lack_a_confirmed_write_is_taken_only_on_request_and_says_so() {
+    let mut site = Site::openhand(4);
+    let first = succeed(&backup(&site, "take", &["backup"]));
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+    assert_eq!(rows_from(&site, 0, "SELECT count(*) FROM entries"), json!([[1]]));
+    // For all that server 0 can tell, the others go on without it.
+    site.kill(1..4);
+    backup(&site, "take", &["backup"]).expect_complaint(&["may lack confirmed writes", "--allow-stale"]);
+    let warns = |output: Output| (succeed(&output), output.stderr.contains("may lack confirmed writes"));
+    assert_eq!(warns(backup(&site, "check", &["backup"])), (first, false));
+
+    let (stale, is_warned) = warns(backup(&site, "take", &["backup", "--allow-stale"]));
+    assert!(stale > first && is_warned);
+    assert_eq!(warns(backup(&site, "check", &["backup"])), (stale, true));
+
+    (1..4).for_each(|server| site.serve_aloud(server));
+    (0..4).for_each(|server| until_ready(&site, server));
+    assert!(!warns(backup(&site, "take", &["backup"])).1);
+    assert!(!warns(backup(&site, "check", &["backup"])).1);
+}
+
+#[test]
+fn an_update_fails_if_rows_that_have_not_changed_are_damaged() {
+    let site = rejoining::site();
+    succeed(&backup(&site, "take", &["backup"]));
+    let path = site.path("backup/state/segments");
+    let whole = fs::read(&path).unwrap();
+    // Some blocks of a store are free.
+    let is_damaged = [5, 3, 7, 4, 6].into_iter().any(|tenths| {
+        let mut damaged = whole.clone();
+        damaged[whole.len() * tenths / 10] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        backup(&site, "check", &["backup"]).code != 0
+    });
+    assert!(is_damaged);
+    backup(&site, "take", &["backup"]).expect_complaint(&["the backup is damaged"]);
+}
+
+#[test]
+fn files_that_are_only_named_like_a_backups_are_left_alone() {
+    let site = Site::openhand(1);
+    let files = ["proof-march.json", "proof-2026/total.json", "proof-2026", "state.draft/notes", "network.json"];
+    for (number, file) in files.into_iter().enumerate() {
+        let (folder, path) = (format!("folder-{number}"), format!("folder-{number}/{file}"));
+        fs::create_dir_all(site.path(&path).parent().unwrap()).unwrap();
+        site.write(&path, "{}");
+        backup(&site, "take", &[&folder]).expect_complaint(&["neither empty nor a backup"]);
+        assert_eq!((site.read(&path), files_in(&site.path(&folder)).len()), ("{}".into(), 1));
+    }
+}
+
+#[test]
+fn a_backups_network_file_lists_every_server_and_is_checked_and_mended() {
+    let site = Site::openhand(4);
+    let (network, options) = (site.read("net/network.json"), ["backup", "--server", &url(&site, 1)]);
+    // A full disk leaves this.
+    shell(&site, "mkdir backup; touch backup/network.json");
+    for damaged in [&network[..network.len() / 2], "rot"] {
+        succeed(&backup(&site, "take", &options));
+        assert_eq!(site.read("backup/network.json"), network);
+        site.write("backup/network.json", damaged);
+        backup(&site, "check", &["backup"]).expect_complaint(&["network.json is missing or damaged"]);
+    }
+    succeed(&backup(&site, "take", &options));
+    succeed(&site.run(&["backup", "check", "backup", "--network", "backup/network.json"]));
+}
+
+#[test]
+fn a_first_backup_that_was_killed_before_its_store_held_a_state_begins_again() {
+    let site = Site::openhand(1);
+    shell(
+        &site,
+        "mkdir -p backup/state.draft; touch backup/proof-1; head -c 9000 /dev/zero > backup/state.draft/segments",
+    );
+    succeed(&backup(&site, "take", &["backup"]));
+    assert_eq!(files_in(&site.path("backup")).len(), 3);
 }

@@ -1,0 +1,122 @@
+//! Telling a backup's own files from anyone else's, which are never changed or removed.
+
+use std::{
+    fs::{self, DirEntry, File, TryLockError},
+    io::{self, ErrorKind, Read},
+    path::Path,
+};
+use troth_client::Certifier;
+use troth_model::{Height, Network};
+use troth_trie::DiskStore;
+
+use super::{BackupError, STATE, STATE_DRAFT, proof::Proof};
+use crate::{
+    Error,
+    folder::{NETWORK, cannot, network_text},
+    state_sync::sync,
+};
+
+/// What an entry of a backup's folder is.
+#[derive(Clone, Copy, PartialEq)]
+enum Entry {
+    State,
+    Proof(Height),
+    /// It belongs there, but does not show that the folder is a backup.
+    Incidental,
+    Foreign,
+}
+
+/// Creates the folder if need be, and locks it. A folder with anything else in it is left alone.
+pub fn claim(dir: &Path) -> Result<File, Error> {
+    fs::create_dir_all(dir).map_err(cannot("create", dir))?;
+    sync(&dir.join(".."))?;
+    let entries = entries(dir)?;
+    let has_proof = entries.iter().any(|entry| matches!(entry, Entry::Proof(_)));
+    if entries.contains(&Entry::Foreign) || entries.contains(&Entry::State) && !has_proof {
+        return Err(BackupError::OtherFolder(dir.into()).into());
+    }
+    let folder = File::open(dir).map_err(cannot("open", dir))?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => Err(BackupError::InUse(dir.into()).into()),
+        Err(TryLockError::Error(cause)) => Err(cannot("lock", dir)(cause)),
+    }
+}
+
+pub fn remove_other_proofs(dir: &Path, kept: Height) -> Result<(), Error> {
+    for entry in entries(dir)? {
+        if let Entry::Proof(height) = entry
+            && height != kept
+        {
+            let path = Proof::path(dir, height);
+            fs::remove_file(&path).map_err(cannot("remove", &path))?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes the backup's `network.json` unless it is sound. A file that is no network's is replaced only if the folder
+/// `is_backup` of this network, or if an interrupted write has left it.
+pub fn keep_network(dir: &Path, network: &Network, is_backup: bool) -> Result<(), Error> {
+    let (path, text, found) = (dir.join(NETWORK), network_text(network), read_network(dir)?);
+    let is_torn = || {
+        let is_cut = serde_json::from_slice::<Network>(&found).is_err_and(|error| error.is_eof());
+        is_cut || found.iter().zip(text.bytes().chain(std::iter::repeat(0))).all(|(&got, own)| got == own || got == 0)
+    };
+    match sound_network(&found) {
+        Some(found) if found.id == network.id => {}
+        Some(_) => return Err(BackupError::OtherNetwork.into()),
+        None if is_backup || is_torn() => fs::write(&path, &text).map_err(cannot("write", &path))?,
+        None => return Err(BackupError::OtherFolder(dir.into()).into()),
+    }
+    sync(&path)?;
+    sync(dir)
+}
+
+pub fn check_network(dir: &Path, network: &Network) -> Result<(), Error> {
+    match sound_network(&read_network(dir)?) {
+        Some(found) if found.id == network.id => Ok(()),
+        _ => Err(BackupError::DamagedNetworkFile(dir.join(NETWORK)).into()),
+    }
+}
+
+/// A missing file reads as an empty one.
+fn read_network(dir: &Path) -> Result<Vec<u8>, Error> {
+    let path = dir.join(NETWORK);
+    match fs::read(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.map_err(cannot("read", &path)),
+    }
+}
+
+fn sound_network(bytes: &[u8]) -> Option<Network> {
+    serde_json::from_slice(bytes).ok().filter(|network| Certifier::new(network).is_ok())
+}
+
+fn entries(dir: &Path) -> Result<Vec<Entry>, Error> {
+    fs::read_dir(dir).and_then(|entries| entries.map(|entry| classify(&entry?)).collect()).map_err(cannot("read", dir))
+}
+
+/// A name alone is not enough, since a saved answer may well be called `proof-2026`.
+fn classify(entry: &DirEntry) -> io::Result<Entry> {
+    let (name, path) = (entry.file_name(), entry.path());
+    Ok(match name.to_str().unwrap_or_default() {
+        NETWORK | "lost+found" => Entry::Incidental,
+        STATE | STATE_DRAFT if holds_only_a_store(&path)? => Entry::State,
+        name => match Proof::height_in(name) {
+            Some(height) if path.is_file() && Proof::may_begin_with(first_byte(&path)?) => Entry::Proof(height),
+            _ => Entry::Foreign,
+        },
+    })
+}
+
+fn holds_only_a_store(path: &Path) -> io::Result<bool> {
+    let names = || fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
+    Ok(path.is_dir() && names()?.iter().all(|name| name == DiskStore::FILE_NAME || name == "lost+found"))
+}
+
+fn first_byte(path: &Path) -> io::Result<Option<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(1).read_to_end(&mut bytes)?;
+    Ok(bytes.pop())
+}
