@@ -37,6 +37,7 @@ mod import_times;
 mod import_whole;
 mod isolation;
 mod jobs;
+mod known_issues;
 mod labels;
 mod liars;
 #[cfg(target_os = "linux")]

@@ -82,3 +82,33 @@ fn a_dump_that_is_cut_off_within_a_row_stores_no_part_of_it() {
     assert_nothing_was_sent(&site);
     assert_eq!(psql_file(&site, &proxy, &format!("{script}\\.\n")).ok(), "COPY 1\n");
 }
+
+/// How many of the two funds are left after psql has run `script`.
+fn funds_left_by(options: &[&str], script: &str) -> serde_json::Value {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    site.write("script.sql", script);
+    said(Command::new("psql").args(options).args(["-XAt", &proxy.url(), "-f"]).arg(site.path("script.sql")));
+    site.sql_with(&["--strict"], "SELECT count(*) FROM funds").expect("verified")["rows"][0][0].take()
+}
+
+#[test]
+#[should_panic(expected = "G10:")]
+fn a_file_that_is_cut_off_inside_its_first_where_changes_no_row() {
+    // `AND budget = 10;` is missing.
+    assert_eq!(funds_left_by(&[], "DELETE FROM funds WHERE id = 7"), 2, "G10: the cut statement has run");
+}
+
+#[test]
+#[should_panic(expected = "G11:")]
+fn a_single_transaction_of_psql_does_not_commit_a_file_that_is_cut_off() {
+    let script = "BEGIN;\nDELETE FROM funds WHERE id = 7;\n";
+    assert_eq!(funds_left_by(&["-1"], script), 2, "G11: the first part has committed");
+}
+
+#[test]
+#[should_panic(expected = "G12:")]
+fn a_begin_that_has_fallen_into_a_comment_lets_nothing_commit() {
+    let script = "-- a trial BEGIN;\nDELETE FROM funds WHERE id = 7;\nROLLBACK;\n";
+    assert_eq!(funds_left_by(&[], script), 2, "G12: the write has committed by itself");
+}
