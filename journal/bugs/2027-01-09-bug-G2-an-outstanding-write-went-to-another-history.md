@@ -4,10 +4,12 @@
 
 **Cause.** The copy has the same id, so it shares the home's outbox. The client sent the transaction with its first request, and learnt of the fork only from the reply.
 
-**The fix.** `LightClientOn::resend` first has a server prove that it continues the home's newest header. The command, the bindings' `settle`, and the TypeScript package's `submit` of an outstanding transaction all use it.
+**The fix.** `LightClientOn::resend` first has a server prove that it continues the home's newest header. `settle` uses it, and so does `submit` of a transaction that is outstanding, in every SDK.
 
 **Tests.** `troth: forks::an_outstanding_write_of_one_history_is_not_sent_to_another`.
 
 **Cost.** One more round trip for each transaction that is sent again. A first send costs the same as before.
 
 **What is left.** A copy is still the same network. Anyone who holds a transaction that was signed for it can send it to the original until it expires. Only a number for each history, under every signature, would end that.
+
+**Review.** An independent review found that the first fix left out the native `submit`, which resumed imports and the bindings use. That fix also gave every first write of `troth sql` the extra round trip, since the command sent through `settle`. Both are mended.

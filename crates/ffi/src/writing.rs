@@ -66,14 +66,10 @@ impl Phone {
             let transaction = transaction
                 .filter(|transaction| transaction.id().to_string() == signed.id && transaction.is_signed())
                 .ok_or_else(|| invalid("this signed transaction is damaged, or is another network's"));
-            let prepared = transaction.map(|transaction| (phone.core.keep(&transaction), transaction));
+            let sending = transaction.map(|transaction| (transaction.id(), phone.core.keep_and_send(transaction)));
             async move {
-                let (kept, transaction) = prepared?;
-                let outcome = match kept {
-                    Ok(()) => phone.core.send(&transaction).await,
-                    Err(error) => troth_client::Outcome::Unknown(error),
-                };
-                Result::<_>::Ok((transaction.id(), outcome))
+                let (id, outcome) = sending?;
+                Result::<_>::Ok((id, outcome.await))
             }
         })
         .await?;

@@ -226,7 +226,7 @@ impl Runner {
             Err(too_large) => return Report::invalid(too_large),
         };
         match (self.light_client.keep(&signed), offline) {
-            (Ok(()), None) => self.settle_on(&light_client, signed.id()),
+            (Ok(()), None) => self.report_outcome(&light_client, signed.id(), light_client.send(&signed)),
             (Ok(()), Some(error)) => {
                 Report::Unknown { id: signed.id(), reason: format!("it is kept, unsent: {error}") }
             }
@@ -237,11 +237,17 @@ impl Runner {
 
     /// Sends the transaction if the home keeps it, and reports how it ended.
     pub fn settle(&self, id: TransactionId) -> Report {
-        self.settle_on(&self.light_client.for_one_write(), id)
+        let light_client = self.light_client.for_one_write();
+        self.report_outcome(&light_client, id, light_client.settle(id))
     }
 
-    fn settle_on(&self, light_client: &LightClient, id: TransactionId) -> Report {
-        match self.wait(light_client.settle(id)) {
+    fn report_outcome(
+        &self,
+        light_client: &LightClient,
+        id: TransactionId,
+        outcome: impl Future<Output = Outcome>,
+    ) -> Report {
+        match self.wait(outcome) {
             Some(Outcome::Included { receipt, warrant }) => {
                 let block =
                     (self.format == Format::Json).then(|| self.block(light_client, receipt.version.height(), &warrant));

@@ -8,18 +8,28 @@ impl LightClient {
     /// However often a transaction is submitted, it applies at most once.
     /// A phone with a home keeps it there from before it is sent until its outcome is proven.
     pub async fn submit(&self, transaction: &SignedTransaction) -> Outcome {
-        if let Err(error) = self.keep(transaction) {
-            return Outcome::Unknown(error);
-        }
-        let outcome = self.send(transaction).await;
+        let outcome = self.keep_and_send(transaction.clone()).await;
         if !matches!(outcome, Outcome::Unknown(_)) {
             self.forget(transaction.id());
         }
         outcome
     }
 
-    /// This, [`Self::settle`] and [`Self::forget`] are the steps of [`Self::submit`], for a caller with a home who must
-    /// record the outcome before it is forgotten.
+    /// This and [`Self::forget`] are the steps of [`Self::submit`], for a caller with a home who must record the outcome
+    /// before it is forgotten. The call keeps the transaction, and its future sends it.
+    pub fn keep_and_send(&self, transaction: SignedTransaction) -> impl Future<Output = Outcome> + use<> {
+        let was_outstanding = self.kept(transaction.id()).is_some();
+        let (kept, light_client) = (self.keep(&transaction), self.for_one_write());
+        async move {
+            match kept {
+                Ok(()) if was_outstanding => light_client.resend(&transaction).await,
+                Ok(()) => light_client.send(&transaction).await,
+                Err(error) => Outcome::Unknown(error),
+            }
+        }
+    }
+
+    /// Makes the transaction outstanding.
     pub fn keep(&self, transaction: &SignedTransaction) -> Result<(), Error> {
         self.platform
             .home
@@ -45,10 +55,14 @@ impl LightClient {
 
     /// Sends the transaction again if it is kept here, and otherwise only asks how it ended.
     pub async fn settle(&self, id: TransactionId) -> Outcome {
-        match self.platform.home.as_ref().and_then(|home| home.outbox.get(id)) {
+        match self.kept(id) {
             Some(transaction) => self.resend(&transaction).await,
             None => self.outcome(id).await,
         }
+    }
+
+    fn kept(&self, id: TransactionId) -> Option<SignedTransaction> {
+        self.platform.home.as_ref()?.outbox.get(id)
     }
 
     pub fn forget(&self, id: TransactionId) {

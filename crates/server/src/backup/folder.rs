@@ -16,11 +16,17 @@ use crate::{
     state_sync::sync,
 };
 
+/// Far more than the largest block with the proofs of all epochs.
+const PROOF_BYTES_MAX: usize = 128 << 20;
+
 /// What an entry of a backup's folder is.
 #[derive(Clone, Copy, PartialEq)]
 enum Entry {
     State,
+    /// A whole proof, or what is left of one that was never written.
     Proof(Height),
+    /// It begins as a proof does, but cannot be read as one, and so is never removed.
+    DamagedProof,
     /// It belongs there, but does not show that the folder is a backup.
     Incidental,
     Foreign,
@@ -31,7 +37,7 @@ pub fn claim(dir: &Path) -> Result<File, Error> {
     fs::create_dir_all(dir).map_err(cannot("create", dir))?;
     sync(&dir.join(".."))?;
     let entries = entries(dir)?;
-    let has_proof = entries.iter().any(|entry| matches!(entry, Entry::Proof(_)));
+    let has_proof = entries.iter().any(|entry| matches!(entry, Entry::Proof(_) | Entry::DamagedProof));
     if entries.contains(&Entry::Foreign) || entries.contains(&Entry::State) && !has_proof {
         return Err(BackupError::OtherFolder(dir.into()).into());
     }
@@ -102,9 +108,10 @@ fn classify(entry: &DirEntry) -> io::Result<Entry> {
     let (name, path) = (entry.file_name(), entry.path());
     Ok(match name.to_str().unwrap_or_default() {
         NETWORK | "lost+found" => Entry::Incidental,
-        STATE | STATE_DRAFT if holds_only_a_store(&path)? => Entry::State,
+        STATE if path.is_dir() => Entry::State,
+        STATE_DRAFT if holds_only_a_store(&path)? => Entry::State,
         name => match Proof::height_in(name) {
-            Some(height) if path.is_file() && Proof::may_begin_with(first_byte(&path)?) => Entry::Proof(height),
+            Some(height) if path.is_file() => classify_proof(&path, height)?,
             _ => Entry::Foreign,
         },
     })
@@ -112,11 +119,18 @@ fn classify(entry: &DirEntry) -> io::Result<Entry> {
 
 fn holds_only_a_store(path: &Path) -> io::Result<bool> {
     let names = || fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
-    Ok(path.is_dir() && names()?.iter().all(|name| name == DiskStore::FILE_NAME || name == "lost+found"))
+    Ok(path.is_dir() && names()?.iter().all(|name| name == DiskStore::FILE_NAME))
 }
 
-fn first_byte(path: &Path) -> io::Result<Option<u8>> {
+fn classify_proof(path: &Path, height: Height) -> io::Result<Entry> {
     let mut bytes = Vec::new();
-    File::open(path)?.take(1).read_to_end(&mut bytes)?;
-    Ok(bytes.pop())
+    File::open(path)?.take(PROOF_BYTES_MAX as u64).read_to_end(&mut bytes)?;
+    let is_unwritten = bytes.len() < PROOF_BYTES_MAX && bytes.iter().all(|&byte| byte == 0);
+    Ok(if is_unwritten || Proof::decode(&bytes).is_ok() {
+        Entry::Proof(height)
+    } else if Proof::is_format(bytes[0]) {
+        Entry::DamagedProof
+    } else {
+        Entry::Foreign
+    })
 }

@@ -55,14 +55,18 @@ impl Proof {
         digits.parse().ok().map(Height).filter(|height| height.to_string() == digits)
     }
 
-    /// A write that was interrupted can leave no byte, or zeros.
-    pub fn may_begin_with(byte: Option<u8>) -> bool {
-        byte.is_none_or(|byte| byte <= FORMAT_MAX)
+    /// Whether a proof of this release or a later one can begin with `byte`.
+    pub fn is_format(byte: u8) -> bool {
+        (FORMAT..=FORMAT_MAX).contains(&byte)
     }
 
     pub fn read(dir: &Path, height: Height) -> Result<Self, Error> {
         let path = Self::path(dir, height);
-        match fs::read(&path).map_err(cannot("read", &path))?.split_first() {
+        Self::decode(&fs::read(&path).map_err(cannot("read", &path))?)
+    }
+
+    pub fn decode(file: &[u8]) -> Result<Self, Error> {
+        match file.split_first() {
             Some((&format @ (FORMAT | FORMAT_OF_STALE), bytes)) => {
                 let proof = wire::decode(bytes, usize::MAX, "proof").map_err(BackupError::damaged)?;
                 Ok(Self { may_be_stale: format == FORMAT_OF_STALE, ..proof })

@@ -155,7 +155,7 @@ impl Taking<'_> {
             remove(&draft)?;
             let store = Arc::new(DiskStore::open(&draft)?);
             blocking(move || Ok(Snapshot::begin(store, BUDGET, catalogue, anchor).map(drop)?)).await?;
-            remove(&state)?;
+            remove(&state.join(DiskStore::FILE_NAME))?;
             fs::rename(&draft, &state).map_err(cannot("create", &state))?;
             sync(self.dir)?;
             return self.finish_first(header).await;

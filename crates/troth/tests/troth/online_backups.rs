@@ -321,13 +321,15 @@ fn an_update_fails_if_rows_that_have_not_changed_are_damaged() {
 #[test]
 fn files_that_are_only_named_like_a_backups_are_left_alone() {
     let site = Site::openhand(1);
-    let files = ["proof-march.json", "proof-2026/total.json", "proof-2026", "state.draft/notes", "network.json"];
+    let files =
+        ["proof-march.json", "proof-2026/total.json", "proof-2026", "proof-1", "state.draft/notes", "network.json"];
     for (number, file) in files.into_iter().enumerate() {
         let (folder, path) = (format!("folder-{number}"), format!("folder-{number}/{file}"));
         fs::create_dir_all(site.path(&path).parent().unwrap()).unwrap();
-        site.write(&path, "{}");
+        let contents = if file == "proof-1" { "\0\0\0 a photo" } else { "{}" };
+        site.write(&path, contents);
         backup(&site, "take", &[&folder]).expect_complaint(&["neither empty nor a backup"]);
-        assert_eq!((site.read(&path), files_in(&site.path(&folder)).len()), ("{}".into(), 1));
+        assert_eq!((site.read(&path), files_in(&site.path(&folder)).len()), (contents.into(), 1));
     }
 }
 
