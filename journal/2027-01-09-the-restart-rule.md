@@ -11,6 +11,8 @@ Let q = n - f. Of an epoch's committee, b ≤ f lie, and r have had a disk rolle
 
 ## The rule
 
+These are the steps that the model checks. **Build them only together with [the review's amendments](#what-a-review-found).**
+
 1. **A copy in memory.** A validator writes its vote record to the disk, then to its machine's memory, and only then sends the vote. At a start it is *trusted* if the record equals that copy or is one write ahead. Otherwise it is *suspect*.
 2. **Finding M.** A suspect asks its peers with a new nonce. It needs 2f + 1 answers from trusted peers, or an answer from every peer. Only answers about its own epoch count. M is the highest certified view among them and on its own disk.
 3. **Abstaining.** It casts no vote through view M + 2, and also obeys its own journal. Its first vote after that makes it trusted.
@@ -67,6 +69,34 @@ A first version looked for both conflicts at once, and let any disk go back to a
 ## What it leaves out
 
 - It runs none of the validator's code, and has at most five validators. Twelve rest on the argument above, until storms test the real rule.
-- It has no copies of folders, takeovers, vouching, or snapshots that include memory. A restore that is noticed counts as a rollback, so it does not check that a second history needs an operator's word. For that, answers from every peer may count only if 2f + 1 disks have genuine records.
+- It has no copies of folders, takeovers, vouching, or snapshots that include memory. A restore that is noticed counts as a rollback, so it does not check that a second history needs an operator's word.
 - It has no blocks to fetch and no headers to sign. Suspects must still sign headers, or an epoch's last one may get no certificate.
 - Its liars never stay silent for good. One that does makes the chain wait after a power cut on all, which is the rule's known cost.
+
+## What a review found
+
+An independent review could not fork steps 1 to 5 as modelled, checked the counting for twelve, and found no rule that waits less. It also ran n = 7 with b = r = 2 in one view, which holds in 550,392 states.
+But on today's engine and server the steps would fork or halt in ways that the model hides. *Modelled* below means in the review's own changed copy of the model, which is not kept. Nothing ran on real servers.
+
+| What would go wrong | Seen | Amendment |
+|---|---|---|
+| **A power cut on all halts the chain for good.** A journal can hold the notarization of view u while no disk holds its block. All promise and second u + 1, every engine moves to u + 2, and u is never certified or nullified, so no later block has a parent. | read | Promise v only once the validator's own engine has entered v. Go on promising and seconding a notarized u until it ends. Keep peers' promises and seconds by view, where `Seconds` keeps only the last. Test this in the simulator. |
+| Only `data` is restored on all, and they reboot. Every record is genuine, so they second their way past confirmed writes with no flag. Today they wait. | read | Answers from every peer count only if 2f + 1 records are genuine **and match their journals.** A mismatch lasts until the first real vote. Promises and seconds neither cure nor cause one, as `record_second` does today. |
+| A validator that has lost only its `data` is trusted, and shows no certificate. It forks five validators at b = 1, r = 2. | modelled | A peer counts in step 2 only if it is trusted and says that it votes, as today. M also covers finalizations. |
+| A true vouching lets a validator finalize a view that it has promised not to. It forks four at r = b = 1. | modelled | A promise raises the stored gate or the record. Only `--despite-lost-votes` lifts it. |
+| Announcements have no salt, so a rolled-back newcomer that replays the chain sees "its own" committed. | modelled | A suspect candidate always announces, with a random salt, and is cleared only by that id in a final block before its admission. After a state sync past that block it announces again. Rules 2 cannot enforce this at `ENACT`, so `troth status` shows it. |
+| A power cut loses messages, and a suspect cannot sign its journalled vote again. That deadlocks with no rollback and no liar. | modelled | Every abstainer promises even after a vote to nullify, and repeats its promises and seconds until the view ends. |
+| A run that votes without updating this copy in memory leaves it matching an older snapshot. Such a run is an earlier release, has another `/dev/shm`, or fails to write. | read | Send no vote if the copy can be neither written nor erased. Earlier releases must refuse or doubt a new folder. Another `/dev/shm` stays a limit. "One write ahead" needs a counter in the record. |
+| A plain restart during an epoch's void views counts as an abstention in step 5, and beside f dead the chain waits. | read | Only abstentions as a suspect count. Store the epoch with the view, and make the same test when following as a mirror. |
+| A restart of a newcomer's process makes it suspect again. | read | Being cleared writes the copy in memory. |
+| Peers of earlier releases send no flag, so in a rolling upgrade beside one dead validator nobody is cleared. | read | Use a new tag for the answer. Tell old askers "voting" only if trusted, and count an old peer that votes as trusted. A rolled-back old validator then counts among the b. |
+| A founding has no copy in memory, so its first start would need all n. | read | The word for a first start (K33) must write the copy. |
+| A kill in the middle of a write, or logind's `RemoveIPC`, turns a crash into a reboot. | read | Write the copy atomically and by path, name it by network and key, and check its owner. |
+| Seconding waits two ticks of 500 ms in each view, so three views miss today's limits of time. | read | Drive it by events. |
+
+These parts of today's design must stay.
+
+- A matching copy does not show a whole journal, since the record of a vote to finalize covers the next vote to notarize. So the cases of the rejoin check for a genuine record stay.
+- A suspect neither stamps nor counts the time. Strict reads rely on that.
+- Peers save takeovers on disks that may go back, so a second copy of a folder counts among the b once r + b > f. Storms must keep to that bound.
+- "A vote in v needs a certificate for v - 1" holds only with terms of one view and `Handoff::Wait`. The engine can also finalize a view below its last vote, which the model cannot, so a second is still judged by the last vote.
