@@ -11,3 +11,5 @@
 **Test.** `a_total_or_a_balance_is_not_stored_whatever_its_label`, `a_gift_that_happens_to_equal_a_sum_is_data` in `crates/cli/src/reader/tests/lines.rs`.
 
 **Cost, and what is left.** A nameless last gift of 20 after two of 10 is refused, and needs `--totals keep`. A dated total under a label in an unknown language is still stored, since a sum alone is too often chance.
+
+The test of random ledgers showed that the first rule was too eager. It refused a gift of `Total Fitness Ltd` where refunds had brought the sum back to the usual amount. In the middle of a file, a sum now counts only if no earlier line has that amount.

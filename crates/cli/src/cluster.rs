@@ -278,7 +278,7 @@ impl Contents {
         Ok(move |genesis: &mut StateBuilder| {
             genesis.add_quotas(|member| self.quotas.of(member))?;
             let progress = load::progress_bar(&sources);
-            sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;
+            load::pour_all(sources, genesis, &progress, interrupt)?;
             load::follow(genesis, &progress);
             Ok(())
         })

@@ -3,13 +3,17 @@
 //! It reads the whole file ([`source`]), decides which lines go together and in what order ([`plan`]), and only then
 //! sends them ([`sender`]). A [`Record`] in the client's home lets a later run go on where this one stopped.
 
+mod compare;
 mod gather;
 mod groups;
+mod history;
 mod ledger;
 mod migration;
+mod overlap;
 mod plan;
 mod preview;
 mod progress;
+mod recognise;
 mod record;
 mod repeats;
 mod schedule;
@@ -17,6 +21,7 @@ mod scratch;
 mod sender;
 mod snapshot;
 mod source;
+mod split_day;
 mod window;
 
 use crate::{
@@ -25,13 +30,14 @@ use crate::{
     show,
 };
 use anyhow::{Context, Result, bail, ensure};
+use history::History;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use plan::Plan;
 use progress::{BadLine, Progress};
-use record::{Record, Stored};
+use recognise::Recognised;
+use record::Record;
 use sender::Sender;
-use snapshot::Snapshot;
 use source::{Input, Source};
+use split_day::SplitDay;
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
@@ -75,6 +81,10 @@ pub struct Args {
     /// Import the other lines even if some cannot be read
     #[arg(long)]
     skip_bad_lines: bool,
+    /// What the lines of the file's first or last day are that equal stored rows, if exports split that day and ids are
+    /// made from values [default: the same, but refuse them if there is a sign that they are new]
+    #[arg(long, value_enum, value_name = "WHAT")]
+    split_day: Option<SplitDay>,
     #[command(flatten)]
     connect: connect::Args,
     #[command(flatten)]
@@ -96,17 +106,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let home = args.connect.home()?;
     let light_client = args.connect.light_client(Limits { write_patience: Window::TIME, ..Limits::default() })?;
     let runtime = tokio::runtime::Runtime::new()?;
-    runtime.block_on(light_client.refresh_catalogue());
+    runtime.block_on(snapshot::present_height(&light_client)).context("cannot look up the present schema")?;
     let catalogue = light_client.catalogue();
     let (id, table) = reader::table(&catalogue, &args.table)?;
     let mapping = Mapping::read(args.mapping.as_deref(), &args.options, table)?;
 
-    let mut destination = blake3::Hasher::new();
-    if let Some(key) = &key {
-        destination.update(&light_client.network().0).update(&key.public().0).update(&id.0.to_be_bytes());
-        destination.update(&mapping.identity());
-    }
-    let input = Input::open(&args.file, destination, &home)?;
+    let input = Input::open(&args.file, &home)?;
 
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(0).with_style(style).with_message("checking").with_finish(ProgressFinish::AndClear);
@@ -120,20 +125,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 impl Import<'_> {
     async fn run(&self, input: &Input, mut mapping: Mapping, key: SecretKey) -> Result<ExitCode> {
-        let (record, stored) = Record::open(self.home, &input.identity.to_hex())?;
-        let (mut progress, old_batches) = match stored {
-            Stored::Nothing => Default::default(),
-            Stored::V1(old) => old.upgrade(),
-            Stored::V2(progress) => (progress.resumed(), Vec::new()),
-        };
-        // That is how version 1 read the first part of the file.
-        mapping.options.verbatim |= progress.settled_by_v1.up_to > 0;
-        let mut source = self.read(input, &mapping)?;
-        ensure!(progress.last_group == 0 || progress.unreadable_lines == source.unreadable_lines, READ_DIFFERENTLY);
+        let Recognised { mut source, record, mut progress, old_batches, mut subject, is_recognised, remembered, _lock } =
+            self.recognise(input, &mut mapping, key.public()).await?;
+        if progress.last_group > 0 && progress.unreadable_lines != source.unreadable_lines {
+            // A line that an earlier version read may now need an option, which its message names.
+            self.list_unreadable_lines(&source)?;
+            bail!(READ_DIFFERENTLY);
+        }
         progress.unreadable_lines = source.unreadable_lines;
         self.confirm_earlier_runs(&source, &progress, &record).await?;
         let had_ended = progress.ended_at().is_some();
-        let last_group = progress.last_group;
+        let (last_group, had_imported) = (progress.last_group, progress.has_begun());
 
         progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
         self.check_lines(&source, &progress)?;
@@ -148,12 +150,20 @@ impl Import<'_> {
         // A finished import needs no plan, and the table's rules may have changed since it made one.
         let mut sent = Ok(());
         if !had_ended || last_group == 0 {
-            let groups = self.plan(&source, &mut progress).await?.groups()?;
+            if last_group > 0 && self.can_start_over(&source) {
+                let is_same = is_recognised || self.is_planned(&source, &progress).await?;
+                ensure!(is_same, other_plan(&record));
+                sender.settle_and_start_over(&mut progress).await?;
+            }
+            let plan = self.plan(&source, &mut progress, &remembered).await?;
+            let groups = plan.with_context(|| other_plan(&record))?.groups()?;
+            subject.take().map(|subject| subject.store(&record)).transpose()?;
             bar.reset();
             bar.set_length(source.last_line);
             bar.set_message("sending");
             sent = sender.send_all(groups, &mut progress, &record).await;
         }
+        subject.map(|subject| subject.store(&record)).transpose()?;
         bar.finish_and_clear();
 
         let Progress { imported, bad, .. } = progress;
@@ -161,6 +171,16 @@ impl Import<'_> {
         let when = if is_repeat { " by an earlier run, and none by this one" } else { "" };
         show::note(&format!("{} imported{when}; {}", show::count(imported, "row"), show::count(bad, "bad line")));
         sent?;
+        if had_imported
+            && !had_ended
+            && let Some(line) = self.first_missing_line(&source, &progress).await?
+        {
+            bail!(
+                "an earlier run imported line {line}, but its row has since been deleted or changed. To import the file \
+                 afresh, delete {}",
+                record.path().display()
+            );
+        }
         source.unreadable_rest.map_or(Ok(ExitCode::from(u8::from(bad > 0))), Err)
     }
 
@@ -168,7 +188,8 @@ impl Import<'_> {
         let source = self.read(input, mapping)?;
         let mut progress = Progress::default();
         self.check_lines(&source, &progress)?;
-        let plan = self.plan(&source, &mut progress).await?;
+        let remembered = History::read(self.home, self.destination())?.cells_beside(None);
+        let plan = self.plan(&source, &mut progress, &remembered).await?.expect("there is no earlier plan");
         self.bar.finish_and_clear();
         let rows = preview::print(self.table, &source.filled_places, plan.groups()?)?;
         show::note(&format!("{} would be sent. This was a dry run, so nothing was.", show::count(rows, "row")));
@@ -196,17 +217,9 @@ impl Import<'_> {
             return Ok(());
         }
         let record = record.path().display();
-        // The record counts rows of the history that this home has seen. Only a current header shows that it still stands.
-        let snapshot = Snapshot::newest(self.light_client, self.table).await;
-        let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         let rows = show::count(progress.imported, "row");
         self.note(&format!("Resuming after {rows}. To import this file afresh, delete {record}"));
-
-        // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
-        if let Some(last_line) = progress.ended_at().filter(|_| progress.bad == 0)
-            && let Some(key) = repeats::lookup_key(self.table, &source.filled_places)
-            && let Some(line) = repeats::first_missing_line(snapshot, key, source.lines.items(), last_line).await?
-        {
+        if let Some(line) = self.first_missing_line(source, progress).await? {
             bail!(
                 "an earlier run imported this file, but the row of line {line} has since been deleted or changed. \
                  Nothing was imported now. To import the file afresh, delete {record}"
@@ -215,28 +228,19 @@ impl Import<'_> {
         Ok(())
     }
 
-    /// Makes the plan, or makes again that of an earlier run.
-    async fn plan(&self, source: &Source, progress: &mut Progress) -> Result<Plan> {
-        let Self { light_client, table, .. } = *self;
-        let is_resumed = progress.last_group > 0;
-        if !is_resumed {
-            progress.planned_at = Snapshot::newest(light_client, table).await?.height;
+    /// Returns how many there are, and the first.
+    fn list_unreadable_lines(&self, source: &Source) -> Result<Option<(u64, String)>> {
+        let mut found = None;
+        let mut lines = source.lines.items();
+        while source.unreadable_lines > 0
+            && let Some(line) = lines.read()?
+        {
+            if let Err(unreadable) = line.row {
+                found.get_or_insert_with(|| (0, format!("line {}: {}", line.number, unreadable.why))).0 += 1;
+                sender::print(&self.bar, BadLine { line: line.number, why: unreadable.why })?;
+            }
         }
-        let snapshot = Snapshot { light_client, table, height: progress.planned_at };
-        let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
-        let plan =
-            Plan::make(source, self.id, snapshot, self.args.mapping.is_some(), self.home).await.context(refusal)?;
-        let hash = plan.hash(&source.filled_places)?;
-        ensure!(
-            !is_resumed || progress.plan_hash == hash,
-            "{READ_DIFFERENTLY}. If the table's rules have changed since then, import the file afresh"
-        );
-        progress.plan_hash = hash;
-        progress.keeps_order = plan.keeps_order;
-        if plan.stored_lines > 0 {
-            self.note(&format!("The table already holds {} of the file.", show::count(plan.stored_lines, "line")));
-        }
-        Ok(plan)
+        Ok(found)
     }
 
     /// Lists the lines that cannot be read, and fails unless they may be skipped.
@@ -245,22 +249,13 @@ impl Import<'_> {
         if self.args.skip_bad_lines && progress.last_group > 0 {
             return Ok(());
         }
-        let mut count = 0;
-        let mut first = None;
-        let mut lines = source.lines.items();
-        while source.unreadable_lines > 0
-            && let Some(line) = lines.read()?
-        {
-            if let Err(unreadable) = line.row {
-                first.get_or_insert_with(|| format!("line {}: {}", line.number, unreadable.why));
-                sender::print(&self.bar, BadLine { line: line.number, why: unreadable.why })?;
-                count += 1;
-            }
-        }
+        let unreadable = self.list_unreadable_lines(source)?;
         let problem = match &source.unreadable_rest {
             _ if self.args.skip_bad_lines => return Ok(()),
             Some(error) => format!("{error:#}"),
-            None if let Some(first) = first => format!("{first}.\n{} cannot be read", show::count(count, "line")),
+            None if let Some((count, first)) = unreadable => {
+                format!("{first}.\n{} cannot be read", show::count(count, "line"))
+            }
             None => return Ok(()),
         };
         if progress.has_begun() {
@@ -272,4 +267,11 @@ impl Import<'_> {
         }
         bail!("{problem}. Nothing was imported. To import the other lines all the same, give --skip-bad-lines")
     }
+}
+
+fn other_plan(record: &Record) -> String {
+    let record = record.path().display();
+    format!(
+        "{READ_DIFFERENTLY}. If the table's rules have changed since then, import the file afresh by deleting {record}"
+    )
 }

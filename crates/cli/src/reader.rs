@@ -6,15 +6,18 @@
 #[cfg(test)]
 mod against_postgres;
 mod compact_times;
+mod counters;
 mod csv;
 mod doubts;
 mod field;
 pub mod fuzzing;
+mod id_formula;
 mod ids;
 mod input;
 mod layout;
 mod line_list;
 mod mapping;
+pub mod meaning;
 mod number;
 mod options;
 mod record;
@@ -25,6 +28,8 @@ mod totals;
 mod truncation;
 mod workbook;
 
+pub use id_formula::IdFormula;
+pub use ids::Origin;
 pub use mapping::Mapping;
 pub use options::Options;
 
@@ -34,7 +39,7 @@ use ids::Ids;
 use input::Input;
 use layout::Layout;
 use line_list::LineList;
-use options::Totals;
+use options::Action;
 use record::Record;
 use std::{io::Read, mem, path::Path};
 use totals::Tally;
@@ -44,13 +49,15 @@ use truncation::Endings;
 pub struct Rows<'a> {
     input: Input<'a>,
     layout: Layout<'a>,
-    ids: Option<Ids<'a>>,
+    ids: Option<Ids>,
     table: &'a Table,
     options: &'a Options,
     record: Record,
     /// The record after it, and whether there is one.
     next: (Record, Result<bool>),
     row: Vec<Value>,
+    /// The places of the columns that the file or its mapping fills, but for a made id, in rising order.
+    pub read_places: Vec<usize>,
     /// Why the current record is no row.
     flaw: Option<anyhow::Error>,
     tally: Tally<'a>,
@@ -58,6 +65,7 @@ pub struct Rows<'a> {
     /// How many the mapping's filters have left out.
     lines_left_out: u64,
     lines_of_totals: LineList,
+    repeated_lines: LineList,
 }
 
 /// One of the schema's own tables.
@@ -72,6 +80,10 @@ pub fn table<'a>(catalogue: &'a Catalogue, name: &str) -> Result<(TableId, &'a T
 /// A column's place in a row of the declared columns.
 pub fn place(column: ColumnId) -> usize {
     column.index() - ColumnId::HIDDEN
+}
+
+pub fn column_at(place: usize) -> ColumnId {
+    ColumnId((place + ColumnId::HIDDEN) as u8)
 }
 
 /// The primary key, and then the columns of each `UNIQUE`.
@@ -100,7 +112,10 @@ impl<'a> Rows<'a> {
         let mut input = Input::open(bytes, &mapping.expected_names(table), options, dir)?;
         let in_header = || format!("line {}", input.header.line);
         let layout = Layout::bind(&input, table, mapping).with_context(in_header)?;
-        let ids = Ids::new(&layout, table, mapping, dir)?;
+        let formula = IdFormula::new(&layout, table, mapping)?;
+        let ids = formula.map(|formula| Ids::new(formula, &layout, &input.header, dir)).transpose()?;
+        let mut read_places = Vec::from_iter(layout.fields.iter().map(|field| field.place));
+        read_places.sort_unstable();
         let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
         let mut next = Record::default();
         let has_next = input.read(&mut next);
@@ -115,9 +130,11 @@ impl<'a> Rows<'a> {
             record: Record::default(),
             next: (next, has_next),
             row,
+            read_places,
             flaw: None,
             lines_left_out: 0,
             lines_of_totals: LineList::default(),
+            repeated_lines: LineList::default(),
         })
     }
 
@@ -127,6 +144,7 @@ impl<'a> Rows<'a> {
             match self.read_row() {
                 Ok(false) => continue,
                 Ok(true) => self.accept_row()?,
+                Err(error) if error.is::<std::io::Error>() => return Err(error),
                 // Two stray quotes can make one record of many lines, and none of those lines may go unnamed.
                 Err(why) if self.record.last_line > self.record.line => {
                     self.flaw = Some(why.context(format!("the record that ends on line {}", self.record.last_line)));
@@ -152,9 +170,23 @@ impl<'a> Rows<'a> {
             values[field.place] = field.read(&self.record).ok().filter(|_| has_shape || field.is_constant());
         }
         if let Some(ids) = &self.ids {
-            values[ids.place] = None;
+            values[ids.formula.place] = None;
         }
         values
+    }
+
+    pub fn formula(&self) -> Option<&IdFormula> {
+        self.ids.as_ref().map(|ids| &ids.formula)
+    }
+
+    /// If the row is sound and its id is made.
+    pub fn origin(&self) -> Option<&Origin> {
+        self.ids.as_ref().filter(|_| self.flaw.is_none()).map(|ids| &ids.origin)
+    }
+
+    /// The names of a workbook's sheets, starting with the one that is read.
+    pub fn sheets(&self) -> &[String] {
+        self.input.sheets()
     }
 
     /// Where the row starts, counted from 1.
@@ -164,7 +196,12 @@ impl<'a> Rows<'a> {
 
     /// The places of the columns that the file or its mapping fills.
     pub fn filled_places(&self) -> Vec<usize> {
-        self.layout.fields.iter().map(|field| field.place).chain(self.ids.iter().map(|ids| ids.place)).collect()
+        self.layout.fields.iter().map(|field| field.place).chain(self.ids.iter().map(|ids| ids.formula.place)).collect()
+    }
+
+    /// The places of the columns that have the mapping's own value in every row.
+    pub fn constant_places(&self) -> Vec<usize> {
+        self.layout.fields.iter().filter(|field| field.is_constant()).map(|field| field.place).collect()
     }
 
     /// Call it after the last row. It refuses the file for a doubt that only a whole column raises.
@@ -189,6 +226,7 @@ impl<'a> Rows<'a> {
             notes.push(format!("Left out by the mapping: {lines}."));
         }
         notes.extend(self.lines_of_totals.note("Left out as totals"));
+        notes.extend(self.repeated_lines.note("Left out, since an earlier line has the same reference and values"));
         notes
     }
 
@@ -216,7 +254,7 @@ impl<'a> Rows<'a> {
             .and_then(|()| self.ids.iter().try_for_each(|ids| ids.check(&self.record)));
         let is_last = matches!(self.next.1, Ok(false));
         let verdict = self.tally.judge(&self.layout.fields, &self.record, read.is_ok(), is_last);
-        if verdict.is_left_out(self.options.totals.or(self.options.verbatim.then_some(Totals::Keep)))? {
+        if verdict.is_left_out(self.options.totals.or(self.options.verbatim.then_some(Action::Keep)))? {
             self.tally.end_section();
             self.lines_of_totals.push(self.record.line);
             return Ok(false);
@@ -224,6 +262,16 @@ impl<'a> Rows<'a> {
         read?;
         if !self.options.verbatim {
             self.endings.check(&self.layout.fields, &self.record)?;
+        }
+        if let Some(ids) = self.ids.as_mut().filter(|ids| ids.formula.has_reference())
+            && ids.is_repeat(
+                &self.record,
+                meaning::of_row(self.table, &self.read_places, &self.row),
+                self.options.repeats,
+            )?
+        {
+            self.repeated_lines.push(self.record.line);
+            return Ok(false);
         }
         Ok(true)
     }
@@ -249,7 +297,7 @@ impl<'a> Rows<'a> {
 
     fn accept_row(&mut self) -> Result<()> {
         if let Some(ids) = &mut self.ids {
-            self.row[ids.place] = ids.make(&self.record, &self.row)?;
+            self.row[ids.formula.place] = ids.make(&self.record, &self.row)?;
         }
         self.layout.fields.iter_mut().for_each(|field| field.accept(&self.record, &self.row[field.place]));
         self.tally.add(&self.layout.fields, &self.record);

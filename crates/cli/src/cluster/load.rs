@@ -1,5 +1,7 @@
 //! `--load`: CSV files and workbooks, streamed into the state at height 0.
 
+mod generated;
+
 pub use crate::reader::Options;
 
 use crate::{
@@ -8,10 +10,11 @@ use crate::{
     show,
 };
 use anyhow::{Context, Result, anyhow, ensure};
+use generated::Generated;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use std::{borrow::Cow, fs::File, path::PathBuf, str::FromStr, time::Duration};
+use std::{collections::BTreeMap, fs::File, path::PathBuf, str::FromStr, time::Duration};
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Domain, Table, TableId, Type, Value, digest, wire};
+use troth_model::{Catalogue, Table, TableId};
 
 /// `TABLE=FILE`.
 #[derive(Clone)]
@@ -78,13 +81,36 @@ pub fn follow(genesis: &mut StateBuilder, bar: &ProgressBar) {
     });
 }
 
+pub fn pour_all(
+    sources: Vec<Source>,
+    genesis: &mut StateBuilder,
+    progress: &ProgressBar,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    let mut tables = BTreeMap::new();
+    for Source { table: (id, _), .. } in &sources {
+        tables.insert(*id, Generated::new(tables.contains_key(id)));
+    }
+    sources.into_iter().try_for_each(|source| {
+        let generated = tables.get_mut(&source.table.0).expect("each table was just entered");
+        source.pour(generated, genesis, progress, interrupt)
+    })
+}
+
 impl Source<'_> {
-    pub fn pour(self, genesis: &mut StateBuilder, progress: &ProgressBar, interrupt: &Interrupt) -> Result<()> {
+    fn pour(
+        self,
+        generated: &mut Generated,
+        genesis: &mut StateBuilder,
+        progress: &ProgressBar,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
         progress.set_message(format!("loading {}", self.load.table));
         let path = self.load.path.display();
         let rows = Rows::open(progress.wrap_read(self.file), self.table.1, &self.mapping, &std::env::temp_dir());
         let mut rows = rows.map_err(|error| anyhow!("{path}, {error:#}"))?;
-        pour(&mut rows, self.table, genesis, interrupt).with_context(|| format!("{path}, line {}", rows.line()))?;
+        pour(&mut rows, self.table, generated, genesis, interrupt)
+            .with_context(|| format!("{path}, line {}", rows.line()))?;
         rows.check_columns().with_context(|| path.to_string())?;
         progress.suspend(|| rows.notes().iter().for_each(|note| show::note(&format!("{path}: {note}"))));
         Ok(())
@@ -94,6 +120,7 @@ impl Source<'_> {
 fn pour(
     rows: &mut Rows,
     (id, table): (TableId, &Table),
+    generated: &mut Generated,
     genesis: &mut StateBuilder,
     interrupt: &Interrupt,
 ) -> Result<()> {
@@ -101,30 +128,9 @@ fn pour(
     while rows.advance()? {
         ensure!(!interrupt.happened(), "interrupted");
         number += 1;
-        genesis.insert(id, filled(table, number, rows.row()?)?)?;
+        genesis.insert(id, generated.fill(table, number, rows.row()?)?)?;
     }
     // Ctrl-C also ends the writer of a pipe, which looks like the end of the file.
     ensure!(!interrupt.happened(), "interrupted");
     Ok(())
-}
-
-/// The file's row of this `number`, with its placeholders filled in. Every party that loads the file gets the same rows.
-fn filled<'r>(table: &Table, number: i64, row: &'r [Value]) -> Result<Cow<'r, [Value]>> {
-    let mut filled = Cow::Borrowed(row);
-    for (place, column) in
-        table.declared().iter().enumerate().filter(|(n, column)| column.is_placeholder(row[*n].cell()))
-    {
-        ensure!(
-            !column.kind.is_time(),
-            "column {}: no block dates the first rows, so give its value in the file",
-            column.name
-        );
-        filled.to_mut()[place] = if column.kind == Type::Uuid {
-            let drawn = digest(Domain::Uuid, &wire::encode(&(&table.name, &column.name, number, row)));
-            Value::Bytes(troth_model::Uuid::from_random(drawn).0.into())
-        } else {
-            number.into()
-        };
-    }
-    Ok(filled)
 }

@@ -24,17 +24,17 @@ pub fn equations(table: &Table) -> impl Iterator<Item = &Balance> {
 }
 
 /// Returns the lines group by group. It fails if a group cannot be stored whole.
-pub fn gather(table: &Table, source: &Source, dir: &Path) -> Result<Run<Line>> {
+pub fn gather(table: &Table, source: &Source, lines: Run<Line>, dir: &Path) -> Result<Run<Line>> {
     if equations(table).next().is_none() {
-        return Ok(source.lines.clone());
+        return Ok(lines);
     }
     if let Some(error) = &source.unreadable_rest {
         bail!("any group may have more lines, so this cannot be skipped: {error:#}");
     }
     let mut sets = DisjointSets::new(dir, source.last_line)?;
-    equations(table).try_for_each(|rule| join_groups(rule, source.lines.items(), &mut sets, dir))?;
+    equations(table).try_for_each(|rule| join_groups(rule, lines.items(), &mut sets, dir))?;
     let mut sorter = Sorter::new(dir)?;
-    for line in source.lines.items() {
+    for line in lines.items() {
         let line = line?;
         sorter.push(Line { group: sets.least(line.number)?, ..line })?;
     }

@@ -31,16 +31,17 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// It fails if some group could not be stored whole. Scratch files are made in `dir`.
+    /// Plans the `lines` of the source. It fails if some group could not be stored whole. Scratch files are made in `dir`.
     pub async fn make(
         source: &Source,
+        lines: Run<Line>,
         id: TableId,
         snapshot: Snapshot<'_>,
         skips_stored: bool,
         dir: &Path,
     ) -> Result<Self> {
         let table = snapshot.table;
-        let mut lines = gather::gather(table, source, dir)?;
+        let mut lines = gather::gather(table, source, lines, dir)?;
         let mut stored_lines = 0;
         if let Some(key) = repeats::lookup_key(table, &source.filled_places).filter(|_| skips_stored)
             && !snapshot.is_empty().await?

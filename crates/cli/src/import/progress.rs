@@ -89,15 +89,22 @@ impl Progress {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.last_group > 0 || self.settled_by_v1.up_to > 0
+        self.last_group > 0 || self.imported > 0 || self.settled_by_v1.up_to > 0
     }
 
     /// If a run has come to its end, returns a line up to which all are settled.
     pub fn ended_at(&self) -> Option<u64> {
         match &self.settled_by_v1 {
             _ if self.last_group > 0 => self.batches.is_empty().then_some(u64::MAX),
-            SettledLines { up_to, except } => (*up_to > 0 && except.is_empty()).then_some(*up_to),
+            SettledLines { up_to: 0, .. } => (self.imported > 0).then_some(u64::MAX),
+            SettledLines { up_to, except } => except.is_empty().then_some(*up_to),
         }
+    }
+
+    /// Drops the plan and the bad lines, and returns the batches that were signed. Their fates are yet to be counted.
+    pub fn abandon_plan(&mut self) -> Vec<Batch> {
+        (self.last_group, self.bad, self.last_commit) = (0, 0, None);
+        std::mem::take(&mut self.batches).into_iter().filter(|batch| batch.signed.is_some()).collect()
     }
 
     pub fn wants_more(&self) -> bool {

@@ -1,6 +1,9 @@
 //! An import's [`Progress`], kept in the client's home.
 
-use super::{migration::ProgressV1, progress::Progress};
+use super::{
+    migration::{BatchV1, ProgressV1},
+    progress::Progress,
+};
 use anyhow::{Context, Result, bail};
 use std::{
     fs::{self, File, TryLockError},
@@ -10,6 +13,7 @@ use std::{
 
 /// A record is this, then a hash of the rest, and then the progress. Version 1 began with the hash.
 const VERSION_2: &[u8] = b"troth import 2\n";
+const EXTENSION: &str = "import";
 
 pub enum Stored {
     Nothing,
@@ -23,36 +27,72 @@ pub struct Record {
     _lock: File,
 }
 
+impl Stored {
+    pub fn read(home: &Path, name: &str) -> Result<Self> {
+        let path = home.join(name).with_extension(EXTENSION);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::Nothing),
+            read => decode(&read.with_context(|| unusable(home))?).with_context(|| {
+                format!("{} is damaged; delete it, and the rows already imported will be called bad", path.display())
+            }),
+        }
+    }
+
+    /// Also returns the batches that version 1 left unsettled.
+    pub fn into_progress(self) -> (Progress, Vec<BatchV1>) {
+        match self {
+            Self::Nothing => Default::default(),
+            Self::V1(old) => old.upgrade(),
+            Self::V2(progress) => (progress.resumed(), Vec::new()),
+        }
+    }
+}
+
+/// Those of all the records in the home, in order.
+pub fn names(home: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(home).with_context(|| unusable(home))? {
+        let path = entry.with_context(|| unusable(home))?.path();
+        if path.extension().is_some_and(|extension| extension == EXTENSION) {
+            names.extend(path.file_stem().and_then(|stem| stem.to_str()).map(String::from));
+        }
+    }
+    names.sort();
+    Ok(names)
+}
+
+/// No other import can take this name until the file is dropped.
+pub fn lock(home: &Path, name: &str) -> Result<File> {
+    let lock = File::create(home.join(name).with_extension("lock")).with_context(|| unusable(home))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another `troth import` is sending this file; let it finish"),
+        locked => locked.map(|()| lock).with_context(|| unusable(home)),
+    }
+}
+
 impl Record {
     /// Also returns what an earlier run stored under this name.
     pub fn open(home: &Path, name: &str) -> Result<(Self, Stored)> {
-        let (dir, path) = (home.to_path_buf(), home.join(name).with_extension("import"));
-        let lock = File::create(path.with_extension("lock")).with_context(|| unusable(&dir))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another `troth import` is sending this file; let it finish"),
-            locked => locked.with_context(|| unusable(&dir))?,
-        }
-        let stored = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Stored::Nothing,
-            read => decode(&read.with_context(|| unusable(&dir))?).with_context(|| {
-                format!("{} is damaged; delete it, and the rows already imported will be called bad", path.display())
-            })?,
-        };
-        Ok((Self { dir, path, _lock: lock }, stored))
+        let path = home.join(name).with_extension(EXTENSION);
+        Ok((Self { dir: home.into(), path, _lock: lock(home, name)? }, Stored::read(home, name)?))
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    /// A crash at any point leaves the old record or the new one, whole.
     pub fn store(&self, progress: &Progress) -> Result<()> {
+        self.store_beside(EXTENSION, VERSION_2, progress)
+    }
+
+    /// Writes the file that has the record's name and this extension. A crash at any point leaves the old or the new, whole.
+    pub fn store_beside(&self, extension: &str, version: &[u8], contents: &impl borsh::BorshSerialize) -> Result<()> {
         let store = || {
-            let (draft, bytes) = (self.path.with_extension("draft"), borsh::to_vec(progress)?);
+            let (draft, bytes) = (self.path.with_extension("draft"), borsh::to_vec(contents)?);
             let mut file = File::create(&draft)?;
-            file.write_all(&[VERSION_2, blake3::hash(&bytes).as_bytes(), &bytes].concat())?;
+            file.write_all(&[version, blake3::hash(&bytes).as_bytes(), &bytes].concat())?;
             file.sync_all()?;
-            fs::rename(draft, &self.path)?;
+            fs::rename(draft, self.path.with_extension(extension))?;
             File::open(&self.dir)?.sync_all()
         };
         store().with_context(|| unusable(&self.dir))
@@ -66,7 +106,7 @@ fn decode(bytes: &[u8]) -> Option<Stored> {
     }
 }
 
-fn decode_hashed<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+pub fn decode_hashed<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     let (hash, bytes) = bytes.split_first_chunk::<32>()?;
     borsh::from_slice(Some(bytes).filter(|bytes| blake3::hash(bytes) == *hash)?).ok()
 }

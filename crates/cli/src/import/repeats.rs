@@ -3,19 +3,30 @@
 use super::{
     scratch::{Items, Run, Spool},
     snapshot::{QUERIES_AT_ONCE, Snapshot, holding_any, keys_per_query, values_in},
-    source::Line,
+    source::{Line, Source},
 };
-use crate::reader::{self, place};
+use crate::reader::{self, meaning, place};
 use anyhow::{Result, bail};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use std::{path::Path, pin::pin};
-use troth_model::{ColumnId, Datum, Table, Value};
+use troth_model::{ColumnId, Table, Value};
 
 /// The first key that the file gives or makes. Rows have none if validators generate their only key.
 pub fn lookup_key<'a>(table: &'a Table, filled_places: &[usize]) -> Option<&'a [ColumnId]> {
     let is_filled = |column: &ColumnId| filled_places.contains(&place(*column));
     let is_known = |column: &ColumnId| is_filled(column) || !table.columns[column.index()].has_generated_default();
     reader::keys(table).find(|key| key.iter().all(is_known) && key.iter().any(is_filled))
+}
+
+/// Whether the table alone tells which of the lines are stored, as it does if every line is looked up by its made id.
+pub fn are_all_recognised(table: &Table, source: &Source) -> bool {
+    let Some((formula, key)) = source.formula.as_ref().zip(lookup_key(table, &source.filled_places)) else {
+        return false;
+    };
+    let is_made = |column: &ColumnId| place(*column) == formula.place;
+    let is_sure =
+        |id: &ColumnId| !table.columns[id.index()].nullable && !table.columns[id.index()].has_generated_default();
+    key.iter().any(is_made) && key.iter().all(|column| is_made(column) || is_sure(column))
 }
 
 /// Returns the first line up to `last_line` whose row is not in the table, or differs there.
@@ -71,7 +82,8 @@ fn look_up(
         let rows = Vec::from_iter(lines.iter().map(|line| row_with_key(snapshot.table, key, line)));
         let keys = rows.iter().flatten().map(|row| values_in(key, row));
         let stored = snapshot.select("*", holding_any(key, keys), "").await?;
-        let is_stored = |row| is_among(snapshot.table, row, &stored);
+        let stored = stored.iter().map(|row| snapshot.values(row)).collect::<Result<Vec<_>>>()?;
+        let is_stored = |row| is_among(snapshot.table, key, row, &stored);
         let found = Vec::from_iter(rows.iter().map(|row| row.map(is_stored)));
         anyhow::Ok(stream::iter(lines.into_iter().zip(found).map(Ok)))
     });
@@ -87,10 +99,11 @@ fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&
     key.iter().all(is_known).then_some(row)
 }
 
-/// A value that validators generate may be anything.
-fn is_among(table: &Table, row: &[Value], stored: &[Vec<Datum>]) -> bool {
-    let cells = table.declared().iter().zip(row.iter().map(Value::cell)).enumerate();
-    let known = cells.filter(|(_, (column, cell))| !column.is_placeholder(*cell));
-    let known = Vec::from_iter(known.map(|(place, (column, cell))| (place, Datum::new(&column.kind, cell))));
-    stored.iter().any(|stored| known.iter().all(|(place, datum)| stored[*place] == *datum))
+/// Texts outside the key may be spelt in another way. A value that validators generate may be anything.
+fn is_among(table: &Table, key: &[ColumnId], row: &[Value], stored: &[Vec<Value>]) -> bool {
+    let has_key = |stored: &&Vec<Value>| key.iter().all(|&column| stored[place(column)] == row[place(column)]);
+    stored.iter().find(has_key).is_some_and(|stored| {
+        let known = Vec::from_iter((0..row.len()).filter(|&n| !table.declared()[n].is_placeholder(row[n].cell())));
+        meaning::of_row(table, &known, stored) == meaning::of_row(table, &known, row)
+    })
 }

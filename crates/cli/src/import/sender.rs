@@ -19,7 +19,7 @@ use std::{
     io::{self, Write},
     time::Instant,
 };
-use troth_client::{LightClient, Outcome};
+use troth_client::{Error, LightClient, Outcome};
 use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement, TableId};
 
 /// So many rounds in a row in which everything expired mean that the network is taking no writes.
@@ -77,6 +77,26 @@ impl Sender<'_> {
         }
     }
 
+    /// Learns how the transactions of an earlier run ended, so that the table shows all that this run need not send.
+    pub async fn settle_and_start_over(&self, progress: &mut Progress) -> Result<()> {
+        let mut batches = progress.abandon_plan();
+        let (fates, _) = self.send(&self.sign(&mut batches).await?).await?;
+        let committed = batches.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Committed(_)));
+        progress.imported +=
+            committed.flat_map(|(batch, _)| &batch.groups).map(|group| group.rows.len() as u64).sum::<u64>();
+        Ok(())
+    }
+
+    /// Servers refuse what a revoked key has signed. It may have committed before that, or else it will expire.
+    async fn submit(&self, transaction: &SignedTransaction) -> Outcome {
+        match self.light_client.submit(transaction).await {
+            Outcome::Unknown(Error::UnknownKey { .. }) if transaction.signer() != self.key.public() => {
+                self.light_client.outcome(transaction.id()).await
+            }
+            outcome => outcome,
+        }
+    }
+
     async fn sign(&self, batches: &mut [Batch]) -> Result<Vec<SignedTransaction>> {
         let mut round = Vec::new();
         for Batch { groups, signed, .. } in batches {
@@ -96,7 +116,7 @@ impl Sender<'_> {
     /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.
     pub async fn send(&self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
         let over_quota = Cell::new(None);
-        let fate = async |transaction| match self.light_client.submit(transaction).await {
+        let fate = async |transaction: &SignedTransaction| match self.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
                 Ending::Rejected(
@@ -105,7 +125,10 @@ impl Sender<'_> {
                     | Reason::KeyExpired { .. }
                     | Reason::WriteOutOfScope { .. }),
                 ) => {
-                    over_quota.set(Some(reason));
+                    // The limits of the key that an earlier run had do not stop this one.
+                    if transaction.signer() == self.key.public() {
+                        over_quota.set(Some(reason));
+                    }
                     Fate::Expired
                 }
                 Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),

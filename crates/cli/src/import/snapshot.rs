@@ -1,12 +1,14 @@
 //! What the table held at one height.
 
 use crate::reader::place;
-use anyhow::{Context, Result, bail};
-use troth_client::LightClient;
-use troth_model::{ColumnId, Condition, Datum, Figure, Height, Measure, Scan, Table, Value};
-use troth_sql::Command;
+use anyhow::{Context, Result, anyhow, bail};
+use std::io;
+use troth_client::{LightClient, PagedQuery, Selected};
+use troth_model::{ColumnId, Condition, Datum, Figure, Height, Measure, Scan, Table, Type, Value};
+use troth_sql::{Command, Plan};
 
 pub const QUERIES_AT_ONCE: usize = 8;
+const CANNOT_LOOK_UP: &str = "cannot look up what the table holds";
 
 #[derive(Clone, Copy)]
 pub struct Snapshot<'a> {
@@ -17,8 +19,7 @@ pub struct Snapshot<'a> {
 
 impl<'a> Snapshot<'a> {
     pub async fn newest(light_client: &'a LightClient, table: &'a Table) -> Result<Self> {
-        let reply = light_client.header(Height(0)).await?;
-        Ok(Self { light_client, table, height: reply.warrant.as_of })
+        Ok(Self { light_client, table, height: present_height(light_client).await? })
     }
 
     pub async fn is_empty(&self) -> Result<bool> {
@@ -54,13 +55,60 @@ impl<'a> Snapshot<'a> {
 
     /// The answer to `SELECT list FROM table WHERE condition clauses`.
     pub async fn select(&self, list: &str, condition: Condition, clauses: &str) -> Result<Vec<Vec<Datum>>> {
+        Ok(self.light_client.select(self.plan(list, condition, clauses)?).await.context(CANNOT_LOOK_UP)?.rows)
+    }
+
+    /// Visits the rows that meet the condition, and holds only one page of them at a time.
+    pub async fn for_each_row(
+        &self,
+        condition: Condition,
+        mut visit: impl FnMut(Vec<Value>) -> io::Result<()>,
+    ) -> Result<()> {
+        let mut query = PagedQuery::new(self.plan("*", condition, "")?);
+        while !query.is_complete() {
+            for row in self.light_client.next_page(&mut query).await.context(CANNOT_LOOK_UP)?.rows {
+                visit(self.values(&row)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A row of `SELECT *` as it is stored.
+    pub fn values(&self, row: &[Datum]) -> Result<Vec<Value>> {
+        self.table.declared().iter().zip(row).map(|(column, datum)| value_of(&column.kind, datum)).collect()
+    }
+
+    fn plan(&self, list: &str, condition: Condition, clauses: &str) -> Result<Plan> {
         let table = quoted(&self.table.name);
         let sql = format!("SELECT {list} FROM {table} FOR SYSTEM_TIME AS OF HEIGHT {} {clauses}", self.height.0);
         let Command::Select(mut plan) = troth_sql::parse(&sql, &[], &self.light_client.catalogue())? else {
             bail!("{sql} is not a query");
         };
         plan.sources[0].scan.condition = condition;
-        Ok(self.light_client.select(plan).await.context("cannot look up what the table holds")?.rows)
+        Ok(plan)
+    }
+}
+
+/// The height of a state that is within the client's limit on age. The answer also brings that state's catalogue.
+///
+/// A request for an old header would not do. Its answer is the same at any time, so a server of any age may give it.
+pub async fn present_height(light_client: &LightClient) -> Result<Height> {
+    let no_key = Datum::Bytes(vec![0; 32]);
+    Ok(ask(light_client, "SELECT member FROM troth_keys WHERE key = $1", no_key).await?.warrant.as_of)
+}
+
+pub async fn ask(light_client: &LightClient, sql: &str, parameter: Datum) -> Result<Selected> {
+    let Command::Select(plan) = troth_sql::parse(sql, &[parameter], &light_client.catalogue())? else {
+        bail!("{sql} is not a query");
+    };
+    Ok(light_client.select(plan).await?)
+}
+
+fn value_of(kind: &Type, datum: &Datum) -> Result<Value> {
+    match datum {
+        Datum::Null => Ok(Value::Null),
+        Datum::Bytes(bytes) => Ok(Value::Bytes(bytes.clone())),
+        other => kind.parse(&other.to_string()).map_err(|why| anyhow!("the schema has changed; run this again: {why}")),
     }
 }
 

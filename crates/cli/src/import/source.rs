@@ -8,7 +8,10 @@ use super::{
 };
 use crate::{
     files,
-    reader::{Mapping, Rows},
+    reader::{
+        IdFormula, Mapping, Origin, Rows,
+        meaning::{self, Fingerprint, fingerprint},
+    },
 };
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,11 +26,10 @@ use troth_model::{Table, Value};
 /// The file, or a copy of what came through a pipe.
 pub struct Input {
     /// An import is known by what its file holds, so that a moved file is resumed and a changed one is not.
-    pub identity: blake3::Hash,
+    pub hash: blake3::Hash,
     file: File,
     /// Where reading begins.
     start: u64,
-    destination: blake3::Hasher,
 }
 
 pub struct Source {
@@ -38,6 +40,18 @@ pub struct Source {
     pub unreadable_rest: Option<anyhow::Error>,
     /// The places of the columns that the file or its mapping fills.
     pub filled_places: Vec<usize>,
+    /// Those in which a stored row must equal its line, in rising order. Validators generate none of their values.
+    pub compared_places: Vec<usize>,
+    /// Those that have the mapping's own value in every row.
+    pub constant_places: Vec<usize>,
+    /// If the mapping makes ids.
+    pub formula: Option<IdFormula>,
+    /// The greatest of the lines' occurrences.
+    pub last_occurrence: u64,
+    /// Of what the lines mean, however they are spelt and ordered.
+    pub digest: Fingerprint,
+    /// The names of a workbook's sheets, starting with the one that was read.
+    pub sheets: Vec<String>,
     /// What was passed over.
     pub notes: Vec<String>,
 }
@@ -51,6 +65,8 @@ pub struct Line {
     /// The groups of one stage may commit in any order.
     pub stage: u64,
     pub row: Result<Vec<Value>, Unreadable>,
+    /// If its id was made from it, and not taken from a stored row.
+    pub origin: Option<Origin>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +77,11 @@ pub struct Unreadable {
 }
 
 impl Line {
+    /// For a sound line whose id was made from it.
+    pub fn made(&self) -> (&[Value], &Origin) {
+        self.row.as_deref().ok().zip(self.origin.as_ref()).expect("the line is sound, and its id is made")
+    }
+
     /// What it adds to a transaction.
     pub fn size(&self) -> Size {
         self.row.as_deref().map(Size::of).unwrap_or_default()
@@ -68,8 +89,8 @@ impl Line {
 }
 
 impl Input {
-    /// `-` is the standard input. `destination` has hashed where the rows go. A copy is made in `dir`.
-    pub fn open(path: &Path, destination: blake3::Hasher, dir: &Path) -> Result<Self> {
+    /// `-` is the standard input. A copy is made in `dir`.
+    pub fn open(path: &Path, dir: &Path) -> Result<Self> {
         let mut file = files::open_or_stdin(path)?;
         if !file.metadata()?.is_file() {
             let mut copy = tempfile::tempfile_in(dir)?;
@@ -79,8 +100,14 @@ impl Input {
             file = copy;
         }
         let start = file.stream_position()?;
-        let identity = destination.clone().update_reader(&file)?.finalize();
-        Ok(Self { identity, file, start, destination })
+        let hash = blake3::Hasher::new().update_reader(&file)?.finalize();
+        Ok(Self { hash, file, start })
+    }
+
+    /// A hash of `prefix` and then the file.
+    pub fn hash_after(&self, prefix: &[u8]) -> io::Result<blake3::Hash> {
+        (&self.file).seek(SeekFrom::Start(self.start))?;
+        Ok(blake3::Hasher::new().update(prefix).update_reader(&self.file)?.finalize())
     }
 
     /// A file that was being written while it was read may have given a torn row, or rows of two versions.
@@ -91,13 +118,13 @@ impl Input {
     /// `reader` must read the file, which this rewinds.
     fn hashing<R>(&self, reader: R) -> io::Result<Hashing<R>> {
         (&self.file).seek(SeekFrom::Start(self.start))?;
-        Ok(Hashing { input: reader, hasher: self.destination.clone() })
+        Ok(Hashing { input: reader, hasher: blake3::Hasher::new() })
     }
 
     fn ensure_read_unchanged(&self, mut reader: Hashing<impl Read>) -> Result<()> {
         io::copy(&mut reader, &mut io::sink())?;
         ensure!(
-            reader.hasher.finalize() == self.identity,
+            reader.hasher.finalize() == self.hash,
             "the file changed while it was checked, so nothing was sent; run this again once it is complete"
         );
         Ok(())
@@ -110,7 +137,7 @@ impl Source {
         bar.set_length(input.file.metadata()?.len());
         let mut reader = input.hashing(bar.wrap_read(&input.file))?;
         let mut rows = Rows::open(&mut reader, table, mapping, dir)?;
-        let filled_places = rows.filled_places();
+        let (filled_places, constant_places) = (rows.filled_places(), rows.constant_places());
         let mut filled = filled_places.iter().map(|&place| &table.declared()[place]);
         if let Some(column) = filled.find(|column| column.is_identity()) {
             bail!("validators generate the column {}, so leave it out, as with --skip-column", column.name);
@@ -118,7 +145,8 @@ impl Source {
 
         let cannot_copy = || format!("cannot keep a copy of the rows in {}", dir.display());
         let mut spool = Spool::new(dir).with_context(cannot_copy)?;
-        let mut unreadable_lines = 0;
+        let (mut unreadable_lines, mut last_occurrence, mut sum) = (0, 0, 0u128);
+        let mut compared_places = rows.read_places.clone();
         let unreadable_rest = loop {
             match rows.advance() {
                 Ok(true) => {}
@@ -131,15 +159,40 @@ impl Source {
             let row = rows.row().map(<[_]>::to_vec);
             let row = row.map_err(|why| Unreadable { why: format!("{why:#}"), values: rows.readable_values() });
             unreadable_lines += u64::from(row.is_err());
-            spool.push(&Line { group: rows.line(), number: rows.line(), stage: 0, row }).with_context(cannot_copy)?;
+            let origin = rows.origin().cloned();
+            if let Ok(row) = &row {
+                let reference = origin.iter().flat_map(|origin| &origin.reference).map(|text| meaning::of_text(text));
+                let line = (meaning::of_row(table, &rows.read_places, row), Vec::from_iter(reference));
+                sum = sum.wrapping_add(u128::from_le_bytes(fingerprint(&line)));
+                compared_places.retain(|&place| !table.declared()[place].is_placeholder(row[place].cell()));
+                last_occurrence = last_occurrence.max(origin.as_ref().map_or(0, |origin| origin.occurrence));
+            }
+            spool
+                .push(&Line { group: rows.line(), number: rows.line(), stage: 0, row, origin })
+                .with_context(cannot_copy)?;
         };
         rows.check_columns()?;
         let last_line = rows.line();
         let notes = rows.notes();
+        let (formula, sheets) = (rows.formula().cloned(), rows.sheets().to_vec());
+        let digest = fingerprint(&(sum, unreadable_lines, formula.as_ref().map(|formula| &formula.label)));
         drop(rows);
         input.ensure_read_unchanged(reader)?;
         let lines = spool.end_run().with_context(cannot_copy)?;
-        Ok(Self { lines, last_line, unreadable_lines, unreadable_rest, filled_places, notes })
+        Ok(Self {
+            lines,
+            last_line,
+            unreadable_lines,
+            unreadable_rest,
+            filled_places,
+            compared_places,
+            constant_places,
+            formula,
+            last_occurrence,
+            digest,
+            sheets,
+            notes,
+        })
     }
 }
 

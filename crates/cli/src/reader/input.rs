@@ -97,6 +97,10 @@ impl<'a> Input<'a> {
         Ok(false)
     }
 
+    pub fn sheets(&self) -> &[String] {
+        if let Source::Sheet(sheet) = &self.source { &sheet.names } else { &[] }
+    }
+
     pub fn is_comma_separated(&self) -> bool {
         matches!(&self.source, Source::Csv { records, .. } if records.separator == b',')
     }

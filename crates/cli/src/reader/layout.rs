@@ -201,7 +201,7 @@ impl<'a> Layout<'a> {
         self.id_sources.contains(&source) || filters.any(|filter| filter.field == source)
     }
 
-    fn stores(&self, source: usize) -> bool {
+    pub fn stores(&self, source: usize) -> bool {
         self.fields.iter().any(|field| field.sources.contains(&source))
     }
 }

@@ -56,7 +56,11 @@ pub struct Options {
     pub skip_column: Vec<String>,
     /// What to do with a line that looks like a row of totals [default: refuse it]
     #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
-    pub totals: Option<Totals>,
+    pub totals: Option<Action>,
+    /// What to do with a line that has the reference and the values of an earlier one
+    /// [default: skip it, but refuse it if a column that is not stored differs]
+    #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
+    pub repeats: Option<Action>,
     // With this, a file is read as PostgreSQL's COPY reads it. It is off because banks' and spreadsheets' files have titles,
     // totals and padding. Turn it on for a database's export. See journal/2027-01-08-importing-the-files-that-people-have.md.
     /// Take the first line as the header and every other as a row, keep the spaces around text, and read only plain numbers
@@ -105,7 +109,7 @@ pub enum CreditSign {
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Totals {
+pub enum Action {
     /// Leave it out
     Skip,
     /// Read it as any other line
@@ -131,6 +135,7 @@ impl Options {
             header_line: self.header_line.or(saved.header_line),
             skip_column: [self.skip_column, saved.skip_column].concat(),
             totals: self.totals.or(saved.totals),
+            repeats: self.repeats.or(saved.repeats),
             verbatim: self.verbatim || saved.verbatim,
         }
     }

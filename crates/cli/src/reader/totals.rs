@@ -4,10 +4,10 @@
 //! may follow two of 10. A row of totals has two signs of these three: such a word, a sum, and a gap where the rows above
 //! have a value.
 
-use super::{field::Field, is_identifier, options::Totals, place, record::Record};
+use super::{field::Field, is_identifier, options::Action, place, record::Record};
 use anyhow::{Result, bail};
 use regex::bytes::Regex;
-use std::sync::LazyLock;
+use std::{collections::HashSet, sync::LazyLock};
 use troth_model::{Decimal, Operator, Table};
 
 const WORDS: &str = r"(sub-?\ ?)? total(s|e|es)? | totaal | totaux | sum | summa | somme | razem
@@ -37,6 +37,7 @@ static BALANCE: LazyLock<Regex> = LazyLock::new(|| {
 
 /// A row in the middle of a file seldom holds the sum of so many rows by chance.
 const TELLING_ROWS: u64 = 5;
+const USUAL_AMOUNTS_MAX: usize = 1000;
 
 fn regex(pattern: &str) -> Regex {
     Regex::new(&format!("(?ix){pattern}")).expect("the pattern is sound")
@@ -60,6 +61,8 @@ pub struct Tally<'a> {
     whole: Sums,
     /// Since the last row of totals.
     section: Sums,
+    /// The first distinct amounts. Where gifts and refunds of one size recur, the sum often is that size too.
+    usual_amounts: HashSet<(i128, u8)>,
 }
 
 #[derive(Clone)]
@@ -78,12 +81,15 @@ impl<'a> Tally<'a> {
             .filter(|&n| !fields[n].is_constant())
             .partition(|&n| fields[n].reads_amounts() && !is_identifier(table, fields[n].place));
         let sums = Sums::new(amounts.len());
-        Self { table, amounts, always_filled, whole: sums.clone(), section: sums }
+        Self { table, amounts, always_filled, whole: sums.clone(), section: sums, usual_amounts: HashSet::new() }
     }
 
     /// Counts the record, which the fields have just read, as data.
     pub fn add(&mut self, fields: &[Field], record: &Record) {
         self.always_filled.retain(|&n| fields[n].is_filled(record));
+        if self.usual_amounts.len() < USUAL_AMOUNTS_MAX {
+            self.usual_amounts.extend(self.amounts.iter().map(|&n| net_amount(&fields[n])));
+        }
         for sums in [&mut self.whole, &mut self.section] {
             sums.add(self.amounts.iter().map(|&n| figures(&fields[n])));
         }
@@ -116,8 +122,11 @@ impl<'a> Tally<'a> {
             1 => is_last && label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total")),
             rows => {
                 let is_bare = usual().all(|field| !field.is_filled(record));
-                record.filled_fields().any(|field| WORD.is_match(record.bytes(field)))
-                    || gaps().next().is_some() && (lacks_date || is_bare || is_last || rows >= TELLING_ROWS)
+                let has_word = record.filled_fields().any(|field| WORD.is_match(record.bytes(field)));
+                let is_unusual = self.amounts.iter().any(|&n| !self.usual_amounts.contains(&net_amount(&fields[n])));
+                has_word && (is_last || is_unusual)
+                    || gaps().next().is_some()
+                        && (lacks_date || is_bare || is_last || is_unusual && rows >= TELLING_ROWS)
             }
         };
         match label {
@@ -141,10 +150,10 @@ impl<'a> Tally<'a> {
 
 impl Verdict {
     /// Fails if the record may be neither stored nor left out.
-    pub fn is_left_out(self, option: Option<Totals>) -> Result<bool> {
+    pub fn is_left_out(self, option: Option<Action>) -> Result<bool> {
         match (self, option) {
-            (Self::Data, _) | (_, Some(Totals::Keep)) => Ok(false),
-            (Self::Totals, Some(Totals::Skip)) => Ok(true),
+            (Self::Data, _) | (_, Some(Action::Keep)) => Ok(false),
+            (Self::Totals, Some(Action::Skip)) => Ok(true),
             (Self::Totals, None) => bail!(
                 "this looks like a row of totals; give --totals skip to leave such rows out, or --totals keep if it is \
                  data"
@@ -177,6 +186,11 @@ impl Sums {
             pairs.any(|(sum, figure)| figure.digits != 0 && figure.compare(*sum).is_eq())
         })
     }
+}
+
+fn net_amount(field: &Field) -> (i128, u8) {
+    let Decimal { digits, scale } = figures(field)[0].trimmed();
+    (digits, scale)
 }
 
 fn figures(field: &Field) -> Figures {

@@ -39,6 +39,8 @@ struct Workbook {
 
 /// The library's stream of cells borrows its workbook, so a thread owns both.
 pub struct Sheet {
+    /// Its own, and then those of the workbook's other sheets.
+    pub names: Vec<String>,
     /// `None` marks the end, so that the death of the thread is not taken for it.
     rows: mpsc::Receiver<Result<Option<Record>>>,
     has_ended: bool,
@@ -57,12 +59,14 @@ impl Sheet {
         let (mut copy, awaits_computing) = prepare(copy, dir).context("the workbook cannot be read")?;
         copy.rewind()?;
         let (sender, rows) = mpsc::sync_channel(256);
+        let (chosen, names) = mpsc::channel();
         let options = options.clone();
         thread::spawn(move || {
             let send = |record| sender.send(Ok(Some(record))).map_or(ControlFlow::Break(()), ControlFlow::Continue);
-            drop(sender.send(read_sheet(copy, awaits_computing, &options, send).map(|()| None)));
+            drop(sender.send(read_sheet(copy, awaits_computing, &options, chosen, send).map(|()| None)));
         });
-        Ok(Self { rows, has_ended: false })
+        // If no sheet could be chosen, the first read says why.
+        Ok(Self { names: names.recv().unwrap_or_default(), rows, has_ended: false })
     }
 
     pub fn read(&mut self, record: &mut Record) -> Result<bool> {
@@ -127,12 +131,16 @@ fn read_sheet(
     file: File,
     awaits_computing: bool,
     options: &Options,
+    chosen: mpsc::Sender<Vec<String>>,
     mut send: impl FnMut(Record) -> ControlFlow<()>,
 ) -> Result<()> {
     let sheets = calamine::open_workbook_auto_from_rs(Arc::new(file))
         .map_err(|_| anyhow!("this is no workbook that can be read; is it damaged, or protected by a password?"))?;
     let mut workbook = Workbook { sheets, awaits_computing };
     let name = choose_sheet(&mut workbook, options.sheet.as_deref())?;
+    let mut names = workbook.sheets.sheet_names();
+    names.sort_by_key(|other| *other != name);
+    drop(chosen.send(names));
     let mut record = Record::default();
     let mut is_in_order = true;
     let read = visit_cells(&mut workbook, &name, |row, column, cell| {

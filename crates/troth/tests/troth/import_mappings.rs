@@ -23,12 +23,12 @@ fn site(options: &[&str]) -> Site {
     site
 }
 
-fn mapped<'a>(file: &'a str, mapping: &'a str) -> Vec<&'a str> {
+pub fn mapped<'a>(file: &'a str, mapping: &'a str) -> Vec<&'a str> {
     [args(file), vec!["--mapping", mapping]].concat()
 }
 
 #[track_caller]
-fn expect_success(output: &Output, words: &[&str]) {
+pub fn expect_success(output: &Output, words: &[&str]) {
     let says_all = words.iter().all(|word| output.stderr.contains(word));
     assert!(output.code == 0 && says_all, "{}{}", output.stdout, output.stderr);
 }

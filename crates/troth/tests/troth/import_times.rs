@@ -149,3 +149,17 @@ fn generated_values_follow_those_that_were_loaded() {
     assert_eq!(site.rows("SELECT id, n FROM entries ORDER BY id"), json!([[1, 1], [2, 1], [3, 7], [4, 7], [5, 8]]));
     assert_eq!(site.rows("SELECT count(DISTINCT ref), count(DISTINCT at) FROM entries"), json!([[5, 3]]));
 }
+
+#[test]
+fn the_rows_of_several_loaded_files_get_distinct_ids() {
+    let mut site = Site::new();
+    let columns = "id SERIAL PRIMARY KEY, n INT, ref UUID UNIQUE DEFAULT gen_random_uuid()";
+    site.write("schema.sql", format!("CREATE TABLE entries ({columns})"));
+    site.write("a.csv", "n\n10\n20\n");
+    site.write("b.csv", "id,n\n,10\n7,30\n,40\n");
+    site.up(&["--servers", "1", "--schema", "schema.sql", "--load", "entries=a.csv", "--load", "entries=b.csv"]);
+    assert_eq!(
+        site.rows("SELECT id, n FROM entries ORDER BY id"),
+        json!([[1, 10], [2, 20], [3, 10], [7, 30], [8, 40]])
+    );
+}

@@ -129,10 +129,10 @@ fn import_double_entries(lines: &[String], more_rules: &str, window_bytes: usize
     let path = dir.path().join("t.csv");
     let body = String::from_iter(lines.iter().zip(2..).map(|(line, id)| format!("{id},{line}\n")));
     std::fs::write(&path, format!("id,entry,amount,fund,memo\n{body}")).unwrap();
-    let input = Input::open(&path, Default::default(), dir.path()).unwrap();
+    let input = Input::open(&path, dir.path()).unwrap();
     let bar = indicatif::ProgressBar::hidden();
     let source = Source::read(&input, table, &Default::default(), dir.path(), &bar).unwrap();
-    let mut groups = Groups::new(gather(table, &source, dir.path()).unwrap().items()).unwrap();
+    let mut groups = Groups::new(gather(table, &source, source.lines.clone(), dir.path()).unwrap().items()).unwrap();
 
     let mut progress = Progress { keeps_order: true, ..Progress::default() };
     let mut stored = Vec::new();

@@ -56,6 +56,11 @@ fn a_gift_that_happens_to_equal_a_sum_is_data() {
         let file = after_gifts(2, &format!("2026-03-05,{memo},10\n2026-03-04,Gift,5"));
         expect(read(BOOK, MAPPING, file), &[GIFT, GIFT, &format!("0|1|2026-03-05|{memo}|10"), GIFT]);
     }
+    let file = after_gifts(2, "2026-03-05,Refund,-5\n2026-03-05,Total Fitness Ltd,5\n2026-03-04,Gift,5");
+    expect(
+        read(BOOK, MAPPING, file),
+        &[GIFT, GIFT, "0|1|2026-03-05|Refund|5", "0|1|2026-03-05|Total Fitness Ltd|5", GIFT],
+    );
     let file = after_gifts(2, "2026-03-05,Balance of the grant,70");
     expect(read(BOOK, MAPPING, file), &[GIFT, GIFT, "0|1|2026-03-05|Balance of the grant|70"]);
 }
@@ -114,4 +119,17 @@ fn a_file_that_is_cut_within_its_last_amount_or_date_is_refused() {
 fn a_file_that_is_cut_within_a_whole_number_is_refused() {
     let rows = read(CUT, "", "id,amount\n1,20\n2,1250\n".trim_end_matches("50\n"));
     assert!(rows[1].starts_with('!'), "a cut that leaves no sign is not noticed");
+}
+
+#[test]
+fn a_repeated_reference_is_one_entry_unless_something_tells_its_lines_apart() {
+    let rows = |option: &str, second_item: &str| {
+        let mapping = format!("columns = {{ id = {{ make-id = '', from = 'ref' }}, n = 'n' }}\n{option}");
+        read(BOOK, &mapping, format!("ref,n,item\na,5,Mug\na,5,{second_item}\n"))
+    };
+    assert_eq!(rows("", "Mug").len(), 1);
+    assert!(rows("", "Cap")[1].contains("--repeats keep"));
+    assert_eq!(rows("repeats = 'skip'", "Cap").len(), 1);
+    // Tables hold these ids.
+    assert_eq!(rows("repeats = 'keep'", "Mug"), ["1709999754503742548||||5", "6952442793675105554||||5"]);
 }

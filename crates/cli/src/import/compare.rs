@@ -1,0 +1,102 @@
+//! The steps of an import that compare its file with the table: what is left to send, and whether all of it has arrived.
+
+use super::{
+    Import,
+    overlap::Overlap,
+    plan::Plan,
+    progress::Progress,
+    repeats,
+    scratch::Run,
+    snapshot::{self, Snapshot},
+    source::{Line, Source},
+    split_day::{Cells, Edges, SplitDay},
+};
+use crate::show;
+use anyhow::{Context, Result};
+
+impl Import<'_> {
+    /// If the import has ended, returns the first line whose row is not in the table.
+    pub async fn first_missing_line(&self, source: &Source, progress: &Progress) -> Result<Option<u64>> {
+        // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
+        let Some(last_line) = progress.ended_at().filter(|_| progress.bad == 0) else { return Ok(None) };
+        let snapshot = Snapshot::newest(self.light_client, self.table).await;
+        let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
+        if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
+            let lines = self.as_stored(source, snapshot, &Cells::new(), Some(SplitDay::Same)).await?;
+            return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
+        }
+        let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
+        let overlap = Overlap::find(snapshot, source, &source.compared_places, after, self.home).await?;
+        Ok(overlap.first_missing_line()?.filter(|&line| line <= last_line))
+    }
+
+    /// Whether a run that resumes can make a new plan. Others may have imported some of its lines since the first was made.
+    pub fn can_start_over(&self, source: &Source) -> bool {
+        repeats::are_all_recognised(self.table, source) && self.args.split_day != Some(SplitDay::New)
+    }
+
+    /// Makes the plan, or makes again that of an earlier run. Returns `None` if that comes out differently.
+    pub async fn plan(&self, source: &Source, progress: &mut Progress, remembered: &Cells) -> Result<Option<Plan>> {
+        let is_resumed = progress.last_group > 0;
+        if !is_resumed {
+            progress.planned_at = snapshot::present_height(self.light_client).await?;
+        }
+        let snapshot = self.snapshot_of(progress);
+        let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
+        let split_day = self.args.split_day.or(progress.has_begun().then_some(SplitDay::Same));
+        let lines = self.as_stored(source, snapshot, remembered, split_day).await.context(refusal)?;
+        let plan = self.plan_of(source, lines, snapshot).await.context(refusal)?;
+        let hash = plan.hash(&source.filled_places)?;
+        if is_resumed && progress.plan_hash != hash {
+            return Ok(None);
+        }
+        progress.plan_hash = hash;
+        progress.keeps_order = plan.keeps_order;
+        if plan.stored_lines > 0 {
+            self.note(&format!("The table already holds {} of the file.", show::count(plan.stored_lines, "line")));
+        }
+        Ok(Some(plan))
+    }
+
+    /// Whether a version that looked lines up by their ids alone made the record's plan of these lines.
+    pub async fn is_planned(&self, source: &Source, progress: &Progress) -> Result<bool> {
+        let plan = self.plan_of(source, source.lines.clone(), self.snapshot_of(progress)).await?;
+        Ok(plan.hash(&source.filled_places)? == progress.plan_hash)
+    }
+
+    async fn plan_of(&self, source: &Source, lines: Run<Line>, snapshot: Snapshot<'_>) -> Result<Plan> {
+        Plan::make(source, lines, self.id, snapshot, self.args.mapping.is_some(), self.home).await
+    }
+
+    fn snapshot_of(&self, progress: &Progress) -> Snapshot<'_> {
+        Snapshot { light_client: self.light_client, table: self.table, height: progress.planned_at }
+    }
+
+    /// The lines. If their ids are made, those that the table holds get the ids and spellings that they have there.
+    async fn as_stored(
+        &self,
+        source: &Source,
+        snapshot: Snapshot<'_>,
+        remembered: &Cells,
+        split_day: Option<SplitDay>,
+    ) -> Result<Run<Line>> {
+        let formula = match &source.formula {
+            Some(formula) if !snapshot.is_empty().await? => formula,
+            _ => return Ok(source.lines.clone()),
+        };
+        let edges = Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same));
+        let bounded = edges.as_ref().map_or_else(|| source.compared_places.clone(), Edges::bounded_places);
+        let overlap = Overlap::find(snapshot, source, &bounded, None, self.home).await?;
+        let Some(edges) = edges else {
+            return Ok(overlap.adopt(source, formula, |_, _| {}, self.home)?);
+        };
+        let ruling = edges.rule(&overlap, remembered, split_day)?;
+        ruling.notes.iter().for_each(|note| self.note(note));
+        Ok(overlap.adopt(
+            source,
+            formula,
+            |meaning, pairing| edges.revise(&ruling, remembered, meaning, pairing),
+            self.home,
+        )?)
+    }
+}

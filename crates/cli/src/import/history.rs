@@ -1,0 +1,95 @@
+//! The imports that a home remembers, and which of them a run goes on with.
+//!
+//! Beside each record is a [`Subject`], which says what was imported. The records of earlier versions have
+//! none. Each is named by a hash of its signing key, its mapping and its file, so it is found by trying every key that the
+//! member has had. It gets a subject once a run has shown that it reads the file in the same way.
+
+use super::{
+    record::{self, Record, Stored},
+    split_day::Cells,
+};
+use crate::reader::meaning::Fingerprint;
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{fs, path::Path};
+
+const EXTENSION: &str = "subject";
+const VERSION_1: &[u8] = b"troth import subject 1\n";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Subject {
+    /// The network and the table.
+    pub destination: Fingerprint,
+    pub member: i128,
+    /// The file's bytes, and the mapping's identity.
+    pub file: Fingerprint,
+    pub sheet: Option<String>,
+    /// What the rows mean, however the file spells and orders them.
+    pub rows: Fingerprint,
+    pub cells: Cells,
+}
+
+/// The records of one destination, by their names.
+pub struct History {
+    pub known: Vec<(String, Subject)>,
+    /// Those that have no subject, and so may have any destination.
+    pub unknown: Vec<String>,
+}
+
+impl Subject {
+    pub fn store(&self, record: &Record) -> Result<()> {
+        record.store_beside(EXTENSION, VERSION_1, self)
+    }
+}
+
+impl History {
+    /// A subject whose record has been deleted is forgotten with it.
+    pub fn read(home: &Path, destination: Fingerprint) -> Result<Self> {
+        let mut history = Self { known: Vec::new(), unknown: Vec::new() };
+        for name in record::names(home)? {
+            let path = home.join(&name).with_extension(EXTENSION);
+            if !path.try_exists()? {
+                history.unknown.push(name);
+                continue;
+            }
+            let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            let subject: Subject =
+                bytes.strip_prefix(VERSION_1).and_then(record::decode_hashed).with_context(|| {
+                    format!(
+                        "{} is damaged; delete it, and this home may forget the import that it describes",
+                        path.display()
+                    )
+                })?;
+            history.known.extend((subject.destination == destination).then_some((name, subject)));
+        }
+        Ok(history)
+    }
+
+    /// The member's first record that has sent something, of those whose subjects pass the test.
+    pub fn find(
+        &self,
+        home: &Path,
+        member: i128,
+        test: impl Fn(&Subject) -> bool,
+    ) -> Result<Option<&(String, Subject)>> {
+        for entry in self.known.iter().filter(|(_, subject)| subject.member == member && test(subject)) {
+            if Stored::read(home, &entry.0)?.into_progress().0.has_begun() {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.known.iter().map(|(name, _)| name).chain(&self.unknown).any(|other| other == name)
+    }
+
+    /// Those that the other records remember.
+    pub fn cells_beside(&self, own: Option<&str>) -> Cells {
+        self.known
+            .iter()
+            .filter(|(name, _)| Some(name.as_str()) != own)
+            .flat_map(|(_, subject)| subject.cells.iter().copied())
+            .collect()
+    }
+}

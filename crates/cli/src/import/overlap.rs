@@ -1,0 +1,225 @@
+//! Pairs a file's lines with the table's rows that mean the same.
+//!
+//! A made id hashes a line as it is spelt, its place among equal lines, and the table's rule of ownership. So the table
+//! may hold a line under another id than the one that it gets today. Both sides are therefore sorted by what they mean,
+//! and a line takes the id of a stored row that means the same and was made under the same label.
+
+use super::{
+    scratch::{Run, Sorter, Spool},
+    snapshot::Snapshot,
+    source::{Line, Source},
+};
+use crate::reader::{
+    self, IdFormula, Origin,
+    meaning::{self, Fingerprint},
+};
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    io,
+    path::Path,
+};
+use troth_model::{ColumnId, Comparison, Condition, Height, Value, Version};
+
+/// Rows of a series of equal lines may have been deleted, so ids are tried this far beyond those that can be counted.
+const SPARE_OCCURRENCES: u64 = 8;
+
+/// The file's sound lines and the stored rows that may be theirs, in the order of their meanings.
+pub struct Overlap(Run<(Fingerprint, Entry)>);
+
+#[derive(BorshSerialize, BorshDeserialize, PartialEq, Eq, PartialOrd, Ord)]
+enum Entry {
+    Stored(Vec<Value>),
+    Line(Line),
+}
+
+/// Rows and lines with one meaning.
+#[derive(Default)]
+pub struct Equals {
+    pub stored: Vec<Vec<Value>>,
+    pub lines: Vec<Line>,
+}
+
+/// The same, once each line has been given a stored row if one is left for it.
+pub struct Pairing {
+    pub pairs: Vec<(Line, Option<Twin>)>,
+    /// Whether rows that may have been made under the label are left over.
+    pub has_spare_rows: bool,
+    /// Those of all the stored rows and all the lines.
+    ids: HashSet<Value>,
+}
+
+pub struct Twin {
+    row: Vec<Value>,
+    occurrence: u64,
+}
+
+impl Overlap {
+    /// Fetches the rows that were written after `after`, and whose numbers and times at the `bounded` places lie within the file's.
+    pub async fn find(
+        snapshot: Snapshot<'_>,
+        source: &Source,
+        bounded: &[usize],
+        after: Option<Height>,
+        dir: &Path,
+    ) -> Result<Self> {
+        let places = &source.compared_places;
+        let meaning = |row: &[Value]| meaning::of_row(snapshot.table, places, row);
+        let mut ranges = BTreeMap::from_iter(bounded.iter().map(|&place| (place, (i64::MAX, i64::MIN))));
+        let mut sorter = Sorter::new(dir)?;
+        for line in source.lines.items() {
+            let line = line?;
+            let Ok(row) = &line.row else { continue };
+            ranges.retain(|&place, (least, greatest)| {
+                row[place].cell().int().map(|n| (*least, *greatest) = (n.min(*least), n.max(*greatest))).is_some()
+            });
+            sorter.push((meaning(row), Entry::Line(line)))?;
+        }
+        let is_later =
+            |height| Condition::Compare(ColumnId::SINCE, Comparison::Greater, Version::end_of(height).0.into());
+        let bounds = ranges.into_iter().flat_map(|(place, range)| within(reader::column_at(place), range));
+        let condition = Condition::And(bounds.chain(after.map(is_later)).collect());
+        snapshot.for_each_row(condition, |row| sorter.push((meaning(&row), Entry::Stored(row)))).await?;
+
+        let (mut sorted, mut spool) = (sorter.finish()?, Spool::new(dir)?);
+        while let Some(entry) = sorted.read()? {
+            spool.push(&entry)?;
+        }
+        Ok(Self(spool.end_run()?))
+    }
+
+    pub fn for_each(&self, mut visit: impl FnMut(Fingerprint, Equals) -> io::Result<()>) -> io::Result<()> {
+        let mut entries = self.0.items();
+        let mut next = entries.read()?;
+        while let Some(&(meaning, _)) = next.as_ref() {
+            let mut equals = Equals::default();
+            while let Some((_, entry)) = next.take_if(|(other, _)| *other == meaning) {
+                match entry {
+                    Entry::Stored(row) => equals.stored.push(row),
+                    Entry::Line(line) => equals.lines.push(line),
+                }
+                next = entries.read()?;
+            }
+            visit(meaning, equals)?;
+        }
+        Ok(())
+    }
+
+    /// For rows that have no key to look up: the first line for which no stored row is left.
+    pub fn first_missing_line(&self) -> io::Result<Option<u64>> {
+        let mut first = None;
+        self.for_each(|_, Equals { stored, lines }| {
+            first = first.into_iter().chain(lines.get(stored.len()).map(|line| line.number)).min();
+            Ok(())
+        })?;
+        Ok(first)
+    }
+
+    /// Returns all of the file's lines in their order. Those that the table holds are as it has them, and the others have
+    /// ids that are free. `revise` may take a line's twin away.
+    pub fn adopt(
+        &self,
+        source: &Source,
+        formula: &IdFormula,
+        revise: impl Fn(Fingerprint, &mut Pairing),
+        dir: &Path,
+    ) -> io::Result<Run<Line>> {
+        let mut sorter = Sorter::new(dir)?;
+        for line in source.lines.items().filter(|line| !line.as_ref().is_ok_and(|line| line.row.is_ok())) {
+            sorter.push(line?)?;
+        }
+        // A refund that stands above its gift and bears its reference would get the gift's id. It takes the id that the
+        // gift's line has given up.
+        let mut vacated = HashMap::new();
+        self.for_each(|meaning, equals| {
+            if equals.lines.is_empty() {
+                return Ok(());
+            }
+            let mut pairing = equals.pair(formula, source.last_occurrence);
+            let had_twins = Vec::from_iter(pairing.pairs.iter().map(|(_, twin)| twin.is_some()));
+            revise(meaning, &mut pairing);
+            let mut free_occurrences = 0..;
+            for ((mut line, twin), had_twin) in pairing.pairs.into_iter().zip(had_twins) {
+                let (Ok(row), Some(Origin { reference, occurrence, .. })) = (&mut line.row, &line.origin) else {
+                    unreachable!("only sound lines are paired, and the mapping makes their ids");
+                };
+                match twin {
+                    Some(twin) => {
+                        if twin.occurrence != *occurrence && formula.has_reference() {
+                            vacated.insert(formula.id(reference, row, twin.occurrence), row[formula.place].clone());
+                        }
+                        source.filled_places.iter().for_each(|&place| row[place] = twin.row[place].clone());
+                        line.origin = None;
+                    }
+                    None if had_twin => {
+                        let mut ids = free_occurrences.by_ref().map(|n| formula.id(reference, row, n));
+                        row[formula.place] = ids.find(|id| !pairing.ids.contains(id)).expect("the ids do not end");
+                    }
+                    None => {}
+                }
+                sorter.push(line)?;
+            }
+            Ok(())
+        })?;
+
+        let (mut sorted, mut spool) = (sorter.finish()?, Spool::new(dir)?);
+        while let Some(mut line) = sorted.read()? {
+            while let Ok(row) = &mut line.row
+                && line.origin.is_some()
+                && let Some(id) = vacated.remove(&row[formula.place])
+            {
+                row[formula.place] = id;
+            }
+            spool.push(&line)?;
+        }
+        spool.end_run()
+    }
+}
+
+fn within(column: ColumnId, (least, greatest): (i64, i64)) -> Vec<Condition> {
+    if least == greatest {
+        return vec![Condition::equal(column, least.into())];
+    }
+    let bounds = [(Comparison::GreaterOrEqual, least), (Comparison::LessOrEqual, greatest)];
+    bounds.map(|(comparison, bound)| Condition::Compare(column, comparison, bound.into())).into()
+}
+
+impl Equals {
+    /// The values that they share, but for their spelling.
+    pub fn row(&self) -> &[Value] {
+        self.stored.first().map_or_else(|| self.lines[0].made().0, Vec::as_slice)
+    }
+
+    /// `last_occurrence` is the greatest in the whole file.
+    pub fn pair(self, formula: &IdFormula, last_occurrence: u64) -> Pairing {
+        let count = (self.stored.len() + self.lines.len()) as u64;
+        let mut free = BTreeMap::from_iter(self.stored.into_iter().map(|row| (row[formula.place].clone(), row)));
+        let ids = free.keys().chain(self.lines.iter().map(|line| &line.made().0[formula.place])).cloned().collect();
+        let mut pairs = Vec::from_iter(self.lines.into_iter().map(|line| {
+            let (row, &Origin { occurrence, .. }) = line.made();
+            let twin = free.remove(&row[formula.place]).map(|row| Twin { row, occurrence });
+            (line, twin)
+        }));
+        if formula.has_reference() {
+            for (line, twin) in pairs.iter_mut().filter(|(_, twin)| twin.is_none()) {
+                if free.is_empty() {
+                    break;
+                }
+                let (row, origin) = line.made();
+                let mut ids = formula.ids_by_reference(origin, row, last_occurrence + SPARE_OCCURRENCES);
+                *twin = ids.find_map(|(id, occurrence)| Some(Twin { row: free.remove(&id)?, occurrence }));
+            }
+            return Pairing { pairs, has_spare_rows: false, ids };
+        }
+        // A row was made under the label if its id can be made again from its own spelling.
+        let rows = free.values().map(Vec::as_slice).chain(pairs.iter().map(|(line, _)| line.made().0));
+        let spellings = BTreeSet::from_iter(rows.filter(|_| !free.is_empty()).flat_map(|row| formula.series(&[], row)));
+        let candidates = spellings.iter().flat_map(|series| (0..count + SPARE_OCCURRENCES).map(move |n| (series, n)));
+        let mut twins = candidates.filter_map(|(series, occurrence)| {
+            Some(Twin { row: free.remove(&formula.nth(series, occurrence))?, occurrence })
+        });
+        pairs.iter_mut().filter(|(_, twin)| twin.is_none()).for_each(|(_, twin)| *twin = twins.next());
+        Pairing { has_spare_rows: twins.next().is_some(), pairs, ids }
+    }
+}

@@ -1,0 +1,133 @@
+//! Ids that are made from a line's contents, so that the same line gets the same id in every file.
+//!
+//! An id is a hash of the mapping's label, the owner, the line's reference or values, and how many equal lines came before
+//! it in the file. Tables and first states hold these ids, and earlier versions still make them, so the formula must not
+//! change. An import finds a line whose spelling or owner has changed by trying the other ids that it could have got.
+
+use super::{Mapping, Origin, keys, layout::Layout, meaning, place};
+use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
+use troth_model::{Hash, RuleKind, Table, Type, Uuid, Value, wire};
+use unicode_normalization::UnicodeNormalization;
+
+const OWNER_DIGITS_MAX: u8 = 4;
+/// A reference of digits is tried with zeros in front, up to this length.
+const PADDED_DIGITS_MAX: usize = 20;
+
+#[derive(Clone)]
+pub struct IdFormula {
+    pub place: usize,
+    pub label: String,
+    kind: Type,
+    /// The place of the column that the table is `OWNED BY`.
+    owner: Option<usize>,
+    /// Those of the columns that it could once have been owned by.
+    possible_owners: Vec<usize>,
+    /// In an owned table, a BIGINT leaves the owner's number when it is divided by this.
+    modulus: i64,
+    /// The places of the values that identify a line, or `None` if a reference does.
+    places: Option<Vec<usize>>,
+}
+
+/// The ids of some equal lines.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Series {
+    pub contents: [u8; 32],
+    owner: Option<i64>,
+}
+
+impl IdFormula {
+    /// `None` if the mapping makes no ids.
+    pub fn new(layout: &Layout, table: &Table, mapping: &Mapping) -> Result<Option<Self>> {
+        let made = mapping.columns.iter().find_map(|(name, rule)| Some((name, rule, rule.make_id.as_ref()?)));
+        let Some((name, rule, label)) = made else { return Ok(None) };
+        let id = table.column(name).expect("the mapping was read for this table");
+        let kind = &table.columns[id.index()].kind;
+        ensure!(
+            matches!(kind, Type::Integer | Type::Uuid)
+                || kind.is_text() && kind.admits(Value::from(&*"0".repeat(32)).cell()),
+            "made ids would collide in the {kind} column {name}; they need a BIGINT, a UUID or 32 characters of text"
+        );
+        ensure!(
+            keys(table).any(|key| key.contains(&id)),
+            "the column {name} is in no primary key or UNIQUE, so made ids would not keep a line from being stored twice"
+        );
+        let owner = table.rules.iter().find_map(|rule| match rule.kind {
+            RuleKind::OwnedBy(column) if column != id => Some(place(column)),
+            _ => None,
+        });
+        let digits = rule.owner_digits.unwrap_or(2);
+        ensure!(digits <= OWNER_DIGITS_MAX, "owner-digits may be at most {OWNER_DIGITS_MAX}");
+        let columns = table.declared();
+        Ok(Some(Self {
+            place: place(id),
+            label: label.clone(),
+            kind: kind.clone(),
+            owner,
+            possible_owners: (0..columns.len()).filter(|&n| n != place(id) && columns[n].kind.is_integer()).collect(),
+            modulus: 10i64.pow(digits.into()),
+            places: layout.id_sources.is_empty().then(|| layout.fields.iter().map(|field| field.place).collect()),
+        }))
+    }
+
+    pub fn has_reference(&self) -> bool {
+        self.places.is_none()
+    }
+
+    /// The id that a line gets today, if `occurrence` equal ones came before it.
+    pub fn id(&self, reference: &[String], row: &[Value], occurrence: u64) -> Value {
+        self.nth(&self.present_series(reference, row), occurrence)
+    }
+
+    pub fn present_series(&self, reference: &[String], row: &[Value]) -> Series {
+        self.series_under(self.owner, reference, row)
+    }
+
+    /// One for each rule of ownership that the table may have had.
+    pub fn series(&self, reference: &[String], row: &[Value]) -> Vec<Series> {
+        let owners = self.possible_owners.iter().copied().map(Some).chain([None]);
+        owners.map(|owner| self.series_under(owner, reference, row)).collect()
+    }
+
+    pub fn nth(&self, Series { contents, owner }: &Series, occurrence: u64) -> Value {
+        let hash = *blake3::keyed_hash(contents, &occurrence.to_le_bytes()).as_bytes();
+        match self.kind {
+            Type::Integer => {
+                let modulus = if owner.is_some() { self.modulus } else { 1 };
+                let random = u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
+                let leading = (random % (i64::MAX / modulus) as u64) as i64;
+                Value::Int(leading * modulus + owner.unwrap_or(0).rem_euclid(modulus))
+            }
+            Type::Uuid => Value::Bytes(Uuid::from_random(Hash(hash)).0.into()),
+            _ => hex::encode(&hash[..16]).as_str().into(),
+        }
+    }
+
+    /// The ids that a line may have got from its reference, which is not stored, each with its occurrence.
+    pub fn ids_by_reference(
+        &self,
+        origin: &Origin,
+        row: &[Value],
+        occurrences: u64,
+    ) -> impl Iterator<Item = (Value, u64)> {
+        let spelt = |spell: &dyn Fn(&str) -> String| Vec::from_iter(origin.reference.iter().map(|text| spell(text)));
+        let decomposed = spelt(&|text| meaning::tidy(text).nfd().collect());
+        let spellings = BTreeSet::from([origin.reference.clone(), spelt(&meaning::tidy), decomposed]);
+        let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit()) && !text.is_empty();
+        let padded = (1..=PADDED_DIGITS_MAX).map(|width| {
+            spelt(&|text| if is_digits(text) { format!("{:0>width$}", meaning::of_text(text)) } else { text.into() })
+        });
+        let spellings = BTreeSet::from_iter(spellings.into_iter().chain(padded));
+        let all = Vec::from_iter(spellings.iter().flat_map(|reference| self.series(reference, row)));
+        (0..occurrences).flat_map(move |n| Vec::from_iter(all.iter().map(|series| (self.nth(series, n), n))))
+    }
+
+    fn series_under(&self, owner: Option<usize>, reference: &[String], row: &[Value]) -> Series {
+        let owner = owner.map(|place| row[place].cell().int().unwrap_or(0));
+        // A program that saves the file again may turn empty text into NULL.
+        let values = self.places.iter().flatten().map(|&place| (place as u8, &row[place]));
+        let values = Vec::from_iter(values.filter(|(_, value)| **value != Value::Null && **value != "".into()));
+        let encoded = wire::encode(&(&self.label, owner.unwrap_or(0), reference, values));
+        Series { contents: blake3::derive_key("troth made id 1", &encoded), owner }
+    }
+}

@@ -1,0 +1,13 @@
+# U4: A reference that was twice in a file stored a gift twice
+
+**Found by** an independent test that imported files as a treasurer would.
+
+**How it showed.** Joined exports stored a gift twice. A refund above its gift took the gift's id, and the gift was stored under the next.
+
+**Cause.** An id counted the earlier lines with its reference, so it depended on the order of the file.
+
+**Fix.** An exact repeat is left out and named. One that differs only in a column that is not stored needs `--repeats`. A line is paired with the stored row that has its reference and values at any count, and a new line takes the id that this frees.
+
+**Test.** `import_overlaps::a_reference_that_is_twice_in_a_file_stores_no_gift_twice`.
+
+**Cost, and what is left.** Refusing every repeated reference would have refused gifts with their refunds, which were read rightly. A refund that comes without its stored gift is still rejected, and named, since it looks like a changed line.
