@@ -6,8 +6,8 @@
 
 **Cause.** A made id hashes the text as it is stored, and lines were looked up by that id alone.
 
-**Fix.** The import fetches the stored rows of the file's period, and sorts them with its lines by what they mean. A row belongs to the label if its id can be made again from its own spelling. The line then takes that id. A run that resumes settles what was signed and plans again, since another file may have brought some of its lines.
+**Fix.** The import fetches the stored rows of the file's period, and sorts them with its lines by what they mean. A row belongs to the label if its id can be made again from its own spelling. The line then takes that id. A line with a text key of its own takes the stored spelling of that key in the same way. A run that resumes settles what was signed and plans again, since another file may have brought some of its lines.
 
 **Test.** `import_overlaps::a_line_is_found_however_either_file_spelt_it`. `import_ledgers::the_table_equals_the_ledger_however_it_was_exported`.
 
-**Cost, and what is left.** The first idea was to hash tidied text and look up both ids. That cannot find a padded row of an earlier release from a trimmed file. It would also change the first state that `--load` makes, and have older clients store padded lines again. So the formula stays, and the price is one scan of the period, which needs an index in a large table. Two imports of different spellings that are under way at once can still both store a line. A text key that the file itself gives is compared exactly.
+**Cost, and what is left.** The first idea was to hash tidied text and look up both ids. That cannot find a padded row of an earlier release from a trimmed file. It would also change the first state that `--load` makes, and have older clients store padded lines again. So the formula stays, and the price is one scan of the period, which needs an index in a large table. With none, one dry run of five lines against 3 million rows took 7.6 s in a debug build, where the release before took 0.04 s. Two imports of different spellings that are under way at once can still both store a line.

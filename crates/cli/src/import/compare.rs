@@ -13,6 +13,7 @@ use super::{
 };
 use crate::show;
 use anyhow::{Context, Result};
+use troth_model::ColumnId;
 
 impl Import<'_> {
     /// If the import has ended, returns the first line whose row is not in the table.
@@ -72,7 +73,7 @@ impl Import<'_> {
         Snapshot { light_client: self.light_client, table: self.table, height: progress.planned_at }
     }
 
-    /// The lines. If their ids are made, those that the table holds get the ids and spellings that they have there.
+    /// The lines. With a mapping, those that the table holds get the keys that they have there.
     async fn as_stored(
         &self,
         source: &Source,
@@ -80,8 +81,14 @@ impl Import<'_> {
         remembered: &Cells,
         split_day: Option<SplitDay>,
     ) -> Result<Run<Line>> {
-        let formula = match &source.formula {
-            Some(formula) if !snapshot.is_empty().await? => formula,
+        let has_text = |key: &&[ColumnId]| key.iter().any(|column| self.table.columns[column.index()].kind.is_text());
+        let text_key = repeats::lookup_key(self.table, &source.filled_places).filter(has_text);
+        let formula = match (&source.formula, text_key) {
+            (Some(formula), _) if !snapshot.is_empty().await? => formula,
+            (None, Some(key)) if self.args.mapping.is_some() && !snapshot.is_empty().await? => {
+                let overlap = Overlap::find(snapshot, source, &source.compared_places, None, self.home).await?;
+                return Ok(overlap.respell(source, key, self.home)?);
+            }
             _ => return Ok(source.lines.clone()),
         };
         let edges = Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same));

@@ -6,7 +6,7 @@
 
 use super::{
     scratch::{Run, Sorter, Spool},
-    snapshot::Snapshot,
+    snapshot::{Snapshot, values_in},
     source::{Line, Source},
 };
 use crate::reader::{
@@ -81,12 +81,7 @@ impl Overlap {
         let bounds = ranges.into_iter().flat_map(|(place, range)| within(reader::column_at(place), range));
         let condition = Condition::And(bounds.chain(after.map(is_later)).collect());
         snapshot.for_each_row(condition, |row| sorter.push((meaning(&row), Entry::Stored(row)))).await?;
-
-        let (mut sorted, mut spool) = (sorter.finish()?, Spool::new(dir)?);
-        while let Some(entry) = sorted.read()? {
-            spool.push(&entry)?;
-        }
-        Ok(Self(spool.end_run()?))
+        Ok(Self(sorter.into_run(dir)?))
     }
 
     pub fn for_each(&self, mut visit: impl FnMut(Fingerprint, Equals) -> io::Result<()>) -> io::Result<()> {
@@ -125,10 +120,7 @@ impl Overlap {
         revise: impl Fn(Fingerprint, &mut Pairing),
         dir: &Path,
     ) -> io::Result<Run<Line>> {
-        let mut sorter = Sorter::new(dir)?;
-        for line in source.lines.items().filter(|line| !line.as_ref().is_ok_and(|line| line.row.is_ok())) {
-            sorter.push(line?)?;
-        }
+        let mut sorter = unreadable_lines(source, dir)?;
         // A refund that stands above its gift and bears its reference would get the gift's id. It takes the id that the
         // gift's line has given up.
         let mut vacated = HashMap::new();
@@ -175,6 +167,29 @@ impl Overlap {
         }
         spool.end_run()
     }
+
+    /// The same for lines with a `key` of their own, whose texts the table may spell in another way.
+    pub fn respell(&self, source: &Source, key: &[ColumnId], dir: &Path) -> io::Result<Run<Line>> {
+        let mut sorter = unreadable_lines(source, dir)?;
+        self.for_each(|_, Equals { stored, mut lines }| {
+            let mut free = BTreeSet::from_iter(stored.iter().map(|row| values_in(key, row)));
+            let rows = lines.iter_mut().filter_map(|line| line.row.as_mut().ok());
+            let unpaired = Vec::from_iter(rows.filter(|row| !free.remove(&values_in(key, row))));
+            for (row, spelling) in unpaired.into_iter().zip(free) {
+                key.iter().zip(spelling).for_each(|(&column, value)| row[reader::place(column)] = value);
+            }
+            lines.into_iter().try_for_each(|line| sorter.push(line))
+        })?;
+        sorter.into_run(dir)
+    }
+}
+
+fn unreadable_lines(source: &Source, dir: &Path) -> io::Result<Sorter<Line>> {
+    let mut sorter = Sorter::new(dir)?;
+    for line in source.lines.items().filter(|line| !line.as_ref().is_ok_and(|line| line.row.is_ok())) {
+        sorter.push(line?)?;
+    }
+    Ok(sorter)
 }
 
 fn within(column: ColumnId, (least, greatest): (i64, i64)) -> Vec<Condition> {

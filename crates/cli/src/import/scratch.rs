@@ -119,6 +119,15 @@ impl<T: BorshSerialize + BorshDeserialize + Ord> Sorter<T> {
         Ok(sorted)
     }
 
+    /// The items in order, in one run.
+    pub fn into_run(self, dir: &Path) -> io::Result<Run<T>> {
+        let (mut sorted, mut spool) = (self.finish()?, Spool::new(dir)?);
+        while let Some(item) = sorted.read()? {
+            spool.push(&item)?;
+        }
+        spool.end_run()
+    }
+
     fn write_run(&mut self) -> io::Result<()> {
         self.unsorted.sort_unstable();
         self.unsorted.drain(..).try_for_each(|item| self.spool.push(&item))?;

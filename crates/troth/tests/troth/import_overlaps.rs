@@ -6,8 +6,10 @@ use crate::{
     import::args,
     import_mappings::{expect_success, mapped},
     mirrors::{status, url},
+    relay::relay,
 };
 use serde_json::{Value, json};
+use troth_model::{Moment, Request};
 
 const COLUMNS: &str =
     "id BIGINT PRIMARY KEY, charity BIGINT NOT NULL, day DATE NOT NULL, memo TEXT, amount NUMERIC(9, 2) NOT NULL";
@@ -62,6 +64,18 @@ fn a_line_is_found_however_either_file_spelt_it() {
     expect_success(&import(&site, "savings", &["5,123,1,"], &[]), &["1 row imported"]);
     expect_success(&import(&site, "references", &["6,\"Gift  \",7,0042"], &[]), &["1 row imported"]);
     expect_success(&import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &[]), &["1 row imported"]);
+}
+
+#[test]
+fn a_line_is_found_however_either_file_spelt_its_own_key() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE entries (id TEXT PRIMARY KEY, amount NUMERIC(9, 2))");
+    site.write("own", "columns = { id = 'Other', amount = 'Value' }");
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    expect_success(&import(&site, "own", &["1,,25,\"ch_1  \"", "1,,25,7"], &[]), &[]);
+    // A file that has both spellings means two keys.
+    expect_success(&import(&site, "own", &["1,,25,ch_1", "1,,25,007", "1,,25,7"], &[]), &["1 row imported"]);
+    assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([["007"], ["7"], ["ch_1  "]]));
 }
 
 #[test]
@@ -124,14 +138,19 @@ fn an_equal_gift_is_stored_even_if_nothing_shows_that_its_day_was_split() {
     assert_eq!(totals(&site), json!([4, 48]), "nothing tells the second gift from the first");
 }
 
-/// The mirror's only source goes away before the rows are deleted.
+/// The mirror gets no more blocks from before the rows are deleted.
 #[test]
 fn an_import_does_not_go_by_a_state_that_is_too_old() {
     let mut site = site("");
     let lines = ["1,Ana,1,", "2,Bo,2,"];
     expect_success(&import(&site, "values", &lines, &[]), &[]);
     let (server, is_cut) = (url(&site, 0), site.path("cut"));
-    let source = crate::relay::relay(move |request| if is_cut.exists() { None } else { request.pass_to(&server) });
+    let source =
+        relay(
+            move |request| {
+                if is_cut.exists() && request.target.contains("/v1/blocks") { None } else { request.pass_to(&server) }
+            },
+        );
     site.mirror(1, &[source]);
     let height = status(&site, 0)["height"].as_u64();
     until("the mirror has the rows", || status(&site, 1)["height"].as_u64() >= height);
@@ -140,12 +159,19 @@ fn an_import_does_not_go_by_a_state_that_is_too_old() {
     until("its state is old", || status(&site, 1)["stalled_ms"].as_u64() > Some(2000));
     site.sql("DELETE FROM entries").expect("committed");
 
-    let options = ["--mapping", "values", "--server", &mirror, "--max-age", "1"];
+    // This is as if the mirror caught up just before it was asked about a height.
+    let server = url(&site, 0);
+    let front = relay(move |exchange| {
+        let names_height =
+            Request::decode(&exchange.body).is_ok_and(|request| matches!(request.query.as_of, Moment::Height(_)));
+        exchange.pass_to(if names_height { &server } else { &mirror })
+    });
+    let options = ["--mapping", "values", "--server", &front, "--max-age", "1"];
     let elsewhere = args("a.csv").into_iter().map(|arg| match arg {
         "home" => "other-home",
         "55" => "6",
         other => other,
     });
     let output = site.run(&Vec::from_iter(elsewhere.chain(options)));
-    assert!(output.code == 1 && !output.stderr.contains("already holds"), "{}", output.stderr);
+    output.expect_complaint(&["the limit is 1 s"]);
 }

@@ -86,3 +86,13 @@ fn a_lone_date_without_separators_is_never_taken_for_a_unix_time() {
     let rows = read("v TIMESTAMPTZ PRIMARY KEY", "", "v\n1801011200\n");
     assert!(rows.iter().any(|row| row.starts_with('!')), "it passes for a unix time of our own years");
 }
+
+#[test]
+#[should_panic(expected = "whole pounds pass for pence")]
+fn whole_pounds_are_not_stored_as_pence() {
+    assert_ne!(
+        read("pence BIGINT PRIMARY KEY", "columns.pence = 'Value'", "Value\n25\n"),
+        ["25"],
+        "whole pounds pass for pence"
+    );
+}
