@@ -11,3 +11,5 @@
 **Test.** `import_overlaps::a_line_is_found_however_either_file_spelt_it`. `import_ledgers::the_table_equals_the_ledger_however_it_was_exported`.
 
 **Cost, and what is left.** The first idea was to hash tidied text and look up both ids. That cannot find a padded row of an earlier release from a trimmed file. It would also change the first state that `--load` makes, and have older clients store padded lines again. So the formula stays, and the price is one scan of the period, which needs an index in a large table. With none, one dry run of five lines against 3 million rows took 7.6 s in a debug build, where the release before took 0.04 s. Two imports of different spellings that are under way at once can still both store a line.
+
+**Review.** An independent review ran 23 sequences of imports with this and earlier builds. A line is still stored again if its row was updated and the next file also spells it differently.

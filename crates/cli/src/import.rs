@@ -47,7 +47,8 @@ use troth_model::{SecretKey, Table, TableId};
 use window::Window;
 
 const READ_DIFFERENTLY: &str = "an earlier run read this file differently; give the same options as then, such as \
-    --unix-seconds, and put any lines that it skipped in a new file";
+    --unix-seconds, and put any lines that it skipped in a new file. If an earlier version made that run, a repeated \
+    reference needs --repeats keep";
 
 #[derive(clap::Args)]
 #[command(

@@ -95,7 +95,8 @@ impl Import<'_> {
         let bounded = edges.as_ref().map_or_else(|| source.compared_places.clone(), Edges::bounded_places);
         let overlap = Overlap::find(snapshot, source, &bounded, None, self.home).await?;
         let Some(edges) = edges else {
-            return Ok(overlap.adopt(source, formula, |_, _| {}, self.home)?);
+            let lines = overlap.adopt(source, formula, |_, _| {}, self.home)?;
+            return repeats::without_guessed_ids(snapshot, source, formula.place, lines, self.home).await;
         };
         let ruling = edges.rule(&overlap, remembered, split_day)?;
         ruling.notes.iter().for_each(|note| self.note(note));

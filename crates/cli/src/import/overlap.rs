@@ -11,7 +11,7 @@ use super::{
 };
 use crate::reader::{
     self, IdFormula, Origin,
-    meaning::{self, Fingerprint},
+    meaning::{self, Fingerprint, fingerprint},
 };
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -128,7 +128,7 @@ impl Overlap {
             if equals.lines.is_empty() {
                 return Ok(());
             }
-            let mut pairing = equals.pair(formula, source.last_occurrence);
+            let mut pairing = equals.pair(formula, source);
             let had_twins = Vec::from_iter(pairing.pairs.iter().map(|(_, twin)| twin.is_some()));
             revise(meaning, &mut pairing);
             let mut free_occurrences = 0..;
@@ -206,8 +206,7 @@ impl Equals {
         self.stored.first().map_or_else(|| self.lines[0].made().0, Vec::as_slice)
     }
 
-    /// `last_occurrence` is the greatest in the whole file.
-    pub fn pair(self, formula: &IdFormula, last_occurrence: u64) -> Pairing {
+    pub fn pair(self, formula: &IdFormula, source: &Source) -> Pairing {
         let count = (self.stored.len() + self.lines.len()) as u64;
         let mut free = BTreeMap::from_iter(self.stored.into_iter().map(|row| (row[formula.place].clone(), row)));
         let ids = free.keys().chain(self.lines.iter().map(|line| &line.made().0[formula.place])).cloned().collect();
@@ -222,6 +221,7 @@ impl Equals {
                     break;
                 }
                 let (row, origin) = line.made();
+                let last_occurrence = source.shared_references.get(&fingerprint(&origin.reference)).unwrap_or(&0);
                 let mut ids = formula.ids_by_reference(origin, row, last_occurrence + SPARE_OCCURRENCES);
                 *twin = ids.find_map(|(id, occurrence)| Some(Twin { row: free.remove(&id)?, occurrence }));
             }

@@ -5,10 +5,14 @@ use super::{
     snapshot::{QUERIES_AT_ONCE, Snapshot, holding_any, keys_per_query, values_in},
     source::{Line, Source},
 };
-use crate::reader::{self, meaning, place};
+use crate::reader::{
+    self,
+    meaning::{self, fingerprint},
+    place,
+};
 use anyhow::{Result, bail};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use std::{path::Path, pin::pin};
+use std::{collections::HashMap, io, path::Path, pin::pin};
 use troth_model::{ColumnId, Table, Value};
 
 /// The first key that the file gives or makes. Rows have none if validators generate their only key.
@@ -40,11 +44,11 @@ pub async fn first_missing_line(
     last_line: u64,
 ) -> Result<Option<u64>> {
     let mut looked_up = pin!(look_up(snapshot, key, lines));
-    while let Some((line, is_stored)) = looked_up.try_next().await?.filter(|(line, _)| line.number <= last_line) {
+    while let Some((line, held)) = looked_up.try_next().await?.filter(|(line, _)| line.number <= last_line) {
         if let Err(row) = line.row {
             bail!("an earlier run imported line {}, which is now refused: {}", line.number, row.why);
         }
-        if is_stored == Some(false) {
+        if held.is_some_and(|held| held != Held::ItsRow) {
             return Ok(Some(line.number));
         }
     }
@@ -61,21 +65,63 @@ pub async fn without_stored(
     let mut looked_up = pin!(look_up(snapshot, key, lines));
     let mut new_lines = Spool::new(dir)?;
     let mut stored = 0;
-    while let Some((line, is_stored)) = looked_up.try_next().await? {
-        match is_stored {
-            Some(true) => stored += 1,
+    while let Some((line, held)) = looked_up.try_next().await? {
+        match held {
+            Some(Held::ItsRow) => stored += 1,
             _ => new_lines.push(&line)?,
         }
     }
     Ok((new_lines.end_run()?, stored))
 }
 
-/// Each line, with whether the table holds its very row. That is unknown if it is unreadable or has no key.
+/// Keeps back the new lines of a reference if the table holds one of their ids with other values.
+///
+/// Any of those lines may be that row, changed, and would then be stored twice. So they all get its id, and the servers
+/// reject each of them.
+pub async fn without_guessed_ids(
+    snapshot: Snapshot<'_>,
+    source: &Source,
+    id_place: usize,
+    lines: Run<Line>,
+    dir: &Path,
+) -> Result<Run<Line>> {
+    let key = lookup_key(snapshot.table, &source.filled_places).filter(|_| !source.shared_references.is_empty());
+    let Some(key) = key else { return Ok(lines) };
+    let shared_reference = |line: &Line| {
+        Some(fingerprint(&line.origin.as_ref()?.reference)).filter(|it| source.shared_references.contains_key(it))
+    };
+    let sharing = lines.items().filter(|line| !line.as_ref().is_ok_and(|line| shared_reference(line).is_none()));
+    let mut looked_up = pin!(look_up(snapshot, key, sharing));
+    let mut taken_ids = HashMap::new();
+    while let Some((line, held)) = looked_up.try_next().await? {
+        let reference = shared_reference(&line).filter(|_| held == Some(Held::OtherValues));
+        taken_ids.extend(reference.map(|reference| (reference, line.made().0[id_place].clone())));
+    }
+    let mut spool = Spool::new(dir)?;
+    for line in lines.items() {
+        let mut line = line?;
+        if let (Some(id), Ok(row)) = (shared_reference(&line).and_then(|it| taken_ids.get(&it)), &mut line.row) {
+            row[id_place] = id.clone();
+        }
+        spool.push(&line)?;
+    }
+    Ok(spool.end_run()?)
+}
+
+/// What the table has under a line's key.
+#[derive(Clone, Copy, PartialEq)]
+enum Held {
+    Nothing,
+    OtherValues,
+    ItsRow,
+}
+
+/// Each line, with what the table holds of it. That is unknown if it is unreadable or has no key.
 fn look_up(
     snapshot: Snapshot<'_>,
     key: &[ColumnId],
-    lines: Items<Line>,
-) -> impl Stream<Item = Result<(Line, Option<bool>)>> {
+    lines: impl Iterator<Item = io::Result<Line>>,
+) -> impl Stream<Item = Result<(Line, Option<Held>)>> {
     let chunks = stream::iter(lines).try_chunks(keys_per_query(key));
     let lookups = chunks.map(move |chunk| async move {
         let lines = chunk.map_err(|error| error.1)?;
@@ -83,8 +129,8 @@ fn look_up(
         let keys = rows.iter().flatten().map(|row| values_in(key, row));
         let stored = snapshot.select("*", holding_any(key, keys), "").await?;
         let stored = stored.iter().map(|row| snapshot.values(row)).collect::<Result<Vec<_>>>()?;
-        let is_stored = |row| is_among(snapshot.table, key, row, &stored);
-        let found = Vec::from_iter(rows.iter().map(|row| row.map(is_stored)));
+        let held = |row| compare(snapshot.table, key, row, &stored);
+        let found = Vec::from_iter(rows.iter().map(|row| row.map(held)));
         anyhow::Ok(stream::iter(lines.into_iter().zip(found).map(Ok)))
     });
     lookups.buffered(QUERIES_AT_ONCE).try_flatten()
@@ -100,10 +146,11 @@ fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&
 }
 
 /// Texts outside the key may be spelt in another way. A value that validators generate may be anything.
-fn is_among(table: &Table, key: &[ColumnId], row: &[Value], stored: &[Vec<Value>]) -> bool {
+fn compare(table: &Table, key: &[ColumnId], row: &[Value], stored: &[Vec<Value>]) -> Held {
     let has_key = |stored: &&Vec<Value>| key.iter().all(|&column| stored[place(column)] == row[place(column)]);
-    stored.iter().find(has_key).is_some_and(|stored| {
+    stored.iter().find(has_key).map_or(Held::Nothing, |stored| {
         let known = Vec::from_iter((0..row.len()).filter(|&n| !table.declared()[n].is_placeholder(row[n].cell())));
-        meaning::of_row(table, &known, stored) == meaning::of_row(table, &known, row)
+        let is_same = meaning::of_row(table, &known, stored) == meaning::of_row(table, &known, row);
+        if is_same { Held::ItsRow } else { Held::OtherValues }
     })
 }

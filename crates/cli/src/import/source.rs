@@ -17,6 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use indicatif::ProgressBar;
 use std::{
+    collections::HashMap,
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     path::Path,
@@ -46,8 +47,8 @@ pub struct Source {
     pub constant_places: Vec<usize>,
     /// If the mapping makes ids.
     pub formula: Option<IdFormula>,
-    /// The greatest of the lines' occurrences.
-    pub last_occurrence: u64,
+    /// For each reference that several lines have, the occurrence of the last.
+    pub shared_references: HashMap<Fingerprint, u64>,
     /// Of what the lines mean, however they are spelt and ordered.
     pub digest: Fingerprint,
     /// The names of a workbook's sheets, starting with the one that was read.
@@ -145,7 +146,7 @@ impl Source {
 
         let cannot_copy = || format!("cannot keep a copy of the rows in {}", dir.display());
         let mut spool = Spool::new(dir).with_context(cannot_copy)?;
-        let (mut unreadable_lines, mut last_occurrence, mut sum) = (0, 0, 0u128);
+        let (mut unreadable_lines, mut shared_references, mut sum) = (0, HashMap::new(), 0u128);
         let mut compared_places = rows.read_places.clone();
         let unreadable_rest = loop {
             match rows.advance() {
@@ -165,7 +166,8 @@ impl Source {
                 let line = (meaning::of_row(table, &rows.read_places, row), Vec::from_iter(reference));
                 sum = sum.wrapping_add(u128::from_le_bytes(fingerprint(&line)));
                 compared_places.retain(|&place| !table.declared()[place].is_placeholder(row[place].cell()));
-                last_occurrence = last_occurrence.max(origin.as_ref().map_or(0, |origin| origin.occurrence));
+                let repeat = origin.iter().filter(|origin| origin.occurrence > 0 && !origin.reference.is_empty());
+                shared_references.extend(repeat.map(|origin| (fingerprint(&origin.reference), origin.occurrence)));
             }
             spool
                 .push(&Line { group: rows.line(), number: rows.line(), stage: 0, row, origin })
@@ -188,7 +190,7 @@ impl Source {
             compared_places,
             constant_places,
             formula,
-            last_occurrence,
+            shared_references,
             digest,
             sheets,
             notes,

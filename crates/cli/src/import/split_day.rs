@@ -48,6 +48,7 @@ pub struct Edges<'a> {
     edges: BTreeMap<Day, Option<Day>>,
     /// The columns that are not stored and tell some of the file's lines apart.
     telling_columns: HashSet<Fingerprint>,
+    lines: u64,
 }
 
 /// How the lines of one day compare with the table.
@@ -85,11 +86,19 @@ impl<'a> Edges<'a> {
     pub fn of(table: &'a Table, source: &'a Source) -> io::Result<Option<Self>> {
         let Some(formula) = source.formula.as_ref().filter(|formula| !formula.has_reference()) else { return Ok(None) };
         let time_place = source.compared_places.iter().copied().find(|&place| table.declared()[place].kind.is_time());
-        let mut this =
-            Self { table, source, formula, time_place, edges: BTreeMap::new(), telling_columns: HashSet::new() };
+        let mut this = Self {
+            table,
+            source,
+            formula,
+            time_place,
+            edges: BTreeMap::new(),
+            telling_columns: HashSet::new(),
+            lines: 0,
+        };
         let (mut days, mut first_values) = (BTreeSet::new(), HashMap::new());
         for line in source.lines.items() {
             let Line { row: Ok(row), origin: Some(origin), .. } = line? else { continue };
+            this.lines += 1;
             days.insert(this.day(&row));
             if let Some(&middle) = days.iter().nth(2).filter(|_| days.len() > 4) {
                 days.remove(&middle);
@@ -141,23 +150,25 @@ impl<'a> Edges<'a> {
             let stand_together = tally.held.zip(tally.new).is_none_or(|(held, new)| held.1 < new.0 || new.1 < held.0);
             let may_be_chance = tally.texts.len() < 2 || !stand_together;
             let sign = match tally.first_differing {
+                _ if !may_be_chance => None,
                 Some(_) => Some("but a column that is not stored differs from the line that was imported then"),
-                None if tally.has_spare_rows && may_be_chance && day.is_some() => {
+                None if tally.has_spare_rows && day.is_some() => {
                     Some("but the file lacks other rows of that day, so it may go on where another export ended")
                 }
                 None => None,
             };
+            let is_possible = may_be_chance || tally.first_differing.is_some();
             match (stated, sign) {
                 (None, Some(sign)) => bail!(
                     "line {line} equals a row that the table holds, {sign}; export the whole day, or give --split-day \
                      same if it is that row, or --split-day new if it is a further one"
                 ),
-                (None, None) if may_be_chance => ruling.notes.push(format!(
+                (None, None) if is_possible => ruling.notes.push(format!(
                     "Line {line} is taken for an equal row that the table holds. If exports split its day, it may be a \
                      further one: import the whole day to be sure."
                 )),
                 (Some(SplitDay::New), Some(_)) => _ = ruling.new_days.insert(*day),
-                (Some(SplitDay::New), None) if may_be_chance => _ = possible_days.insert(*day),
+                (Some(SplitDay::New), None) if is_possible => _ = possible_days.insert(*day),
                 _ => {}
             }
         }
@@ -184,7 +195,7 @@ impl<'a> Edges<'a> {
         overlap.for_each(|meaning, equals| {
             let Some(tally) = tallies.get_mut(&self.day(equals.row())) else { return Ok(()) };
             let texts = meaning::of_row(self.table, &text_places, equals.row());
-            let Pairing { pairs, has_spare_rows, .. } = equals.pair(self.formula, self.source.last_occurrence);
+            let Pairing { pairs, has_spare_rows, .. } = equals.pair(self.formula, self.source);
             tally.has_spare_rows |= has_spare_rows;
             for (Line { number, .. }, twin) in &pairs {
                 let span = if twin.is_some() { &mut tally.held } else { &mut tally.new };
@@ -212,8 +223,13 @@ impl<'a> Edges<'a> {
         let mut memory = Memory::Silent;
         for &(name, value) in &line.made().1.figures {
             let key = self.cell_key(meaning, name);
+            let is_telling = self.telling_columns.contains(&name);
+            // What all of a file's lines share, such as the date of the export, says nothing about one of them.
+            if !is_telling && self.lines > 1 {
+                continue;
+            }
             if remembered.contains(&(key, value)) {
-                if self.telling_columns.contains(&name) {
+                if is_telling {
                     memory = Memory::Agrees;
                 }
             } else if remembered.range((key, [0; _])..=(key, [u8::MAX; _])).next().is_some() {

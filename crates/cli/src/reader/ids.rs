@@ -66,10 +66,12 @@ impl Ids {
         let cells = Vec::from_iter(self.unstored.iter().map(|&(n, _)| meaning::of_cell(&text(n))));
         let is_repeat = self.occurrences.increment(line)? > 0;
         let is_exact = self.occurrences.increment(fingerprint(&(line, cells)))? > 0;
+        // Within one export, such lines may be two equal items of an order.
+        let is_first_of_part = self.occurrences.increment(fingerprint(&(record.part, line)))? == 0;
         ensure!(
-            is_exact || !is_repeat || action.is_some(),
-            "an earlier line has the same reference and values, but differs in a column that is not stored; give \
-             --repeats skip if the two are one entry, or --repeats keep if they are two"
+            is_exact && is_first_of_part || !is_repeat || action.is_some(),
+            "an earlier line has the same reference and values; give --repeats skip if the two are one entry, \
+             or --repeats keep if they are two"
         );
         Ok(is_repeat)
     }

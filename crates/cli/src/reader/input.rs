@@ -34,6 +34,7 @@ pub struct Input<'a> {
     /// Records that have been read from the source, and not yet from this.
     ahead: VecDeque<Record>,
     is_verbatim: bool,
+    part: u64,
 }
 
 enum Source<'a> {
@@ -69,6 +70,7 @@ impl<'a> Input<'a> {
             source,
             ahead,
             is_verbatim,
+            part: 0,
         };
         let found = best_header(&sample, names).filter(|_| !is_verbatim).map_or(0, |(_, header)| header.line);
         if options.header_line == Some(0) {
@@ -91,8 +93,10 @@ impl<'a> Input<'a> {
     pub fn read(&mut self, record: &mut Record) -> Result<bool> {
         while self.read_any(record)? {
             if self.is_verbatim || !(record.is_blank() || self.repeats_header(record)) {
+                record.part = self.part;
                 return Ok(true);
             }
+            self.part += u64::from(!record.is_blank());
         }
         Ok(false)
     }

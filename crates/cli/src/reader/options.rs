@@ -58,7 +58,7 @@ pub struct Options {
     #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
     pub totals: Option<Action>,
     /// What to do with a line that has the reference and the values of an earlier one
-    /// [default: skip it, but refuse it if a column that is not stored differs]
+    /// [default: refuse it, but skip an exact copy below a repeated header]
     #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
     pub repeats: Option<Action>,
     // With this, a file is read as PostgreSQL's COPY reads it. It is off because banks' and spreadsheets' files have titles,

@@ -17,6 +17,8 @@ pub struct Record {
     pub last_line: u64,
     /// The file ends in its last field, with neither a closing quote nor a line end.
     pub is_unterminated: bool,
+    /// How often the header was repeated above it, as it is where exports were joined.
+    pub part: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -100,8 +100,11 @@ fn a_reference_that_is_twice_in_a_file_stores_no_gift_twice() {
     expect_success(&import(&site, "references", &[gift], &[]), &[]);
     expect_success(&import(&site, "references", &[refund, gift], &[]), &["1 row imported"]);
     expect_success(&import(&site, "references", &[refund], &[]), &["0 rows imported"]);
-    let joined = import(&site, "references", &[gift, refund, other, other], &[]);
+    let joined = import(&site, "references", &[gift, refund, other, other], &["--repeats", "skip"]);
     expect_success(&joined, &["1 row imported", "same reference and values: line 5"]);
+    // Either of these may be the stored gift, changed.
+    let changed = import(&site, "references", &["6,Refund,-7,ch_2", "5,Gift (refunded),7,ch_2"], &[]);
+    assert_eq!(crate::import_whole::bad_lines(&changed), [2, 3]);
     assert_eq!(totals(&site), json!([3, 7]));
 }
 
@@ -127,6 +130,20 @@ fn an_equal_gift_in_the_rest_of_a_day_is_not_passed_over() {
     expect_success(&import(&site, "values", &evening, &["--split-day", "same"]), &["1 row imported"]);
     expect_success(&import(&site, "values", &["5,Gift,25,", "6,Fee,-2,", "7,Fee,-3,"], &[]), &["1 row imported"]);
     assert_eq!(totals(&site), json!([9, 1019]));
+}
+
+#[test]
+fn a_whole_day_may_overlap_although_a_column_that_is_not_stored_has_changed() {
+    let site = site("");
+    // First the date of the export changes, and then a late posting changes the balances.
+    for lines in [
+        ["1,Fee,-1,2026-03-02", "1,Gift,7,2026-03-02", "2,Gift,25,2026-03-02"],
+        ["2,Gift,25,2026-03-09", "3,Ana,5,2026-03-09", "3,Bo,6,2026-03-09"],
+        ["3,Ana,5,105", "3,Bo,6,111", "4,Cy,9,120"],
+    ] {
+        expect_success(&import(&site, "values", &lines, &[]), &[]);
+    }
+    assert_eq!(totals(&site), json!([6, 51]));
 }
 
 #[test]

@@ -122,14 +122,15 @@ fn a_file_that_is_cut_within_a_whole_number_is_refused() {
 }
 
 #[test]
-fn a_repeated_reference_is_one_entry_unless_something_tells_its_lines_apart() {
-    let rows = |option: &str, second_item: &str| {
+fn a_repeated_reference_is_taken_for_one_entry_only_where_exports_were_joined() {
+    let rows = |option: &str, rest: &str| {
         let mapping = format!("columns = {{ id = {{ make-id = '', from = 'ref' }}, n = 'n' }}\n{option}");
-        read(BOOK, &mapping, format!("ref,n,item\na,5,Mug\na,5,{second_item}\n"))
+        read(BOOK, &mapping, format!("ref,n,item\na,5,Mug\n{rest}\n"))
     };
-    assert_eq!(rows("", "Mug").len(), 1);
-    assert!(rows("", "Cap")[1].contains("--repeats keep"));
-    assert_eq!(rows("repeats = 'skip'", "Cap").len(), 1);
+    assert_eq!(rows("", "ref,n,item\na,5,Mug").len(), 1);
+    assert!(rows("", "a,5,Mug")[1].contains("--repeats keep"));
+    assert!(rows("", "ref,n,item\na,5,Cap")[1].contains("--repeats keep"));
+    assert_eq!(rows("repeats = 'skip'", "a,5,Cap").len(), 1);
     // Tables hold these ids.
-    assert_eq!(rows("repeats = 'keep'", "Mug"), ["1709999754503742548||||5", "6952442793675105554||||5"]);
+    assert_eq!(rows("repeats = 'keep'", "a,5,Mug"), ["1709999754503742548||||5", "6952442793675105554||||5"]);
 }
