@@ -34,8 +34,8 @@ pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]
 pub use native::{
-    Arriving, HTTP_PROTOCOL, HttpClient, LightClient, Native, Restore, ServerStatus, ServerVersions, Servers,
-    SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce, tls_provider,
+    Arriving, HTTP_PROTOCOL, HttpClient, LightClient, MOVED_HEADER, Native, Restore, ServerStatus, ServerVersions,
+    Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce, tls_provider,
 };
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};

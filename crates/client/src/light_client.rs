@@ -258,10 +258,12 @@ impl<D: Platform> LightClientOn<D> {
             if let Some(call) = call {
                 called.add(call.server);
                 calls.push(Box::pin(async move {
-                    let (server, url) = (call.server, self.client().learnt_url(call.server));
+                    let (server, url, moved_at) = (call.server, self.client().dial(call.server), call.moved_at.clone());
+                    let is_learnt = url.is_some();
                     let result = self.call(Call { url, ..call }, heard, buffers).await;
-                    if let Err(fault) = &result {
-                        self.client().note_failed_call(server, fault);
+                    match &result {
+                        Ok(_) => self.client().note_reply(Height(moved_at.load(Ordering::Relaxed))),
+                        Err(fault) => self.client().note_failed_call(server, is_learnt, fault),
                     }
                     Event::Returned { server, result }
                 }));

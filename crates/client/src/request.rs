@@ -26,7 +26,7 @@ use schedule::{BACKOFF_MIN, CallSchedule};
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize},
     },
     time::Duration,
 };
@@ -139,6 +139,8 @@ pub struct Call {
     pub arrival_max: Option<Duration>,
     /// The device stores the length of the reply here, if the server gives it in advance.
     pub promised: Arc<AtomicUsize>,
+    /// The platform sets this to the height by which, as the reply's head claims, a validator's URL has last changed.
+    pub moved_at: Arc<AtomicU64>,
     /// A device that can time TCP's handshake sets this once one has taken [`Self::PROMPT_CONNECT_TIME`], and clears it
     /// if one ends sooner. A kernel answers however busy or silent its server is, so a slow handshake shows a full link.
     pub is_slow_to_connect: Arc<AtomicBool>,
@@ -214,6 +216,7 @@ impl Call {
             until: None,
             arrival_max: None,
             promised: Arc::default(),
+            moved_at: Arc::default(),
             is_slow_to_connect: Arc::default(),
         }
     }

@@ -48,6 +48,10 @@ pub enum Error {
     NewRole,
     #[error("{0}")]
     Unanswered(String),
+    #[error(
+        "cannot tell who the validators are today, because no server has proven a recent header and too few validators answer: {0}"
+    )]
+    MaybeOutdated(String),
     #[error("the key {0} is or was a validator's in this network; a new server needs a new key, from `troth key new`")]
     UsedKey(PublicKey),
     #[error("peers supply the snapshot too slowly")]

@@ -16,6 +16,7 @@ mod head;
 pub mod health;
 pub mod metrics;
 mod openapi;
+mod peers;
 mod problem;
 mod routing;
 mod signature_batches;
@@ -51,6 +52,7 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
+    roster::Roster,
     sockets,
     tls::Acceptor,
     usage::{Meter, Usage},
@@ -142,6 +144,7 @@ pub struct Status {
 
 struct Api {
     service: Service,
+    roster: Roster,
     meter: Meter,
     acceptor: Acceptor,
     table: Arc<ConnectionTable>,
@@ -162,7 +165,7 @@ struct Api {
 pub fn serve(
     listener: Listener,
     threads: Handles,
-    service: Service,
+    (service, roster): (Service, Roster),
     meter: Meter,
     validator: Option<(Validators, Forwarder)>,
     timing: Timing,
@@ -187,6 +190,7 @@ pub fn serve(
         ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));
     let api = Api {
         service,
+        roster,
         meter,
         acceptor,
         table: table.clone(),
@@ -215,7 +219,7 @@ fn handler(api: Arc<Api>) -> Handler {
         .with_state(api.clone());
     Arc::new(move |request| {
         let flags = || RawQuery(request.target.query().map(String::from));
-        match (&request.method, request.target.path()) {
+        let response = match (&request.method, request.target.path()) {
             (&Method::POST, "/v1/query") => {
                 query(State(api.clone()), Extension(request.admission), flags(), request.body.into())
                     .then(Response::binary)
@@ -227,6 +231,10 @@ fn handler(api: Arc<Api>) -> Handler {
                     .boxed()
             }
             _ => request.route(router.clone()).boxed(),
+        };
+        match api.roster.moved_at() {
+            Some(height) => response.map(move |response| response.telling_of_move(height)).boxed(),
+            None => response,
         }
     })
 }
@@ -240,6 +248,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(health::readyz))
         .routes(routes!(followers::blocks))
         .routes(routes!(followers::epochs))
+        .routes(routes!(peers::peers))
         .routes(routes!(followers::time))
         .routes(routes!(followers::anchor))
         .routes(routes!(chunks::chunk))

@@ -127,7 +127,7 @@ impl Following<'_> {
         let Inbox { news, wishes, mut failures } = inbox;
         service.states.epochs.catch_up_with(&roster.trust());
         let meter = Meter::start(phones.handle(), dir);
-        http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits);
+        http::serve(listener, threads.handles(), (service.clone(), roster.clone()), meter, None, timing, limits);
 
         if follow.is_empty() && until_stopped(phones, roster.refresh(), &mut stop).is_none() {
             return Ok(());

@@ -2,35 +2,50 @@
 //!
 //! `network.json` never changes. What the chain has added to it is kept in `servers.json`, outside `data`, since a server that
 //! has lost its data needs it most. The proofs in that file are checked again at each start, and addresses are never trusted.
+//!
+//! A validator's address is the first that is known of these: what it has lately advertised by [gossip], what it has announced on
+//! the chain, what this server's files list for it, and the port for peers that its own settings list.
 
-use futures::{StreamExt, stream::FuturesUnordered};
+mod gossip;
+mod hints;
+mod lookup;
+#[cfg(test)]
+mod tests;
+
+pub use gossip::{Gossip, HEARING_TIME};
+pub use lookup::{network_of_newest_committee, updated_network};
+
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
 };
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
-use troth_client::{Call, LightClient, Limits, Servers, SetupError};
+use tokio::{sync::watch, time::timeout};
+use troth_client::{Servers, SetupError};
 use troth_database::State;
-use troth_model::{EpochProof, Height, Network, PublicKey, Reply, ServerAddress, ServerRecord, row};
+use troth_model::{EpochProof, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord};
 use troth_node::{Epochs, Service};
 use troth_verify::TrustAnchor;
 
 use crate::{Error, address::Address, folder::ROSTER};
+use hints::{Addresses, Hints};
 
 /// Keeps the place of a validator whose URL is unknown. Nothing can listen there.
 const NO_URL: &str = "http://127.0.0.1:0";
-/// How long silent servers are awaited when all are asked for proofs, and how long the query for addresses may take.
-const PROOFS_WAIT: Duration = Duration::from_secs(2);
-const ADDRESSES_WAIT: Duration = Duration::from_secs(5);
-const ASK_EVERY: Duration = Duration::from_secs(2);
 /// How often a running server looks for new addresses in its own state.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A server that has had no new header for this long no longer counts on the chain to tell it of its peers.
+const STANDSTILL: Duration = Duration::from_secs(3);
+/// Once the chain has run for this long, validators have had time to announce what they advertise.
+const ANNOUNCING_TIME: Duration = Duration::from_secs(60);
+/// How often a new URL of one validator may interrupt this process, so that a faulty one cannot do so for ever.
+const INTERRUPTIONS_MAX: u32 = 3;
 
 /// Its clones share what they learn.
 #[derive(Clone)]
@@ -38,6 +53,8 @@ pub struct Roster {
     /// Without one, nothing is kept.
     path: Option<PathBuf>,
     known: watch::Sender<Known>,
+    /// See [`Self::moved_at`]. Every query reads it, so it is outside the lock.
+    moved_at: Arc<AtomicU64>,
 }
 
 struct Known {
@@ -46,6 +63,14 @@ struct Known {
     file_epoch: u64,
     trust: Arc<TrustAnchor>,
     announced: Vec<Announced>,
+    /// The URLs in the last state that it has learnt from.
+    urls_in_state: Vec<String>,
+    hints: Hints,
+    /// What this server says of itself. A mirror says nothing.
+    own: Option<(SecretKey, Addresses)>,
+    /// When the first and the last header came, of the latest run of headers without a standstill.
+    run: Option<(Instant, Instant)>,
+    interruptions: BTreeMap<PublicKey, u32>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -63,6 +88,49 @@ struct Stored {
     announced: Vec<Announced>,
 }
 
+impl Known {
+    fn url(&self, key: PublicKey) -> Option<&String> {
+        let advertised = self.hints.of(key).filter(|hint| hint.are_advertised).and_then(|hint| hint.url.as_ref());
+        let announced = self.announced(key).and_then(|one| one.url.as_ref());
+        let learnt = advertised.into_iter().chain(announced).find(|url| is_url(url));
+        learnt.or_else(|| self.listed_url(key))
+    }
+
+    fn peer(&self, key: PublicKey, founders: &[Address]) -> Option<Address> {
+        let (hint, parse) = (self.hints.of(key), |peer: &Option<String>| peer.as_ref()?.parse().ok());
+        hint.filter(|hint| hint.are_advertised)
+            .and_then(|hint| parse(&hint.peer))
+            .or_else(|| parse(&self.announced(key)?.peer))
+            .or_else(|| self.listed_peer(key, founders).cloned())
+            .or_else(|| parse(&hint?.peer))
+    }
+
+    fn announced(&self, key: PublicKey) -> Option<&Announced> {
+        self.announced.iter().find(|one| one.key == key)
+    }
+
+    fn listed_url(&self, key: PublicKey) -> Option<&String> {
+        let place = self.trust.committee_of(self.file_epoch).0.binary_search(&key).ok()?;
+        Some(&self.file.servers.get(place)?.url)
+    }
+
+    fn listed_peer<'a>(&self, key: PublicKey, founders: &'a [Address]) -> Option<&'a Address> {
+        founders.get(self.trust.committee_of(0).0.binary_search(&key).ok()?)
+    }
+
+    fn is_still(&self) -> bool {
+        self.run.is_none_or(|(_, last)| last.elapsed() >= STANDSTILL)
+    }
+
+    /// Notes when the newest header came, and says whether an address may have changed by that.
+    fn note_header(&mut self, came: Instant) -> bool {
+        let run = self.run.filter(|(_, last)| came.duration_since(*last) < STANDSTILL);
+        let first = run.map_or(came, |(first, _)| first);
+        self.run = Some((first, came));
+        !self.is_still() && came.duration_since(first) > ANNOUNCING_TIME && self.hints.forget_advertised()
+    }
+}
+
 impl Roster {
     /// A file that is damaged, or is another network's, is ignored. All that it held can be learnt again.
     pub fn open(dir: &Path, file: &Network) -> Result<Self, Error> {
@@ -76,8 +144,25 @@ impl Roster {
 
     pub fn in_memory(file: &Network) -> Result<Self, Error> {
         let trust = Arc::new(TrustAnchor::new(file).map_err(SetupError::from)?);
-        let known = Known { file: file.clone(), file_epoch: trust.epoch(), trust, announced: Vec::new() };
-        Ok(Self { path: None, known: watch::Sender::new(known) })
+        let known = Known {
+            file: file.clone(),
+            file_epoch: trust.epoch(),
+            trust,
+            announced: Vec::new(),
+            urls_in_state: Vec::new(),
+            hints: Hints::default(),
+            own: None,
+            run: None,
+            interruptions: BTreeMap::new(),
+        };
+        Ok(Self { path: None, known: watch::Sender::new(known), moved_at: Arc::default() })
+    }
+
+    #[cfg(test)]
+    pub fn of_founding(founding: &troth_model::Founding, catalogue: &troth_model::Catalogue) -> Self {
+        let (servers, tls_roots, epochs) = Default::default();
+        let (id, founding, catalogue) = (founding.id(), founding.clone(), catalogue.bytes().into());
+        Self::in_memory(&Network { id, servers, tls_roots, founding, catalogue, epochs }).unwrap()
     }
 
     /// Takes the addresses and the proofs of a `network.json` that an operator has put in the place of the last.
@@ -104,16 +189,12 @@ impl Roster {
 
     /// `network.json` as it would be written today. It lists the validators in order, and then the first file's mirrors.
     pub fn network(&self) -> Network {
-        let Known { file, file_epoch, trust, announced } = &*self.known.borrow();
-        if trust.epoch() == *file_epoch && announced.iter().all(|one| one.url.is_none()) {
+        let known @ Known { file, file_epoch, trust, .. } = &*self.known.borrow();
+        let listed = &trust.committee_of(*file_epoch).0;
+        if trust.epoch() == *file_epoch && listed.iter().all(|&key| known.url(key) == known.listed_url(key)) {
             return file.clone();
         }
-        let listed = &trust.committee_of(*file_epoch).0;
-        let address = |key: &PublicKey| {
-            let moved = announced.iter().find(|one| one.key == *key).and_then(|one| one.url.clone());
-            let in_file = || Some(file.servers.get(listed.binary_search(key).ok()?)?.url.clone());
-            ServerAddress { url: moved.filter(|url| is_url(url)).or_else(in_file).unwrap_or_else(|| NO_URL.into()) }
-        };
+        let address = |&key: &PublicKey| ServerAddress { url: known.url(key).map_or(NO_URL, String::as_str).into() };
         let mirrors = file.servers.iter().skip(listed.len()).cloned();
         let servers = trust.committee().0.iter().map(address).chain(mirrors).collect();
         Network { servers, epochs: EpochProof::encode_all(trust.proofs()), ..file.clone() }
@@ -122,12 +203,16 @@ impl Roster {
     /// The validators of the newest epoch and of the one before, in order, and where each is reached by its peers.
     /// `founders` has the addresses of the first committee, or is empty.
     pub fn peers(&self, founders: &[Address]) -> Vec<(PublicKey, Option<Address>)> {
-        let Known { trust, announced, .. } = &*self.known.borrow();
-        let address = |key: PublicKey| {
-            let moved = announced.iter().find(|one| one.key == key).and_then(|one| one.peer.as_ref()?.parse().ok());
-            (key, moved.or_else(|| founders.get(trust.committee_of(0).0.binary_search(&key).ok()?).cloned()))
-        };
-        recent_validators(trust).into_iter().map(address).collect()
+        let known = self.known.borrow();
+        let mut peers =
+            Vec::from_iter(recent_validators(&known.trust).into_iter().map(|key| (key, known.peer(key, founders))));
+        // A newcomer may have taken over a leaver's port. Calls for the leaver would be refused there, and delay its own.
+        let is_validator = |key: &PublicKey| known.trust.committee().0.contains(key);
+        let taken = Vec::from_iter(peers.iter().filter(|(key, _)| is_validator(key)).filter_map(|(_, at)| at.clone()));
+        for (_, address) in peers.iter_mut().filter(|(key, _)| !is_validator(key)) {
+            address.take_if(|address| taken.contains(address));
+        }
+        peers
     }
 
     /// Calls `act` now, and again after each change. It never returns.
@@ -155,6 +240,30 @@ impl Roster {
         }
     }
 
+    /// Returns once `peers` are of another committee than today's, or lack the URL at which another validator now is.
+    pub async fn supersedes(&self, peers: &Servers) {
+        let mut changes = self.known.subscribe();
+        loop {
+            let mut is_superseded = false;
+            self.known.send_if_modified(|known| {
+                let (trust, own) = (known.trust.clone(), known.own.as_ref().map(|(key, _)| key.public()));
+                is_superseded = trust.committee() != peers.certifier().listed().committee();
+                for (&key, url) in trust.committee().0.iter().zip(peers.urls()).filter(|(key, _)| Some(**key) != own) {
+                    if known.url(key).is_some_and(|now| now.trim_end_matches('/') != url) {
+                        let count = known.interruptions.entry(key).or_default();
+                        *count = count.saturating_add(1);
+                        is_superseded |= *count <= INTERRUPTIONS_MAX;
+                    }
+                }
+                false
+            });
+            if is_superseded {
+                return;
+            }
+            changes.changed().await.expect("this roster is a sender");
+        }
+    }
+
     /// Proofs that do not hold are ignored.
     pub fn follow(&self, proofs: &[EpochProof]) {
         self.update(|known| {
@@ -166,9 +275,25 @@ impl Roster {
     /// Takes in what this server's own chain has reached. A state that cannot be read is for execution to report.
     pub fn learn(&self, epochs: &Epochs, state: &State) {
         // The addresses come first, so that a newcomer is never seen without one.
-        let coming = epochs.proofs_after(self.trust().epoch());
-        self.note_records(state.servers().unwrap_or_default(), &coming);
+        let (trust, coming) = (self.trust(), epochs.proofs_after(self.trust().epoch()));
+        let coming = coming.iter().flat_map(|proof| proof.next.committee.0.clone());
+        let keys = recent_validators(&trust).into_iter().chain(coming);
+        let records = Vec::from_iter(keys.filter_map(|key| state.server(&key).ok()?));
+        let urls = Vec::from_iter(records.iter().filter_map(|record| record.announcement.url.clone()));
+        self.known.send_if_modified(|known| {
+            if known.urls_in_state != urls {
+                known.urls_in_state = urls;
+                self.moved_at.store(state.height().0, Ordering::Relaxed);
+            }
+            false
+        });
+        self.note_records(records);
         self.catch_up_with(epochs);
+    }
+
+    /// A height at or after the last change of a validator's URL on the chain, if any has announced one.
+    pub fn moved_at(&self) -> Option<Height> {
+        Some(Height(self.moved_at.load(Ordering::Relaxed))).filter(|height| height.0 > 0)
     }
 
     pub fn catch_up_with(&self, epochs: &Epochs) {
@@ -180,6 +305,9 @@ impl Roster {
         let states = &service.states;
         loop {
             let epoch = states.epochs.newest_number();
+            if let Ok(newest) = states.newest() {
+                self.known.send_if_modified(|known| known.note_header(newest.published));
+            }
             let executed = states.executed().map(|executed| executed.1.clone());
             if let Some(state) = executed.or_else(|| Some(states.newest().ok()?.state.clone())) {
                 let (roster, epochs) = (self.clone(), states.epochs.clone());
@@ -187,66 +315,6 @@ impl Roster {
             }
             drop(timeout(LOOK_EVERY, states.epochs.ended(epoch)).await);
         }
-    }
-
-    /// Asks every known address for later epochs, without waiting for the slowest f. It also reads the validators' addresses if there are any.
-    pub async fn refresh(&self) {
-        let epoch = self.trust().epoch();
-        self.ask_until_left(self.trust().committee().faults()).await;
-        let lacks_url = self.network().servers.iter().any(|server| server.url == NO_URL);
-        if lacks_url || self.trust().committee() != self.trust().committee_of(epoch) {
-            drop(self.read_addresses().await);
-        }
-    }
-
-    /// Asks every known address until one proves a later epoch.
-    pub async fn next_epoch(&self) {
-        let epoch = self.trust().epoch();
-        while self.trust().epoch() == epoch {
-            sleep(ASK_EVERY).await;
-            self.ask_for_proofs().await;
-        }
-    }
-
-    /// Asks every known address for later epochs. The slowest may be the only honest one that has the proof.
-    pub async fn ask_for_proofs(&self) {
-        self.ask_until_left(0).await;
-    }
-
-    /// It stops waiting once all but `left` addresses have answered, or a later epoch is proven.
-    async fn ask_until_left(&self, left: usize) {
-        let (trust, Ok(servers)) = (self.trust(), self.everyone()) else { return };
-        let ask = |server| {
-            let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch()), Vec::new());
-            timeout(PROOFS_WAIT, servers.send(Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call }))
-        };
-        let (mut replies, mut answered) = (FuturesUnordered::from_iter((0..servers.urls().len()).map(ask)), 0);
-        let enough = servers.urls().len().saturating_sub(left);
-        while let Some(reply) = replies.next().await {
-            if let Ok(Ok(reply)) = reply {
-                self.follow(&EpochProof::decode_all(&reply.body).unwrap_or_default());
-                answered += 1;
-            }
-            if answered >= enough || self.trust().epoch() > trust.epoch() {
-                return;
-            }
-        }
-    }
-
-    /// Reads `troth_servers` by a verified query. The chain may be standing still, so a header of any age will do.
-    pub async fn read_addresses(&self) -> Result<(), Error> {
-        let limits = Limits { undated: true, timeout: ADDRESSES_WAIT, ..Limits::default() };
-        let (servers, failed) = (self.everyone()?, |error: troth_client::Error| Error::Unanswered(error.to_string()));
-        let light_client = LightClient::new(&servers, limits);
-        light_client.header(Height(0)).await.map_err(failed)?;
-        let mut records = Vec::new();
-        if let Some(query) = ServerRecord::validators(&light_client.catalogue()) {
-            let rows = light_client.ask(&query).await.map_err(failed)?.value.into_inner().pieces.remove(0).rows;
-            records.extend(rows.iter().filter_map(|values| ServerRecord::from_row(&row::cells(values))));
-        }
-        self.follow(servers.certifier().trust().proofs());
-        self.note_records(records, &[]);
-        Ok(())
     }
 
     /// Today's addresses, and then the others that were ever listed. A validator that has left may still be a mirror.
@@ -263,14 +331,11 @@ impl Roster {
         Ok(Servers::new(&network)?)
     }
 
-    /// Keeps the addresses of recent validators, and of those that the `coming` proofs name.
-    fn note_records(&self, records: Vec<ServerRecord>, coming: &[Arc<EpochProof>]) {
-        let mut keys = recent_validators(&self.trust());
-        keys.extend(coming.iter().flat_map(|proof| &proof.next.committee.0));
+    fn note_records(&self, records: Vec<ServerRecord>) {
         let announced = records.into_iter().filter_map(|ServerRecord { key, announcement, announced_at, .. }| {
             Some(Announced { key, at: announced_at?, url: announcement.url, peer: announcement.peer_address })
         });
-        self.note(announced.filter(|one| keys.contains(&one.key)).collect());
+        self.note(announced.collect());
     }
 
     fn note(&self, announced: Vec<Announced>) {
@@ -305,21 +370,6 @@ impl Roster {
             has_changed
         });
     }
-}
-
-/// Asks the servers of `file` for what has changed since it was written, and returns the `network.json` of today.
-pub async fn updated_network(file: &Network) -> Result<Network, Error> {
-    let roster = Roster::in_memory(file)?;
-    roster.ask_for_proofs().await;
-    roster.read_addresses().await?;
-    Ok(roster.network())
-}
-
-/// The same, for a caller that must go on even if no server answers. It asks for addresses only if the committee has changed.
-pub async fn network_of_newest_committee(file: &Network) -> Result<Network, Error> {
-    let roster = Roster::in_memory(file)?;
-    roster.refresh().await;
-    Ok(roster.network())
 }
 
 /// Those of the newest epoch and of the one before, in order.

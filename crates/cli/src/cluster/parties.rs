@@ -96,7 +96,7 @@ pub fn join(Join { dir, key, running, address, agreed }: Join, interrupt: &Inter
 fn join_running(dir: &Path, key_file: &Path, address: &str, network: &Path) -> Result<()> {
     let (key, secure) = (files::key(key_file)?, address.strip_prefix("https://"));
     let (public, addresses) = (key.public(), addresses(secure.unwrap_or(address))?);
-    let network = super::export::updated(network)?;
+    let network = super::export::updated(network, false)?;
     troth_server::join_running(dir, &network, key, &addresses, secure.is_some())?;
     writeln!(io::stdout(), "{} is a candidate for network {}, with the key {public}", dir.display(), network.id)?;
     if secure.is_some() {

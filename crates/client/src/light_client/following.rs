@@ -33,7 +33,7 @@ impl<D: Platform> LightClientOn<D> {
         heard: &AtomicUsize,
         buffers: &Buffers,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        let (deadline, query) = (task.deadline(), self.client().address_query(self.now().steady));
+        let deadline = task.deadline();
         let answer = async {
             loop {
                 let accepted = self.exchange(&mut task, called, heard, buffers).await?;
@@ -44,17 +44,25 @@ impl<D: Platform> LightClientOn<D> {
                 task.begin_again(&self.client(), self.now());
             }
         };
-        let addresses = async {
-            let timeout = ADDRESS_WAIT.min(deadline.saturating_sub(self.now().steady));
-            let mut task = RequestTask::within(timeout, query?, &self.client(), self.now());
-            let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
-            let found = Box::pin(self.exchange(&mut task, called, heard, &Buffers::default())).await.ok()?;
-            self.at_home(deadline, |client| client.learn_addresses(&found.value)).await.ok()
-        };
-        let (answer, _): (Result<_, Error>, _) = join(answer, addresses).await;
+        let (answer, _): (Result<_, Error>, _) = join(answer, self.read_addresses(deadline)).await;
         let (mut accepted, then) = answer?;
+        // There may be no next request before the server that has just answered has moved too.
+        if self.client().has_heard_of_move() {
+            self.read_addresses(deadline).await;
+        }
         accepted.warrant.age += self.now().since(then);
         Ok(accepted)
+    }
+
+    /// It returns at once unless the validators' addresses may have changed.
+    async fn read_addresses(&self, deadline: Duration) -> Option<()> {
+        let (now, epoch) = (self.now(), self.client().certifier.trust().epoch());
+        let query = self.client().address_query(now.steady)?;
+        let timeout = ADDRESS_WAIT.min(deadline.saturating_sub(now.steady));
+        let mut task = RequestTask::within(timeout, query, &self.client(), now);
+        let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
+        let found = Box::pin(self.exchange(&mut task, called, heard, &Buffers::default())).await.ok()?;
+        self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()
     }
 
     /// With f + 1 retired keys, a liar can show an old header with a time reading to match. Only the wall clock would tell.

@@ -26,6 +26,9 @@ use std::{
 use troth_model::{Catalogue, Height, Network};
 use troth_verify::Rejection;
 
+/// The header of a reply that [`Call::moved_at`] is taken from.
+pub const MOVED_HEADER: &str = "troth-moved";
+
 const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
 /// A status is under 2 KB. Parsing one can take over 16 times its size in memory, and validators parse each other's.
 const STATUS_BYTES_MAX: usize = 64 << 10;
@@ -254,7 +257,7 @@ impl Servers {
         let server = &self.servers[server];
         let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
         let unread = &AtomicUsize::new(0);
-        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, STATUS_BYTES_MAX, unread, unread).await?;
+        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, STATUS_BYTES_MAX, |_| (), unread).await?;
         serde_json::from_slice(&body).map_err(|_| {
             other_version(&body).unwrap_or_else(|| Fault::Unreachable("what answered is not a Troth server".into()))
         })
@@ -278,9 +281,14 @@ impl Servers {
     pub async fn send_within(&self, time_max: Duration, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
-        let (bytes_max, promised) = (call.bytes_max, call.promised.clone());
+        let (bytes_max, promised, moved_at) = (call.bytes_max, call.promised.clone(), call.moved_at.clone());
+        let note_head = |reply: &Arriving| {
+            promised.store(reply.body.size_hint().lower().try_into().unwrap_or(usize::MAX), Ordering::Relaxed);
+            let height = reply.head.headers.get(MOVED_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+            moved_at.store(height.unwrap_or_default(), Ordering::Relaxed);
+        };
         let context = CallContext { is_slow_to_connect: call.is_slow_to_connect.clone(), nonce: call.nonce };
-        let exchange = server.exchange(self.request(call), time_max, bytes_max, &promised, heard);
+        let exchange = server.exchange(self.request(call), time_max, bytes_max, note_head, heard);
         let ending = CALL_CONTEXT.scope(context, exchange).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
@@ -320,12 +328,12 @@ impl Server {
         request: hyper::http::Result<Request<Full<Bytes>>>,
         time_max: Duration,
         bytes_max: usize,
-        promised: &AtomicUsize,
+        note_head: impl FnOnce(&Arriving),
         heard: &AtomicUsize,
     ) -> Result<Delivery, Fault> {
         let exchange = async {
             let mut reply = self.begin(request).await?;
-            promised.store(reply.body.size_hint().lower().try_into().unwrap_or(usize::MAX), Ordering::Relaxed);
+            note_head(&reply);
             reply.receive(bytes_max, heard).await
         };
         tokio::time::timeout(time_max, exchange).await.unwrap_or(Err(Fault::Silent))

@@ -4,6 +4,8 @@
 //! its `network.json` in order. A newcomer takes the place of a validator that has left. A validator that has stayed keeps its
 //! given address for as long as that answers, since it may be a proxy that the client is meant to use. Each failure switches a
 //! place between its two addresses. No answer depends on any of this.
+//!
+//! The table is read when a reply tells of a move, when the committee has changed, and when over f places are out of reach.
 
 use crate::{Client, Fault};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +13,8 @@ use std::time::Duration;
 use troth_model::{Committee, Domain, Hash, Height, PublicKey, Query, ServerRecord, digest, row, wire};
 use troth_verify::{ScanResults, Verified};
 
-/// A client reads the table of servers no more often than this.
+/// A client reads the table of servers no more often than this, unless it has been told of a change. Overloaded servers refuse
+/// connections too, and must not get many more queries for that.
 const REFRESH_PAUSE: Duration = Duration::from_secs(60);
 
 /// What `troth_servers` held when this client last read it. It is stored in the home.
@@ -30,8 +33,13 @@ pub(crate) struct AddressBook {
 pub(crate) struct Dialling {
     /// The places that are using the other of their two addresses.
     switched: Vec<usize>,
+    /// The places that were called before any had replied.
+    tried: Vec<usize>,
     unreachable: Vec<usize>,
-    refreshed_at: Option<Duration>,
+    /// The height by which a validator has last moved, as the latest reply claims. It is `None` before the first reply.
+    moved_at: Option<Height>,
+    /// When the table was last asked for, and whether that failed.
+    refreshed: Option<(Duration, bool)>,
 }
 
 impl AddressBook {
@@ -70,14 +78,43 @@ impl Client {
         (has_left != self.dialling.switched.contains(&place)).then(|| url.clone())
     }
 
-    /// More than f unreachable places are more than faults explain.
-    pub(crate) fn note_failed_call(&mut self, place: usize, fault: &Fault) {
-        let Dialling { switched, unreachable, .. } = &mut self.dialling;
-        let is_gone = matches!(fault, Fault::Unreachable(_) | Fault::Silent | Fault::Refused { status: 404 | 502, .. });
-        if is_gone && switched.extract_if(.., |other| *other == place).count() == 0 {
-            switched.push(place);
+    /// The same for a call that begins now.
+    ///
+    /// Old addresses that drop packets would not fail before a short run's time is up. So until a run has had a reply, every second
+    /// place that it calls begins with the chain's URL.
+    pub(crate) fn dial(&mut self, place: usize) -> Option<String> {
+        if self.dialling.moved_at.is_none() && !self.dialling.tried.contains(&place) {
+            self.dialling.tried.push(place);
+            if self.dialling.tried.len().is_multiple_of(2) {
+                self.switch_from(place, false);
+            }
         }
-        if matches!(fault, Fault::Unreachable(_)) && !unreachable.contains(&place) {
+        self.learnt_url(place)
+    }
+
+    /// Calls that overlap may fail together, and must not switch a place back to the address that failed.
+    fn switch_from(&mut self, place: usize, is_learnt: bool) {
+        if self.learnt_url(place).is_some() == is_learnt
+            && self.dialling.switched.extract_if(.., |other| *other == place).count() == 0
+        {
+            self.dialling.switched.push(place);
+        }
+    }
+
+    pub(crate) fn note_reply(&mut self, moved_at: Height) {
+        self.dialling.moved_at = Some(moved_at);
+    }
+
+    /// More than f unreachable places are more than faults explain. `is_learnt` says which address of `place` was called.
+    pub(crate) fn note_failed_call(&mut self, place: usize, is_learnt: bool, fault: &Fault) {
+        let is_unreachable = matches!(fault, Fault::Unreachable(_) | Fault::NotConnected(_));
+        if is_unreachable
+            || matches!(fault, Fault::Silent | Fault::Dropped | Fault::Refused { status: 404 | 502 | 504, .. })
+        {
+            self.switch_from(place, is_learnt);
+        }
+        let unreachable = &mut self.dialling.unreachable;
+        if is_unreachable && !unreachable.contains(&place) {
             unreachable.push(place);
             if unreachable.len() == self.certifier.trust().committee().faults() + 1 {
                 self.memory.addresses.is_doubted = true;
@@ -85,33 +122,46 @@ impl Client {
         }
     }
 
+    /// Whether a server claims a move that the book lacks, and that a query would show.
+    pub(crate) fn has_heard_of_move(&self) -> bool {
+        self.dialling.moved_at.is_some_and(|at| self.memory.addresses.height < at && at <= self.memory.floor())
+    }
+
     /// The query for the validators' addresses, if it is time to make it.
     pub(crate) fn address_query(&mut self, now: Duration) -> Option<Query> {
         let (book, trust) = (&self.memory.addresses, self.certifier.trust());
         let known_epoch = book.epoch.max(self.certifier.listed().epoch());
-        let has_changed =
-            self.memory.epoch > known_epoch && trust.committee_of(self.memory.epoch) != trust.committee_of(known_epoch);
-        let has_paused = self.dialling.refreshed_at.is_none_or(|at| now >= at + REFRESH_PAUSE);
-        if !(has_changed || book.is_doubted) || !has_paused || !self.limits.learns_addresses || self.limits.undated {
+        let has_changed = self.has_heard_of_move()
+            || self.memory.epoch > known_epoch
+                && trust.committee_of(self.memory.epoch) != trust.committee_of(known_epoch);
+        let is_pausing = self
+            .dialling
+            .refreshed
+            .is_some_and(|(at, has_failed)| now < at + REFRESH_PAUSE && (has_failed || !has_changed));
+        if !(has_changed || book.is_doubted) || is_pausing || !self.limits.learns_addresses || self.limits.undated {
             return None;
         }
-        let query = ServerRecord::validators(&self.memory.catalogue)?;
-        self.dialling.refreshed_at = Some(now);
+        let query = ServerRecord::query(&self.memory.catalogue, trust.committee())?;
+        self.dialling.refreshed = Some((now, true));
         Some(query)
     }
 
-    /// Takes the answer to [`Self::address_query`].
-    pub(crate) fn learn_addresses(&mut self, found: &Verified<ScanResults>) {
+    /// Takes the answer to an [`Self::address_query`] that was made in `epoch`, and so names the validators of that.
+    pub(crate) fn learn_addresses(&mut self, found: &Verified<ScanResults>, epoch: u64) {
         let Some(piece) = found.pieces.first().filter(|piece| piece.end.is_none()) else { return };
         let mut validators = Vec::<(PublicKey, _)>::new();
         for record in piece.rows.iter().filter_map(|values| ServerRecord::from_row(&row::cells(values))) {
             let url = record.announcement.url.map(|url| url.trim_end_matches('/').into());
             validators.insert(validators.partition_point(|(key, _)| *key < record.key), (record.key, url));
         }
-        let header = found.header();
-        let epoch = header.header().epoch + u64::from(header.ends_epoch());
-        self.memory.addresses = AddressBook { height: header.header().height, epoch, is_doubted: false, validators };
-        self.dialling = Dialling::default();
+        let Dialling { switched, unreachable, refreshed, .. } = &mut self.dialling;
+        if validators != self.memory.addresses.validators {
+            switched.clear();
+        }
+        unreachable.clear();
+        *refreshed = refreshed.map(|(at, _)| (at, false));
+        self.memory.addresses =
+            AddressBook { height: found.header().header().height, epoch, is_doubted: false, validators };
     }
 }
 

@@ -15,21 +15,6 @@ const CANDIDATE_ANNOUNCEMENTS: i64 = 1500;
 const STORED_BYTES_PER_ANNOUNCEMENT: u64 = 2 << 10;
 
 impl State {
-    /// The validators and the candidates, in the order of their keys. Rules 1 store none, and neither does a genesis state.
-    pub fn servers(&self) -> Result<Vec<ServerRecord>, StoreError> {
-        let Some(ids) = self.0.schema.epochs else { return Ok(Vec::new()) };
-        let mut tables = Tables::new(self);
-        tables.begin(Version::default(), u64::MAX);
-        // With no limit on work, only the store can fail.
-        let rows = match tables.select(ids.servers, &Condition::TRUE, usize::MAX) {
-            Err(Failure::Store(error)) => return Err(error),
-            rows => rows.unwrap_or_default(),
-        };
-        let mut servers = rows.iter().map(|bytes| self.decode_server(ids, bytes)).collect::<Result<Vec<_>, _>>()?;
-        servers.sort_by_key(|server| server.key);
-        Ok(servers)
-    }
-
     pub fn server(&self, key: &PublicKey) -> Result<Option<ServerRecord>, StoreError> {
         let Some(ids) = self.0.schema.epochs else { return Ok(None) };
         let found = self.find(ids.servers, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])?;

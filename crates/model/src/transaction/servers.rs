@@ -3,7 +3,7 @@
 //! The members decide who votes. Each server says for itself where it is and which rules it can run, so a move needs no vote.
 
 use crate::{
-    Catalogue, Cell, Condition, Moment, Order, PublicKey, Query, Reason, Rows, Scan, row,
+    Catalogue, Cell, Committee, Condition, Moment, Order, PublicKey, Query, Reason, Rows, Scan, Value, row,
     system::servers::{self, ANNOUNCED_AT, ANNOUNCEMENTS_LEFT, IS_VALIDATOR, KEY, PEER_ADDRESS, RULES, TAKEOVER, URL},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -76,18 +76,15 @@ impl Announcement {
 }
 
 impl ServerRecord {
-    /// Asks for every row. `None` if the network has no such table yet.
-    pub fn query(catalogue: &Catalogue) -> Option<Query> {
+    /// Asks for the rows of `committee`. `None` if the network has no such table yet.
+    ///
+    /// It names their keys, because no summary covers `is_validator`, and any member can add thousands of candidates' rows.
+    pub fn query(catalogue: &Catalogue, Committee(keys): &Committee) -> Option<Query> {
         let (table, _) = catalogue.find(servers::NAME)?;
         let rows = Some(Rows { order: Order(Vec::new()), limit: None });
-        Some(Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(table, Condition::TRUE) }] })
-    }
-
-    /// Asks for the rows of the validators alone.
-    pub fn validators(catalogue: &Catalogue) -> Option<Query> {
-        let mut query = Self::query(catalogue)?;
-        query.scans[0].condition = Condition::equal(IS_VALIDATOR, 1.into());
-        Some(query)
+        // A committee's keys are sorted and distinct already.
+        let condition = Condition::In(KEY, keys.iter().map(|key| Value::Bytes(key.0.into())).collect());
+        Some(Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(table, condition) }] })
     }
 
     pub fn from_row(cells: &[Cell]) -> Option<Self> {

@@ -94,7 +94,8 @@ impl Victim {
         let threads = http::Threads::start(1, usize::MAX).unwrap();
         let meter = Meter::start(runtime.handle(), folder.path());
         let timing = Timing { floor_wait_ms: 0, ..Timing::default() };
-        http::serve(listener, threads.handles(), service.clone(), meter, None, timing, Limits::default());
+        let roster = crate::roster::Roster::of_founding(&founding, &catalogue);
+        http::serve(listener, threads.handles(), (service.clone(), roster), meter, None, timing, Limits::default());
         let chain = Chain::new(&founding).unwrap();
         Self { state, chain, mempool, service, inbox, address, threads, _runtime: runtime, _folder: folder }
     }

@@ -3,12 +3,17 @@
 use axum::{
     Router,
     body::{Body, Bytes},
-    http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header::CONTENT_TYPE},
+    http::{
+        HeaderName, HeaderValue, Method, StatusCode, Uri,
+        header::{ACCESS_CONTROL_EXPOSE_HEADERS, CONTENT_TYPE},
+    },
     response::IntoResponse,
 };
 use futures::future::BoxFuture;
 use std::sync::Arc;
 use tower_service::Service;
+use troth_client::MOVED_HEADER;
+use troth_model::Height;
 
 use super::{
     admission::{connection_table::Slot, scheduler::Caller},
@@ -68,6 +73,15 @@ impl Response {
             }
             Err(refused) => Self::collect(refused.into_response()).await,
         }
+    }
+
+    /// A client stays with one server, so without this it might hear of no move until that server, the last it knows, has moved too.
+    pub fn telling_of_move(mut self, height: Height) -> Self {
+        self.headers.extend([
+            (HeaderName::from_static(MOVED_HEADER), height.0.into()),
+            (ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static(MOVED_HEADER)),
+        ]);
+        self
     }
 
     pub async fn collect(response: axum::response::Response) -> Self {

@@ -22,7 +22,8 @@ fn api(threads: &Threads) -> Arc<Api> {
     genesis.add_key(0, transaction(0).signer()).unwrap();
     let tries = genesis.finish().unwrap().tries();
     let committee = Committee(vec![transaction(0).signer()]);
-    let header = Founding { time: NOW, committee, catalogue: catalogue.hash(), tries }.header();
+    let founding = Founding { time: NOW, committee, catalogue: catalogue.hash(), tries };
+    let header = founding.header();
     let (service, _) =
         Service::new(Hash::default(), Mempool::new(1 << 20, usize::MAX), Feed::new(0), ProofCache::new(0));
     service.publish(header, &[], Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().1);
@@ -30,6 +31,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         acceptor: Acceptor::Plain,
         table: table(),
         service,
+        roster: Roster::of_founding(&founding, &catalogue),
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
         worker_pools: WorkerPools::new(&threads.handles()),
         signature_batches: SignatureBatches::default(),

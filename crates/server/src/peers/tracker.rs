@@ -38,8 +38,12 @@ impl Tracker {
     /// Connects to these peers from now on, and to no others.
     pub fn set_peers(&mut self, current: Vec<(PublicKey, Option<Address>)>) {
         let mut has_changed = false;
-        for peer in &mut self.peers {
+        for (place, peer) in self.peers.iter_mut().enumerate() {
             let is_current = current.iter().any(|(key, _)| *key == peer.key);
+            // Dials find a peer by its address, which another may have from now on.
+            if !is_current && peer.address.take().is_some() {
+                PeerAddresses::keep_resolving(&self.runtime, place, None);
+            }
             has_changed |= std::mem::replace(&mut peer.is_current, is_current) != is_current;
         }
         for (key, address) in current {

@@ -3,8 +3,8 @@
 use super::{COMMITTED, Network, code, key};
 use std::time::Duration;
 use troth_database::Inadmissible;
-use troth_model::{Announcement, Governance, Rules, SecretKey, SignedTransaction, Statement};
-use troth_testkit::TestChain;
+use troth_model::{Announcement, Governance, Rules, SecretKey, ServerRecord, SignedTransaction, Statement};
+use troth_testkit::{TestChain, TestClient};
 
 fn at(host: &str) -> Announcement {
     let (url, peer_address) = (Some(format!("https://{host}")), Some(format!("{host}:7100")));
@@ -163,4 +163,19 @@ fn a_validator_that_never_stops_announcing_is_held_to_once_an_hour() {
     assert_eq!(taken_in_a_burst(&mut network), Announcement::SAVED_MAX);
     network.wait(2 * Announcement::EARNED_EVERY);
     assert_eq!(taken_in_a_burst(&mut network), 2);
+}
+
+#[test]
+fn candidates_add_next_to_nothing_to_the_proof_of_the_validators_addresses() {
+    let mut network = Network::new();
+    for batch in 0..64 {
+        let candidate = |n| SecretKey::from_seed(std::array::from_fn(|at| [batch, n, 99][at % 3])).public();
+        network.propose(&String::from_iter((0..32).map(|n| format!("ADD SERVER '{}';", candidate(n)))));
+    }
+    let chain = &network.chain;
+    let query = ServerRecord::query(chain.state().catalogue(), chain.trust.committee()).unwrap();
+    let found = TestClient::new(chain, 1, Default::default()).ask_of(query, chain).unwrap();
+    assert_eq!((found.value.pieces[0].rows.len(), found.value.pieces[0].end.is_some()), (12, false));
+    let bytes = found.to_reply(chain.network.founding.catalogue).len();
+    assert!(bytes < 2000 * 32, "the proof takes {bytes} bytes, which is more than the candidates' keys do");
 }

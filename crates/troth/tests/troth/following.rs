@@ -12,7 +12,7 @@ use serde_json::json;
 use std::fs;
 use troth_model::{Network, SecretKey};
 
-const COUNT: &str = "SELECT count(*) FROM entries";
+pub const COUNT: &str = "SELECT count(*) FROM entries";
 
 fn key_of(site: &Site, server: u16) -> String {
     SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap().public().to_string()
@@ -37,16 +37,16 @@ pub fn enact_when_ready(site: &Site, changes: &str) {
     until("the newcomer is ready", || site.sql(&format!("ENACT '{id}'")).code == 0);
 }
 
-fn replace(site: &mut Site, old: u16, new: u16) {
+pub fn replace(site: &mut Site, old: u16, new: u16) {
     let changes = format!("DROP SERVER '{}'; ADD SERVER '{}'", key_of(site, old), join(site, new));
     enact_when_ready(site, &changes);
 }
 
-fn pay(site: &Site, id: u64) {
+pub fn pay(site: &Site, id: u64) {
     site.sql(&payment(id, 1, 7, -1)).expect("committed");
 }
 
-fn until_voting(site: &Site, server: u16) {
+pub fn until_voting(site: &Site, server: u16) {
     let network = Network { servers: vec![troth_model::ServerAddress { url: url(site, server) }], ..site.network() };
     let (servers, runtime) = (troth_client::Servers::new(&network).unwrap(), tokio::runtime::Runtime::new().unwrap());
     let call = || troth_client::Call::new(0, "/v1/status".into(), Vec::new());

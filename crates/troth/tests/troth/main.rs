@@ -22,6 +22,7 @@ mod epochs;
 mod faults;
 #[cfg(target_os = "linux")]
 mod faulty_machine;
+mod finding_peers;
 mod following;
 mod forks;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,169 @@
+//! How validators find each other while the chain cannot tell them: push-pull gossip of signed addresses and epochs' proofs.
+//!
+//! Asking is not enough. A validator with an old folder knows neither of a newcomer nor where it is, so the newcomer must call.
+//! Only a server that gets no headers gossips, or takes in what it is told. One whose chain runs answers, and learns from the chain.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::{join, join_all};
+use std::time::{Duration, UNIX_EPOCH};
+use tokio::time::{sleep, timeout};
+use troth_client::{Call, Servers};
+use troth_model::{EpochConfig, EpochProof, Malformed, Reply, SecretKey, Timestamp, wire};
+
+use super::{
+    Known, Roster,
+    hints::{Addresses, Hint},
+    recent_validators,
+};
+use crate::settings::Settings;
+
+const GOSSIP_EVERY: Duration = Duration::from_secs(1);
+const REPLY_WAIT: Duration = Duration::from_secs(3);
+/// In this time, a server that listens hears at least twice from each validator that is gossiping and can reach it.
+pub const HEARING_TIME: Duration = Duration::from_secs(10);
+/// How often a server that gets no headers looks for the moves that its peers' chain has recorded.
+const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
+
+/// The body of a request to `/v1/peers`, and of its reply.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Gossip {
+    /// The newest epoch whose committee the sender knows.
+    epoch: u64,
+    /// The encoded proofs that the recipient is known to lack.
+    proofs: Vec<u8>,
+    /// A mirror or a command has none.
+    sender: Option<Hint>,
+    others: Vec<Hint>,
+}
+
+impl Gossip {
+    pub const BYTES_MAX: usize = Reply::EPOCHS_BYTES_MAX + (EpochConfig::SERVERS_MAX + 2) * Hint::BYTES_MAX;
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        wire::decode(bytes, Self::BYTES_MAX, "gossip")
+    }
+}
+
+impl Roster {
+    /// Makes this the roster of the server that has `key`, or of one that has no key any more.
+    pub fn speak_for(&self, key: Option<&SecretKey>, settings: &Settings) {
+        self.known.send_if_modified(|known| {
+            known.own = key.map(|key| {
+                let (url, peer) = match &settings.advertise {
+                    Some(advertise) => (Some(&advertise.url), Some(&advertise.peer)),
+                    None => (None, known.listed_peer(key.public(), &settings.peers)),
+                };
+                let (url, peer) = (url.cloned(), peer.map(ToString::to_string));
+                (key.clone(), Addresses { url, peer, are_advertised: settings.advertise.is_some() })
+            });
+            false
+        });
+    }
+
+    /// Looks for its peers whenever this server gets no headers. It never returns.
+    pub async fn keep_in_touch(self) {
+        let is_lost = || {
+            let known = self.known.borrow();
+            let is_validator = |(key, _): &(SecretKey, _)| recent_validators(&known.trust).contains(&key.public());
+            known.is_still() && known.own.as_ref().is_some_and(is_validator)
+        };
+        let gossip = async {
+            loop {
+                if is_lost() {
+                    self.gossip().await;
+                }
+                sleep(GOSSIP_EVERY).await;
+            }
+        };
+        let look_up = async {
+            loop {
+                sleep(LOOK_UP_EVERY).await;
+                if is_lost() {
+                    drop(self.read_addresses_of_any_age().await);
+                }
+            }
+        };
+        join(gossip, look_up).await;
+    }
+
+    /// Makes one exchange with every known address.
+    pub(super) async fn gossip(&self) {
+        let Ok(servers) = &self.everyone() else { return };
+        let exchange = async |server| {
+            let their_epoch = self.exchange(servers, server, u64::MAX).await?;
+            if their_epoch < self.trust().epoch() {
+                self.exchange(servers, server, their_epoch).await?;
+            }
+            Some(())
+        };
+        join_all((0..servers.urls().len()).map(exchange)).await;
+    }
+
+    /// Sends the proofs from `epoch` on, and returns the newest epoch that `server` says it knows.
+    async fn exchange(&self, servers: &Servers, server: usize, epoch: u64) -> Option<u64> {
+        let ours = wire::encode(&self.known.borrow().gossip(epoch, now()));
+        let call = Call { bytes_max: Gossip::BYTES_MAX, ..Call::new(server, "/v1/peers".into(), ours) };
+        let theirs = Gossip::decode(&timeout(REPLY_WAIT, servers.send(call)).await.ok()?.ok()?.body).ok()?;
+        self.hear(&theirs, now());
+        Some(theirs.epoch)
+    }
+
+    /// Takes in what a caller says, and returns the reply.
+    pub fn answer(&self, theirs: &Gossip) -> Gossip {
+        let is_validator = self.hear(theirs, now());
+        let mut ours = self.known.borrow().gossip(theirs.epoch, now());
+        if !is_validator {
+            // Advertised addresses are public, but the founders' may be those of a private network.
+            ours.sender.take_if(|hint| !hint.addresses.are_advertised);
+            ours.others.retain(|hint| hint.addresses.are_advertised);
+        }
+        ours
+    }
+
+    /// Returns whether the sender is a validator that is running.
+    ///
+    /// Proofs count only from such a one. They are public, so anyone else could push those of a history that the operators have
+    /// given up, and so keep a network from starting again.
+    fn hear(&self, Gossip { proofs, sender, others, .. }: &Gossip, now: Timestamp) -> bool {
+        let (trust, is_still) = (self.trust(), self.known.borrow().is_still());
+        let proofs = if is_still { EpochProof::decode_all(proofs).unwrap_or_default() } else { Vec::new() };
+        let followed = (!proofs.is_empty()).then(|| trust.follow(&proofs).ok()).flatten();
+        let mut unheard = recent_validators(followed.as_ref().unwrap_or(&trust));
+        // Each validator's key is tried once, which bounds the work.
+        let mut is_valid =
+            |hint: &&Hint| unheard.extract_if(.., |key| *key == hint.key).count() > 0 && hint.is_valid(trust.id(), now);
+        let sender = sender.as_ref().filter(&mut is_valid);
+        if is_still {
+            let hints = Vec::from_iter(sender.into_iter().chain(others.iter().filter(is_valid)));
+            // The addresses come first, so that a newcomer is never seen without one.
+            self.known.send_if_modified(|known| hints.into_iter().filter(|hint| known.take_hint(hint)).count() > 0);
+            if sender.is_some() {
+                self.follow(&proofs);
+            }
+        }
+        sender.is_some()
+    }
+}
+
+impl Known {
+    pub(super) fn gossip(&self, their_epoch: u64, now: Timestamp) -> Gossip {
+        let lacking = self.trust.proofs().iter().skip_while(|proof| proof.header.epoch < their_epoch);
+        Gossip {
+            epoch: self.trust.epoch(),
+            proofs: Reply::fit_epochs(lacking),
+            sender: self.own.as_ref().map(|(key, own)| Hint::sign(self.trust.id(), key, own.clone(), now)),
+            others: self.hints.fresh(now).take(EpochConfig::SERVERS_MAX).cloned().collect(),
+        }
+    }
+
+    fn take_hint(&mut self, hint: &Hint) -> bool {
+        let Addresses { url, peer, are_advertised } = &hint.addresses;
+        let is_on_chain =
+            *are_advertised && self.announced(hint.key).is_some_and(|one| (&one.url, &one.peer) == (url, peer));
+        self.hints.insert(hint.clone(), is_on_chain)
+    }
+}
+
+pub(super) fn now() -> Timestamp {
+    Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())
+}
