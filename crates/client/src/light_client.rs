@@ -2,6 +2,7 @@
 
 mod following;
 mod schema;
+mod survey;
 mod writing;
 
 use crate::{
@@ -238,6 +239,7 @@ impl<D: Platform> LightClientOn<D> {
         let mut heard_before = 0;
         let mut calls = Vec::new();
         let mut event = Event::Wake;
+        let (mut survey, mut has_begun) = (None, false);
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
             task.hear(heard_now - mem::replace(&mut heard_before, heard_now));
@@ -268,11 +270,20 @@ impl<D: Platform> LightClientOn<D> {
                     Event::Returned { server, result }
                 }));
             }
+            if !mem::replace(&mut has_begun, true) {
+                survey = self.begin_survey(deadline);
+            }
             let sleep = pin!(self.platform.sleep_until(until));
-            event = match select(first_to_finish(&mut calls), sleep).await {
-                Either::Left((returned, _)) => returned,
-                Either::Right(_) => Event::Wake,
-            };
+            let mut next = select(first_to_finish(&mut calls), sleep);
+            event = poll_fn(|context| {
+                let polled = Pin::new(&mut next).poll(context);
+                survey.take_if(|(calls, _)| calls.as_mut().poll(context).is_ready());
+                polled.map(|next| if let Either::Left((returned, _)) = next { returned } else { Event::Wake })
+            })
+            .await;
+            if matches!(event, Event::Returned { result: Ok(_), .. }) {
+                self.await_survey(survey.take(), deadline).await;
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use troth_client::{
     Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, TrustedState,
 };
-use troth_model::{EpochProof, Header, Height, Moment, Network, Query, Reply, Request, Timestamp, wire};
+use troth_model::{EpochProof, Header, Height, Moment, Query, Reply, Request, Timestamp, wire};
 use troth_testkit::{TestChain, TestClient};
 use troth_verify::{Fork, Rejection, TrustAnchor};
 
@@ -208,6 +208,8 @@ fn a_saved_reply_carries_every_proof_from_the_founding() {
     assert_eq!(header.header(), chain.header());
 }
 
+type Home = Arc<Mutex<Option<Vec<u8>>>>;
+
 /// Server 0 is quick, and may hold retired keys. Server 1 is honest and slow. Server 2 is silent.
 struct Siege {
     retired: TestChain,
@@ -215,6 +217,8 @@ struct Siege {
     wall: Timestamp,
     began: Instant,
     targets: Arc<Mutex<Vec<String>>>,
+    certifier: Arc<Certifier>,
+    home: Home,
 }
 
 impl Platform for Siege {
@@ -244,38 +248,59 @@ impl Platform for Siege {
     }
 
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
-        Ok(act(&mut client.lock()))
+        let (mut client, mut home) = (client.lock(), self.home.lock().unwrap());
+        home.iter().for_each(|stored| client.recall(TrustedState::decode(stored, &self.certifier).unwrap()));
+        let done = act(&mut client);
+        *home = Some(client.memory().encode(&self.certifier));
+        Ok(done)
     }
 
     fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {}
 }
 
-/// Returns the epoch of the header that a new client accepts after `sleep`, twice, and how many surveying calls it made.
-async fn besiege(retired: TestChain, sleep: Duration) -> ([u64; 2], usize) {
+/// Returns the epochs of the headers that a client accepts `sleep` after the founding, for two requests at once and a later one.
+/// It also returns how many surveying calls it made.
+async fn besiege(retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3], usize) {
     let (mut honest, wall) = (after_epochs(&[12]), TestChain::FOUNDED.after(sleep));
     honest.commit_at(wall.after(Duration::from_secs(1)), &[]);
-    let (network, targets): (Network, _) = (honest.network.clone(), Arc::<Mutex<Vec<String>>>::default());
-    let siege = Siege { retired, honest, wall, began: Instant::now(), targets: targets.clone() };
-    let client = LightClientOn::on(siege, Certifier::new(&network).unwrap().into(), 3, Limits::default());
+    let certifier = Arc::new(Certifier::new(&honest.network).unwrap());
+    let targets = Arc::<Mutex<Vec<String>>>::default();
+    let (began, home) = (Instant::now(), home.clone());
+    let siege = Siege { retired, honest, wall, began, targets: targets.clone(), certifier: certifier.clone(), home };
+    let client = LightClientOn::on(siege, certifier, 3, Limits::default());
     client.prefer(0);
     let ask = async || client.ask(&query()).await.unwrap().warrant.header.header().epoch;
-    let epochs = [ask().await, ask().await];
+    let (first, second) = tokio::join!(ask(), ask());
+    let epochs = [first, second, ask().await];
     let surveys = targets.lock().unwrap().iter().filter(|target| target.starts_with("/v1/epochs")).count();
     (epochs, surveys)
 }
 
+/// A chain of the first committee that goes on until `sleep` after the founding.
+fn forged_until(sleep: Duration) -> TestChain {
+    let mut forged = chain();
+    forged.commit_at(TestChain::FOUNDED.after(sleep), &[]);
+    forged
+}
+
 #[tokio::test]
-async fn a_long_sleep_costs_no_survey() {
-    for sleep in [31 * DAY, 3650 * DAY] {
-        let mut current = after_epochs(&[12]);
-        current.commit_at(TestChain::FOUNDED.after(sleep).after(Duration::from_secs(1)), &[]);
-        assert_eq!(besiege(current, sleep).await, ([1, 1], 0));
-    }
+async fn one_honest_address_saves_a_new_client_from_a_whole_retired_committee_and_it_pays_once() {
+    let (home, sleep) = (Home::default(), Duration::from_secs(60));
+    assert_eq!(besiege(forged_until(sleep), sleep, &home).await, ([1; 3], 3));
+    assert_eq!(besiege(forged_until(sleep), sleep, &home).await, ([1; 3], 0));
+}
+
+#[tokio::test]
+async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
+    let mut client = client_at(&chain());
+    select(&mut client, &chain()).unwrap();
+    let home = Home::new(Some(client.stored()).into());
+    assert_eq!(besiege(forged_until(2 * DAY), 2 * DAY, &home).await, ([1; 3], 3));
 }
 
 #[tokio::test]
 async fn retired_stamps_cannot_freeze_a_client_for_more_than_a_day() {
-    assert_eq!(besiege(chain(), 2 * DAY).await, ([1, 1], 3));
+    assert_eq!(besiege(chain(), 2 * DAY, &Home::default()).await, ([1; 3], 3));
 }
 
 #[test]

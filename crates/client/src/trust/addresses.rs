@@ -70,12 +70,21 @@ impl AddressBook {
 impl Client {
     /// The URL to call for `place`, if that is not the one which the client was given.
     pub(crate) fn learnt_url(&self, place: usize) -> Option<String> {
+        let (url, has_left) = self.url_on_chain(place)?;
+        (has_left != self.dialling.switched.contains(&place)).then(|| url.clone())
+    }
+
+    /// Both addresses of `place`. `None` stands for the one that the client was given.
+    pub(crate) fn urls_of(&self, place: usize) -> impl Iterator<Item = Option<String>> + use<> {
+        [None].into_iter().chain(self.url_on_chain(place).map(|(url, _)| Some(url.clone())))
+    }
+
+    fn url_on_chain(&self, place: usize) -> Option<(&String, bool)> {
         let (book, listed) = (&self.memory.addresses, self.certifier.listed());
         if !self.limits.learns_addresses || book.epoch < listed.epoch() {
             return None;
         }
-        let (url, has_left) = book.url_for(place, listed.committee())?;
-        (has_left != self.dialling.switched.contains(&place)).then(|| url.clone())
+        book.url_for(place, listed.committee())
     }
 
     /// The same for a call that begins now.

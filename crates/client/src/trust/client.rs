@@ -23,6 +23,8 @@ pub struct Client {
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
     pub(crate) dialling: Dialling,
+    /// Until when, by the monotonic clock, some request's survey may be under way.
+    pub(crate) surveying_until: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -120,6 +122,7 @@ impl Client {
             limits,
             selector,
             dialling: Dialling::default(),
+            surveying_until: Duration::ZERO,
         }
     }
 

@@ -1,0 +1,124 @@
+//! A *survey* asks all of a client's addresses for the proofs of later epochs.
+//!
+//! Every reply brings the proofs that the client lacks, but whoever holds retired keys leaves them out. One honest answer to a
+//! survey moves the client on, or shows a fork. `docs/guarantees.md` says what that does and does not promise.
+//!
+//! A client that is new or has slept long surveys beside its first request, and judges no reply before that is over. So the header
+//! that its home then keeps is also the record that it has surveyed.
+
+use super::first_to_finish;
+use crate::{Call, Client, LightClientOn, Now, Platform};
+use futures_util::future::{Either, select};
+use std::{
+    pin::{Pin, pin},
+    sync::{MutexGuard, atomic::AtomicUsize},
+    time::Duration,
+};
+use troth_model::{Reply, Timestamp};
+
+/// A client surveys if its newest header, or a time reading, is further than this behind its wall clock.
+const BEHIND_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+/// How long silent addresses are awaited by a client that is new or has slept, and by one that was told a time long past.
+const WAIT_AFTER_SLEEP: Duration = Duration::from_secs(2);
+pub(super) const WAIT_WHEN_BEHIND: Duration = Duration::from_secs(5);
+/// A device whose clock is wrong would otherwise survey at every request.
+const SURVEY_PAUSE: Duration = Duration::from_secs(60 * 60);
+/// How often a request looks whether another's survey is over.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// A survey's calls, and until when they are awaited.
+pub(super) type Survey<F> = (Pin<Box<F>>, Duration);
+
+impl<D: Platform> LightClientOn<D> {
+    /// Begins a survey if one is due, unless another request has just begun one.
+    pub(super) fn begin_survey(&self, deadline: Duration) -> Option<Survey<impl Future<Output = ()>>> {
+        let is_due = self.has_slept() && self.now().steady >= self.client().surveying_until;
+        is_due.then(|| self.survey(WAIT_AFTER_SLEEP, deadline))
+    }
+
+    /// Returns once a reply may be judged. A request passes its `own` survey, unless that has ended.
+    pub(super) async fn await_survey(&self, own: Option<Survey<impl Future<Output = ()>>>, deadline: Duration) {
+        if let Some(survey) = own {
+            return self.finish_survey(survey).await;
+        }
+        // The other request may be dropped, and a survey that was made offline counts for nothing.
+        let mut is_overdue = self.now().steady >= self.client().surveying_until;
+        while self.has_slept() {
+            if is_overdue {
+                return self.finish_survey(self.survey(WAIT_AFTER_SLEEP, deadline)).await;
+            }
+            let now = self.now().steady;
+            is_overdue = now >= deadline.min(self.client().surveying_until);
+            self.platform.sleep_until(now + LOOK_EVERY).await;
+        }
+    }
+
+    pub(super) async fn finish_survey(&self, (calls, until): Survey<impl Future<Output = ()>>) {
+        select(calls, pin!(self.platform.sleep_until(until))).await;
+        *self.client().surveyed() = Some(self.now().wall);
+    }
+
+    /// It leaves the request at least half of its time. On a slow link, its calls go on for as long as none has been answered.
+    pub(super) fn survey(&self, wait: Duration, deadline: Duration) -> Survey<impl Future<Output = ()>> {
+        let now = self.now().steady;
+        let until = now + wait.min(deadline.saturating_sub(now) / 2);
+        self.client().surveying_until = until;
+        let (epoch, places) = {
+            let client = self.client();
+            (client.certifier.trust().epoch(), client.selector.servers())
+        };
+        let calls = async move {
+            let (unread, mut calls, mut is_answered) = (&AtomicUsize::new(0), Vec::new(), false);
+            for place in 0..places {
+                let urls = self.client().urls_of(place);
+                for url in urls {
+                    let call = Call::new(place, format!("/v1/epochs?after={epoch}"), Vec::new());
+                    calls.push(Box::pin(
+                        self.platform.call(Call { url, bytes_max: Reply::EPOCHS_BYTES_MAX, ..call }, unread),
+                    ));
+                }
+            }
+            let mut late = pin!(self.platform.sleep_until(until));
+            while !calls.is_empty() {
+                let next = first_to_finish(&mut calls);
+                let reply = if is_answered {
+                    let Either::Left((reply, _)) = select(next, late.as_mut()).await else { break };
+                    reply
+                } else {
+                    next.await
+                };
+                if let Ok(reply) = reply {
+                    // A false proof counts for nothing. A fork stays in the client's memory, which the next step stores.
+                    _ = self.client().follow(&reply.body, epoch);
+                    is_answered = true;
+                }
+            }
+            self.client().surveying_until = Duration::ZERO;
+            if is_answered {
+                *self.client().surveyed() = Some(self.now().wall);
+            }
+        };
+        (Box::pin(calls), until)
+    }
+
+    /// A client with one address learns nothing by a survey that a reply would not tell it.
+    fn has_slept(&self) -> bool {
+        let (now, client) = (self.now(), self.client());
+        let known = client.memory.newest.as_ref().map(|newest| newest.header().time).max(*client.surveyed());
+        client.selector.servers() > 1 && client.needs_survey(known, now)
+    }
+}
+
+impl Client {
+    /// `time` is the latest that the client knows the network to have reached.
+    pub(super) fn needs_survey(&self, time: Option<Timestamp>, now: Now) -> bool {
+        let is_recent = |at: Timestamp| now.wall.since(at).max(at.since(now.wall)) < SURVEY_PAUSE;
+        time.is_none_or(|time| now.wall.since(time) > BEHIND_MAX)
+            && !self.limits.undated
+            && !self.surveyed().is_some_and(is_recent)
+    }
+
+    fn surveyed(&self) -> MutexGuard<'_, Option<Timestamp>> {
+        self.certifier.surveyed.lock().expect("nothing panics under this lock")
+    }
+}
