@@ -260,14 +260,7 @@ impl<D: Platform> LightClientOn<D> {
             if let Some(call) = call {
                 called.add(call.server);
                 calls.push(Box::pin(async move {
-                    let (server, url, moved_at) = (call.server, self.client().dial(call.server), call.moved_at.clone());
-                    let is_learnt = url.is_some();
-                    let result = self.call(Call { url, ..call }, heard, buffers).await;
-                    match &result {
-                        Ok(_) => self.client().note_reply(Height(moved_at.load(Ordering::Relaxed))),
-                        Err(fault) => self.client().note_failed_call(server, is_learnt, fault),
-                    }
-                    Event::Returned { server, result }
+                    Event::Returned { server: call.server, result: self.call_place(call, heard, buffers).await }
                 }));
             }
             if !mem::replace(&mut has_begun, true) {
@@ -283,6 +276,25 @@ impl<D: Platform> LightClientOn<D> {
             .await;
             if matches!(event, Event::Returned { result: Ok(_), .. }) {
                 self.await_survey(survey.take(), deadline).await;
+            }
+        }
+    }
+
+    /// Makes a call at the address that its place is using. If the validator may have moved from there, a call that gets no
+    /// connection goes on to the new address at once. Otherwise a row of closed ports would look like an overload.
+    async fn call_place(&self, mut call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
+        let (place, moved_at) = (call.server, call.moved_at.clone());
+        loop {
+            let url = self.client().dial(place);
+            let (is_learnt, spare) = (url.is_some(), self.client().has_untried_url(place).then(|| call.clone()));
+            let result = self.call(Call { url, ..call }, heard, buffers).await;
+            match &result {
+                Ok(_) => self.client().note_reply(Height(moved_at.load(Ordering::Relaxed))),
+                Err(fault) => self.client().note_failed_call(place, is_learnt, fault),
+            }
+            match (result, spare) {
+                (Err(Fault::Unreachable(_) | Fault::NotConnected(_)), Some(spare)) => call = spare,
+                (result, _) => return result,
             }
         }
     }

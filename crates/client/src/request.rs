@@ -122,7 +122,7 @@ pub enum Step<T> {
 
 /// An HTTP POST, or a GET if it has no body. End it with [`Fault::Silent`] after [`Self::time_max`], and with [`Fault::Endless`] after
 /// `bytes_max`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Call {
     pub server: usize,
     /// The URL that the chain lists for this server's place, if that is to be tried. See [`Self::url_instead_of`].

@@ -31,8 +31,8 @@ pub(crate) struct AddressBook {
 /// How one run has fared with the addresses.
 #[derive(Debug, Default)]
 pub(crate) struct Dialling {
-    /// The places that are using the other of their two addresses.
-    switched: Vec<usize>,
+    /// The places that have been switched, and whether each now uses the chain's URL.
+    switched: Vec<(usize, bool)>,
     /// The places that were called before any had replied.
     tried: Vec<usize>,
     unreachable: Vec<usize>,
@@ -40,6 +40,19 @@ pub(crate) struct Dialling {
     moved_at: Option<Height>,
     /// When the table was last asked for, and whether that failed.
     refreshed: Option<(Duration, bool)>,
+}
+
+impl Dialling {
+    fn choice(&self, place: usize) -> Option<bool> {
+        self.switched.iter().find(|(other, _)| *other == place).map(|&(_, uses_chain)| uses_chain)
+    }
+
+    fn choose(&mut self, place: usize, uses_chain: bool) {
+        match self.switched.iter_mut().find(|(other, _)| *other == place) {
+            Some(choice) => choice.1 = uses_chain,
+            None => self.switched.push((place, uses_chain)),
+        }
+    }
 }
 
 impl AddressBook {
@@ -71,7 +84,7 @@ impl Client {
     /// The URL to call for `place`, if that is not the one which the client was given.
     pub(crate) fn learnt_url(&self, place: usize) -> Option<String> {
         let (url, has_left) = self.url_on_chain(place)?;
-        (has_left != self.dialling.switched.contains(&place)).then(|| url.clone())
+        self.dialling.choice(place).unwrap_or(has_left).then(|| url.clone())
     }
 
     /// Both addresses of `place`. `None` stands for the one that the client was given.
@@ -94,20 +107,16 @@ impl Client {
     pub(crate) fn dial(&mut self, place: usize) -> Option<String> {
         if self.dialling.moved_at.is_none() && !self.dialling.tried.contains(&place) {
             self.dialling.tried.push(place);
-            if self.dialling.tried.len().is_multiple_of(2) {
-                self.switch_from(place, false);
+            if self.dialling.tried.len().is_multiple_of(2) && self.has_untried_url(place) {
+                self.dialling.choose(place, true);
             }
         }
         self.learnt_url(place)
     }
 
-    /// Calls that overlap may fail together, and must not switch a place back to the address that failed.
-    fn switch_from(&mut self, place: usize, is_learnt: bool) {
-        if self.learnt_url(place).is_some() == is_learnt
-            && self.dialling.switched.extract_if(.., |other| *other == place).count() == 0
-        {
-            self.dialling.switched.push(place);
-        }
+    /// Whether the chain has a URL for `place` that this run has had no reason to call yet.
+    pub(crate) fn has_untried_url(&self, place: usize) -> bool {
+        self.dialling.choice(place).is_none() && self.url_on_chain(place).is_some_and(|(_, has_left)| !has_left)
     }
 
     pub(crate) fn note_reply(&mut self, moved_at: Height) {
@@ -120,7 +129,7 @@ impl Client {
         if is_unreachable
             || matches!(fault, Fault::Silent | Fault::Dropped | Fault::Refused { status: 404 | 502 | 504, .. })
         {
-            self.switch_from(place, is_learnt);
+            self.dialling.choose(place, !is_learnt);
         }
         let unreachable = &mut self.dialling.unreachable;
         if is_unreachable && !unreachable.contains(&place) {
@@ -163,10 +172,7 @@ impl Client {
             let url = record.announcement.url.map(|url| url.trim_end_matches('/').into());
             validators.insert(validators.partition_point(|(key, _)| *key < record.key), (record.key, url));
         }
-        let Dialling { switched, unreachable, refreshed, .. } = &mut self.dialling;
-        if validators != self.memory.addresses.validators {
-            switched.clear();
-        }
+        let Dialling { unreachable, refreshed, .. } = &mut self.dialling;
         unreachable.clear();
         *refreshed = refreshed.map(|(at, _)| (at, false));
         self.memory.addresses =
