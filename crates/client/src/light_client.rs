@@ -285,12 +285,12 @@ impl<D: Platform> LightClientOn<D> {
     async fn call_place(&self, mut call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
         let (place, moved_at) = (call.server, call.moved_at.clone());
         loop {
-            let url = self.client().dial(place);
-            let (is_learnt, spare) = (url.is_some(), self.client().has_untried_url(place).then(|| call.clone()));
+            let (url, number, goes_on) = self.client().dial(place);
+            let spare = goes_on.then(|| call.clone());
             let result = self.call(Call { url, ..call }, heard, buffers).await;
             match &result {
                 Ok(_) => self.client().note_reply(Height(moved_at.load(Ordering::Relaxed))),
-                Err(fault) => self.client().note_failed_call(place, is_learnt, fault),
+                Err(fault) => self.client().note_failed_call(place, number, fault),
             }
             match (result, spare) {
                 (Err(Fault::Unreachable(_) | Fault::NotConnected(_)), Some(spare)) => call = spare,

@@ -94,6 +94,9 @@ pub struct Status {
     pub wire_version: u8,
     /// Validators connect to each other only if this is equal.
     pub peer_version: u8,
+    /// The id of its network.
+    #[schema(required, value_type = String, pattern = "^[0-9a-f]{64}$")]
+    pub network: Option<Hash>,
     /// Its number in the committee. A mirror has none.
     #[schema(required)]
     pub server: Option<u16>,
@@ -399,6 +402,7 @@ impl Api {
             version: PROGRAM_VERSION.into(),
             wire_version: WIRE_VERSION,
             peer_version: PEER_VERSION,
+            network: Some(self.service.intake.network()),
             server: self.validators.as_ref().and_then(Validators::own),
             ready: health::readiness(&self.service).is_ok(),
             lag_ms: self.service.states.lag().map(|lag| lag.as_millis() as u64),

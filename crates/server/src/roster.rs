@@ -71,6 +71,8 @@ struct Known {
     /// When the first and the last header came, of the latest run of headers without a standstill.
     run: Option<(Instant, Instant)>,
     interruptions: BTreeMap<PublicKey, u32>,
+    /// How often the wait for other servers has been doubled, because too many were too slow for it.
+    doublings: u32,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -93,7 +95,14 @@ impl Known {
         let advertised = self.hints.of(key).filter(|hint| hint.are_advertised).and_then(|hint| hint.url.as_ref());
         let announced = self.announced(key).and_then(|one| one.url.as_ref());
         let learnt = advertised.into_iter().chain(announced).find(|url| is_url(url));
-        learnt.or_else(|| self.listed_url(key))
+        // The operators have turned TLS on, and that validator has yet to announce it.
+        let is_secured = |listed: &&String| {
+            listed
+                .strip_prefix("https:")
+                .is_some_and(|rest| learnt.is_some_and(|url| url.strip_prefix("http:") == Some(rest)))
+        };
+        let listed = self.listed_url(key);
+        listed.filter(is_secured).or(learnt).or(listed)
     }
 
     fn peer(&self, key: PublicKey, founders: &[Address]) -> Option<Address> {
@@ -127,6 +136,9 @@ impl Known {
         let run = self.run.filter(|(_, last)| came.duration_since(*last) < STANDSTILL);
         let first = run.map_or(came, |(first, _)| first);
         self.run = Some((first, came));
+        if !self.is_still() {
+            self.doublings = 0;
+        }
         !self.is_still() && came.duration_since(first) > ANNOUNCING_TIME && self.hints.forget_advertised()
     }
 }
@@ -154,6 +166,7 @@ impl Roster {
             own: None,
             run: None,
             interruptions: BTreeMap::new(),
+            doublings: 0,
         };
         Ok(Self { path: None, known: watch::Sender::new(known), moved_at: Arc::default() })
     }

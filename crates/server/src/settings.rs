@@ -68,8 +68,20 @@ pub struct Folder {
 
 /// Where clients reach the validator in `dir`, if it has joined or moved since the founding.
 pub fn advertised_url(dir: &Path) -> Result<Option<String>, Error> {
-    let settings: Settings = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
-    Ok(settings.advertise.map(|advertise| advertise.url))
+    Ok(Settings::read(dir)?.advertise.map(|advertise| advertise.url))
+}
+
+impl Settings {
+    /// A server with TLS speaks nothing else, so it advertises `https://` even if its URL was written before TLS was turned on.
+    fn read(dir: &Path) -> Result<Self, Error> {
+        let mut settings: Self = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
+        if let (Some(_), Some(Advertise { url, .. })) = (&settings.tls, &mut settings.advertise)
+            && let Some(rest) = url.strip_prefix("http://")
+        {
+            *url = format!("https://{rest}");
+        }
+        Ok(settings)
+    }
 }
 
 impl Folder {
@@ -79,7 +91,7 @@ impl Folder {
     }
 
     pub fn read_without_key(dir: &Path) -> Result<(Settings, Network), Error> {
-        let settings: Settings = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
+        let settings = Settings::read(dir)?;
         let network: Network = parse(&dir.join(NETWORK), |text| serde_json::from_str(text))?;
 
         settings.timing.check().and(settings.limits.check()).map_err(bad_file(&dir.join(SETTINGS)))?;

@@ -219,6 +219,7 @@ struct Siege {
     targets: Arc<Mutex<Vec<String>>>,
     certifier: Arc<Certifier>,
     home: Home,
+    delays_ms: [u64; 3],
 }
 
 impl Platform for Siege {
@@ -236,7 +237,7 @@ impl Platform for Siege {
 
     async fn call(&self, call: Call, _: &AtomicUsize) -> Result<Delivery, Fault> {
         self.targets.lock().unwrap().push(call.target.clone());
-        tokio::time::sleep(Duration::from_millis([10, 500, 100_000][call.server])).await;
+        tokio::time::sleep(Duration::from_millis(self.delays_ms[call.server])).await;
         let chain = if call.server == 0 { &self.retired } else { &self.honest };
         let body = match call.target.strip_prefix("/v1/epochs?after=") {
             Some(epoch) => EpochProof::encode_all(&chain.trust.proofs()[epoch.parse::<usize>().unwrap()..]),
@@ -266,7 +267,16 @@ async fn besiege(retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3],
     let certifier = Arc::new(Certifier::new(&honest.network).unwrap());
     let targets = Arc::<Mutex<Vec<String>>>::default();
     let (began, home) = (Instant::now(), home.clone());
-    let siege = Siege { retired, honest, wall, began, targets: targets.clone(), certifier: certifier.clone(), home };
+    let siege = Siege {
+        retired,
+        honest,
+        wall,
+        began,
+        targets: targets.clone(),
+        certifier: certifier.clone(),
+        home,
+        delays_ms: [10, 500, 100_000],
+    };
     let client = LightClientOn::on(siege, certifier, 3, Limits::default());
     client.prefer(0);
     let ask = async || client.ask(&query()).await.unwrap().warrant.header.header().epoch;
@@ -301,6 +311,32 @@ async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
 #[tokio::test]
 async fn retired_stamps_cannot_freeze_a_client_for_more_than_a_day() {
     assert_eq!(besiege(chain(), 2 * DAY, &Home::default()).await, ([1; 3], 3));
+}
+
+/// A client asks for the addresses beside each request, until it has stored those of the newest committee.
+#[tokio::test]
+async fn a_client_on_a_slow_link_learns_the_addresses() {
+    let (honest, home) = (after_epochs(&[3]), Home::default());
+    let mut calls = Vec::new();
+    for delay_ms in [0, 2500, 0] {
+        let (certifier, targets) =
+            (Arc::new(Certifier::new(&honest.network).unwrap()), Arc::<Mutex<Vec<_>>>::default());
+        let siege = Siege {
+            retired: honest.clone(),
+            honest: honest.clone(),
+            wall: honest.header().time,
+            began: Instant::now(),
+            targets: targets.clone(),
+            certifier: certifier.clone(),
+            home: home.clone(),
+            delays_ms: [delay_ms; 3],
+        };
+        let client = LightClientOn::on(siege, certifier, 1, Limits::default());
+        client.recall().await.unwrap();
+        client.ask(&query()).await.unwrap();
+        calls.push(targets.lock().unwrap().len());
+    }
+    assert_eq!(calls, [1, 2, 1]);
 }
 
 #[test]

@@ -46,6 +46,9 @@ impl Platform for &World {
     }
 
     async fn call(&self, call: Call, _: &AtomicUsize) -> Result<Delivery, Fault> {
+        if call.target.starts_with("/v1/epochs") {
+            return Ok(Delivery { wire_bytes: 0, body: Default::default() });
+        }
         let is_liar = self.liars.contains(&call.server);
         let chain = &mut self.chains.borrow_mut()[usize::from(is_liar)];
         while chain.header().time.after(TestChain::BLOCK_INTERVAL + self.lag * u32::from(is_liar)) <= self.time() {

@@ -2,12 +2,13 @@
 
 use super::{Called, survey::WAIT_WHEN_BEHIND};
 use crate::{Accepted, Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
-use futures_util::future::join;
-use std::{sync::atomic::AtomicUsize, time::Duration};
+use futures_util::future::select;
+use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
 use troth_verify::Verified;
 
-/// The longest that a request waits for the validators' addresses.
+/// An answer waits for the validators' addresses this long, and so many times as long as it took itself, since the link may be slow.
 const ADDRESS_WAIT: Duration = Duration::from_secs(2);
+const ADDRESS_WAIT_IN_ANSWERS: u32 = 2;
 
 impl<D: Platform> LightClientOn<D> {
     /// Carries `task` to its end. Beside it, this reads the validators' addresses if they may have changed.
@@ -18,22 +19,30 @@ impl<D: Platform> LightClientOn<D> {
         heard: &AtomicUsize,
         buffers: &Buffers,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        let deadline = task.deadline();
+        let (began, deadline) = (self.now().steady, task.deadline());
         let answer = async {
             loop {
                 let accepted = self.exchange(&mut task, called, heard, buffers).await?;
                 let then = self.now();
                 if self.is_confirmed(&accepted.warrant, deadline).await? {
-                    return Ok((accepted, then));
+                    return Ok::<_, Error>((accepted, then));
                 }
                 task.begin_again(&self.client(), self.now());
             }
         };
-        let (answer, _): (Result<_, Error>, _) = join(answer, self.read_addresses(deadline)).await;
-        let (mut accepted, then) = answer?;
+        let (mut answer, mut reading) = (pin!(answer), Some(Box::pin(self.read_addresses(deadline))));
+        let (mut accepted, then) = poll_fn(|context| {
+            let polled = answer.as_mut().poll(context);
+            reading.take_if(|reading| reading.as_mut().poll(context).is_ready());
+            polled
+        })
+        .await?;
         // There may be no next request before the server that has just answered has moved too.
-        if self.client().has_heard_of_move() {
-            self.read_addresses(deadline).await;
+        let reading =
+            reading.or_else(|| self.client().has_heard_of_move().then(|| Box::pin(self.read_addresses(deadline))));
+        if let Some(reading) = reading {
+            let wait = ADDRESS_WAIT + ADDRESS_WAIT_IN_ANSWERS * then.steady.saturating_sub(began);
+            select(reading, pin!(self.platform.sleep_until(then.steady + wait))).await;
         }
         accepted.warrant.age += self.now().since(then);
         Ok(accepted)
@@ -43,10 +52,10 @@ impl<D: Platform> LightClientOn<D> {
     async fn read_addresses(&self, deadline: Duration) -> Option<()> {
         let (now, epoch) = (self.now(), self.client().certifier.trust().epoch());
         let query = self.client().address_query(now.steady)?;
-        let timeout = ADDRESS_WAIT.min(deadline.saturating_sub(now.steady));
+        let timeout = deadline.saturating_sub(now.steady);
         let mut task = RequestTask::within(timeout, query, &self.client(), now);
         let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
-        let found = Box::pin(self.exchange(&mut task, called, heard, &Buffers::default())).await.ok()?;
+        let found = self.exchange(&mut task, called, heard, &Buffers::default()).await.ok()?;
         self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()
     }
 

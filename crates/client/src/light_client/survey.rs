@@ -70,8 +70,8 @@ impl<D: Platform> LightClientOn<D> {
         let calls = async move {
             let (unread, mut calls, mut is_answered) = (&AtomicUsize::new(0), Vec::new(), false);
             for place in 0..places {
-                let urls = self.client().urls_of(place);
-                for url in urls {
+                for url in self.client().urls_of(place) {
+                    let url = url.map(String::from);
                     let call = Call::new(place, format!("/v1/epochs?after={epoch}"), Vec::new());
                     calls.push(Box::pin(
                         self.platform.call(Call { url, bytes_max: Reply::EPOCHS_BYTES_MAX, ..call }, unread),

@@ -108,6 +108,12 @@ pub struct Arriving {
 pub struct ServerStatus {
     #[serde(flatten)]
     pub versions: ServerVersions,
+    /// Releases up to 0.2.0 do not say.
+    #[serde(default)]
+    pub network: Option<troth_model::Hash>,
+    /// Its number in the committee, if it is a validator.
+    #[serde(default)]
+    pub server: Option<u16>,
     pub ready: bool,
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]

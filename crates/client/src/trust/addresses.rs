@@ -1,9 +1,9 @@
 //! The addresses that the chain lists for validators that have joined or moved.
 //!
 //! A client has a fixed number of *places*, one for each address that it was given, and the first belong to the validators of
-//! its `network.json` in order. A newcomer takes the place of a validator that has left. A validator that has stayed keeps its
-//! given address for as long as that answers, since it may be a proxy that the client is meant to use. Each failure switches a
-//! place between its two addresses. No answer depends on any of this.
+//! its `network.json` in order. A newcomer takes the place of a validator that has left, and any further ones share places. A
+//! validator that has stayed keeps its given address for as long as that answers, since it may be a proxy that the client is meant
+//! to use. Each failure switches a place to the next of its addresses. No answer depends on any of this.
 //!
 //! The table is read when a reply tells of a move, when the committee has changed, and when over f places are out of reach.
 
@@ -31,28 +31,15 @@ pub(crate) struct AddressBook {
 /// How one run has fared with the addresses.
 #[derive(Debug, Default)]
 pub(crate) struct Dialling {
-    /// The places that have been switched, and whether each now uses the chain's URL.
-    switched: Vec<(usize, bool)>,
-    /// The places that were called before any had replied.
-    tried: Vec<usize>,
+    /// The places that have been switched, and which of its addresses each now uses.
+    switched: Vec<(usize, usize)>,
+    /// How many calls were made before any had a reply.
+    first_calls: usize,
     unreachable: Vec<usize>,
     /// The height by which a validator has last moved, as the latest reply claims. It is `None` before the first reply.
     moved_at: Option<Height>,
     /// When the table was last asked for, and whether that failed.
     refreshed: Option<(Duration, bool)>,
-}
-
-impl Dialling {
-    fn choice(&self, place: usize) -> Option<bool> {
-        self.switched.iter().find(|(other, _)| *other == place).map(|&(_, uses_chain)| uses_chain)
-    }
-
-    fn choose(&mut self, place: usize, uses_chain: bool) {
-        match self.switched.iter_mut().find(|(other, _)| *other == place) {
-            Some(choice) => choice.1 = uses_chain,
-            None => self.switched.push((place, uses_chain)),
-        }
-    }
 }
 
 impl AddressBook {
@@ -68,68 +55,66 @@ impl AddressBook {
         digest(Domain::Checksum, &wire::encode(self))
     }
 
-    /// The chain's URL for `place`, and whether the validator that is `listed` there has left.
-    fn url_for(&self, place: usize, Committee(listed): &Committee) -> Option<(&String, bool)> {
-        let find = |key: &PublicKey| self.validators.iter().find(|(validator, _)| validator == key);
-        if let Some((_, url)) = find(listed.get(place)?) {
-            return Some((url.as_ref()?, false));
+    /// The addresses of one of so many `places`, in the order in which to try them. `None` is the one that the client was given.
+    fn urls_of(&self, place: usize, places: usize, Committee(listed): &Committee) -> Vec<Option<&str>> {
+        let listed = &listed[..listed.len().min(places)];
+        let has_left = |place: &usize| self.validators.iter().all(|(key, _)| *key != listed[*place]);
+        let (mut vacancies, mut shared) = ((0..listed.len()).filter(has_left), (0..places).cycle());
+        let mut urls = vec![None];
+        for (key, url) in self.validators.iter().filter(|(_, url)| url.is_some()) {
+            let own = listed.iter().position(|other| other == key);
+            let vacancy = if own.is_none() { vacancies.next() } else { None };
+            if own.or(vacancy).or_else(|| shared.next()) == Some(place) {
+                urls.insert(if vacancy.is_some() { 0 } else { urls.len() }, url.as_deref());
+            }
         }
-        let earlier_vacancies = listed[..place].iter().filter(|key| find(key).is_none()).count();
-        let newcomers = self.validators.iter().filter(|(key, _)| !listed.contains(key));
-        Some((newcomers.filter_map(|(_, url)| url.as_ref()).nth(earlier_vacancies)?, true))
+        urls
     }
 }
 
 impl Client {
-    /// The URL to call for `place`, if that is not the one which the client was given.
-    pub(crate) fn learnt_url(&self, place: usize) -> Option<String> {
-        let (url, has_left) = self.url_on_chain(place)?;
-        self.dialling.choice(place).unwrap_or(has_left).then(|| url.clone())
-    }
-
-    /// Both addresses of `place`. `None` stands for the one that the client was given.
-    pub(crate) fn urls_of(&self, place: usize) -> impl Iterator<Item = Option<String>> + use<> {
-        [None].into_iter().chain(self.url_on_chain(place).map(|(url, _)| Some(url.clone())))
-    }
-
-    fn url_on_chain(&self, place: usize) -> Option<(&String, bool)> {
+    /// See [`AddressBook::urls_of`].
+    pub(crate) fn urls_of(&self, place: usize) -> Vec<Option<&str>> {
         let (book, listed) = (&self.memory.addresses, self.certifier.listed());
         if !self.limits.learns_addresses || book.epoch < listed.epoch() {
-            return None;
+            return vec![None];
         }
-        book.url_for(place, listed.committee())
+        book.urls_of(place, self.selector.servers(), listed.committee())
     }
 
-    /// The same for a call that begins now.
+    /// The address for a call to `place` that begins now, with its number. It also says whether a call that gets no connection
+    /// there should go on to the next at once, which each place does one time in a run.
     ///
     /// Old addresses that drop packets would not fail before a short run's time is up. So until a run has had a reply, every second
-    /// place that it calls begins with the chain's URL.
-    pub(crate) fn dial(&mut self, place: usize) -> Option<String> {
-        if self.dialling.moved_at.is_none() && !self.dialling.tried.contains(&place) {
-            self.dialling.tried.push(place);
-            if self.dialling.tried.len().is_multiple_of(2) && self.has_untried_url(place) {
-                self.dialling.choose(place, true);
+    /// call begins with its place's second address.
+    pub(crate) fn dial(&mut self, place: usize) -> (Option<String>, usize, bool) {
+        if self.dialling.moved_at.is_none() && self.choice(place).is_none() && self.urls_of(place).len() > 1 {
+            self.dialling.first_calls += 1;
+            if self.dialling.first_calls.is_multiple_of(2) && self.urls_of(place)[0].is_none() {
+                self.dialling.switched.push((place, 1));
             }
         }
-        self.learnt_url(place)
+        let (urls, choice) = (self.urls_of(place), self.choice(place));
+        let number = choice.unwrap_or(0) % urls.len();
+        (urls[number].map(String::from), number, choice.is_none() && urls.len() > 1)
     }
 
-    /// Whether the chain has a URL for `place` that this run has had no reason to call yet.
-    pub(crate) fn has_untried_url(&self, place: usize) -> bool {
-        self.dialling.choice(place).is_none() && self.url_on_chain(place).is_some_and(|(_, has_left)| !has_left)
+    fn choice(&self, place: usize) -> Option<usize> {
+        self.dialling.switched.iter().find(|(other, _)| *other == place).map(|&(_, number)| number)
     }
 
     pub(crate) fn note_reply(&mut self, moved_at: Height) {
         self.dialling.moved_at = Some(moved_at);
     }
 
-    /// More than f unreachable places are more than faults explain. `is_learnt` says which address of `place` was called.
-    pub(crate) fn note_failed_call(&mut self, place: usize, is_learnt: bool, fault: &Fault) {
+    /// More than f unreachable places are more than faults explain. `number` says which address of `place` was called.
+    pub(crate) fn note_failed_call(&mut self, place: usize, number: usize, fault: &Fault) {
         let is_unreachable = matches!(fault, Fault::Unreachable(_) | Fault::NotConnected(_));
         if is_unreachable
             || matches!(fault, Fault::Silent | Fault::Dropped | Fault::Refused { status: 404 | 502 | 504, .. })
         {
-            self.dialling.choose(place, !is_learnt);
+            self.dialling.switched.retain(|(other, _)| *other != place);
+            self.dialling.switched.push((place, number + 1));
         }
         let unreachable = &mut self.dialling.unreachable;
         if is_unreachable && !unreachable.contains(&place) {
@@ -172,7 +157,10 @@ impl Client {
             let url = record.announcement.url.map(|url| url.trim_end_matches('/').into());
             validators.insert(validators.partition_point(|(key, _)| *key < record.key), (record.key, url));
         }
-        let Dialling { unreachable, refreshed, .. } = &mut self.dialling;
+        let Dialling { switched, unreachable, refreshed, .. } = &mut self.dialling;
+        if validators != self.memory.addresses.validators {
+            switched.clear();
+        }
         unreachable.clear();
         *refreshed = refreshed.map(|(at, _)| (at, false));
         self.memory.addresses =
@@ -185,10 +173,14 @@ fn newcomers_take_the_places_of_those_that_left() {
     let key = |n| PublicKey([n; 32]);
     let validators = [(1, None), (2, Some("http://new-2")), (5, Some("http://moved-5")), (8, Some("http://new-8"))];
     let validators = validators.map(|(n, url): (u8, Option<&str>)| (key(n), url.map(String::from))).into();
-    let (book, listed) =
+    let (mut book, listed) =
         (AddressBook { validators, ..AddressBook::default() }, Committee([1, 3, 5, 7].map(key).into()));
-    let urls = [0, 1, 2, 3, 4].map(|place| book.url_for(place, &listed).map(|(url, has_left)| (&**url, has_left)));
-    let expected =
-        [None, Some(("http://new-2", true)), Some(("http://moved-5", false)), Some(("http://new-8", true)), None];
-    assert_eq!(urls, expected);
+    let urls = |book: &AddressBook| {
+        let named = |place| Vec::from_iter(book.urls_of(place, 5, &listed).iter().map(|url| url.unwrap_or("given")));
+        [0, 1, 2, 3, 4].map(|place| named(place).join(" ").replace("http://", ""))
+    };
+    assert_eq!(urls(&book), ["given", "new-2 given", "given moved-5", "new-8 given", "given"]);
+
+    book.validators.extend([9, 10].map(|n| (key(n), Some(format!("http://new-{n}")))));
+    assert_eq!(urls(&book)[..2], ["given new-9", "new-2 given new-10"], "a committee that has grown is not all used");
 }

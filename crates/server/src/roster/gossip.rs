@@ -4,11 +4,19 @@
 //! Only a server that gets no headers gossips, or takes in what it is told. One whose chain runs answers, and learns from the chain.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::{join, join_all};
-use std::time::{Duration, UNIX_EPOCH};
-use tokio::time::{sleep, timeout};
-use troth_client::{Call, Servers};
-use troth_model::{EpochConfig, EpochProof, Malformed, Reply, SecretKey, Timestamp, wire};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join, join_all},
+    stream::FuturesUnordered,
+};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, UNIX_EPOCH},
+};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use troth_client::{Call, Fault, Servers};
+use troth_model::{EpochConfig, EpochProof, Malformed, Network, Reply, SecretKey, ServerAddress, Timestamp, wire};
+use troth_verify::Rejection;
 
 use super::{
     Known, Roster,
@@ -18,8 +26,10 @@ use super::{
 use crate::settings::Settings;
 
 const GOSSIP_EVERY: Duration = Duration::from_secs(1);
-const REPLY_WAIT: Duration = Duration::from_secs(3);
-/// In this time, a server that listens hears at least twice from each validator that is gossiping and can reach it.
+const EXCHANGE_TIME_MAX: Duration = Duration::from_secs(30);
+/// For a round that somebody waits for.
+const ROUND_TIME_MAX: Duration = Duration::from_secs(3);
+/// In this time, a server that listens hears from each validator that is gossiping and can reach it.
 pub const HEARING_TIME: Duration = Duration::from_secs(10);
 /// How often a server that gets no headers looks for the moves that its peers' chain has recorded.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
@@ -67,12 +77,22 @@ impl Roster {
             let is_validator = |(key, _): &(SecretKey, _)| recent_validators(&known.trust).contains(&key.public());
             known.is_still() && known.own.as_ref().is_some_and(is_validator)
         };
+        // Each address is called at its own pace, so a distant one gets its time and a silent one holds up no other.
         let gossip = async {
+            let (mut busy, mut exchanges, mut ticks) =
+                (BTreeSet::new(), FuturesUnordered::new(), interval(GOSSIP_EVERY));
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             loop {
-                if is_lost() {
-                    self.gossip().await;
+                tokio::select! {
+                    Some(url) = exchanges.next() => { busy.remove(&url); continue }
+                    _ = ticks.tick() => {}
                 }
-                sleep(GOSSIP_EVERY).await;
+                let Some(Ok(servers)) = is_lost().then(|| self.everyone()) else { continue };
+                for (server, url) in servers.urls().map(String::from).enumerate() {
+                    if busy.insert(url.clone()) {
+                        exchanges.push(timeout(EXCHANGE_TIME_MAX, self.exchange(servers.clone(), server)).map(|_| url));
+                    }
+                }
             }
         };
         let look_up = async {
@@ -88,24 +108,40 @@ impl Roster {
 
     /// Makes one exchange with every known address.
     pub(super) async fn gossip(&self) {
-        let Ok(servers) = &self.everyone() else { return };
-        let exchange = async |server| {
-            let their_epoch = self.exchange(servers, server, u64::MAX).await?;
-            if their_epoch < self.trust().epoch() {
-                self.exchange(servers, server, their_epoch).await?;
-            }
-            Some(())
-        };
-        join_all((0..servers.urls().len()).map(exchange)).await;
+        let Ok(servers) = self.everyone() else { return };
+        let exchanges = (0..servers.urls().len()).map(|server| self.exchange(servers.clone(), server));
+        drop(timeout(ROUND_TIME_MAX, join_all(exchanges)).await);
+    }
+
+    /// A folder from before TLS was turned on must be told too. Gossip is signed, so it may go over plain HTTP if TLS fails.
+    async fn exchange(&self, servers: Servers, server: usize) {
+        if let Err(Fault::Unreachable(_) | Fault::Dropped) = self.bring_up_to_date(&servers, server).await
+            && let Some(rest) = servers.urls().nth(server).and_then(|url| url.strip_prefix("https:"))
+            && let Ok(plain) = Servers::new(&Network {
+                servers: vec![ServerAddress { url: format!("http:{rest}") }],
+                ..self.network()
+            })
+        {
+            drop(self.bring_up_to_date(&plain, 0).await);
+        }
+    }
+
+    /// The first reply says which proofs `server` lacks, and a second call brings them.
+    async fn bring_up_to_date(&self, servers: &Servers, server: usize) -> Result<(), Fault> {
+        let their_epoch = self.tell(servers, server, u64::MAX).await?;
+        if their_epoch < self.trust().epoch() {
+            self.tell(servers, server, their_epoch).await?;
+        }
+        Ok(())
     }
 
     /// Sends the proofs from `epoch` on, and returns the newest epoch that `server` says it knows.
-    async fn exchange(&self, servers: &Servers, server: usize, epoch: u64) -> Option<u64> {
+    async fn tell(&self, servers: &Servers, server: usize, epoch: u64) -> Result<u64, Fault> {
         let ours = wire::encode(&self.known.borrow().gossip(epoch, now()));
         let call = Call { bytes_max: Gossip::BYTES_MAX, ..Call::new(server, "/v1/peers".into(), ours) };
-        let theirs = Gossip::decode(&timeout(REPLY_WAIT, servers.send(call)).await.ok()?.ok()?.body).ok()?;
+        let theirs = Gossip::decode(&servers.send(call).await?.body).map_err(Rejection::from)?;
         self.hear(&theirs, now());
-        Some(theirs.epoch)
+        Ok(theirs.epoch)
     }
 
     /// Takes in what a caller says, and returns the reply.

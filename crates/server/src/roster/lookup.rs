@@ -1,7 +1,7 @@
 //! Asks other servers for the proofs of later epochs, and for the addresses that the chain has recorded.
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 use tokio::time::{sleep, timeout};
 use troth_client::{Call, LightClient, Limits};
 use troth_model::{EpochProof, Height, Network, Reply, ServerAddress, ServerRecord, row};
@@ -13,13 +13,27 @@ use crate::Error;
 const PROOFS_WAIT: Duration = Duration::from_secs(2);
 const ADDRESSES_WAIT: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// Both waits double whenever over f validators are too slow for the first, since this server's own link is then the likely cause.
+const DOUBLINGS_MAX: u32 = 3;
+
+/// What came of asking every known address for proofs.
+#[derive(Default)]
+struct Round {
+    /// How many validators have said that they know of no later epoch.
+    denials: usize,
+    /// Whether a server has said that the chain holds a URL.
+    tells_of_move: bool,
+    /// Whether the next round will wait longer.
+    was_too_short: bool,
+}
 
 impl Roster {
     /// Asks every known address for later epochs, without waiting for the slowest f. It also reads the validators' addresses if there are any.
     pub async fn refresh(&self) {
         let epoch = self.trust().epoch();
-        self.ask_until_left(self.trust().committee().faults()).await;
-        let has_changed = self.lacks_url() || self.trust().committee() != self.trust().committee_of(epoch);
+        let round = self.ask_until_left(self.trust().committee().faults()).await;
+        let has_changed =
+            round.tells_of_move || self.lacks_url() || self.trust().committee() != self.trust().committee_of(epoch);
         // Servers that have restarted answer no query until the chain moves.
         if has_changed && self.read_addresses_of_any_age().await.is_err() {
             self.gossip().await;
@@ -41,26 +55,39 @@ impl Roster {
     }
 
     /// It stops waiting once all but `left` addresses have answered, or a later epoch is proven.
-    /// Returns how many validators have said that they know of no later epoch.
-    async fn ask_until_left(&self, left: usize) -> usize {
-        let (trust, Ok(servers)) = (self.trust(), self.everyone()) else { return 0 };
+    async fn ask_until_left(&self, left: usize) -> Round {
+        let (trust, Ok(servers)) = (self.trust(), self.everyone()) else { return Round::default() };
         let ask = async |server| {
             let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch()), Vec::new());
-            (server, timeout(PROOFS_WAIT, servers.send(Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call })).await)
+            let (moved_at, call) = (call.moved_at.clone(), Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call });
+            (server, timeout(self.patience(PROOFS_WAIT), servers.send(call)).await, moved_at.load(Ordering::Relaxed))
         };
         let mut replies = FuturesUnordered::from_iter((0..servers.urls().len()).map(ask));
-        let (enough, mut answered, mut denials) = (servers.urls().len().saturating_sub(left), 0, 0);
-        while let Some((server, reply)) = replies.next().await {
+        let (enough, mut answered, mut late, mut round) =
+            (servers.urls().len().saturating_sub(left), 0, 0, Round::default());
+        while let Some((server, reply, moved_at)) = replies.next().await {
+            let is_validator = server < trust.committee().0.len();
+            late += usize::from(is_validator && reply.is_err());
             if let Ok(Ok(reply)) = reply {
                 self.follow(&EpochProof::decode_all(&reply.body).unwrap_or_default());
                 answered += 1;
-                denials += usize::from(reply.body.is_empty() && server < trust.committee().0.len());
+                round.denials += usize::from(is_validator && reply.body.is_empty());
+                round.tells_of_move |= moved_at > 0;
             }
             if answered >= enough || self.trust().epoch() > trust.epoch() {
-                break;
+                return round;
             }
         }
-        denials
+        self.known.send_if_modified(|known| {
+            round.was_too_short = late > trust.committee().faults() && known.doublings < DOUBLINGS_MAX;
+            known.doublings += u32::from(round.was_too_short);
+            false
+        });
+        round
+    }
+
+    fn patience(&self, least: Duration) -> Duration {
+        least * (1 << self.known.borrow().doublings)
     }
 
     /// The chain may be standing still, so a header of any age will do.
@@ -71,7 +98,7 @@ impl Roster {
     /// Reads the validators' rows of `troth_servers` by a verified query.
     async fn read_addresses(&self, limits: Limits) -> Result<(), Error> {
         let (servers, failed) = (self.everyone()?, |error: troth_client::Error| Error::Unanswered(error.to_string()));
-        let limits = Limits { timeout: ADDRESSES_WAIT, learns_addresses: false, ..limits };
+        let limits = Limits { timeout: self.patience(ADDRESSES_WAIT), learns_addresses: false, ..limits };
         let light_client = LightClient::new(&servers, limits);
         light_client.header(Height(0)).await.map_err(failed)?;
         let (trust, mut records) = (servers.certifier().trust(), Vec::new());
@@ -95,8 +122,8 @@ impl Roster {
     async fn find_present(&self) -> Result<(), Error> {
         loop {
             let trust = self.trust();
-            let denials = self.ask_until_left(0).await;
-            if self.trust().epoch() > trust.epoch() {
+            let Round { denials, was_too_short, .. } = self.ask_until_left(0).await;
+            if was_too_short || self.trust().epoch() > trust.epoch() {
                 continue;
             }
             let (asked, dated) = (self.network().servers, self.read_addresses(Limits::default()).await);
@@ -125,7 +152,7 @@ pub async fn updated_network(file: &Network, may_be_outdated: bool) -> Result<Ne
     }
 }
 
-/// The same, for a caller that must go on even if no server answers. It asks for addresses only if the committee has changed.
+/// The same, for a caller that must go on even if no server answers. It asks for addresses only if validators have changed or moved.
 pub async fn network_of_newest_committee(file: &Network) -> Result<Network, Error> {
     let roster = Roster::in_memory(file)?;
     roster.refresh().await;

@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use troth_testkit::TestChain;
 
 use super::*;
@@ -48,4 +50,61 @@ fn a_leaver_is_not_dialled_at_the_address_that_its_successor_has() {
     tell(&roster_at(&chain, &key, &format!("host{leaver}")), &roster);
     let there = roster.peers(&founders).into_iter().filter(|(_, address)| address.as_ref() == Some(&founders[leaver]));
     assert_eq!(Vec::from_iter(there.map(|(key, _)| key)), [key.public()]);
+}
+
+#[test]
+fn a_url_from_before_tls_does_not_replace_the_same_address_with_it() {
+    let chain = TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
+    let servers = Vec::from_iter((0..12).map(|n| ServerAddress { url: format!("https://host{n}") }));
+    let roster = Roster::in_memory(&Network { servers: servers.clone(), ..chain.network.clone() }).unwrap();
+    let key = chain.trust.committee().0[0];
+    roster.note(vec![Announced { key, at: 1, url: Some("http://host0".into()), peer: None }]);
+    assert_eq!(roster.network().servers, servers);
+}
+
+/// Starts a server of plain HTTP that sends `body` after `delay`, whatever it is asked, and returns its address.
+async fn serve(body: Vec<u8>, delay: Duration) -> SocketAddr {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let reply = [format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len()).into_bytes(), body].concat();
+    tokio::spawn(async move {
+        loop {
+            let (mut stream, reply) = (listener.accept().await.unwrap().0, reply.clone());
+            tokio::spawn(async move {
+                drop(stream.read(&mut [0; 8192]).await);
+                tokio::time::sleep(delay).await;
+                stream.write_all(&reply).await
+            });
+        }
+    });
+    address
+}
+
+fn roster_of_url(chain: &TestChain, url: String) -> Roster {
+    Roster::in_memory(&Network { servers: vec![ServerAddress { url }; 12], ..chain.network.clone() }).unwrap()
+}
+
+#[tokio::test]
+async fn peers_that_take_three_seconds_to_reply_are_heard_in_the_end() {
+    let (chain, _) = after_replacement();
+    let address = serve(EpochProof::encode_all(chain.trust.proofs()), Duration::from_secs(3)).await;
+    let roster = roster_of_url(&chain, format!("http://{address}"));
+    for _ in 0..4 {
+        if roster.trust().epoch() == 0 {
+            roster.ask_for_proofs().await;
+        }
+    }
+    assert_eq!(roster.trust().epoch(), 1);
+}
+
+#[tokio::test]
+async fn gossip_reaches_a_folder_from_before_tls() {
+    let (chain, key) = after_replacement();
+    let reply = roster_at(&chain, &key, "new").known.borrow().gossip(0, gossip::now());
+    let address = serve(troth_model::wire::encode(&reply), Duration::ZERO).await;
+    let roster = roster_of_url(&chain, format!("https://{address}"));
+    for _ in 0..10 {
+        roster.gossip().await;
+    }
+    assert_eq!(roster.trust().epoch(), 1);
 }

@@ -106,6 +106,9 @@ impl Platform for Link {
     }
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        if call.target.starts_with("/v1/epochs") {
+            return Ok(Delivery { wire_bytes: 0, body: Default::default() });
+        }
         let network = &self.0;
         network.state.calls.update(|calls| calls + 1);
         let Some(latency) = (network.latency)(call.server) else { return std::future::pending().await };

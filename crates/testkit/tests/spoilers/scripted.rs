@@ -137,6 +137,9 @@ impl Platform for Link<'_> {
     }
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        if call.target.starts_with("/v1/epochs") {
+            return Ok(Delivery { wire_bytes: 0, body: Default::default() });
+        }
         let (stage, called) = (&self.0, self.0.elapsed());
         let request = Request::decode(&call.body).expect("it is a query");
         let Response { takes, body, wire_bytes } = stage.serve.borrow_mut()(call.server, &request, called);

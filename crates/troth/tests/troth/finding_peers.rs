@@ -166,3 +166,19 @@ fn an_export_fails_rather_than_write_a_committee_that_may_have_retired() {
     site.run(&export).expect_complaint(&["cannot tell who the validators are today"]);
     assert!(site.run(&[&export[..], &["--allow-outdated"]].concat()).stdout.contains("\"epochs\""));
 }
+
+#[test]
+fn the_status_finds_a_validator_that_has_moved_and_counts_no_server_of_another_network() {
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    relocate(&site, 3, 13);
+    site.serve(3);
+    until_voting(&site, 13);
+    let status = |file| site.run(&["status", "--network", file]);
+    until("the status has the new URL", || status("net/network.json").stdout.contains(&url(&site, 13)));
+
+    let other = troth_model::Network { servers: site.network().servers, ..Site::openhand(4).network() };
+    site.write("other.json", serde_json::to_string(&other).unwrap());
+    let shown = status("other.json");
+    assert!(shown.code != 0 && shown.stdout.contains("belongs to network"), "{}", shown.stdout);
+}
