@@ -8,6 +8,7 @@
 
 **Fix.** A client without a header, or whose header is over a day old, surveys all its addresses beside its first request, and judges no reply until all have answered or 2 s have passed (`light_client/survey.rs`).
 No header is stored before that, so the stored header is the record of the survey, and the home's format is unchanged. Requests that overlap share one survey.
+An independent review found that this survey at first counted as the one of 5 s after an old time reading, and that one whose packets were all dropped counted too. Neither does now.
 
 **Cheaper forms that were weighed.** Stopping at a quorum's answers fails, since the forgers may hold a quorum of the addresses. Counting a new client's sleep from its file's last boundary, as the first survey did, fails in the very case that was shown.
 Surveying without waiting finds the forgery after the answer was shown. What was kept: the survey adds no round trip, a refused connection costs no wait, and a client with one address makes none.

@@ -10,6 +10,7 @@
 Pushing alone leaves a race, since four founders that all answer each other begin within a second. So a folder that was vouched for despite lost votes listens for 10 s before it takes part.
 
 Proofs are public, so a stranger could push those of a history that the operators have given up on purpose. They therefore count only beside a fresh signature of a validator that they name, and only at a server that gets no headers.
+At first that signature covered only the addresses. An independent review replayed one beside old proofs, and stopped a restart. It now covers the proofs, and strangers get none.
 
 **Tests.** `finding_peers::a_restart_from_old_copies_goes_on_from_an_intact_newcomer`, and `roster::tests::pushed_proofs_count_only_from_a_validator_and_only_during_a_standstill`.
 

@@ -262,6 +262,10 @@ impl Platform for Siege {
 /// Returns the epochs of the headers that a client accepts `sleep` after the founding, for two requests at once and a later one.
 /// It also returns how many surveying calls it made.
 async fn besiege(retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3], usize) {
+    besiege_at_distance(500, retired, sleep, home).await
+}
+
+async fn besiege_at_distance(honest_ms: u64, retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3], usize) {
     let (mut honest, wall) = (after_epochs(&[12]), TestChain::FOUNDED.after(sleep));
     honest.commit_at(wall.after(Duration::from_secs(1)), &[]);
     let certifier = Arc::new(Certifier::new(&honest.network).unwrap());
@@ -275,7 +279,7 @@ async fn besiege(retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3],
         targets: targets.clone(),
         certifier: certifier.clone(),
         home,
-        delays_ms: [10, 500, 100_000],
+        delays_ms: [10, honest_ms, 100_000],
     };
     let client = LightClientOn::on(siege, certifier, 3, Limits::default());
     client.prefer(0);
@@ -311,6 +315,7 @@ async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
 #[tokio::test]
 async fn retired_stamps_cannot_freeze_a_client_for_more_than_a_day() {
     assert_eq!(besiege(chain(), 2 * DAY, &Home::default()).await, ([1; 3], 3));
+    assert_eq!(besiege_at_distance(3000, chain(), 2 * DAY, &Home::default()).await.0, [1; 3]);
 }
 
 /// A client asks for the addresses beside each request, until it has stored those of the newest committee.

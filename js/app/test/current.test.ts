@@ -7,7 +7,7 @@ import { funds } from "./sample";
 test("a lie is shown with the server that told it, and the answer comes from another", async ({ page, context }) => {
   const liar = network("net/liars.json").servers[0]?.url ?? "";
   // The phone draws a server at random, so the honest ones are late until the liar has had its say.
-  const told = page.waitForEvent("requestfinished", (request) => request.url().startsWith(liar));
+  const told = page.waitForEvent("requestfinished", (request) => request.url().startsWith(`${liar}/v1/query`));
   await context.route("**/v1/query*", async (route) => {
     if (!route.request().url().startsWith(liar)) await told;
     await route.continue();

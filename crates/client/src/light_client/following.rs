@@ -1,6 +1,6 @@
 //! What a client does beside its requests to keep up with the network's committee.
 
-use super::{Called, survey::WAIT_WHEN_BEHIND};
+use super::Called;
 use crate::{Accepted, Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
 use futures_util::future::select;
 use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
@@ -61,10 +61,10 @@ impl<D: Platform> LightClientOn<D> {
 
     /// With f + 1 retired keys, a liar can show an old header with a time reading to match. Only the wall clock would tell.
     async fn is_confirmed(&self, Warrant { header, age, .. }: &Warrant, deadline: Duration) -> Result<bool, Error> {
-        if !self.client().needs_survey(Some(header.header().time.after(*age)), self.now()) {
+        if !self.client().needs_survey(header.header().time.after(*age), self.now()) {
             return Ok(true);
         }
-        self.finish_survey(self.survey(WAIT_WHEN_BEHIND, deadline)).await;
+        self.survey_at_length(deadline).await;
         self.at_home(deadline, |_| ()).await?;
         let client = self.client();
         match client.memory.fork() {

@@ -20,7 +20,7 @@ use troth_model::{Reply, Timestamp};
 const BEHIND_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long silent addresses are awaited by a client that is new or has slept, and by one that was told a time long past.
 const WAIT_AFTER_SLEEP: Duration = Duration::from_secs(2);
-pub(super) const WAIT_WHEN_BEHIND: Duration = Duration::from_secs(5);
+const WAIT_WHEN_BEHIND: Duration = Duration::from_secs(5);
 /// A device whose clock is wrong would otherwise survey at every request.
 const SURVEY_PAUSE: Duration = Duration::from_secs(60 * 60);
 /// How often a request looks whether another's survey is over.
@@ -38,7 +38,7 @@ impl<D: Platform> LightClientOn<D> {
 
     /// Returns once a reply may be judged. A request passes its `own` survey, unless that has ended.
     pub(super) async fn await_survey(&self, own: Option<Survey<impl Future<Output = ()>>>, deadline: Duration) {
-        if let Some(survey) = own {
+        if let Some(survey) = own.filter(|(_, until)| self.now().steady < *until) {
             return self.finish_survey(survey).await;
         }
         // The other request may be dropped, and a survey that was made offline counts for nothing.
@@ -53,7 +53,13 @@ impl<D: Platform> LightClientOn<D> {
         }
     }
 
-    pub(super) async fn finish_survey(&self, (calls, until): Survey<impl Future<Output = ()>>) {
+    /// For a client that [was told a time long past](Client::needs_survey).
+    pub(super) async fn survey_at_length(&self, deadline: Duration) {
+        self.finish_survey(self.survey(WAIT_WHEN_BEHIND, deadline)).await;
+        *self.client().surveyed_at_length() = Some(self.now().wall);
+    }
+
+    async fn finish_survey(&self, (calls, until): Survey<impl Future<Output = ()>>) {
         select(calls, pin!(self.platform.sleep_until(until))).await;
         *self.client().surveyed() = Some(self.now().wall);
     }
@@ -105,17 +111,21 @@ impl<D: Platform> LightClientOn<D> {
     fn has_slept(&self) -> bool {
         let (now, client) = (self.now(), self.client());
         let known = client.memory.newest.as_ref().map(|newest| newest.header().time).max(*client.surveyed());
-        client.selector.servers() > 1 && client.needs_survey(known, now)
+        client.selector.servers() > 1
+            && !client.limits.undated
+            && known.is_none_or(|time| now.wall.since(time) > BEHIND_MAX)
     }
 }
 
 impl Client {
-    /// `time` is the latest that the client knows the network to have reached.
-    pub(super) fn needs_survey(&self, time: Option<Timestamp>, now: Now) -> bool {
+    /// Whether a reading of `time` calls for the longer survey. A short one that came before it may have missed a slow address.
+    pub(super) fn needs_survey(&self, time: Timestamp, now: Now) -> bool {
         let is_recent = |at: Timestamp| now.wall.since(at).max(at.since(now.wall)) < SURVEY_PAUSE;
-        time.is_none_or(|time| now.wall.since(time) > BEHIND_MAX)
-            && !self.limits.undated
-            && !self.surveyed().is_some_and(is_recent)
+        now.wall.since(time) > BEHIND_MAX && !self.limits.undated && !self.surveyed_at_length().is_some_and(is_recent)
+    }
+
+    fn surveyed_at_length(&self) -> MutexGuard<'_, Option<Timestamp>> {
+        self.certifier.surveyed_at_length.lock().expect("nothing panics under this lock")
     }
 
     fn surveyed(&self) -> MutexGuard<'_, Option<Timestamp>> {

@@ -21,6 +21,8 @@ pub struct Certifier {
     newest: RwLock<Arc<TrustAnchor>>,
     /// When a client last asked all its addresses for proofs of epochs, by the wall clock.
     pub(crate) surveyed: Mutex<Option<Timestamp>>,
+    /// The same, but only counting the times when it gave them the longer wait.
+    pub(crate) surveyed_at_length: Mutex<Option<Timestamp>>,
     recent: [RwLock<Option<CertifiedHeader>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
     notes: [RwLock<Option<BacklogNote>>; NOTES],
@@ -31,7 +33,15 @@ impl Certifier {
         let (recent, batches) = ([const { RwLock::new(None) }; RECENT], [const { RwLock::new(None) }; BATCHES]);
         let (listed, notes) = (TrustAnchor::new(network)?, [const { RwLock::new(None) }; NOTES]);
         let newest = RwLock::new(listed.clone().into());
-        Ok(Self { listed, newest, surveyed: Mutex::new(None), recent, batches, notes })
+        Ok(Self {
+            listed,
+            newest,
+            surveyed: Mutex::new(None),
+            surveyed_at_length: Mutex::new(None),
+            recent,
+            batches,
+            notes,
+        })
     }
 
     /// The anchor of the newest epoch that any of its clients knows.

@@ -15,7 +15,9 @@ use std::{
 };
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use troth_client::{Call, Fault, Servers};
-use troth_model::{EpochConfig, EpochProof, Malformed, Network, Reply, SecretKey, ServerAddress, Timestamp, wire};
+use troth_model::{
+    EpochConfig, EpochProof, Hash, Malformed, Network, Reply, SecretKey, ServerAddress, Signature, Timestamp, wire,
+};
 use troth_verify::Rejection;
 
 use super::{
@@ -40,9 +42,9 @@ pub struct Gossip {
     /// The newest epoch whose committee the sender knows.
     epoch: u64,
     /// The encoded proofs that the recipient is known to lack.
-    proofs: Vec<u8>,
-    /// A mirror or a command has none.
-    sender: Option<Hint>,
+    pub(super) proofs: Vec<u8>,
+    /// The sender's own hint, and its signature on `proofs`. A mirror or a command has none.
+    sender: Option<(Hint, Signature)>,
     others: Vec<Hint>,
 }
 
@@ -149,8 +151,9 @@ impl Roster {
         let is_validator = self.hear(theirs, now());
         let mut ours = self.known.borrow().gossip(theirs.epoch, now());
         if !is_validator {
+            // A stranger gets no signature with which it could pass for this server.
+            ours.others.splice(..0, ours.sender.take().map(|(hint, _)| hint));
             // Advertised addresses are public, but the founders' may be those of a private network.
-            ours.sender.take_if(|hint| !hint.addresses.are_advertised);
             ours.others.retain(|hint| hint.addresses.are_advertised);
         }
         ours
@@ -160,15 +163,18 @@ impl Roster {
     ///
     /// Proofs count only from such a one. They are public, so anyone else could push those of a history that the operators have
     /// given up, and so keep a network from starting again.
-    fn hear(&self, Gossip { proofs, sender, others, .. }: &Gossip, now: Timestamp) -> bool {
+    fn hear(&self, Gossip { proofs: encoded, sender, others, .. }: &Gossip, now: Timestamp) -> bool {
         let (trust, is_still) = (self.trust(), self.known.borrow().is_still());
-        let proofs = if is_still { EpochProof::decode_all(proofs).unwrap_or_default() } else { Vec::new() };
+        let proofs = if is_still { EpochProof::decode_all(encoded).unwrap_or_default() } else { Vec::new() };
         let followed = (!proofs.is_empty()).then(|| trust.follow(&proofs).ok()).flatten();
         let mut unheard = recent_validators(followed.as_ref().unwrap_or(&trust));
         // Each validator's key is tried once, which bounds the work.
         let mut is_valid =
             |hint: &&Hint| unheard.extract_if(.., |key| *key == hint.key).count() > 0 && hint.is_valid(trust.id(), now);
-        let sender = sender.as_ref().filter(&mut is_valid);
+        let sender = sender.as_ref().filter(|(hint, signature)| {
+            is_valid(&hint) && hint.key.signed(&vouching(trust.id(), hint, encoded), signature)
+        });
+        let sender = sender.map(|(hint, _)| hint);
         if is_still {
             let hints = Vec::from_iter(sender.into_iter().chain(others.iter().filter(is_valid)));
             // The addresses come first, so that a newcomer is never seen without one.
@@ -184,10 +190,16 @@ impl Roster {
 impl Known {
     pub(super) fn gossip(&self, their_epoch: u64, now: Timestamp) -> Gossip {
         let lacking = self.trust.proofs().iter().skip_while(|proof| proof.header.epoch < their_epoch);
+        let (network, proofs) = (self.trust.id(), Reply::fit_epochs(lacking));
+        let sender = self.own.as_ref().map(|(key, own)| {
+            let hint = Hint::sign(network, key, own.clone(), now);
+            let signature = key.sign(&vouching(network, &hint, &proofs));
+            (hint, signature)
+        });
         Gossip {
             epoch: self.trust.epoch(),
-            proofs: Reply::fit_epochs(lacking),
-            sender: self.own.as_ref().map(|(key, own)| Hint::sign(self.trust.id(), key, own.clone(), now)),
+            proofs,
+            sender,
             others: self.hints.fresh(now).take(EpochConfig::SERVERS_MAX).cloned().collect(),
         }
     }
@@ -198,6 +210,10 @@ impl Known {
             *are_advertised && self.announced(hint.key).is_some_and(|one| (&one.url, &one.peer) == (url, peer));
         self.hints.insert(hint.clone(), is_on_chain)
     }
+}
+
+fn vouching(network: Hash, sender: &Hint, proofs: &[u8]) -> Vec<u8> {
+    wire::encode(&(*b"troth gossip ", network, sender, proofs))
 }
 
 pub(super) fn now() -> Timestamp {

@@ -34,6 +34,11 @@ fn pushed_proofs_count_only_from_a_validator_and_only_during_a_standstill() {
     running.known.send_if_modified(|known| known.note_header(Instant::now() + ANNOUNCING_TIME));
     tell(&stranger, &still);
     tell(&newcomer, &running);
+    // Nor can a stranger pass on a validator's reply, or add the proofs to a call that had none.
+    still.answer(&newcomer.answer(&running.known.borrow().gossip(0, gossip::now())));
+    let mut overheard = newcomer.known.borrow().gossip(1, gossip::now());
+    overheard.proofs = EpochProof::encode_all(chain.trust.proofs());
+    still.answer(&overheard);
     assert_eq!((still.trust().epoch(), running.trust().epoch()), (0, 0));
     tell(&newcomer, &still);
     assert_eq!(still.trust().epoch(), 1);
