@@ -90,8 +90,10 @@ impl Roster {
                     _ = ticks.tick() => {}
                 }
                 let Some(Ok(servers)) = is_lost().then(|| self.everyone()) else { continue };
+                let own = self.known.borrow().own.as_ref().map(|(key, _)| key.public());
+                let own = servers.certifier().listed().committee().0.iter().position(|&key| Some(key) == own);
                 for (server, url) in servers.urls().map(String::from).enumerate() {
-                    if busy.insert(url.clone()) {
+                    if Some(server) != own && busy.insert(url.clone()) {
                         exchanges.push(timeout(EXCHANGE_TIME_MAX, self.exchange(servers.clone(), server)).map(|_| url));
                     }
                 }
