@@ -321,9 +321,18 @@ async fn retired_stamps_cannot_freeze_a_client_for_more_than_a_day() {
 /// A client asks for the addresses beside each request, until it has stored those of the newest committee.
 #[tokio::test]
 async fn a_client_on_a_slow_link_learns_the_addresses() {
-    let (honest, home) = (after_epochs(&[3]), Home::default());
-    let mut calls = Vec::new();
-    for delay_ms in [0, 2500, 0] {
+    let (catalogue, store) =
+        (troth_sql::Schema::new().finish().with_quotas_and_governance(), troth_trie::MemoryStore::default());
+    let mut honest = TestChain::found(catalogue, Arc::new(store), &std::env::temp_dir(), 64 << 20, |genesis| {
+        genesis.add_quotas(|_| troth_model::Quota::UNREACHABLE)
+    })
+    .unwrap();
+    honest.end_epoch(3);
+    honest.commit(&[]);
+    let mut earlier_run = client_at(&honest);
+    earlier_run.ask_of(query(), &honest).unwrap();
+    let (home, mut calls) = (Home::new(Some(earlier_run.stored()).into()), Vec::new());
+    for delay_ms in [2500, 0] {
         let (certifier, targets) =
             (Arc::new(Certifier::new(&honest.network).unwrap()), Arc::<Mutex<Vec<_>>>::default());
         let siege = Siege {
@@ -341,7 +350,7 @@ async fn a_client_on_a_slow_link_learns_the_addresses() {
         client.ask(&query()).await.unwrap();
         calls.push(targets.lock().unwrap().len());
     }
-    assert_eq!(calls, [1, 2, 1]);
+    assert_eq!(calls, [2, 1]);
 }
 
 #[test]
