@@ -10,9 +10,12 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
+    time::Duration,
 };
 use troth_client::{Change, Error, LightClient, Limits, Subscription, Unsent};
 use troth_model::{Datum, Height};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(
@@ -49,10 +52,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
     let cursor = args.cursor.as_deref();
     let after = cursor.map(read_cursor).transpose()?.flatten().or(args.after).map(Height);
-    let mut subscription = match light_client.watch(&args.sql, &[], after).await {
-        Ok(subscription) => subscription,
-        Err(Unsent::Unanswered(error)) => return Ok(error.into()),
-        Err(invalid) => return Ok(Report::invalid(invalid.to_string())),
+    let mut has_waited = false;
+    let mut subscription = loop {
+        match light_client.watch(&args.sql, &[], after).await {
+            Ok(subscription) => break subscription,
+            Err(Unsent::Unanswered(error)) if is_outage(&error) => {
+                // A height that the chain has not reached, such as another network's, is no outage.
+                if after.is_some() && light_client.refresh_catalogue().await.is_ok_and(|present| Some(present) < after)
+                {
+                    return Ok(error.into());
+                }
+                if !std::mem::replace(&mut has_waited, true) {
+                    show::note(&format!("Waiting for a server: {error}"));
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            Err(Unsent::Unanswered(error)) => return Ok(error.into()),
+            Err(invalid) => return Ok(Report::invalid(invalid.to_string())),
+        }
     };
     let keep = |height| cursor.map_or(Ok(()), |path| write_cursor(path, height));
     keep(subscription.height())?;
@@ -62,7 +79,7 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
         match light_client.poll(&mut subscription).await {
             Ok(()) if std::mem::take(&mut is_cut_off) => show::note("Servers answer again, and nothing was missed."),
             Ok(()) => {}
-            Err(error @ (Error::Timeout(_) | Error::Stalled(_) | Error::Refused(_))) => {
+            Err(error) if is_outage(&error) => {
                 if !std::mem::replace(&mut is_cut_off, true) {
                     show::note(&format!("Nothing is proven after height {}: {error}", subscription.height()));
                 }
@@ -74,6 +91,10 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
             keep(subscription.height())?;
         }
     }
+}
+
+fn is_outage(error: &Error) -> bool {
+    matches!(error, Error::Timeout(_) | Error::Stalled(_) | Error::Refused(_))
 }
 
 fn print(change: &Change, subscription: &Subscription, format: Format) -> io::Result<()> {

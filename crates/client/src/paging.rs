@@ -12,11 +12,12 @@
 //! All attempts share one budget of memory. Past it, the largest are dropped, except for the leading one.
 //!
 //! [`byte_budget`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`time_budget`]
-//! says how long the whole answer may take.
+//! says how long the whole answer may take. [`replanning`] follows a change of the schema.
 
 mod byte_budget;
 mod planned_write;
 mod progress;
+mod replanning;
 mod requests;
 mod time_budget;
 
@@ -27,7 +28,7 @@ pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use time_budget::TimeBudget;
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
-use troth_sql::{Command, Heading, Plan};
+use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Handover, ScanResults, Verified};
 
 /// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
@@ -65,8 +66,10 @@ pub struct PagedQuery {
     age_max: Option<Duration>,
     /// Whether the shared state has passed that age.
     is_too_old: bool,
-    /// See [`Self::following_schema`]. It is taken by the first reply.
-    sql: Option<(String, Vec<Datum>)>,
+    /// See [`Self::with_fixed_columns`].
+    has_fixed_columns: bool,
+    /// Present in a transaction.
+    earlier_writes: Option<Vec<Statement>>,
     /// Present if it is asked for a write.
     write: Option<Box<planned_write::PlannedWrite>>,
 }
@@ -85,6 +88,8 @@ struct Attempt {
     answer: Answer,
     /// The date of the first page's header. Later pages show the same height, however new their own.
     dated: Option<Timestamp>,
+    /// The catalogue under that header.
+    catalogue: Option<Arc<Catalogue>>,
     /// Those since the shared state.
     replies: Vec<KeptReply>,
     /// Roughly the memory that it takes.
@@ -134,7 +139,7 @@ impl PagedQuery {
 
     fn of(answer: Answer) -> Self {
         Self {
-            shared: Attempt { answer, dated: None, replies: Vec::new(), bytes: 0 }.into(),
+            shared: Attempt { answer, dated: None, catalogue: None, replies: Vec::new(), bytes: 0 }.into(),
             attempts: Vec::new(),
             shares: ByteBudget::default(),
             time: TimeBudget::default(),
@@ -148,7 +153,8 @@ impl PagedQuery {
             spool: None,
             age_max: None,
             is_too_old: false,
-            sql: None,
+            has_fixed_columns: false,
+            earlier_writes: None,
             write: None,
         }
     }
@@ -161,7 +167,7 @@ impl PagedQuery {
         catalogue: &Catalogue,
     ) -> Result<Self, AnswerError> {
         let reading = Self::of(Arc::unwrap_or_clone(self.shared).answer.in_transaction(writes, catalogue)?);
-        Ok(height.into_iter().fold(reading, Self::pinned_at))
+        Ok(height.into_iter().fold(Self { earlier_writes: Some(writes.into()), ..reading }, Self::pinned_at))
     }
 
     /// Reads at `height`, unless the query names a moment itself.
@@ -170,14 +176,6 @@ impl PagedQuery {
         let shared = Arc::unwrap_or_clone(self.shared);
         self.shared = Attempt { answer: shared.answer.pinned_at(height), ..shared }.into();
         self
-    }
-
-    /// Has the query planned again from its text if the first reply shows that one of its tables has gained a column,
-    /// or an enumeration that it reads as text a label.
-    /// [`Self::columns`] is then final only once a page has come. Without this, the answer keeps the columns of its plan.
-    #[must_use]
-    pub fn following_schema(self, sql: &str, parameters: &[Datum]) -> Self {
-        Self { sql: self.write.is_none().then(|| (sql.into(), parameters.into())), ..self }
     }
 
     /// From now on its pages come with their replies, as evidence for anyone who has the network's file.
@@ -248,23 +246,14 @@ impl PagedQuery {
 
     /// Adds a reply that was awaited `during` that time.
     fn add(&mut self, mut reply: Accepted<Verified<ScanResults>>, during: Range<Duration>) -> Result<(), AnswerError> {
-        if let Some((sql, parameters)) = self.sql.take()
-            && self.shared.answer.is_outdated_by(&reply.catalogue)
-        {
-            let Ok(Command::Select(plan) | Command::Explain(plan)) =
-                troth_sql::parse(&sql, &parameters, &reply.catalogue)
-            else {
-                return Err(AnswerError::SchemaChanged);
-            };
-            let answer = self.shared.answer.replanned(plan, &reply.catalogue)?;
-            let is_of_use = answer.next_query() == Some(&reply.value.asked);
-            Arc::make_mut(&mut self.shared).answer = answer;
-            if !is_of_use {
-                self.sql = Some((sql, parameters));
+        let server = reply.warrant.server;
+        if self.shared.dated.is_none() && self.attempt_of(server).is_none_or(|own| own.dated.is_none()) {
+            self.follow_catalogue(&reply.catalogue)?;
+            if self.shared.answer.next_query() != Some(&reply.value.asked) {
+                self.page.failures.append(&mut reply.warrant.failures);
                 return Ok(());
             }
         }
-        let server = reply.warrant.server;
         let timing = self.time.end_page(&reply, during);
         self.shares.record(&reply, timing);
 
@@ -272,7 +261,11 @@ impl PagedQuery {
         // Even a reply with no cursor needs an attempt. It may be too large only because its server did not cut it.
         let attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
         let mut attempt = Arc::unwrap_or_clone(attempt);
-        attempt.answer.follow_labels(&reply.catalogue)?;
+        // An outdated attempt may have begun under a later catalogue, but it adds no row.
+        if !self.shares.is_outdated(server) {
+            attempt.answer.follow_labels(&reply.catalogue)?;
+        }
+        attempt.catalogue.get_or_insert_with(|| reply.catalogue.clone());
         let time = reply.warrant.header.header().time;
         reply.warrant.age += time.since(*attempt.dated.get_or_insert(time));
         let (height, age) = (reply.value.as_of, reply.warrant.age);

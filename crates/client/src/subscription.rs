@@ -7,10 +7,11 @@
 use crate::{Error, Invalid, LightClientOn, PagedQuery, Platform, Unsent, Warrant};
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 use troth_model::{Catalogue, Datum, Height, Moment, Version};
-use troth_sql::{ChangePlan, Command, Heading, Plan, Unwatchable};
+use troth_sql::{ChangePlan, Command, Heading, Sql, Unwatchable};
 use troth_verify::AnswerError;
 
 /// From the start of one poll to the start of the next.
@@ -34,8 +35,9 @@ pub struct Change {
 /// Call [`LightClientOn::poll`] to fetch changes, and [`Self::take`] to get them.
 #[derive(Clone, Debug)]
 pub struct Subscription {
-    sql: String,
-    parameters: Vec<Datum>,
+    sql: Arc<Sql>,
+    /// The one that it began under, which fixes its columns.
+    catalogue: Arc<Catalogue>,
     plan: ChangePlan,
     /// Every change up to this height has been taken, or is in `ready`.
     proven: Height,
@@ -58,25 +60,21 @@ struct Backlog {
 impl<D: Platform> LightClientOn<D> {
     /// Subscribes to the changes above the height `after`, or else to those from now on.
     pub async fn watch(&self, sql: &str, parameters: &[Datum], after: Option<Height>) -> Result<Subscription, Unsent> {
-        let plan = match self.parse(sql, parameters).await.map_err(Invalid::from)? {
-            Command::Select(plan) => ChangePlan::new(plan, &self.catalogue()),
-            _ => Err(Unwatchable("is not such a SELECT")),
-        };
-        let plan = plan.map_err(Invalid::from)?;
-        let proven = match after {
+        change_plan(self.parse(sql, parameters).await?, &self.catalogue())?;
+        let proven = match (self.refresh_catalogue().await, after) {
+            (Ok(present), None) => present,
+            (Ok(present), Some(after)) if after <= present => after,
             // A height that the chain has not reached, such as another network's, would hide all changes up to it.
-            Some(after) => self.reached_header(after).await.map(|_| after)?,
-            // It finds no row, so it can meet no new label.
-            None => {
-                let nothing = Plan { labels_as_text: Vec::new(), ..plan.between(Height(u64::MAX), Moment::Now) };
-                self.select(nothing).await?.warrant.as_of
-            }
+            (Ok(_) | Err(Error::Stalled(_)), Some(after)) => self.reached_header(after).await.map(|_| after)?,
+            (Err(error), _) => return Err(error.into()),
         };
+        // Only now is it known which columns the table has.
+        let (sql, catalogue) = (Sql::new(sql, parameters), self.catalogue());
+        let plan = change_plan(sql.plan(&catalogue).command.map_err(Invalid::from)?, &catalogue)?;
         let (ready, now) = (VecDeque::new(), self.platform.now().steady);
-        let (sql, parameters) = (sql.into(), parameters.into());
         Ok(Subscription {
             sql,
-            parameters,
+            catalogue,
             plan,
             proven,
             ready,
@@ -143,6 +141,11 @@ impl<D: Platform> LightClientOn<D> {
     }
 }
 
+fn change_plan(command: Command, catalogue: &Catalogue) -> Result<ChangePlan, Invalid> {
+    let Command::Select(plan) = command else { return Err(Unwatchable("is not such a SELECT").into()) };
+    Ok(ChangePlan::new(plan, catalogue)?)
+}
+
 impl Subscription {
     pub fn columns(&self) -> &[Heading] {
         self.plan.headings()
@@ -162,13 +165,13 @@ impl Subscription {
         self.ready.front().map_or(self.proven, |next| Height(next.height.0 - 1))
     }
 
-    /// Fails if the query would get other columns.
-    fn replan(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
-        let Ok(Command::Select(plan)) = troth_sql::parse(&self.sql, &self.parameters, catalogue) else {
-            return Err(AnswerError::SchemaChanged);
-        };
-        let plan = ChangePlan::new(plan, catalogue).ok().filter(|plan| plan.headings().len() == self.columns().len());
-        self.plan = plan.ok_or(AnswerError::LabelAdded)?;
+    /// Takes on the labels of the `newest` catalogue, but none of the columns that it has gained.
+    fn replan(&mut self, newest: &Catalogue) -> Result<(), AnswerError> {
+        let mut tables = self.catalogue.tables().to_vec();
+        tables.iter_mut().for_each(|table| table.follow_labels(newest.tables()));
+        let catalogue = self.catalogue.evolve(newest.rules(), tables).map_err(|_| AnswerError::LabelAdded)?;
+        let command = self.sql.plan(&catalogue).command.map_err(|error| AnswerError::Sql(error.into()))?;
+        self.plan = change_plan(command, &catalogue).map_err(|_| AnswerError::LabelAdded)?;
         Ok(())
     }
 

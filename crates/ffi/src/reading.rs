@@ -56,7 +56,7 @@ impl Phone {
     pub async fn returned(self: Arc<Self>, id: String, sql: String, parameters: Vec<Cell>) -> Result<Answer> {
         let id = troth_model::TransactionId::parse(self.core.network(), &id).map_err(invalid)?;
         background::run(async move {
-            let write = self.core.parse(&sql, &value::parameters(&sql, parameters)?).await.map_err(invalid)?;
+            let write = self.core.parse(&sql, &value::parameters(&sql, parameters)?).await?;
             self.answer(self.core.returned(write, id).await?).await
         })
         .await
@@ -84,8 +84,8 @@ impl Phone {
     /// Reads one statement that is in no transaction.
     pub(crate) async fn action(&self, sql: &str, parameters: Vec<Cell>) -> Result<Action> {
         let parameters = value::parameters(sql, parameters)?;
-        let parsed = self.core.parse(sql, &parameters).await;
-        Ok(Session::default().read_parsed(sql, &parameters, parsed, &self.core.catalogue())?)
+        let command = self.core.parse(sql, &parameters).await?;
+        Ok(Session::default().read_parsed(sql, command, &self.core.catalogue())?)
     }
 
     async fn answer(&self, mut reading: PagedQuery) -> Result<Answer> {

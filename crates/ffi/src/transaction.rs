@@ -92,9 +92,8 @@ async fn statement(
     parameters: Vec<Cell>,
 ) -> Result<(TransactionBuilder, Vec<Vec<Cell>>)> {
     let parameters = value::parameters(&sql, parameters)?;
-    let command = phone.core.parse(&sql, &parameters).await.map_err(invalid)?;
-    let Some(reading) = draft.run(command, &phone.core.catalogue())? else { return Ok((draft, Vec::new())) };
-    let mut reading = reading.following_schema(&sql, &parameters);
+    let command = phone.core.parse(&sql, &parameters).await?;
+    let Some(mut reading) = draft.run(command, &phone.core.catalogue())? else { return Ok((draft, Vec::new())) };
     let rows = phone.core.complete(&mut reading).await?;
     draft.finish(reading);
     Ok((draft, value::rows(rows)))

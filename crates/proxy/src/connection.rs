@@ -129,7 +129,12 @@ impl Connection<'_> {
             }
         }
         for (n, (before, sql)) in statements.iter().enumerate() {
-            let result = self.simple_statement(before, sql, n + 1 == statements.len());
+            let is_last = n + 1 == statements.len();
+            let mut result = self.simple_statement(before, sql, is_last);
+            // The statement has had no effect, and its client has not been told its columns yet.
+            if result.as_ref().is_err_and(Problem::is_columns_changed) {
+                result = self.simple_statement(before, sql, is_last);
+            }
             result.inspect_err(|_| self.session.abandon(statements[n..].iter().map(|(_, sql)| sql.as_str())))?;
         }
         Ok(())

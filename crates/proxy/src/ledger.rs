@@ -11,7 +11,7 @@ use super::{
 use futures_util::future::OptionFuture;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
-use troth_client::{Outcome, PagedQuery, TransactionBody, Warrant, words};
+use troth_client::{Error, Outcome, PagedQuery, TransactionBody, Warrant, words};
 use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
 
 pub struct Ledger<'a> {
@@ -41,10 +41,11 @@ impl<'a> Ledger<'a> {
         self.proxy.light_client.catalogue()
     }
 
-    /// Asks the servers whether the schema has changed. Returns false if it is still the first one.
-    pub fn refresh_catalogue(&self) -> bool {
-        self.proxy.runtime.block_on(self.proxy.light_client.refresh_catalogue());
-        self.catalogue().hash() != self.proxy.light_client.first_catalogue()
+    /// Asks the servers whether the schema has changed. Returns false if it is still the first one. The outer error is a
+    /// cancellation.
+    pub fn refresh_catalogue(&self) -> Checked<Result<bool, Error>> {
+        let refreshed = self.wait(self.proxy.light_client.refresh_catalogue())?;
+        Ok(refreshed.map(|_| self.catalogue().hash() != self.proxy.light_client.first_catalogue()))
     }
 
     pub fn key(&self) -> Checked<&'a SecretKey> {
@@ -68,7 +69,8 @@ impl<'a> Ledger<'a> {
     }
 
     /// All the rows, or none. `finish` takes the complete reading.
-    pub fn read(&mut self, mut reading: PagedQuery, finish: impl FnOnce(PagedQuery) -> Warrant) -> Checked<Rows> {
+    pub fn read(&mut self, reading: PagedQuery, finish: impl FnOnce(PagedQuery) -> Warrant) -> Checked<Rows> {
+        let mut reading = reading.with_fixed_columns();
         let (light_client, mut spool, mut held) = (&self.proxy.light_client, Spool::new(), Held::default());
         let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
         while !reading.is_complete() {

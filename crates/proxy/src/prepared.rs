@@ -10,10 +10,10 @@ use super::{
     types::{self, Field, Oid},
     unnest,
 };
-use std::{cell::LazyCell, collections::HashMap, rc::Rc};
+use std::{cell::LazyCell, collections::HashMap, rc::Rc, sync::Arc};
 use troth_client::PagedQuery;
 use troth_model::{Catalogue, Datum, Type};
-use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Zone};
+use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Planned, Sql, Zone};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
 const TEXT_BYTES_MAX: usize = 16 << 20;
@@ -98,7 +98,10 @@ impl Prepared {
         // A query of no table costs a server's reply only if the proxy cannot read it as one on the catalogues.
         let query = match local::Query::read(words.into_tokens(), declared, sight) {
             Some(Ok(query)) => query,
-            Some(Err(problem)) => return on_ledger.or(Err(problem)),
+            Some(Err(mut problem)) => {
+                problem.may_be_outdated = on_ledger.as_ref().is_err_and(|on_ledger| on_ledger.may_be_outdated);
+                return on_ledger.or(Err(problem));
+            }
             None => return on_ledger,
         };
         let (parameters, fields) = (query.parameters.clone(), Some(query.fields.clone()));
@@ -176,8 +179,8 @@ impl Prepared {
         if self.zone == Zone::Other { Zone::Other } else { present }
     }
 
-    /// What a statement on the ledger asks for, given these values.
-    pub fn command(&self, values: &[Datum], zone: Zone, catalogue: &Catalogue) -> Checked<Command> {
+    /// What a statement on the ledger asks for, given these values. Also returns [`Planned::needs_newest_catalogue`].
+    pub fn command(&self, values: &[Datum], zone: Zone, catalogue: &Catalogue) -> Checked<(Command, bool)> {
         let _turn = Turn::to_read(self.text.len() + size_of_values(values));
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
         let mut kinds = Vec::new();
@@ -188,14 +191,26 @@ impl Prepared {
         for &oid in &oids[kinds.len()..] {
             kinds.push(kind(oid)?);
         }
-        let has_changed = |headings: &[_]| headings.len() != self.fields.as_ref().map_or(0, Vec::len);
-        // A table has gained a column since. These are PostgreSQL's words, by which drivers know to prepare again.
-        let outdated = || Err(Problem::new("0A000", "cached plan must not change result type"));
-        match troth_sql::parse_described(&text, &values, &kinds, zone, catalogue) {
-            Ok(Command::Select(plan)) if has_changed(&plan.headings) => outdated(),
-            Ok(Command::PlannedWrite(plan)) if has_changed(&plan.headings) => outdated(),
-            command => command.map_err(|error| Problem::in_sql(&text, error)),
+        let sql = Arc::new(Sql { text, parameters: values, kinds, zone });
+        let Planned { command, needs_newest_catalogue } = sql.plan(catalogue);
+        let command = command.map_err(|error| Problem::in_sql(&sql.text, error))?;
+        let headings = match &command {
+            Command::Select(plan) => &plan.headings,
+            Command::PlannedWrite(plan) => &plan.headings,
+            _ => return Ok((command, needs_newest_catalogue)),
+        };
+        // The values of parameters can alter the headings too, so only a new description shows that the schema has.
+        let is_described_otherwise = || {
+            let declared = Vec::from_iter(sql.kinds.iter().cloned().map(Some));
+            troth_sql::describe(&sql.text, &declared, catalogue)
+                .is_ok_and(|now| fields(now.command, catalogue) != self.fields)
+        };
+        let (now, then) =
+            (Vec::from_iter(headings.iter().map(Field::from)), self.fields.as_deref().unwrap_or_default());
+        if now.len() != then.len() || now != then && is_described_otherwise() {
+            return Err(Problem::columns_changed());
         }
+        Ok((command, needs_newest_catalogue))
     }
 
     pub fn check_count(&self, given: usize) -> Checked<()> {

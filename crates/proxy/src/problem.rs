@@ -9,6 +9,9 @@ use troth_verify::{AnswerError, Unforeseen};
 
 pub type Checked<T> = Result<T, Problem>;
 
+/// These are PostgreSQL's words, by which drivers know to prepare again.
+const COLUMNS_CHANGED: &str = "cached plan must not change result type";
+
 #[derive(Clone, Debug)]
 pub struct Problem {
     pub code: &'static str,
@@ -29,13 +32,21 @@ impl Problem {
         Self::new("0A000", format!("the proxy does not support {what:.100}", what = what.to_string()))
     }
 
+    /// A change of the schema has changed a statement's columns since it was prepared.
+    pub fn columns_changed() -> Self {
+        Self::new("0A000", COLUMNS_CHANGED)
+    }
+
+    pub fn is_columns_changed(&self) -> bool {
+        self.message == COLUMNS_CHANGED
+    }
+
     pub fn protocol(message: impl Display) -> Self {
         Self::new("08P01", message)
     }
 
     pub fn in_sql(sql: &str, error: SqlError) -> Self {
-        let may_be_outdated = error.may_be_outdated();
-        let SqlError { kind, span, problem, mend, .. } = error;
+        let SqlError { kind, span, problem, mend, may_be_outdated, .. } = error;
         let position = sql.get(..span.start).map(|before| before.chars().count() + 1);
         Self { position, may_be_outdated, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
     }
@@ -85,6 +96,11 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let code = match &error {
+            Error::Answer(AnswerError::Sql(error)) => {
+                return Self { position: None, ..Self::in_sql("", *error.clone()) };
+            }
+            Error::Answer(AnswerError::ColumnsChanged) => return Self::columns_changed(),
+            Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels)) => "40001",
             Error::Timeout(_) | Error::Stalled(_) => "58000",
             // XX001 means corrupted data, which would accuse the servers.
             Error::Refused(_) if error.is_other_version() => "58000",

@@ -326,14 +326,10 @@ impl<'a> Session<'a> {
     }
 
     fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
-        if statement.fields.is_none() && troth_sql::is_proposal(&statement.text) {
-            self.ledger.refresh_catalogue();
-        }
         let bind = || statement.command(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue());
         let command = bind();
-        let needs_newest =
-            command.as_ref().map_or_else(|problem| problem.may_be_outdated, Command::reads_labels_as_text);
-        let command = if needs_newest && self.ledger.refresh_catalogue() { bind() } else { command }?;
+        let needs_newest = command.as_ref().map_or_else(|problem| problem.may_be_outdated, |&(_, needs)| needs);
+        let (command, _) = if needs_newest && self.ledger.refresh_catalogue()?? { bind() } else { command }?;
         let verb = match command {
             Command::Write(statements) => return self.write(statements, is_last).map(Progress::Done),
             Command::PlannedWrite(plan) => return self.planned_write(plan, is_last),

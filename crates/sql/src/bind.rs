@@ -37,10 +37,12 @@ use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
 pub use group::place_of;
+pub use labels::meets_unknown_labels;
 pub use text::with_backslashes;
 pub use view::{columns_of_view, no_column_of_view};
 pub use write::{converted, misfit};
 
+/// Also says whether the statement reads the labels of an enumeration as text.
 pub fn command(
     dialect: Dialect,
     statement: &Statement,
@@ -48,30 +50,30 @@ pub fn command(
     kinds: &[Kind],
     zone: Zone,
     catalogue: &Catalogue,
-) -> Checked<Command> {
+) -> Checked<(Command, bool)> {
     bind(Binder { kinds, zone, dialect, ..Binder::new(parameters) }, statement, catalogue)
 }
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
     let (command, parameters) = parameter::describe(declared, |unbound| {
-        bind(Binder { unbound: Some(unbound), ..Binder::new(&[]) }, statement, catalogue)
+        bind(Binder { unbound: Some(unbound), ..Binder::new(&[]) }, statement, catalogue).map(|(command, _)| command)
     })?;
     Ok(Description { parameters, command })
 }
 
-fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
+fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<(Command, bool)> {
     let noted = RefCell::default();
     let mut binder = Binder {
         all_tables: catalogue.tables(),
         rules: catalogue.rules(),
         labels_as_text: Some(&noted),
-        is_write: !matches!(statement, Statement::Select(_) | Statement::Explain(_)),
+        is_write: !statement.is_query(),
         ..binder
     };
-    Ok(match statement {
+    let command = match statement {
         Statement::Select(select) | Statement::Explain(select) => {
             let mut plan = binder.select(select, catalogue)?;
-            plan.labels_as_text = noted.take();
+            plan.labels_as_text = noted.borrow().clone();
             if let Statement::Select(_) = statement { Command::Select(plan) } else { Command::Explain(plan) }
         }
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
@@ -92,7 +94,8 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,
-    })
+    };
+    Ok((command, !noted.take().is_empty()))
 }
 
 fn bytes_of(parameter: &Datum) -> usize {

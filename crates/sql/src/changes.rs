@@ -21,6 +21,7 @@ impl ChangePlan {
         scan.versions = Versions::All;
         scan.rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
         plan.order.clear();
+        plan.provenance = None;
         plan.read_in_order = false;
         for column in [ColumnId::SINCE, ColumnId::UNTIL] {
             plan.outputs.push(Formula::Slot(column.index()));
@@ -68,6 +69,7 @@ fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
         limit,
         compound,
         labels_as_text: _,
+        provenance: _,
     } = plan;
     if compound.is_some() {
         return Err(Unwatchable("has a subquery, a join, a window, a set operation or now()"));

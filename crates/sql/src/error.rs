@@ -17,6 +17,8 @@ pub struct SqlError {
     pub column: usize,
     pub problem: String,
     pub mend: String,
+    /// Whether a newer catalogue might make the statement valid.
+    pub may_be_outdated: bool,
 }
 
 /// What is wrong, for programs to act on. The wording of an error may change, so nothing may depend on it.
@@ -84,20 +86,6 @@ impl ValueError {
                 span.mistake(problem, mend).of(kind)
             }
         }
-    }
-}
-
-impl SqlError {
-    /// Whether a newer catalogue might have what the statement lacks.
-    pub fn may_be_outdated(&self) -> bool {
-        matches!(
-            self.kind,
-            ErrorKind::UnknownTable
-                | ErrorKind::UnknownColumn
-                | ErrorKind::UnknownKey
-                | ErrorKind::UnknownLabel
-                | ErrorKind::TooManyValues
-        )
     }
 }
 
@@ -187,7 +175,22 @@ impl Mistake {
             column: before.chars().rev().take_while(|&letter| letter != '\n').count() + 1,
             problem: self.problem,
             mend: self.mend,
+            may_be_outdated: self.kind == ErrorKind::UnknownLabel,
         }
+    }
+
+    /// Like [`Self::within`], for a mistake that was found while a statement was looked up in a catalogue.
+    pub fn in_binding(self, text: &str, is_query: bool) -> SqlError {
+        use ErrorKind::*;
+        let may_be_outdated = match self.kind {
+            // No change of the schema alters a column's type, or a function.
+            TooComplex | UnknownFunction | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | NotNull
+            | TextTooLong | NumberOutOfRange | TimeOutOfRange | Arithmetic(_) | Forbidden => false,
+            // But in a query, a name may come to mean a new column of another type.
+            TypeMismatch | InvalidText | UnknownOperator => is_query,
+            _ => true,
+        };
+        SqlError { may_be_outdated, ..self.within(text) }
     }
 }
 

@@ -25,6 +25,7 @@ mod lookup;
 mod operand;
 mod period;
 mod plan;
+mod provenance;
 mod pushdown;
 mod relation;
 mod rewrite;
@@ -40,7 +41,7 @@ use std::sync::Arc;
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use bind::constants::{Arguments, Constants};
-pub use bind::with_backslashes;
+pub use bind::{meets_unknown_labels, with_backslashes};
 pub use builtin::convert::{float_text, postgres_text};
 pub use builtin::{Builtin, Class};
 pub use changes::{ChangePlan, Unwatchable};
@@ -56,6 +57,7 @@ pub use kind::Kind;
 pub use operand::Operand;
 pub use period::period_name;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Sorted, Source, Window};
+pub use provenance::{Planned, Provenance, Sql};
 pub use relation::Compound;
 pub use schema::Schema;
 pub use split::Splitter;
@@ -88,15 +90,6 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether a new label of an enumeration would void it. See [`Plan::labels_as_text`].
-    pub fn reads_labels_as_text(&self) -> bool {
-        match self {
-            Self::Select(plan) | Self::Explain(plan) => !plan.labels_as_text.is_empty(),
-            Self::PlannedWrite(plan) => !plan.labels_as_text.is_empty(),
-            _ => false,
-        }
-    }
-
     /// For a caller that has no use for a write's rows before it commits. See [`WritePlan::for_effect`].
     #[must_use]
     pub fn for_effect(self) -> Self {
@@ -147,20 +140,10 @@ pub fn parse_in(
     parameters: &[Datum],
     catalogue: &Catalogue,
 ) -> Result<Command, SqlError> {
-    parse_and_bind(dialect, text, parameters, &[], Zone::Utc, catalogue)
+    parse_and_bind(dialect, text, parameters, &[], Zone::Utc, catalogue).map(|(command, _)| command)
 }
 
-/// Like [`parse`], for parameters whose types a client declared or [`describe`] found. Their values may be given as text.
-pub fn parse_described(
-    text: &str,
-    parameters: &[Datum],
-    kinds: &[Kind],
-    zone: Zone,
-    catalogue: &Catalogue,
-) -> Result<Command, SqlError> {
-    parse_and_bind(Dialect::default(), text, parameters, kinds, zone, catalogue)
-}
-
+/// Also says whether the statement reads the labels of an enumeration as text.
 fn parse_and_bind(
     dialect: Dialect,
     text: &str,
@@ -168,10 +151,10 @@ fn parse_and_bind(
     kinds: &[Kind],
     zone: Zone,
     catalogue: &Catalogue,
-) -> Result<Command, SqlError> {
-    let command = grammar::statement_in(dialect, text)
-        .and_then(|statement| bind::command(dialect, &statement, parameters, kinds, zone, catalogue));
-    command.map_err(|mistake| mistake.within(text))
+) -> Result<(Command, bool), SqlError> {
+    let statement = grammar::statement_in(dialect, text).map_err(|mistake| mistake.within(text))?;
+    let command = bind::command(dialect, &statement, parameters, kinds, zone, catalogue);
+    command.map_err(|mistake| mistake.in_binding(text, statement.is_query()))
 }
 
 /// What a statement takes and gives, which a driver asks before it has any values.
@@ -185,8 +168,8 @@ pub struct Description {
 
 /// Reads one statement without values for its parameters. One that is not `declared` takes the type of what it meets.
 pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) -> Result<Description, SqlError> {
-    let description = grammar::statement(text).and_then(|statement| bind::describe(&statement, declared, catalogue));
-    description.map_err(|mistake| mistake.within(text))
+    let statement = grammar::statement(text).map_err(|mistake| mistake.within(text))?;
+    bind::describe(&statement, declared, catalogue).map_err(|mistake| mistake.in_binding(text, statement.is_query()))
 }
 
 /// The number of the first of `count` parameters that the statement does not use. [`parse`] lets those pass, since a

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use troth_model::{Catalogue, ColumnId, Condition, Moment, Scan, Table, TableId, Type};
 
-use crate::{Compound, Formula, Kind, Operand};
+use crate::{Compound, Formula, Kind, Operand, Provenance};
 
 /// The fields are in the order in which rows meet them.
 ///
@@ -36,6 +36,8 @@ pub struct Plan {
     pub compound: Option<Arc<Compound>>,
     /// The enumerations whose labels it treats as text, in a LIKE or a cast. It is void once one of them has gained a label.
     pub labels_as_text: Vec<Type>,
+    /// Without this it is never planned again, and goes on reading the columns that it knows.
+    pub provenance: Option<Provenance>,
 }
 
 /// One table of the FROM clause.
@@ -149,6 +151,7 @@ impl Plan {
         limit: None,
         compound: None,
         labels_as_text: Vec::new(),
+        provenance: None,
     };
 
     /// Whether the query must be planned again before it reads rows that `catalogue` describes.

@@ -455,3 +455,9 @@ pub struct CreateIndex {
     pub include: Vec<Name>,
     pub condition: Option<Expr>,
 }
+
+impl Statement {
+    pub fn is_query(&self) -> bool {
+        matches!(self, Self::Select(_) | Self::Explain(_))
+    }
+}

@@ -10,11 +10,14 @@ mod conflict;
 mod identity;
 mod written;
 
+use std::sync::Arc;
+
 use troth_model::{
-    Column, ColumnId, Condition, Datum, Expression, Order, Rows, Statement, Table, TableId, Type, Value, Versions, row,
+    Catalogue, Column, ColumnId, Condition, Datum, Expression, Order, Rows, Statement, Table, TableId, Type, Value,
+    Versions, row,
 };
 
-use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Source, ValueError};
+use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Provenance, Source, SqlError, ValueError};
 
 pub(crate) use conflict::{Assignment, DoUpdate, OnConflict};
 
@@ -34,6 +37,9 @@ pub struct WritePlan {
     pub(crate) outputs: Vec<Formula>,
     /// See [`Plan::labels_as_text`].
     pub labels_as_text: Vec<Type>,
+    pub(crate) provenance: Option<Provenance>,
+    /// See [`Self::for_effect`].
+    pub(crate) is_for_effect: bool,
 }
 
 /// What a write comes to, given the rows that it has read.
@@ -46,14 +52,24 @@ pub struct ResolvedWrite {
 }
 
 impl WritePlan {
+    /// The same write under `catalogue`. It is `None` if this one is for that catalogue already, or has no [`Provenance`].
+    pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Arc<Self>, SqlError>> {
+        Some(self.provenance.as_ref()?.replanned(catalogue)?.map(|command| match command {
+            Command::PlannedWrite(plan) if self.is_for_effect => plan.with_fallible_outputs().into(),
+            Command::PlannedWrite(plan) => plan,
+            _ => unreachable!("the text alone decides which kind of command it is"),
+        }))
+    }
+
+    /// Whether it would write other rows if its table gained or lost a UNIQUE.
+    pub fn rests_on_constraints(&self) -> bool {
+        self.on_conflict.as_ref().is_some_and(|conflict| conflict.rests_on_constraints)
+    }
+
     /// Takes on the labels that its enumerations have gained in `tables`.
     pub fn follow_labels(&mut self, tables: &[Table]) {
         self.headings.iter_mut().for_each(|heading| heading.kind.follow_labels(tables));
-        for column in &mut self.table.columns {
-            if let Some(grown) = column.kind.grown_in(tables) {
-                column.kind = grown.clone();
-            }
-        }
+        self.table.follow_labels(tables);
     }
 
     /// The query whose rows [`Self::resolve`] takes.
@@ -101,6 +117,14 @@ impl WritePlan {
     ///
     /// Returned expressions that can be computed beforehand are kept, since an error in one must stop the write.
     pub fn for_effect(&self) -> Command {
+        let plan = self.with_fallible_outputs();
+        if plan.outputs.is_empty() && plan.on_conflict.is_none() {
+            return Command::Write(vec![plan.statement]);
+        }
+        Command::PlannedWrite(plan.into())
+    }
+
+    fn with_fallible_outputs(&self) -> Self {
         let generated = Vec::from_iter(self.generated_columns().map(ColumnId::index));
         let may_fail = |(_, output): &(Heading, Formula)| {
             !matches!(output.unscaled().0, Formula::Slot(_) | Formula::Constant(_))
@@ -108,10 +132,7 @@ impl WritePlan {
         };
         let (headings, outputs): (Vec<_>, Vec<_>) =
             self.headings.iter().cloned().zip(self.outputs.iter().cloned()).filter(may_fail).unzip();
-        if outputs.is_empty() && self.on_conflict.is_none() {
-            return Command::Write(vec![self.statement.clone()]);
-        }
-        Command::PlannedWrite(Self { headings, outputs, ..self.clone() }.into())
+        Self { headings, outputs, is_for_effect: true, ..self.clone() }
     }
 
     /// Those that validators fill in, for any of the rows.

@@ -21,7 +21,7 @@ mod row;
 mod steps;
 
 use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Statement, Undefined};
-use troth_sql::{ErrorKind, Heading, Plan, Source, ValueError};
+use troth_sql::{ErrorKind, Heading, Plan, SqlError, ValueError};
 
 pub(crate) use self::handover::is_order_of_an_index;
 pub use self::{budget::AnswerBudget, handover::Handover};
@@ -90,8 +90,11 @@ pub enum AnswerError {
     TooLargeToCompute(usize),
     #[error(transparent)]
     Unforeseen(#[from] Unforeseen),
-    #[error("a column has been added that makes this query invalid; run it again to see why")]
-    SchemaChanged,
+    /// The statement is not valid under the catalogue that a reply has proven.
+    #[error(transparent)]
+    Sql(Box<SqlError>),
+    #[error("a change of the schema has changed the columns of this statement; prepare it again")]
+    ColumnsChanged,
     #[error("an enumeration that this query reads as text has gained a label; plan or run the query again")]
     LabelAdded,
     /// The caller's mistake. It leaves the answer as it was.
@@ -168,14 +171,6 @@ impl Answer {
         self
     }
 
-    /// Whether `catalogue` has a column or a label that might give the query another plan.
-    pub fn is_outdated_by(&self, catalogue: &Catalogue) -> bool {
-        let has_grown = |source: &Source| {
-            catalogue.table(source.scan.table).is_some_and(|table| table.columns.len() > source.slots.len())
-        };
-        self.whole_plan().sources.iter().any(has_grown) || self.whole_plan().lacks_labels_of(catalogue)
-    }
-
     /// Call it with each reply's catalogue, before [`Self::accept`]. The first reply's has every label that the answer can meet,
     /// since all later replies show the same height.
     pub fn follow_labels(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
@@ -189,27 +184,8 @@ impl Answer {
         Ok(())
     }
 
-    /// Starts again with `plan`, which the same SQL gives by a newer `catalogue`. No reply may have been accepted yet.
-    pub fn replanned(&self, plan: Plan, catalogue: &Catalogue) -> Result<Answer, AnswerError> {
-        let mut answer = Answer::new(plan, self.budget);
-        answer.explanation = self.explanation.as_ref().map(|_| Explanation::new(&answer.plan, catalogue));
-        match &self.steps {
-            None if answer.steps.is_some() => return Err(AnswerError::SchemaChanged),
-            None => {
-                answer.own = self.own.clone();
-                answer.footprint = self.footprint.as_ref().map(|_| ReadSetBuilder::new(&answer.plan));
-                answer.query = answer.ask_with_own_writes()?;
-            }
-            Some(steps) if let Some(writes) = &steps.writes => answer = answer.in_transaction(writes, catalogue)?,
-            Some(_) => {}
-        }
-        Ok(match self.query {
-            Some(Query { as_of: Moment::Height(height), .. }) => answer.pinned_at(height),
-            _ => answer,
-        })
-    }
-
-    fn whole_plan(&self) -> &Plan {
+    /// The plan of the whole query, which it was started with.
+    pub fn whole_plan(&self) -> &Plan {
         self.steps.as_ref().map_or(&self.plan, |steps| &steps.query)
     }
 

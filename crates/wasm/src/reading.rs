@@ -24,14 +24,14 @@ impl Core {
     pub async fn read(&self, sql: &str, parameters: Vec<JsValue>, cancelled: Promise) -> Result<Reading, Thrown> {
         // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
         let parameters = values::parameters(sql, parameters)?;
-        let command = unless(cancelled, self.light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
+        let command = unless(cancelled, self.light_client.parse(sql, &parameters)).await??;
         let catalogue = self.light_client.catalogue();
         let reading = match command {
             Command::Select(plan) => troth_client::PagedQuery::new(plan),
             Command::Explain(plan) => troth_client::PagedQuery::explaining(plan, &catalogue),
             _ => return Err(invalid("this is not a query; use `write` or `transact`")),
         };
-        Ok(Reading::new(self, reading.following_schema(sql, &parameters), None))
+        Ok(Reading::new(self, reading, None))
     }
 }
 

@@ -66,7 +66,7 @@ impl Core {
     ) -> Result<Reading, Thrown> {
         let id = TransactionId::parse(self.light_client.network(), id).map_err(invalid)?;
         let parameters = values::parameters(sql, parameters)?;
-        let write = unless(cancelled.clone(), self.light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
+        let write = unless(cancelled.clone(), self.light_client.parse(sql, &parameters)).await??;
         Ok(Reading::new(self, unless(cancelled, self.light_client.returned(write, id)).await??, None))
     }
 
@@ -95,10 +95,9 @@ impl Draft {
         let light_client = &self.core.light_client;
         let run = async {
             let parameters = values::parameters(sql, parameters)?;
-            let command = unless(cancelled, light_client.parse(sql, &parameters)).await?.map_err(invalid)?;
+            let command = unless(cancelled, light_client.parse(sql, &parameters)).await??;
             let command = if for_effect { command.for_effect() } else { command };
-            let reading = self.draft.borrow_mut().run(command, &light_client.catalogue()).map_err(invalid)?;
-            Ok::<_, Thrown>(reading.map(|reading| reading.following_schema(sql, &parameters)))
+            self.draft.borrow_mut().run(command, &light_client.catalogue()).map_err(invalid)
         };
         let reading = run.await.inspect_err(|_| self.draft.borrow_mut().spoil())?;
         Ok(reading.map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))

@@ -59,7 +59,7 @@ impl Reader {
         let light_client = args.light_client(Limits::default())?;
         if light_client.catalogue().find(system::proposals::NAME).is_none() {
             // The network may have been upgraded since.
-            runtime.block_on(light_client.refresh_catalogue());
+            runtime.block_on(light_client.refresh_catalogue())?;
         }
         if light_client.catalogue().find(system::proposals::NAME).is_none() {
             bail!("this network takes no proposals; they need version 2 of the rules");

@@ -168,7 +168,7 @@ impl From<Error> for Report {
         match error {
             Error::Timeout(_) => Self::Timeout { reason },
             Error::Stalled(stall) => Self::Stalled { reason, stall },
-            Error::Answer(AnswerError::Unforeseen(_)) => Self::invalid(reason),
+            Error::Answer(AnswerError::Unforeseen(_) | AnswerError::Sql(_)) => Self::invalid(reason),
             _ => Self::Refused { reason },
         }
     }

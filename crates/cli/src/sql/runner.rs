@@ -57,7 +57,9 @@ impl Runner {
 
     /// The same, after asking the servers whether the schema has changed.
     pub fn newest_catalogue(&self) -> Arc<Catalogue> {
-        self.wait(self.light_client.refresh_catalogue());
+        if let Some(Err(error)) = self.wait(self.light_client.refresh_catalogue()) {
+            show::note(&format!("This is the schema as this client last saw it, since {error}"));
+        }
         self.catalogue()
     }
 
@@ -92,11 +94,22 @@ impl Runner {
     fn run(&mut self, sql: &str) -> Result<Report> {
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
         let was_in_transaction = self.is_in_transaction();
-        let Some(parsed) = self.wait(self.light_client.parse(sql, &parameters)) else {
+        let parsed = self.wait(self.light_client.parse(sql, &parameters));
+        if !matches!(parsed, Some(Ok(_))) {
             self.session.refuse(sql);
-            return Ok(Report::Cancelled);
+        }
+        let action = match parsed {
+            Some(Ok(command)) => self.session.read_parsed(sql, command, &self.catalogue()),
+            Some(Err(Unsent::Invalid(invalid))) => Err(invalid),
+            Some(Err(Unsent::Unanswered(error))) => {
+                if let Err(mistake) = troth_sql::parse(sql, &parameters, &self.catalogue()) {
+                    show::note(&format!("Unless the schema has changed, the statement is wrong at {mistake}"));
+                }
+                return Ok(error.into());
+            }
+            Some(Err(other)) => return Ok(Report::invalid(other)),
+            None => return Ok(Report::Cancelled),
         };
-        let action = self.session.read_parsed(sql, &parameters, parsed, &self.light_client.catalogue());
         match (was_in_transaction, &action, self.is_in_transaction()) {
             (false, Err(_), true) => show::note(TAKEN_FOR_BEGIN),
             (false, Ok(Action::Nothing), false) => show::note("No transaction is open, so nothing was rolled back."),

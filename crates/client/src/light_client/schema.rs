@@ -1,30 +1,32 @@
 //! Reading SQL while the network's schema may have changed.
 //!
 //! Every reply proves the catalogue under its header, so a client learns of a change with its next answer. Until then it
-//! reads SQL by an older catalogue. That is sound, because a catalogue only grows and its numbers keep their meaning.
+//! reads SQL by an older catalogue. A statement that reads is planned again when its first reply comes. Any other result that
+//! depends on the schema waits here for the newest catalogue.
 
-use crate::{Error, Fault, LightClientOn, Platform};
+use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent};
 use std::time::Duration;
-use troth_model::{Datum, Hash, PublicKey, Signer};
-use troth_sql::{Command, SqlError};
+use troth_model::{Datum, Hash, Height, PublicKey, Signer};
+use troth_sql::{Command, Planned, Sql};
 
-/// A mistyped name must not take a whole timeout to report on a device that is offline.
-const REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
+/// A write can be signed while the device is offline, so it must not wait a whole timeout for the catalogue.
+const WRITE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 impl<D: Platform> LightClientOn<D> {
-    /// Like [`troth_sql::parse`], but it fetches the newest catalogue if the result might depend on that.
-    pub async fn parse(&self, sql: &str, parameters: &[Datum]) -> Result<Command, SqlError> {
-        let parsed = troth_sql::parse(sql, parameters, &self.catalogue());
-        // Unlike a query, a write is not planned again.
-        let shows_schema =
-            matches!(&parsed, Ok(Command::PlannedWrite(plan)) if sql.contains('*') || !plan.labels_as_text.is_empty());
-        if !parsed.as_ref().is_err_and(SqlError::may_be_outdated) && !shows_schema && !troth_sql::is_proposal(sql) {
-            return parsed;
+    /// Reads one statement by the network's catalogue. It calls no name unknown unless a reply has proven that.
+    pub async fn parse(&self, sql: &str, parameters: &[Datum]) -> Result<Command, Unsent> {
+        let sql = Sql::new(sql, parameters);
+        let Planned { mut command, needs_newest_catalogue } = sql.plan(&self.catalogue());
+        if needs_newest_catalogue {
+            let timeout = self.limits().timeout.min(if command.is_ok() { WRITE_WAIT_MAX } else { Duration::MAX });
+            match self.refresh_catalogue_within(timeout).await {
+                Ok(_) => command = sql.plan(&self.catalogue()).command,
+                // Validators reject such a write if a change of the schema bears on it.
+                Err(_) if command.is_ok() => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        // A name must not be called unknown only because the servers are slow.
-        let timeout = self.limits().timeout;
-        self.refresh_catalogue_within(if parsed.is_err() { timeout } else { timeout.min(REFRESH_TIME_MAX) }).await;
-        troth_sql::parse(sql, parameters, &self.catalogue())
+        Ok(command.map_err(Invalid::from)?)
     }
 
     /// The hash of the catalogue that the network was founded with.
@@ -32,21 +34,13 @@ impl<D: Platform> LightClientOn<D> {
         self.client().certifier.catalogue().hash()
     }
 
-    /// Asks for a small answer about the present, which brings the newest catalogue. If no server answers within a few
-    /// seconds, the client keeps the catalogue that it has.
-    pub async fn refresh_catalogue(&self) {
-        self.refresh_catalogue_within(self.limits().timeout.min(REFRESH_TIME_MAX)).await;
+    /// Asks for a small answer about the present, which brings the newest catalogue. Returns the height of that answer.
+    pub async fn refresh_catalogue(&self) -> Result<Height, Error> {
+        self.refresh_catalogue_within(self.limits().timeout).await
     }
 
-    /// It goes on beyond [`REFRESH_TIME_MAX`] only if some server may be in reach.
-    async fn refresh_catalogue_within(&self, timeout: Duration) {
-        let is_offline = |fault: &Fault| matches!(fault, Fault::NotConnected(_) | Fault::Unreachable(_));
-        for part in [timeout.min(REFRESH_TIME_MAX), timeout.saturating_sub(REFRESH_TIME_MAX)] {
-            let task = crate::RequestTask::within(part, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
-            match self.run(task).await {
-                Err(Error::Timeout(failures)) if !failures.0.iter().all(|failure| is_offline(&failure.fault)) => {}
-                _ => return,
-            }
-        }
+    async fn refresh_catalogue_within(&self, timeout: Duration) -> Result<Height, Error> {
+        let task = RequestTask::within(timeout, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
+        Ok(self.run(task).await?.value.as_of)
     }
 }

@@ -1,7 +1,7 @@
 //! Transactions that read, and the loop that tries them again.
 
 use super::LightClient;
-use crate::{Invalid, Outcome, TransactionBuilder, Unsent};
+use crate::{Outcome, TransactionBuilder, Unsent};
 use troth_model::{Datum, Height, SecretKey};
 
 /// An open transaction. Dropping it rolls it back: no server has heard of its writes.
@@ -64,10 +64,9 @@ impl Transaction<'_> {
 
     async fn execute(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>, Unsent> {
         let command = self.light_client.parse(sql, parameters).await.inspect_err(|_| self.draft.spoil());
-        let Some(reading) = self.draft.run(command.map_err(Invalid::from)?, &self.light_client.catalogue())? else {
+        let Some(mut reading) = self.draft.run(command?, &self.light_client.catalogue())? else {
             return Ok(Vec::new());
         };
-        let mut reading = reading.following_schema(sql, parameters);
         let rows = self.light_client.complete(&mut reading).await?;
         self.draft.finish(reading);
         Ok(rows)

@@ -33,13 +33,13 @@ enum Stage {
         statements: Vec<Statement>,
         count: u64,
     },
-    Committed,
+    Committed(Version),
 }
 
 impl PagedQuery {
     /// The rows of `RETURNING`, for a write that has committed as `version`.
     pub fn returned_by(plan: Arc<WritePlan>, version: Version) -> Self {
-        Self::new(plan.read_of_written(version)).for_write(plan, Stage::Committed)
+        Self::new(plan.read_of_written(version)).for_write(plan, Stage::Committed(version))
     }
 
     /// Makes it the next statement of a transaction that has made these `writes`, and reads `height` if it has read before.
@@ -51,11 +51,33 @@ impl PagedQuery {
     ) -> Result<Self, AnswerError> {
         let shown = if plan.reads_own_writes() { writes } else { &[] };
         let next = Self::new(plan.read()).in_transaction(height, shown, catalogue)?;
+        let earlier_writes = Some(writes.into());
         let Some(first) = plan.read_of_greatest_id() else {
-            return Ok(next.for_write(plan, Stage::Unresolved { last_id: 0 }));
+            return Ok(Self { earlier_writes, ..next }.for_write(plan, Stage::Unresolved { last_id: 0 }));
         };
         let stage = Stage::Numbering { inserted: plan.rows_inserted_by(writes), next: next.into() };
-        Ok(Self::new(first).in_transaction(height, &[], catalogue)?.for_write(plan, stage))
+        Ok(Self { earlier_writes, ..Self::new(first).in_transaction(height, &[], catalogue)? }.for_write(plan, stage))
+    }
+
+    /// The same write under `catalogue`, unless it was planned by that one. It stays a function so that
+    /// crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    pub(super) fn replanned_write(
+        &self,
+        height: Option<Height>,
+        catalogue: &Catalogue,
+    ) -> Result<Option<Self>, AnswerError> {
+        let Some(write) = &self.write else { return Ok(None) };
+        let Some(plan) = write.plan.replanned(catalogue) else { return Ok(None) };
+        let plan = plan.map_err(|error| AnswerError::Sql(error.into()))?;
+        Ok(Some(match write.stage {
+            Stage::Committed(version) => Self::returned_by(plan, version),
+            _ => Self::resolving(plan, height, self.earlier_writes.as_deref().unwrap_or_default(), catalogue)?,
+        }))
+    }
+
+    pub(super) fn has_committed(&self) -> bool {
+        self.write.as_ref().is_some_and(|write| matches!(write.stage, Stage::Committed(_)))
     }
 
     fn for_write(self, plan: Arc<WritePlan>, stage: Stage) -> Self {
@@ -78,7 +100,7 @@ impl PagedQuery {
     pub(crate) fn take_write(&mut self) -> Option<(Vec<Statement>, Vec<Range>)> {
         match self.write.take().map(|write| (write.stage, write.ranges)) {
             Some((Stage::Resolved { statements, .. }, ranges)) => Some((statements, ranges)),
-            Some((Stage::Committed, _)) | None => Some(Default::default()),
+            Some((Stage::Committed(_), _)) | None => Some(Default::default()),
             Some(_) => None,
         }
     }
@@ -96,7 +118,12 @@ impl PagedQuery {
         let greatest = if let Some(&Datum::Integer(id)) = found.iter().flatten().next() { id.max(0) } else { 0 };
         let reads = self.reads().expect("it is a complete query of a transaction");
         let stage = Stage::Unresolved { last_id: greatest + i128::from(inserted) };
-        *self = Self { warrant: self.warrant.take(), ..next.pinned_at(reads.height).for_write(plan, stage) };
+        *self = Self {
+            warrant: self.warrant.take(),
+            has_fixed_columns: self.has_fixed_columns,
+            earlier_writes: self.earlier_writes.take(),
+            ..next.pinned_at(reads.height).for_write(plan, stage)
+        };
         self.write.as_mut().expect("it has just been set").ranges = reads.ranges;
     }
 

@@ -181,8 +181,13 @@ impl PagedQuery {
     }
 
     /// The whole answer, if `results` alone make it.
-    fn stale_answer(&self, results: Verified<ScanResults>, catalogue: &Catalogue) -> Option<StaleAnswer> {
-        let mut answer = self.shared.dated.is_none().then(|| self.shared.answer.clone())?;
+    fn stale_answer(&mut self, results: Verified<ScanResults>, catalogue: &Catalogue) -> Option<StaleAnswer> {
+        // The rows that a write reads are not the rows that it returns.
+        if self.shared.dated.is_some() || self.is_write() {
+            return None;
+        }
+        self.follow_catalogue(catalogue).ok()?;
+        let mut answer = self.shared.answer.clone();
         answer.follow_labels(catalogue).ok()?;
         answer.accept(results).ok()?;
         answer

@@ -1,7 +1,7 @@
 //! An open transaction. It is gathered here, and no server hears of its writes before it is whole.
 
 use crate::{Invalid, PagedQuery, Warrant};
-use troth_model::{Catalogue, Condition, Height, Range, Reads, Statement, system::proposals};
+use troth_model::{Catalogue, Height, Reads, Statement};
 use troth_sql::Command;
 
 /// What is to be signed.
@@ -20,8 +20,6 @@ pub struct TransactionBuilder {
     /// A [`PagedQuery`] is out. Unless it comes back complete, its rows may have been used with no range reported.
     is_reading: bool,
     is_read_only: bool,
-    /// The enacted proposals, once it has read labels as text. A new label would change what such a condition covers.
-    enactments: Option<Range>,
 }
 
 impl TransactionBuilder {
@@ -33,10 +31,6 @@ impl TransactionBuilder {
     /// Hand the reading to [`Self::finish`], or the transaction cannot commit.
     pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<PagedQuery>, Invalid> {
         self.is_spoiled |= std::mem::take(&mut self.is_reading);
-        if command.reads_labels_as_text() {
-            let condition = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
-            self.enactments = catalogue.find(proposals::NAME).map(|(table, _)| Range { table, condition, last: None });
-        }
         let reading = match command {
             Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => Err(Invalid::ReadOnly),
             Command::Write(statements) => {
@@ -62,6 +56,7 @@ impl TransactionBuilder {
 
     /// Notes what a complete reading depended on, and what it writes.
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
+        let schema_ranges = reading.schema_ranges();
         let write = reading.take_write();
         self.is_spoiled |= write.is_none();
         let (statements, earlier_ranges) = write.unwrap_or_default();
@@ -69,7 +64,7 @@ impl TransactionBuilder {
         if let Some(Reads { height, ranges }) = reading.reads() {
             let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
             self.is_spoiled |= reads.height != height;
-            for range in earlier_ranges.into_iter().chain(ranges).chain(self.enactments.take()) {
+            for range in earlier_ranges.into_iter().chain(ranges).chain(schema_ranges) {
                 if !reads.ranges.contains(&range) {
                     reads.ranges.push(range);
                 }

@@ -6,7 +6,7 @@
 use crate::{Invalid, PagedQuery, TransactionBody, TransactionBuilder, Warrant};
 use std::sync::Arc;
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Boundary, Command, SqlError, WritePlan};
+use troth_sql::{Boundary, Command, Sql, WritePlan};
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
@@ -41,19 +41,13 @@ impl Session {
 
     /// Takes the next statement.
     pub fn read(&mut self, text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Action, Invalid> {
-        self.read_parsed(text, parameters, troth_sql::parse(text, parameters, catalogue), catalogue)
+        let command = Sql::new(text, parameters).plan(catalogue).command.inspect_err(|_| self.refuse(text))?;
+        self.read_parsed(text, command, catalogue)
     }
 
-    /// The same, with what [`crate::LightClientOn::parse`] has made of the statement.
-    pub fn read_parsed(
-        &mut self,
-        text: &str,
-        parameters: &[Datum],
-        parsed: Result<Command, SqlError>,
-        catalogue: &Catalogue,
-    ) -> Result<Action, Invalid> {
-        let command = parsed.inspect_err(|_| self.refuse(text))?;
-        let read = |reading: PagedQuery| Action::Read(Box::new(reading.following_schema(text, parameters)));
+    /// The same, with what [`crate::LightClientOn::parse`] has made of the statement. If that failed, call [`Self::refuse`].
+    pub fn read_parsed(&mut self, text: &str, command: Command, catalogue: &Catalogue) -> Result<Action, Invalid> {
+        let read = |reading: PagedQuery| Action::Read(Box::new(reading));
         Ok(match (command, &mut self.open) {
             // If this ended the outer transaction, the rest of its writes would commit one by one.
             (Command::Commit, _) if self.nested > 0 => {

@@ -32,3 +32,14 @@ impl Type {
         }
     }
 }
+
+impl Table {
+    /// Takes on the labels that its enumerations have gained in `tables`.
+    pub fn follow_labels(&mut self, tables: &[Self]) {
+        for column in &mut self.columns {
+            if let Some(grown) = column.kind.grown_in(tables) {
+                column.kind = grown.clone();
+            }
+        }
+    }
+}

@@ -61,8 +61,8 @@ impl Session<'_> {
         copy::decode(data, options, columns, |row| {
             let values = row.into_iter().zip(&insert.parameters).map(|(text, &oid)| types::parameter(oid, text));
             let values = values.collect::<Checked<Vec<_>>>()?;
-            let command = match insert.command(&values, zone, &catalogue) {
-                Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue() => {
+            let (command, _) = match insert.command(&values, zone, &catalogue) {
+                Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue()?? => {
                     catalogue = self.ledger.catalogue();
                     insert.command(&values, zone, &catalogue)
                 }

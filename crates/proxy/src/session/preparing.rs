@@ -12,15 +12,17 @@ use crate::{
     types::{self, Field, Oid},
 };
 use std::{cell::LazyCell, rc::Rc};
+use troth_client::Error;
 use troth_model::{Datum, Type};
 use troth_sql::{Arguments, Constants, ErrorKind, Kind, SqlError};
 
 impl Session<'_> {
     /// Fails if the statement cannot be read, whatever runs before it. PostgreSQL parses a whole message before it runs
     /// any of it, so a syntax error at its end keeps its first writes from committing.
-    pub fn check_readable(&self, text: &str) -> Checked<()> {
+    pub fn check_readable(&mut self, text: &str) -> Checked<()> {
+        self.ledger.begin_statement(self.settings.statement_timeout());
         match self.check_readable_by_known_catalogue(text) {
-            Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue() => {
+            Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue()?? => {
                 self.check_readable_by_known_catalogue(text)
             }
             checked => checked,
@@ -66,12 +68,15 @@ impl Session<'_> {
 
     /// A client is told a query's columns before the query runs. So the catalogue must be current beforehand, if it matters.
     pub fn prepare(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
+        self.ledger.begin_statement(self.settings.statement_timeout());
         let prepared = self.prepare_by_known_catalogue(text, declared);
         let needs_newest = prepared.as_ref().map_or_else(|problem| problem.may_be_outdated, Prepared::shows_schema);
-        if needs_newest && self.ledger.refresh_catalogue() {
-            self.prepare_by_known_catalogue(text, declared)
-        } else {
-            prepared
+        match needs_newest.then(|| self.ledger.refresh_catalogue()).transpose()? {
+            None | Some(Ok(false)) => prepared,
+            Some(Ok(true)) => self.prepare_by_known_catalogue(text, declared),
+            // A stalled chain still answers about the past, and drivers ask the catalogues as they connect.
+            Some(Err(Error::Stalled(_))) if prepared.is_ok() => prepared,
+            Some(Err(error)) => Err(error.into()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! An enumeration's labels as text. Rows hold only their places, and a proposal may add a label after a statement is bound.
 
-use troth_model::{Comparison, Operator, Type};
+use troth_model::{Comparison, Condition, Expression, Operator, Table, Type, Value};
 
 use super::{Binder, arithmetic::integer};
 use crate::{Formula, Kind, Operand};
@@ -25,5 +25,22 @@ impl Binder<'_> {
         let undefined = Formula::Arithmetic(Operator::Divide, [label, integer(0)].into());
         let rejection = Formula::Compare(Comparison::Equal, [undefined, integer(0)].into());
         Formula::Or(vec![among, Formula::And(vec![is_later, rejection])])
+    }
+}
+
+/// Whether the condition of a write was bound before a label was added that `table` has, and is undefined for that label.
+pub fn meets_unknown_labels(condition: &Condition, table: &Table) -> bool {
+    match condition {
+        Condition::And(parts)
+            if let [Condition::Compare(column, Comparison::GreaterOrEqual, Value::Int(known)), rejection] =
+                &parts[..]
+                && let Condition::Formula(Expression::Arithmetic(Operator::Divide, _, divisor), ..) = rejection
+                && matches!(**divisor, Expression::Value(Value::Int(0))) =>
+        {
+            table.columns.get(column.index()).is_some_and(|column| column.kind.labels().len() as i64 > *known)
+        }
+        Condition::And(parts) | Condition::Or(parts) => parts.iter().any(|part| meets_unknown_labels(part, table)),
+        Condition::Not(part) => meets_unknown_labels(part, table),
+        _ => false,
     }
 }

@@ -1,6 +1,6 @@
 //! `ON CONFLICT` and `RETURNING`, which turn a write into a [`WritePlan`].
 
-use troth_model::{Catalogue, Column, ColumnId, Expression, RuleKind, Statement, Table, Value};
+use troth_model::{Catalogue, Column, ColumnId, Expression, Rule, RuleKind, Statement, Table, Value};
 
 use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Span, one_of};
@@ -43,9 +43,18 @@ impl<'a> Binder<'a> {
         };
         self.see(&called.text, table);
         let Plan { headings, outputs, .. } = self.returning(returning)?;
-        let labels_as_text = self.labels_as_text.map(|noted| noted.take()).unwrap_or_default();
-        let plan =
-            WritePlan { table_id, table: table.clone(), statement, on_conflict, headings, outputs, labels_as_text };
+        let labels_as_text = self.labels_as_text.map(|noted| noted.borrow().clone()).unwrap_or_default();
+        let plan = WritePlan {
+            table_id,
+            table: table.clone(),
+            statement,
+            on_conflict,
+            headings,
+            outputs,
+            labels_as_text,
+            provenance: None,
+            is_for_effect: false,
+        };
         if !pushdown::fits_in_request(&plan.read()) {
             let problem = "this write names too many rows to read them first";
             return Err(name.span.mistake(problem, "send it as several statements").of(ErrorKind::TooComplex));
@@ -88,8 +97,9 @@ impl<'a> Binder<'a> {
         if arbiters.iter().flatten().any(|id| generated.contains(id) && table.columns[id.index()].kind.is_time()) {
             return Err(span.unsupported("this conflict depends on the time of the commit", "give the time as a value"));
         }
+        let rests_on_constraints = matches!(written.target, ConflictTarget::Any) || arbiters[0] != table.primary_key;
         if written.set.is_empty() {
-            return Ok(OnConflict { arbiters, generated, update: None });
+            return Ok(OnConflict { arbiters, rests_on_constraints, generated, update: None });
         } else if called.text == "excluded" {
             return Err(super::select::duplicate_alias(called));
         }
@@ -134,7 +144,7 @@ impl<'a> Binder<'a> {
             set.push((id, assignment));
         }
         let filter = known(for_client.optional(written.filter.as_ref())?)?;
-        Ok(OnConflict { arbiters, generated, update: Some(DoUpdate { set, filter }) })
+        Ok(OnConflict { arbiters, rests_on_constraints, generated, update: Some(DoUpdate { set, filter }) })
     }
 
     /// `None` for what is left to an UPDATE's own rules.
@@ -151,7 +161,9 @@ impl<'a> Binder<'a> {
 
 fn arbiters(target: &ConflictTarget, table: &Table, span: Span) -> Checked<Vec<Vec<ColumnId>>> {
     let mut keys = vec![(table.indexes[0].name.as_str(), &table.primary_key)];
-    for rule in &table.rules {
+    // Validators enforce a new UNIQUE before its job has checked the old rows. Those may still repeat a key, so it is no target.
+    let is_enforced = |rule: &&Rule| matches!(target, ConflictTarget::Any) && table.can_enforce(&rule.kind);
+    for rule in table.rules.iter().chain(table.unchecked_rules.iter().filter(is_enforced)) {
         match (&rule.kind, target) {
             (RuleKind::Unique(columns), _) => keys.push((&rule.name, columns)),
             (RuleKind::UniqueIgnoringCase { .. }, ConflictTarget::Any) => {

@@ -16,6 +16,8 @@ const AFFECTED_TWICE: ValueError = ValueError::Invalid(
 pub struct OnConflict {
     /// The unique keys on which a conflict counts. One on any other key rejects the transaction.
     pub arbiters: Vec<Vec<ColumnId>>,
+    /// Whether a proposal could change those. It cannot if the statement names the primary key.
+    pub rests_on_constraints: bool,
     /// The columns in which any proposed row has a placeholder.
     pub generated: Vec<ColumnId>,
     /// `None` for `DO NOTHING`.

@@ -37,7 +37,7 @@ impl Network {
         self.rows("SELECT number FROM troth_jobs WHERE status = 'pending'").len()
     }
 
-    fn finish_jobs(&mut self) {
+    pub fn finish_jobs(&mut self) {
         while self.pending_jobs() > 0 {
             self.step();
         }

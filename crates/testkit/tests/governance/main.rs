@@ -5,6 +5,7 @@ mod job_recovery;
 mod jobs;
 mod labels;
 mod members;
+mod replanning;
 mod schema;
 mod scopes;
 mod servers;

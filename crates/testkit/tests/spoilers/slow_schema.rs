@@ -2,7 +2,7 @@
 
 use crate::scripted::{Response, Stage};
 use std::{sync::Arc, time::Duration};
-use troth_client::{Fault, Limits};
+use troth_client::{Error, Fault, Limits, Unsent};
 use troth_model::{Datum, Ending, Hash, Quota, Rules};
 use troth_sql::Schema;
 use troth_testkit::TestChain;
@@ -38,12 +38,13 @@ fn a_new_table_is_not_called_unknown_because_replies_take_six_seconds() {
 }
 
 #[test]
-fn an_unknown_name_takes_five_seconds_offline_and_one_timeout_among_silent_servers() {
+fn a_name_is_not_called_unknown_offline_or_among_silent_servers() {
     let chain = TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
-    for (fault, seconds) in [(Fault::NotConnected("Failed to fetch".into()), 5), (Fault::Silent, 20)] {
+    for fault in [Fault::NotConnected("Failed to fetch".into()), Fault::Silent] {
         let failure = |_, _: &_, _| Response { takes: SECOND / 100, body: Err(fault.clone()), wire_bytes: None };
         let stage = Stage::new(&chain, 0, failure);
-        assert!(stage.run(stage.phone(&chain, 12, Limits::default()).parse(QUERY, &[])).is_err());
-        assert_eq!(stage.elapsed(), seconds * SECOND);
+        let parsed = stage.run(stage.phone(&chain, 12, Limits::default()).parse(QUERY, &[]));
+        assert!(matches!(parsed, Err(Unsent::Unanswered(Error::Timeout(_)))), "{parsed:?}");
+        assert_eq!(stage.elapsed(), 20 * SECOND);
     }
 }

@@ -52,6 +52,7 @@ mod mirrors;
 mod moments;
 mod monitoring;
 mod narrow_mirrors;
+mod old_catalogues;
 mod online_backups;
 #[cfg(target_os = "linux")]
 mod open_files;

@@ -12,7 +12,7 @@ use troth_model::{
     Catalogue, ColumnId, Condition, Expression, Order, Place, Range, Request, Requirement, Rows, Scan, Statement,
     Table, TableId, Undefined, Value, Versions, row, system, wire,
 };
-use troth_sql::Plan;
+use troth_sql::{Plan, meets_unknown_labels};
 
 use super::{AnswerBudget, AnswerError};
 use crate::Piece;
@@ -55,6 +55,8 @@ pub enum Unforeseen {
          read before writing, or after COMMIT"
     )]
     Generated,
+    #[error("an enumeration that an earlier write of the transaction reads as text has gained a label; begin again")]
+    Labels,
 }
 
 impl OwnWrites {
@@ -79,6 +81,9 @@ impl OwnWrites {
                 Some(_) if source.reads_versions => return Err(Unforeseen::Versions.into()),
                 Some(table) if own.iter().any(|one| has_generated_value(one, table)) => {
                     return Err(Unforeseen::Generated.into());
+                }
+                Some(table) if own.iter().filter_map(condition_of).any(|it| meets_unknown_labels(it, table)) => {
+                    return Err(Unforeseen::Labels.into());
                 }
                 Some(table) => {
                     let conditions: Vec<_> = own.iter().filter_map(condition_of).cloned().collect();

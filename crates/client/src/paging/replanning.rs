@@ -1,0 +1,100 @@
+//! Holds a statement to the catalogue that its first reply proves. Every front end relies on this one check.
+
+use super::PagedQuery;
+use std::sync::Arc;
+use troth_model::{
+    Catalogue, Condition, Height, JobStatus, Moment, Range,
+    system::{jobs, proposals},
+};
+use troth_sql::{Command, Heading};
+use troth_verify::{AnswerBudget, AnswerError};
+
+impl PagedQuery {
+    /// For a caller that has announced the columns already. Otherwise [`Self::columns`] is final only once a page has come.
+    ///
+    /// If the network's catalogue gives other columns, it fails with [`AnswerError::ColumnsChanged`]. But a write that has
+    /// committed returns the announced ones.
+    #[must_use]
+    pub fn with_fixed_columns(self) -> Self {
+        Self { has_fixed_columns: true, ..self }
+    }
+
+    /// Starts again if the plan was made by another catalogue. No page may have been shared yet.
+    pub(super) fn follow_catalogue(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        let Some(Self { shared, write, .. }) = self.replanned(catalogue)? else { return Ok(()) };
+        let mut shared = Arc::unwrap_or_clone(shared);
+        let budget = AnswerBudget { proof_bytes: self.shared.answer.budget().proof_bytes, ..shared.answer.budget() };
+        shared.answer = shared.answer.within(budget);
+        (self.shared, self.write) = (shared.into(), write);
+        while let Some((owner, _)) = self.attempts.pop() {
+            self.shares.evict(owner);
+        }
+        Ok(())
+    }
+
+    /// The same statement under `catalogue`, before its first reply. It is `None` if the present plan stands.
+    fn replanned(&self, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
+        let height = match self.shared.answer.next_query().map(|query| query.as_of) {
+            Some(Moment::Height(height)) => Some(height),
+            _ => None,
+        };
+        let fresh = match self.write {
+            Some(_) => self.replanned_write(height, catalogue),
+            None => self.replanned_query(height, catalogue),
+        };
+        let fresh = match fresh {
+            Ok(Some(fresh)) if self.has_fixed_columns && !are_alike(self.columns(), fresh.columns(), catalogue) => {
+                Err(AnswerError::ColumnsChanged)
+            }
+            fresh => fresh,
+        };
+        if fresh.is_err() && self.has_committed() { Ok(None) } else { fresh }
+    }
+
+    fn replanned_query(&self, height: Option<Height>, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
+        let provenance = self.shared.answer.whole_plan().provenance.as_ref();
+        let fresh = match provenance.and_then(|provenance| provenance.replanned(catalogue)) {
+            None => return Ok(None),
+            Some(Err(error)) => return Err(AnswerError::Sql(error.into())),
+            Some(Ok(Command::Select(plan))) => Self::new(plan),
+            Some(Ok(Command::Explain(plan))) => Self::explaining(plan, catalogue),
+            Some(Ok(_)) => unreachable!("the text alone decides which kind of command it is"),
+        };
+        Ok(Some(match &self.earlier_writes {
+            Some(writes) => fresh.in_transaction(height, writes, catalogue)?,
+            None => height.into_iter().fold(fresh, Self::pinned_at),
+        }))
+    }
+
+    /// The rows of the network's own tables that change whenever the schema does, if the statement's reads or writes would
+    /// then be others. A transaction that reports them aborts if that happens before it commits.
+    pub(crate) fn schema_ranges(&self) -> Vec<Range> {
+        let Some(catalogue) = &self.shared.catalogue else { return Vec::new() };
+        let upsert = self.write.as_ref().map(|write| &write.plan).filter(|plan| plan.rests_on_constraints());
+        let range = |name, condition: Condition| {
+            catalogue.find(name).map(|(table, _)| Range {
+                table,
+                condition: Condition::Not(condition.into()),
+                last: None,
+            })
+        };
+        let mut ranges = Vec::new();
+        if upsert.is_some() || !self.shared.answer.whole_plan().labels_as_text.is_empty() {
+            ranges.extend(range(proposals::NAME, Condition::IsNull(proposals::ENACTED_AT)));
+        }
+        // The end of a job starts to enforce a UNIQUE whose index it has built, or removes one that an old row breaks.
+        if upsert.and_then(|plan| catalogue.table(plan.table_id)).is_some_and(|table| !table.unchecked_rules.is_empty())
+        {
+            ranges.extend(range(jobs::NAME, JobStatus::Pending.condition()));
+        }
+        ranges
+    }
+}
+
+/// Whether the columns differ at most in the labels that their enumerations have gained.
+#[inline(never)]
+fn are_alike(old: &[Heading], new: &[Heading], catalogue: &Catalogue) -> bool {
+    let mut old = old.to_vec();
+    old.iter_mut().for_each(|heading| heading.kind.follow_labels(catalogue.tables()));
+    old == new
+}

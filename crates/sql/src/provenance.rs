@@ -1,0 +1,73 @@
+//! A plan belongs to the catalogue that it was made by. Under another, the same text may have other columns, rows or scans.
+//!
+//! A client learns the network's catalogue only from a reply. So its plans keep their SQL, and are made again if the first
+//! reply proves another catalogue.
+
+use std::sync::Arc;
+
+use troth_model::{Catalogue, Datum, Hash};
+
+use crate::{Command, Dialect, Kind, SqlError, Zone, is_proposal, parse_and_bind};
+
+/// One statement, with all that decides its meaning except the catalogue.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Sql {
+    pub text: String,
+    pub parameters: Vec<Datum>,
+    /// The parameters' types, if a client declared them or [`crate::describe`] found them. Their values may then be text.
+    pub kinds: Vec<Kind>,
+    pub zone: Zone,
+}
+
+/// What a statement comes to under one catalogue.
+#[derive(Debug)]
+pub struct Planned {
+    pub command: Result<Command, SqlError>,
+    /// Whether a newer catalogue might give another result, which no reply would correct. That is so for many errors, and
+    /// for the writes that depend on the schema but read nothing before they are signed.
+    pub needs_newest_catalogue: bool,
+}
+
+/// What a plan was made from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Provenance {
+    sql: Arc<Sql>,
+    catalogue: Hash,
+}
+
+impl Sql {
+    /// Each parameter is typed as in [`crate::parse`].
+    pub fn new(text: &str, parameters: &[Datum]) -> Arc<Self> {
+        Self { text: text.into(), parameters: parameters.into(), kinds: Vec::new(), zone: Zone::Utc }.into()
+    }
+
+    /// Like [`crate::parse`], but the plan has a [`Provenance`]. Whoever edits such a plan must remove that.
+    pub fn plan(self: &Arc<Self>, catalogue: &Catalogue) -> Planned {
+        let Self { text, parameters, kinds, zone } = &**self;
+        let (mut command, reads_labels_as_text) =
+            match parse_and_bind(Dialect::default(), text, parameters, kinds, *zone, catalogue) {
+                Ok(bound) => bound,
+                Err(error) => return Planned { needs_newest_catalogue: error.may_be_outdated, command: Err(error) },
+            };
+        let provenance = Some(Provenance { sql: self.clone(), catalogue: catalogue.hash() });
+        let needs_newest_catalogue = match &mut command {
+            Command::Select(plan) | Command::Explain(plan) => {
+                plan.provenance = provenance;
+                false
+            }
+            Command::PlannedWrite(plan) => {
+                Arc::make_mut(plan).provenance = provenance;
+                reads_labels_as_text
+            }
+            _ => reads_labels_as_text || is_proposal(text),
+        };
+        Planned { command: Ok(command), needs_newest_catalogue }
+    }
+}
+
+impl Provenance {
+    /// What the same statement comes to under `catalogue`. It is `None` if the plan was made by that one.
+    pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Command, SqlError>> {
+        (self.catalogue != catalogue.hash()).then(|| self.sql.plan(catalogue).command)
+    }
+}

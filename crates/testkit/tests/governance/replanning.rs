@@ -1,0 +1,105 @@
+//! Transactions that are planned by an old catalogue, or are open while the schema changes.
+
+use crate::*;
+use troth_client::{Action, Invalid, Session};
+use troth_model::Datum;
+use troth_testkit::Ran;
+use troth_verify::{AnswerError, Unforeseen};
+
+const GIFTS: &str = "CREATE TYPE flow AS ENUM ('gift', 'payment');
+    CREATE TABLE gifts (id BIGINT PRIMARY KEY, donor TEXT, kind flow, CONSTRAINT once UNIQUE (donor));";
+
+impl Network {
+    /// Runs a statement of an open transaction for a client that knows only the `known` catalogue.
+    fn run_by(&self, known: &Catalogue, session: &mut Session, sql: &str) -> Result<Vec<Vec<Datum>>, Invalid> {
+        let Action::Read(mut reading) = session.read(sql, &[], known)? else { return Ok(Vec::new()) };
+        let rows = self.chain.complete(&mut reading)?;
+        session.finish(*reading);
+        Ok(rows)
+    }
+
+    fn begin_by(&self, known: &Catalogue, sql: &str) -> Session {
+        let mut session = Session::default();
+        for sql in ["BEGIN", sql] {
+            self.run_by(known, &mut session, sql).unwrap();
+        }
+        session
+    }
+
+    fn commit(&mut self, mut session: Session) -> String {
+        let Ok(Ran::Commit(body)) = self.chain.run(&mut session, "COMMIT") else { panic!("it cannot commit") };
+        let transaction = self.chain.sign(&key(1), body);
+        code(&self.include(transaction))
+    }
+}
+
+fn with_a_gift() -> Network {
+    let mut network = Network::new();
+    network.pass(GIFTS);
+    assert_eq!(network.run(1, "INSERT INTO gifts VALUES (1, 'ana', 'gift')"), COMMITTED);
+    network
+}
+
+#[test]
+fn an_upsert_aborts_if_its_key_is_dropped_before_it_commits() {
+    for (target, ending) in [("", "conflict"), ("(donor)", "conflict"), ("(id)", COMMITTED)] {
+        let mut network = with_a_gift();
+        let upsert = format!("INSERT INTO gifts VALUES (2, 'ana') ON CONFLICT {target} DO NOTHING");
+        let session = network.begin_by(network.chain.catalogue(), &upsert);
+        network.pass("ALTER TABLE gifts DROP CONSTRAINT once");
+        assert_eq!(network.commit(session), ending, "{upsert}");
+    }
+}
+
+#[test]
+fn an_upsert_that_is_planned_again_keeps_its_ids_and_its_transactions_writes() {
+    let mut network = Network::new();
+    network.pass("CREATE TABLE tags (id BIGSERIAL PRIMARY KEY, tag TEXT, CONSTRAINT one UNIQUE (tag))");
+    network.pass(GIFTS);
+    network.run(1, "INSERT INTO tags (tag) VALUES ('a')");
+    let old = network.chain.catalogue().clone();
+    network.pass("ALTER TABLE tags DROP CONSTRAINT one; ALTER TABLE gifts DROP CONSTRAINT once");
+    let mut session = network.begin_by(&old, "INSERT INTO gifts VALUES (1, 'ana')");
+    for insert in ["tags (tag) VALUES ('a')", "gifts VALUES (1, 'ben'), (2, 'ana')"] {
+        let sql = format!("INSERT INTO {insert} ON CONFLICT DO NOTHING RETURNING id");
+        assert_eq!(network.run_by(&old, &mut session, &sql).unwrap(), [[Datum::Integer(2)]], "{sql}");
+    }
+    assert_eq!(network.commit(session), COMMITTED);
+}
+
+#[test]
+fn do_nothing_goes_by_a_unique_whose_job_is_pending_and_aborts_if_that_job_fails() {
+    let mut network = Network::new();
+    network.run(1, "INSERT INTO notes VALUES (1, 1), (2, 1)");
+    network.pass("ALTER TABLE notes ADD UNIQUE (owner)");
+    let upsert = "INSERT INTO notes VALUES (3, 1) ON CONFLICT DO NOTHING";
+    let [early, late] = [(); 2].map(|()| network.begin_by(network.chain.catalogue(), upsert));
+    assert_eq!(network.commit(early), COMMITTED);
+    assert_eq!(network.rows("SELECT count(*) FROM notes"), ["2"]);
+    network.finish_jobs();
+    assert_eq!(network.commit(late), "conflict");
+}
+
+#[test]
+fn an_enactment_aborts_a_reader_of_labels_that_was_planned_under_rules_1() {
+    let mut network = Network::new();
+    let first = catalogue(Rules::V1);
+    assert!(first.find("troth_proposals").is_none());
+    let session = network.begin_by(&first, "SELECT id FROM troth_receipts WHERE ending LIKE 'x%'");
+    network.pass(GIFTS);
+    assert_eq!(network.commit(session), "conflict");
+}
+
+#[test]
+fn a_query_does_not_show_an_own_write_that_a_new_label_has_outdated() {
+    for condition in ["kind LIKE 'gift%'", "id > 0 AND kind NOT LIKE 'p%'", "id = 9 OR kind ILIKE 'GIFT%'"] {
+        let mut network = with_a_gift();
+        let old = network.chain.catalogue().clone();
+        let mut session = network.begin_by(&old, &format!("DELETE FROM gifts WHERE {condition}"));
+        assert_eq!(network.run_by(&old, &mut session, "SELECT count(*) FROM gifts").unwrap(), [[Datum::Integer(0)]]);
+        network.pass("ALTER TYPE flow ADD VALUE 'gift_in_kind'");
+        network.run(1, "INSERT INTO gifts VALUES (2, 'ben', 'gift_in_kind')");
+        let shown = network.run_by(&old, &mut session, "SELECT count(*) FROM gifts");
+        assert!(matches!(shown, Err(Invalid::Answer(AnswerError::Unforeseen(Unforeseen::Labels)))), "{shown:?}");
+    }
+}

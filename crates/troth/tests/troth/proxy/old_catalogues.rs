@@ -1,0 +1,26 @@
+//! A proxy that has not heard of a change of the schema.
+
+use super::{KEY, Proxy};
+use crate::{governance::pass, old_catalogues::site};
+
+#[test]
+fn the_first_statement_of_a_new_proxy_goes_by_the_networks_schema() {
+    let site = site("1");
+    pass(
+        &site,
+        "ALTER TABLE gifts DROP CONSTRAINT once; ALTER TABLE gifts ADD region TEXT; ALTER TABLE funds ADD kind INT",
+    );
+    site.sql("UPDATE funds SET kind = 7").expect("committed");
+    let first = |sql| Proxy::start(&site, &KEY).psql(sql);
+    for (sql, said) in [
+        ("SELECT count(*) FROM (SELECT id, region FROM funds) f NATURAL JOIN gifts", "0\n"),
+        ("SELECT id FROM funds WHERE id IN (SELECT id FROM gifts WHERE region = 'north')", ""),
+        // The name now means a column of another type.
+        ("SELECT (SELECT kind FROM funds) FROM gifts", "7\n"),
+        ("WITH p AS (SELECT current_date - 30 AS since) SELECT sum(kind) FROM funds, p", "7\n"),
+        ("INSERT INTO gifts VALUES (2, 'ana') ON CONFLICT DO NOTHING", "INSERT 0 1\n"),
+    ] {
+        assert_eq!(first(sql).ok(), said, "{sql}");
+    }
+    first("INSERT INTO gifts VALUES (3, 'ana') ON CONFLICT (donor) DO UPDATE SET fund = 9").fails_with(&["42P10"]);
+}
