@@ -25,6 +25,9 @@ use troth_model::{Catalogue, Datum, EpochProof, Moment, Network, Query, Reply, S
 use troth_sql::{Command, Dialect, Plan, Splitter};
 use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
 
+const MISREAD_VIEW: &str = "the release that saved it let a view see columns that were added later, so its proofs may answer \
+                            another question; ask again, AS OF the same height";
+
 #[derive(clap::Args)]
 #[command(after_help = "The exit code is 0 if all that the file claims is proven, and 5 if anything is refused.")]
 pub struct Args {
@@ -112,6 +115,11 @@ fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&st
             "This answer is in the format of Troth 0.1, whose AS OF leaves out the writes during the second that it names.",
         );
     }
+    // Earlier releases read a view as if the network had been founded with the columns of that day.
+    let has_misread_view = dialect < Dialect::V4
+        && troth_sql::parse_in(dialect, &sql, &parameters, &Catalogue::decode(catalogue.bytes())?).as_ref()
+            != Ok(&command);
+    let explained = |error: anyhow::Error| if has_misread_view { error.context(MISREAD_VIEW) } else { error };
     let reading = match command {
         Command::Select(plan) => PagedQuery::new(plan),
         Command::Explain(plan) => PagedQuery::explaining(plan, &catalogue),
@@ -121,9 +129,9 @@ fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&st
 
     let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
     while !reading.is_complete() {
-        let page = page(reading.next_query(0)?, reply, trust)?;
+        let page = page(reading.next_query(0)?, reply, trust).map_err(explained)?;
         reading.accept(page)?.rows.iter().try_for_each(|row| sheet.push(row))?;
-        reply = if reading.is_complete() { Vec::new() } else { lines.next_reply()? };
+        reply = if reading.is_complete() { Vec::new() } else { lines.next_reply().map_err(explained)? };
     }
     let warrant = reading.finish();
 
@@ -245,6 +253,6 @@ fn catalogue(reply: &Reply, trust: &Certifier) -> Result<Catalogue> {
     Ok(if reply.catalogue.is_empty() {
         Catalogue::clone(trust.catalogue())
     } else {
-        troth_verify::catalogue(&certify(reply, trust)?, reply.catalogue)?
+        troth_verify::catalogue(&certify(reply, trust)?, reply.catalogue)?.succeeding(trust.catalogue())
     })
 }

@@ -21,6 +21,7 @@ mod row;
 mod scope;
 mod select;
 mod text;
+mod unix_time;
 mod value;
 mod view;
 mod write;

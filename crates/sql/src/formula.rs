@@ -239,12 +239,13 @@ impl Formula {
 }
 
 /// Formulas are equal if one can stand for the other. `n * 2` and `n * 2.0` are not, though 2 and 2.0 are equal operands.
+/// Nor can a month stand for 30 days.
 impl PartialEq for Formula {
     fn eq(&self, other: &Formula) -> bool {
         use Formula::*;
         let is_same_operation = match (self, other) {
             (Slot(a), Slot(b)) => a == b,
-            (Constant(a), Constant(b)) => a == b && a.scale() == b.scale(),
+            (Constant(a), Constant(b)) => a.is_same_as(b),
             (Arithmetic(a, _), Arithmetic(b, _)) | (Numeric(a, _), Numeric(b, _)) => a == b,
             (Scaled(a, _), Scaled(b, _)) => a == b,
             (Within(a, _), Within(b, _)) => a == b,

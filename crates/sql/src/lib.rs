@@ -68,7 +68,7 @@ pub use write_plan::{ResolvedWrite, WritePlan};
 ///
 /// Its proofs fit only the scans that were asked then. So if a query that the last release accepted is to give other scans,
 /// raise this, and keep the old choice for answers that record a lower number.
-pub const PLANNER_VERSION: u32 = 3;
+pub const PLANNER_VERSION: u32 = 4;
 
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
@@ -112,8 +112,10 @@ pub enum Dialect {
     /// Reserves the words that begin and end transactions, and takes `AS OF` a second for its end rather than its start.
     V2,
     /// Means the same as `V2`, but asks scans for more: totals of multiples of a column, and conditions in other units.
-    #[default]
     V3,
+    /// Takes `AS OF` a time whose fraction is zero for that millisecond, and not for the end of its second.
+    #[default]
+    V4,
 }
 
 impl Dialect {
@@ -122,7 +124,8 @@ impl Dialect {
         match version {
             ..2 => Self::V1,
             2 => Self::V2,
-            _ => Self::V3,
+            3 => Self::V3,
+            _ => Self::V4,
         }
     }
 }

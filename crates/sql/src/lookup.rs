@@ -16,11 +16,19 @@ pub struct Lookup {
     results: Vec<Found>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 struct Found {
     /// The rows that have no NULL, in order.
     whole: Vec<Vec<Operand>>,
     with_nulls: Vec<Vec<Operand>>,
+}
+
+/// One subquery can stand for another only if their values are spelt alike.
+impl PartialEq for Found {
+    fn eq(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|found| found.whole.iter().flatten().map(Operand::spelling));
+        self.whole == other.whole && self.with_nulls == other.with_nulls && ours.eq(theirs)
+    }
 }
 
 /// A key that also tells 1.0 from 1.00, since what is computed from them differs.

@@ -69,6 +69,11 @@ impl Operand {
         }
     }
 
+    /// Whether one can stand for the other in any computation.
+    pub(crate) fn is_same_as(&self, other: &Operand) -> bool {
+        self == other && self.spelling() == other.spelling()
+    }
+
     /// Of two equal values, the one that stands for both, which for numbers has more decimal places. To keep the first
     /// would let a server choose, since it chooses the order in which rows arrive.
     #[must_use]

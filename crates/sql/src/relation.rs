@@ -2,6 +2,7 @@
 //!
 //! It is a tree of relations. [`crate::Evaluation`] works it out from plain plans, which are all read at one height.
 
+use std::mem;
 use std::sync::Arc;
 
 use troth_model::{Catalogue, Comparison};
@@ -157,7 +158,7 @@ pub enum WindowFunction {
     NthValue,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Frame<T> {
     pub unit: FrameUnit,
     pub start: Bound<T>,
@@ -171,7 +172,7 @@ pub enum FrameUnit {
     Groups,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum Bound<T> {
     First,
     Preceding(T),
@@ -179,6 +180,19 @@ pub enum Bound<T> {
     Following(T),
     Last,
 }
+
+/// A frame of a month is not one of 30 days, though those are equal operands.
+impl PartialEq for Frame<Operand> {
+    fn eq(&self, other: &Self) -> bool {
+        let is_same = |a: &Bound<Operand>, b: &Bound<Operand>| match (a, b) {
+            (Bound::Preceding(a), Bound::Preceding(b)) | (Bound::Following(a), Bound::Following(b)) => a.is_same_as(b),
+            _ => mem::discriminant(a) == mem::discriminant(b),
+        };
+        self.unit == other.unit && is_same(&self.start, &other.start) && is_same(&self.end, &other.end)
+    }
+}
+
+impl Eq for Frame<Operand> {}
 
 impl<T> Frame<T> {
     pub const DEFAULT: Self = Frame { unit: FrameUnit::Range, start: Bound::First, end: Bound::Current };

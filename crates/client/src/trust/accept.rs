@@ -44,7 +44,11 @@ impl Terms {
 
     /// A reply carries no catalogue if the client's own is the right one.
     pub(super) fn catalogue_of(&self, header: &CertifiedHeader, sent: &[u8]) -> Result<Arc<Catalogue>, Rejection> {
-        Ok(if sent.is_empty() { self.catalogue.clone() } else { troth_verify::catalogue(header, sent)?.into() })
+        Ok(if sent.is_empty() {
+            self.catalogue.clone()
+        } else {
+            troth_verify::catalogue(header, sent)?.succeeding(&self.catalogue).into()
+        })
     }
 }
 

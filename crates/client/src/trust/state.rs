@@ -136,7 +136,7 @@ impl TrustedState {
         // Nothing would show damage to the catalogue of an older version, so it is left out. The next reply brings it again.
         if let Some(hash) = catalogue_hash {
             if let Some(catalogue) = stored.catalogue {
-                memory.catalogue = Catalogue::decode(&catalogue)?.into();
+                memory.catalogue = Catalogue::decode(&catalogue)?.succeeding(certifier.catalogue()).into();
             }
             if memory.catalogue.hash() != hash {
                 return Err(Malformed(what).into());

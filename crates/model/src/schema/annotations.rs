@@ -1,6 +1,12 @@
 //! The part of a schema that only clients read. The state root commits to it, so no server can say what a view means.
 
+use crate::TableId;
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Begins a comment at the end of a view's query, such as `/* sees only 7:4 8:5 */`. Each pair is a table's number and how many
+/// columns it had. Being a comment, it needs no new format, and every client can read the view.
+const WIDTHS_START: &str = " /* sees only";
+const WIDTHS_END: &str = " */";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Annotations {
@@ -11,7 +17,7 @@ pub struct Annotations {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct View {
     pub name: String,
-    /// Those that the query gave when the view was made. A `*` in it may give more since.
+    /// Those that the query gave when the view was made.
     pub columns: Vec<String>,
     /// A SELECT.
     pub query: String,
@@ -24,6 +30,24 @@ pub struct Comment {
     /// `None` if the comment is on the whole of it.
     pub column: Option<String>,
     pub text: String,
+}
+
+impl View {
+    /// Call it before the schema file that has declared the view adds a column to `table`, which has `width` so far.
+    pub fn note_width(&mut self, table: TableId, width: usize) {
+        if self.noted_width(table).is_none() {
+            let start =
+                self.query.strip_suffix(WIDTHS_END).map_or_else(|| self.query.clone() + WIDTHS_START, String::from);
+            self.query = format!("{start} {}:{width}{WIDTHS_END}", table.0);
+        }
+    }
+
+    pub(super) fn noted_width(&self, table: TableId) -> Option<usize> {
+        // The query as it was written ends in a token, and never in a comment.
+        let (_, pairs) = self.query.strip_suffix(WIDTHS_END)?.rsplit_once(WIDTHS_START)?;
+        let mut pairs = pairs.split(' ').filter_map(|pair| pair.split_once(':'));
+        pairs.find(|(number, _)| number.parse() == Ok(table.0))?.1.parse().ok()
+    }
 }
 
 impl Annotations {

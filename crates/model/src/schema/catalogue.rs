@@ -2,7 +2,7 @@
 
 use super::trailer::{self, IndexId};
 use crate::{
-    Annotations, Column, Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, digest, system,
+    Annotations, Column, Domain, Hash, Index, Malformed, Rules, Table, UnknownRules, View, digest, system,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,7 +28,7 @@ pub struct TrieId {
     pub era: Era,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Catalogue {
     rules: &'static Rules,
     tables: Vec<Table>,
@@ -37,6 +37,16 @@ pub struct Catalogue {
     annotations: Annotations,
     bytes: Vec<u8>,
     hash: Hash,
+    /// How many columns each table had at the founding. It is not encoded: see [`Self::succeeding`].
+    founding_widths: Vec<usize>,
+}
+
+impl PartialEq for Catalogue {
+    fn eq(&self, other: &Self) -> bool {
+        let Self { rules, tables, creation_order, annotations, bytes: _, hash, founding_widths: _ } = self;
+        (hash, rules, tables, creation_order, annotations)
+            == (&other.hash, &other.rules, &other.tables, &other.creation_order, &other.annotations)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -124,7 +134,21 @@ impl Catalogue {
         check_bounds(&tables)?;
         let creation_order = self.creation_order.iter().copied().chain(added_indexes(&self.tables, &tables));
         // Decoding it applies every check that clients will.
-        Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order), &self.annotations))
+        Ok(Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order), &self.annotations))?.succeeding(self))
+    }
+
+    /// Takes over what an `earlier` catalogue of the same network knows of the founding. A catalogue that has only been
+    /// decoded takes itself for the first, so call this before reading SQL by any other.
+    #[must_use]
+    pub fn succeeding(self, earlier: &Self) -> Self {
+        Self { founding_widths: earlier.founding_widths.clone(), ..self }
+    }
+
+    /// How many of the table's columns `view` can see, which are those that it had when the view was declared.
+    pub fn width_seen_by(&self, view: &View, table: TableId) -> usize {
+        // No proposal can declare a view, so each is as old as the network.
+        let at_founding = self.founding_widths.get(usize::from(table.0)).copied().unwrap_or(0);
+        view.noted_width(table).unwrap_or(at_founding)
     }
 
     /// For bytes that are trusted. A catalogue from a server goes through `troth_verify::catalogue`.
@@ -158,6 +182,7 @@ impl Catalogue {
         }
         reader.finish()?;
         Ok(Self {
+            founding_widths: widths(&tables),
             rules,
             tables,
             creation_order,
@@ -179,7 +204,15 @@ impl Catalogue {
         annotations: Annotations,
     ) -> Self {
         let bytes = encode(rules, &tables, &creation_order, &annotations);
-        Self { rules, tables, creation_order, annotations, hash: digest(Domain::Catalogue, &bytes), bytes }
+        Self {
+            founding_widths: widths(&tables),
+            rules,
+            tables,
+            creation_order,
+            annotations,
+            hash: digest(Domain::Catalogue, &bytes),
+            bytes,
+        }
     }
 
     pub fn annotations(&self) -> &Annotations {
@@ -235,6 +268,10 @@ impl Catalogue {
         let place = self.creation_order.iter().position(|&index| index == (trie.table, trie.index));
         2 * place.expect("the index exists") + trie.era as usize
     }
+}
+
+fn widths(tables: &[Table]) -> Vec<usize> {
+    tables.iter().map(|table| table.columns.len()).collect()
 }
 
 fn encode(rules: &Rules, tables: &[Table], creation_order: &[IndexId], annotations: &Annotations) -> Vec<u8> {

@@ -102,7 +102,8 @@ impl<'a> Objects<'a> {
 
     /// One whose query this version cannot read is left out.
     fn add_view(&mut self, view: &'a troth_model::View, catalogue: &Catalogue) {
-        let Ok(Command::Select(plan)) = troth_sql::parse(&view.query, &[], catalogue) else { return };
+        let sql = format!("SELECT * FROM {}", crate::copy::quoted(&view.name));
+        let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &[], catalogue) else { return };
         let column = |Heading { name, kind }: &Heading| {
             let kind = if let Kind::Of(kind) = kind { kind.clone() } else { Type::Text { chars_max: None } };
             Column { name: name.clone(), kind, nullable: true, default: troth_model::Value::Null }

@@ -3,7 +3,8 @@
 use troth_model::{Operator, Period, TextFunction, Version};
 
 use super::arithmetic::integer;
-use super::value::{Typed, is_unix_time, mismatch};
+use super::unix_time::{is_unix_time, refuse_unquoted_date};
+use super::value::{Typed, mismatch};
 use super::{Binder, aggregate, function, generated};
 use crate::error::{Checked, Span};
 use crate::syntax::{Call, Expr};
@@ -24,14 +25,14 @@ impl Binder<'_> {
         match (name, arguments, period::named(name)) {
             (_, [time], Some(period)) => {
                 let typed = self.value(time, &Kind::TIME)?;
-                self.start_of(period, typed, time.span)
+                self.start_of(period, typed, time)
             }
             ("date_trunc", [unit, time], _)
                 if let Formula::Constant(Operand::Bytes(unit)) = self.of_kind(unit, &Kind::TEXT)?
                     && let Some(period) = period::named(&String::from_utf8_lossy(&unit)) =>
             {
                 let typed = self.typed(time)?;
-                self.start_of(period, typed, time.span)
+                self.start_of(period, typed, time)
             }
             (_, [], _) if generated::is_generated(name) => self.generated(name, span),
             (_, [text], _)
@@ -53,7 +54,8 @@ impl Binder<'_> {
         if kind.with(widest).as_ref() == Some(widest) { Ok(formula) } else { Err(mismatch(expr.span, &kind, widest)) }
     }
 
-    fn start_of(&self, period: Period, time: Typed, span: Span) -> Checked<Typed> {
+    fn start_of(&self, period: Period, time: Typed, written @ &Expr { span, .. }: &Expr) -> Checked<Typed> {
+        refuse_unquoted_date(written, &time, &Kind::TIME)?;
         let kind = match &time.1 {
             Kind::Of(kind) if kind.is_time() => time.1.clone(),
             kind if *kind == Kind::Date || is_unix_time(&time, &Kind::TIME) => Kind::TIME,

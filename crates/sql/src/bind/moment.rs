@@ -16,9 +16,10 @@ impl Binder<'_> {
     /// The date of the latest block that `AS OF time` includes. It is `None` for NULL, and for a time before 1970.
     pub(super) fn moment(&self, time: &Expr) -> Checked<Option<Timestamp>> {
         let fraction = match &time.form {
-            Form::Text(text) => split_fraction(text),
+            Form::Text(text) => split_fraction(text, self.dialect >= Dialect::V4),
             Form::Parameter(number) if let Some(Datum::Text(text)) = self.parameters.get(number.wrapping_sub(1)) => {
-                split_fraction(text)
+                // A driver may spell every time with a fraction, whatever its program has given.
+                split_fraction(text, self.dialect >= Dialect::V4 && self.kinds.is_empty())
             }
             _ => None,
         };
@@ -37,10 +38,10 @@ impl Binder<'_> {
 
 /// Rounding to microseconds could make a fraction a whole second, so this reads it first.
 ///
-/// Splits `12:00:00.25Z` into `12:00:00.0Z` and 250 milliseconds. Returns `None` if there is no fraction, or it is zero.
-fn split_fraction(text: &str) -> Option<(String, u64)> {
+/// Splits `12:00:00.25Z` into `12:00:00.0Z` and 250 milliseconds. Returns `None` if there is no fraction.
+fn split_fraction(text: &str, counts_zeros: bool) -> Option<(String, u64)> {
     let (before, after) = text.split_once('.')?;
     let (digits, zone) = after.split_at(after.bytes().take_while(u8::is_ascii_digit).count());
     let milliseconds = format!("{digits:0<3.3}").parse().ok()?;
-    digits.contains(|digit| digit != '0').then(|| (format!("{before}.0{zone}"), milliseconds))
+    digits.contains(|digit| digit != '0' || counts_zeros).then(|| (format!("{before}.0{zone}"), milliseconds))
 }

@@ -11,7 +11,7 @@ mod window;
 use std::mem;
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Moment};
+use troth_model::{Catalogue, Moment, View};
 
 use self::scope::Scope;
 use super::Binder;
@@ -30,6 +30,8 @@ pub struct Nesting<'a> {
     catalogue: &'a Catalogue,
     as_of: Moment,
     mentions: mentions::Mentions,
+    /// The innermost view whose query is being bound.
+    view: Option<&'a View>,
     uses_now: bool,
     /// Each table that is read, once.
     sources: Vec<Source>,
@@ -71,6 +73,7 @@ impl<'a> Binder<'a> {
             catalogue,
             as_of,
             mentions,
+            view: None,
             uses_now: false,
             sources,
             common,

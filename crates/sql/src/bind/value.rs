@@ -3,6 +3,7 @@
 use troth_model::{Comparison, Datum, Type, sorting};
 
 use super::literal::{literal, quoted};
+use super::unix_time::{is_unix_time, refuse_unquoted_date};
 use super::{Binder, chars};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::syntax::{Expr, Form};
@@ -27,6 +28,7 @@ impl Binder<'_> {
     pub(super) fn convertible(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Typed> {
         let typed = self.value(expr, wanted)?;
         self.check_conversion(&typed, wanted, expr.span)?;
+        refuse_unquoted_date(expr, &typed, wanted)?;
         if (typed.1.with(wanted).is_some() && (typed.1 == Kind::Float) == (*wanted == Kind::Float))
             || is_unix_time(&typed, wanted)
         {
@@ -190,6 +192,9 @@ impl Binder<'_> {
         }
         let shared = shared.unwrap_or(Kind::TEXT);
         all.iter().zip(exprs).try_for_each(|(typed, expr)| self.check_conversion(typed, &shared, expr.span))?;
+        if let Some((_, time)) = all.iter().find(|(_, kind)| kind.is_time()) {
+            all.iter().zip(exprs).try_for_each(|(typed, expr)| refuse_unquoted_date(expr, typed, time))?;
+        }
         if shared.is_char() {
             all.iter().zip(exprs).try_for_each(|(typed, expr)| chars::check_meets_char(typed, expr.span))?;
         }
@@ -298,11 +303,6 @@ fn is_finer_than_column(sides: &[Formula; 2], kind: &Kind) -> bool {
     let ([column, Formula::Constant(constant)] | [Formula::Constant(constant), column]) = sides else { return false };
     let (Formula::Slot(_), scale) = column.unscaled() else { return false };
     (kind.is_time() || scale > 0) && constant.decimal().is_some_and(|number| number.trimmed().scale > scale)
-}
-
-/// An extension: where a time is wanted, a constant number is unix seconds.
-pub fn is_unix_time((formula, kind): &Typed, wanted: &Kind) -> bool {
-    wanted.is_time() && kind.is_number() && matches!(formula, Formula::Constant(_))
 }
 
 /// Works out at once whatever reads no column, so that `amount > 10 * 100` prunes as well as `amount > 1000`.

@@ -1,6 +1,6 @@
 //! CREATE VIEW and COMMENT ON.
 
-use troth_model::{Catalogue, Comment, View};
+use troth_model::{Comment, TableId, View};
 
 use super::{Schema, refuse_system_name, taken};
 use crate::bind::{self, find_column, find_table};
@@ -15,11 +15,20 @@ impl Schema {
             return Err(taken("table or view", name));
         }
         let (start, query) = (query.start, &text[query.start..query.end]);
-        let catalogue =
-            Catalogue::with_rules(self.rules, self.tables.clone()).with_annotations(self.annotations.clone());
+        let catalogue = self.clone().finish();
         let columns = bind::columns_of_view(query, &catalogue).map_err(|mistake| mistake.shifted(start))?;
         self.annotations.views.push(View { name: name.text.clone(), columns, query: query.into() });
         Ok(())
+    }
+
+    /// Call it before `table` gains a column. As in PostgreSQL, the views that exist keep their meaning.
+    pub(super) fn hide_new_columns_from_views(&mut self, id: TableId) {
+        let table = &self.tables[usize::from(id.0)];
+        // A view that merely seems to name the table gets a note that it does not need.
+        let name = table.name.to_lowercase().replace('"', "\"\"");
+        for view in self.annotations.views.iter_mut().filter(|view| view.query.to_lowercase().contains(&name)) {
+            view.note_width(id, table.columns.len());
+        }
     }
 
     pub(super) fn comment(&mut self, relation: &Name, column: Option<&Name>, text: Option<&str>) -> Checked<()> {

@@ -46,6 +46,7 @@ mod labels;
 mod liars;
 #[cfg(target_os = "linux")]
 mod log_failures;
+mod meaning;
 mod measure;
 mod mending;
 mod mirrors;

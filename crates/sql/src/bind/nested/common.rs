@@ -4,6 +4,7 @@ use std::mem;
 
 use super::Bound;
 use super::from::rename;
+use super::mentions::Mention;
 use crate::bind::Binder;
 use crate::bind::select::duplicate_alias;
 use crate::bind::value::mismatch;
@@ -21,6 +22,8 @@ pub struct Named {
     number: Option<usize>,
     /// How often that query has named it.
     recursions: usize,
+    /// The tables that it reads without AS OF. Each use of it may date them.
+    undated: Vec<Mention>,
 }
 
 impl Binder<'_> {
@@ -31,6 +34,7 @@ impl Binder<'_> {
             headings: Vec::new(),
             number: None,
             recursions: 0,
+            undated: Vec::new(),
         };
         // Under RECURSIVE, all the names hide tables from the start.
         self.nesting().common_names.extend(with.iter().filter(|table| table.may_recurse).map(named));
@@ -42,6 +46,7 @@ impl Binder<'_> {
             if with[..n].iter().any(|earlier| earlier.name.text == table.name.text) {
                 return Err(duplicate_alias(&table.name));
             }
+            let start = self.nesting().mentions.position();
             let Bound { relation, mut headings, .. } = self.uncorrelated(&mut |this| match table.may_recurse {
                 true => this.recursive(table, first + n),
                 false => this.query(&table.query),
@@ -49,7 +54,9 @@ impl Binder<'_> {
             rename(headings.iter_mut(), &table.columns)?;
             let nesting = self.nesting();
             nesting.common_names.extend((!table.may_recurse).then(|| named(table)));
-            nesting.common_names[first + n] = Named { headings, number: Some(nesting.common.len()), ..named(table) };
+            let undated = nesting.mentions.take_from(start);
+            nesting.common_names[first + n] =
+                Named { headings, undated, number: Some(nesting.common.len()), ..named(table) };
             nesting.common.push(CommonTable { relation, uses: 0 });
         }
         Ok(())
@@ -71,6 +78,7 @@ impl Binder<'_> {
         let relation = match named.number {
             Some(number) => {
                 nesting.common[number].uses += 1;
+                nesting.mentions.repeat(&named.undated);
                 Relation::Common(number)
             }
             None if named.headings.is_empty() => {

@@ -5,6 +5,7 @@ use std::mem;
 use troth_model::{ColumnId, Comparison, View};
 
 use super::Bound;
+use super::mentions::Mentions;
 use super::scope::{Column, Reach};
 use crate::bind::cast::widened;
 use crate::bind::select::duplicate_alias;
@@ -17,7 +18,7 @@ use crate::{Formula, Heading, Kind, Source};
 
 const SOURCES_MAX: usize = 32;
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     /// Always a product.
     pub(super) fn from(&mut self, select: &Select) -> Checked<Input> {
         let (mut factors, mut next, mut joins) = (Vec::new(), select.from.as_ref(), &select.joins[..]);
@@ -114,7 +115,7 @@ impl Binder<'_> {
     }
 
     fn input(&mut self, written: &syntax::Source) -> Checked<Input> {
-        let (span, catalogue) = (written.span, self.nesting().catalogue);
+        let span = written.span;
         let is_lateral =
             matches!(written.origin, syntax::Origin::Query { is_lateral: true, .. } | syntax::Origin::Function(..));
         let scope = &mut self.nesting().scope;
@@ -134,20 +135,26 @@ impl Binder<'_> {
         let mut as_of = self.nesting().as_of;
         self.as_of(written.time.as_ref(), &mut as_of)?;
         self.nesting().as_of = as_of;
+        let (start, depth) = (self.nesting().mentions.position(), self.depth);
+        let input = self.named_input(written)?;
+        if matches!(written.time, Some(SystemTime::AsOfHeight(_) | SystemTime::AsOfTime(_))) {
+            self.nesting().mentions.date_from(start, depth);
+        }
+        Ok(input)
+    }
 
+    /// Any source but joins in brackets.
+    fn named_input(&mut self, written: &syntax::Source) -> Checked<Input> {
+        let (span, catalogue) = (written.span, self.nesting().catalogue);
         let (mut own_name, mut is_in_schema) = (None, false);
         let bound = match &written.origin {
             syntax::Origin::Table { name, is_qualified } => {
                 own_name = Some(name);
                 let common = if *is_qualified { None } else { self.common_table(name)? };
-                if common.is_none() {
-                    let is_outermost = self.depth == 1;
-                    self.nesting().mentions.note(name, written.time.as_ref(), is_outermost);
-                }
                 is_in_schema = common.is_none() && written.alias.is_none();
                 match (common, catalogue.annotations().view(&name.text)) {
                     (Some(common), _) => common,
-                    (None, Some(view)) => self.view(view).map_err(|mistake| mistake.moved_to(span))?,
+                    (None, Some(view)) => self.view(view, span).map_err(|mistake| mistake.moved_to(span))?,
                     (None, None) => return self.stored_table(written, name),
                 }
             }
@@ -177,7 +184,10 @@ impl Binder<'_> {
         let (id, table) = find_table(self.nesting().catalogue.tables(), name)?;
         let mut source = Source::new(id, table, self.see(&table.name, table).start);
         self.choose_versions(written, &mut source);
-        let columns = source.slots.clone().zip(&table.columns).enumerate().map(|(n, (slot, column))| {
+        let nesting = self.nesting();
+        nesting.mentions.note(name, matches!(written.time, Some(SystemTime::All)));
+        let width = nesting.view.map_or(usize::MAX, |view| nesting.catalogue.width_seen_by(view, id));
+        let columns = source.slots.clone().zip(&table.columns).take(width).enumerate().map(|(n, (slot, column))| {
             let (formula, kind) = column_value(slot, &column.kind);
             (
                 Heading { name: column.name.clone(), kind },
@@ -215,15 +225,20 @@ impl Binder<'_> {
         rename(shown.map(|column| &mut column.heading), &written.columns)
     }
 
-    /// A column that the view's tables have gained since it was declared has no name.
-    fn view(&mut self, view: &View) -> Checked<Bound> {
+    /// Its query sees each table as it was when the view was declared.
+    fn view(&mut self, view: &'a View, span: Span) -> Checked<Bound> {
         let select = view::parse(&view.query)?;
         self.charge(view.query.len() / 16, Span::default())?;
         let common_names = mem::take(&mut self.nesting().common_names);
-        let mentions = mem::take(&mut self.nesting().mentions);
+        let own_mentions = Mentions::within(self.depth);
+        let mentions = mem::replace(&mut self.nesting().mentions, own_mentions);
+        let outer_view = self.nesting().view.replace(view);
         let mut bound = self.uncorrelated(&mut |this| this.query(&select))?;
-        self.nesting().mentions = mentions;
-        self.nesting().common_names = common_names;
+        let nesting = self.nesting();
+        let own_mentions = mem::replace(&mut nesting.mentions, mentions);
+        nesting.mentions.add_view(own_mentions, span)?;
+        (nesting.common_names, nesting.view) = (common_names, outer_view);
+        // An earlier release did not note the columns that a schema file added after the view.
         bound
             .headings
             .iter_mut()
