@@ -62,7 +62,12 @@ impl Connection<'_> {
                     is_skipping = false;
                     self.ready()?;
                 }
-                Request::Flush(_) => self.wire.flush()?,
+                Request::Flush(_) => {
+                    let result = self.session.dry_run();
+                    is_skipping |= result.is_err();
+                    self.report(result);
+                    self.wire.flush()?;
+                }
                 // What is left of a COPY that has failed.
                 Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => {}
                 _ if is_skipping => {}
@@ -195,6 +200,9 @@ impl Connection<'_> {
                 let mut portal = self.session.take_portal(&name)?;
                 self.copy_in(&mut portal)?;
                 self.session.start(&mut portal, self.wire.is_at_sync())?;
+                if self.wire.is_at_flush() {
+                    self.session.dry_run()?;
+                }
                 self.deliver(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&n| n > 0).unwrap_or(u64::MAX))?;
                 self.session.return_portal(name, portal)?;
             }

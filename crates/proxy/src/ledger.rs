@@ -5,7 +5,6 @@ use super::{
     memory::Held,
     problem::{Checked, Problem},
     spool::{Rows, Spool},
-    sqlstate,
     types::Field,
 };
 use futures_util::future::OptionFuture;
@@ -135,10 +134,7 @@ impl<'a> Ledger<'a> {
         self.tell_of_lies(&warrant);
         let (ending, result) = match receipt.ending {
             Ending::Committed => ("committed", Ok(receipt.version)),
-            Ending::Aborted(reason) => (
-                "aborted",
-                Err(Problem::new(sqlstate::of_reason(&reason), format!("aborted: {reason}")).hint("begin again")),
-            ),
+            Ending::Aborted(reason) => ("aborted", Err(Problem::aborted(&reason))),
             Ending::Rejected(reason) => ("rejected", Err(super::transaction::rejection(&reason))),
         };
         self.has_committed = result.is_ok();
@@ -150,6 +146,19 @@ impl<'a> Ledger<'a> {
             self.notices.push(Problem::new("00000", format!("proposal {proposal}")));
         }
         result
+    }
+
+    /// Sends a transaction that cannot commit, so the home need not keep it.
+    pub fn dry_run(&self, intent: TransactionBody) -> Checked<Ending> {
+        let light_client = self.proxy.light_client.for_one_write();
+        let signed = self.wait(light_client.sign(self.key()?, intent))??;
+        match self.wait(light_client.send(&signed))? {
+            Outcome::Included { receipt, .. } => Ok(receipt.ending),
+            Outcome::Unknown(error) => Err(Problem::from(error).hint("nothing was stored")),
+            Outcome::Expired(_) => {
+                Err(Problem::new("40000", "expired: no block included it").hint("it is safe to redo"))
+            }
+        }
     }
 
     pub fn forget_settled(&mut self) {

@@ -56,6 +56,10 @@ impl Problem {
         Self { position: None, ..Self::in_sql("", error) }
     }
 
+    pub fn aborted(reason: &Reason) -> Self {
+        Self::new(sqlstate::of_reason(reason), format!("aborted: {reason}")).hint("begin again")
+    }
+
     pub fn rejected(reason: &Reason) -> Self {
         Self::new(sqlstate::of_reason(reason), format!("rejected: {reason}"))
     }

@@ -124,6 +124,12 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    /// Call it before the replies to writes are flushed ahead of their Sync. Outside BEGIN, drivers take those replies for
+    /// the outcome, and some lose an error that comes only at the Sync.
+    pub fn dry_run(&mut self) -> Checked<()> {
+        if self.transaction.is_block { Ok(()) } else { self.transaction.dry_run(&self.ledger) }
+    }
+
     /// After any error, nothing that the transaction wrote may commit.
     pub fn fail(&mut self) {
         self.transaction.has_failed = true;

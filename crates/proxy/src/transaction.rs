@@ -13,7 +13,7 @@ use super::{
 use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
-    Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Moment, Operator, Range, Reads, Reason,
+    Claim, ColumnId, Comparison, Condition, Ending, Expression, Figure, Guard, Moment, Operator, Range, Reads, Reason,
     SignedTransaction, Statement, TableId, Value, Version, Versions, reason::Sample, system::receipts, wire,
 };
 use troth_sql::{Command, Plan, Source, WritePlan};
@@ -23,6 +23,9 @@ const NAME_BYTES_MAX: usize = 63;
 /// A receipt does not say which guard failed, but has both its sides. The proxy's own guards add this to both, to be told from
 /// an ASSERT.
 const COUNT_MARK: i64 = -0x7472_6f74_6800_0000;
+
+/// No count is as large, so this tells the guard of a dry run from the others.
+const DRY_RUN_COUNT: u64 = 1 << 40;
 
 #[derive(Default)]
 pub struct Transaction {
@@ -36,6 +39,8 @@ pub struct Transaction {
     intent: TransactionBody,
     /// Whether an upsert has found nothing to do. What it read may be out of date, and only a commit can tell.
     has_idle_write: bool,
+    /// How many of its statements have passed a [dry run](Self::dry_run).
+    tried_writes: usize,
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
     /// Each with the numbers of statements, of changed settings and of opened portals before it. What was read after one
@@ -195,6 +200,31 @@ impl Transaction {
         self.intent.statements.extend(statements);
         self.check_size()?;
         ledger.commit(self.intent)
+    }
+
+    /// Fails as a commit would now. Validators run the writes, and then a guard that never holds, so nothing is stored.
+    pub fn dry_run(&mut self, ledger: &Ledger) -> Checked<()> {
+        let untried = self.intent.statements.get(self.tried_writes..).unwrap_or_default();
+        let table = untried.iter().find_map(|statement| match statement {
+            Statement::Insert { table, .. } | Statement::Update { table, .. } | Statement::Delete { table, .. } => {
+                Some(*table)
+            }
+            _ => None,
+        });
+        let Some(table) = table else { return Ok(()) };
+        let mut intent = self.intent.clone();
+        intent.statements.push(guard(table, Condition::Or(Vec::new()), DRY_RUN_COUNT));
+        match ledger.dry_run(intent)? {
+            Ending::Rejected(Reason::GuardFailed { found })
+                if found.right == Sample::Integer((COUNT_MARK + DRY_RUN_COUNT as i64).into()) =>
+            {
+                self.tried_writes = self.writes();
+                Ok(())
+            }
+            Ending::Rejected(reason) => Err(rejection(&reason)),
+            Ending::Aborted(reason) => Err(Problem::aborted(&reason)),
+            Ending::Committed => unreachable!("a guard claims that a false condition selects rows"),
+        }
     }
 
     /// One that only read asks no server.
@@ -370,7 +400,6 @@ fn guard(table: TableId, condition: Condition, count: u64) -> Statement {
 mod tests {
     use super::*;
     use troth_client::Session;
-    use troth_model::Ending;
     use troth_testkit::{Ran, TestChain};
 
     /// The rival must be in the same block, which a test cannot arrange on real servers.

@@ -74,6 +74,11 @@ impl Wire {
         next.first() == Some(&b'S')
     }
 
+    /// Whether Flush comes next, so that the client may be about to wait for replies.
+    pub fn is_at_flush(&mut self) -> bool {
+        io::BufRead::fill_buf(&mut self.socket).is_ok_and(|next| next.first() == Some(&b'H'))
+    }
+
     fn frame(&mut self, letters: usize, bytes_max: usize) -> Checked<BytesMut> {
         let gone = |error| Problem::protocol(format!("no whole message came: {error}"));
         let mut frame = BytesMut::zeroed(letters + 4);

@@ -238,3 +238,21 @@ fn a_boolean_is_cast_to_a_name_as_it_is_shown() {
     let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND true::name = 't' AND true::text = 'true'";
     assert_endings(&[(vec![query(sql)], "D C(SELECT 1) Z(I)")]);
 }
+
+#[test]
+fn a_write_that_is_flushed_before_its_sync_gets_its_rejection_in_place_of_its_rows() {
+    let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY, n INT CHECK (n > 0), parent BIGINT REFERENCES t);");
+    let proxy = Proxy::start(&site, &KEY);
+    for (values, told) in [
+        ("(1)", "1 2 D C(INSERT 0 1) 1 Z(I)"),
+        ("(2), (1)", "1 2 E(23505) Z(I)"),
+        ("(2, 0)", "1 2 E(23514) Z(I)"),
+        ("(2, 1, 9)", "1 2 E(23503) Z(I)"),
+    ] {
+        let write = parse("", &format!("INSERT INTO t VALUES {values} RETURNING id"));
+        // The second Parse hides the Sync, as waiting for the replies would.
+        let messages = [write, bind("", ""), execute("", 0), message(b'H', &[]), parse("", ""), sync()];
+        assert_eq!(story(&proxy, &messages), told, "{values}");
+    }
+    assert_eq!(proxy.psql("SELECT id FROM t").ok(), "1\n");
+}
