@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use file::{Line, Lines, Parameter};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Seek, SeekFrom},
     path::PathBuf,
     process::ExitCode,
     time::{Duration, SystemTime},
@@ -27,6 +27,9 @@ use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
 
 const MISREAD_VIEW: &str = "the release that saved it let a view see columns that were added later, so its proofs may answer \
                             another question; ask again, AS OF the same height";
+
+/// The budgets of proof, in MiB, to try for a file that records none. The first two are the defaults.
+const LIKELY_BUDGETS: [u64; 7] = [256, 8, 1024, 512, 128, 64, 32];
 
 #[derive(clap::Args)]
 #[command(after_help = "The exit code is 0 if all that the file claims is proven, and 5 if anything is refused.")]
@@ -51,6 +54,9 @@ pub struct Args {
     /// Refuse an answer that shows a state older than this. The servers are asked for the time
     #[arg(long, value_name = "SECONDS", value_parser = connect::seconds)]
     max_age: Option<Duration>,
+    /// Allow an answer at most this many MiB of proof without a row, and twice as much memory
+    #[arg(long, value_name = "MIB", default_value_t = 1024)]
+    max_proof: u32,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
 }
@@ -78,16 +84,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
 fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&str>) -> Result<Report> {
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
-    let (sql, parameters, pinned_at, dialect) = match lines.next()? {
-        Some(Line::Query { sql, parameters, pinned_at, planner }) => {
-            (sql, parameters, pinned_at, Dialect::of_planner(planner))
+    let (sql, parameters, pinned_at, dialect, budget) = match lines.next()? {
+        Some(Line::Query { sql, parameters, pinned_at, planner, max_proof_bytes }) => {
+            (sql, parameters, pinned_at, Dialect::of_planner(planner), max_proof_bytes)
         }
         Some(Line::Fork(evidence)) if expected.is_none() => {
             return Ok(Report::Fork(Fork::decode(&evidence, &trust.trust())?));
         }
         _ => bail!("a query should start here"),
     };
-    let mut reply = lines.next_reply()?;
+    let reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
     let catalogue = catalogue(&Reply::decode_saved(&reply)?, trust)?;
     let parameters: Vec<_> =
@@ -119,21 +125,38 @@ fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&st
     let has_misread_view = dialect < Dialect::V4
         && troth_sql::parse_in(dialect, &sql, &parameters, &Catalogue::decode(catalogue.bytes())?).as_ref()
             != Ok(&command);
-    let explained = |error: anyhow::Error| if has_misread_view { error.context(MISREAD_VIEW) } else { error };
-    let reading = match command {
-        Command::Select(plan) => PagedQuery::new(plan),
-        Command::Explain(plan) => PagedQuery::explaining(plan, &catalogue),
-        _ => bail!("the query is not a SELECT"),
+    let (Command::Select(plan) | Command::Explain(plan)) = &command else { bail!("the query is not a SELECT") };
+    let budget_max = u64::from(args.max_proof) << 20;
+    let replay_under = |budget: u64, lines: &mut Lines| {
+        let reading = match command {
+            Command::Explain(_) => PagedQuery::explaining(plan.clone(), &catalogue),
+            _ => PagedQuery::new(plan.clone()),
+        };
+        let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
+        reading.limit_proof(budget.min(budget_max));
+        replay(reading, reply.clone(), lines, trust, args.format)
     };
-    let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
-
-    let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
-    while !reading.is_complete() {
-        let page = page(reading.next_query(0)?, reply, trust).map_err(explained)?;
-        reading.accept(page)?.rows.iter().try_for_each(|row| sheet.push(row))?;
-        reply = if reading.is_complete() { Vec::new() } else { lines.next_reply().map_err(explained)? };
+    let start = lines.input.stream_position().ok().map(|position| (position, lines.number));
+    let mut replayed = replay_under(budget.unwrap_or(LIKELY_BUDGETS[0] << 20), lines);
+    if let Some((position, number)) = start.filter(|_| replayed.is_err() && budget.is_none()) {
+        let failed_at = lines.number;
+        let found = LIKELY_BUDGETS[1..].iter().find_map(|mib| {
+            lines.input.seek(SeekFrom::Start(position)).ok()?;
+            lines.number = number;
+            replay_under(mib << 20, lines).ok()
+        });
+        match found {
+            Some(answer) => replayed = Ok(answer),
+            None => lines.number = failed_at,
+        }
     }
-    let warrant = reading.finish();
+    let (sheet, warrant) = match replayed {
+        Err(error) if has_misread_view => return Err(error.context(MISREAD_VIEW)),
+        Err(error) if budget > Some(budget_max) => {
+            return Err(error.context("it was saved under a greater --max-proof"));
+        }
+        replayed => replayed?,
+    };
 
     let as_of_time = date(&warrant, lines, trust)?;
     let now = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?);
@@ -152,6 +175,23 @@ fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&st
     };
     let saved = Some(Box::new(Saved { sql, parameters, as_of_time }));
     Ok(Report::Verified { sheet, warrant: Warrant { age, age_proven: args.max_age.is_some(), ..warrant }, saved })
+}
+
+/// Gives `reading` its first `reply`, and then as many of the file's as it asks for.
+fn replay(
+    mut reading: PagedQuery,
+    mut reply: Vec<u8>,
+    lines: &mut Lines,
+    trust: &Certifier,
+    format: Format,
+) -> Result<(Sheet, Warrant)> {
+    let mut sheet = Sheet::new(format, reading.columns().iter().map(|column| &column.name));
+    while !reading.is_complete() {
+        let page = page(reading.next_query(0)?, reply, trust)?;
+        reading.accept(page)?.rows.iter().try_for_each(|row| sheet.push(row))?;
+        reply = if reading.is_complete() { Vec::new() } else { lines.next_reply()? };
+    }
+    Ok((sheet, reading.finish()))
 }
 
 /// The time that the query's `AS OF` names.

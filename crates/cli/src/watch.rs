@@ -10,12 +10,14 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use troth_client::{Change, Error, LightClient, Limits, Subscription, Unsent};
 use troth_model::{Datum, Height};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The cursor moves on this often without a change too, so that a restart need not read all the rows of a quiet spell.
+const CURSOR_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(
@@ -74,7 +76,7 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
     let keep = |height| cursor.map_or(Ok(()), |path| write_cursor(path, height));
     keep(subscription.height())?;
     show::note(&format!("Watching for changes after height {}.", subscription.height()));
-    let mut is_cut_off = false;
+    let (mut is_cut_off, mut kept_at) = (false, Instant::now());
     loop {
         match light_client.poll(&mut subscription).await {
             Ok(()) if std::mem::take(&mut is_cut_off) => show::note("Servers answer again, and nothing was missed."),
@@ -89,6 +91,10 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
         while let Some(change) = subscription.take() {
             print(&change, &subscription, args.format)?;
             keep(subscription.height())?;
+        }
+        if kept_at.elapsed() > CURSOR_INTERVAL {
+            keep(subscription.height())?;
+            kept_at = Instant::now();
         }
     }
 }

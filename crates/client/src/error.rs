@@ -14,6 +14,9 @@ pub enum Error {
     /// Asking again later may help.
     #[error("no acceptable reply came in time: {0}")]
     Timeout(Failures),
+    /// Replies came, but the client's own work or a further request outlasted its timeout, or its limit on an answer's age.
+    #[error("{0}")]
+    Late(&'static str),
     /// Only a query about the present ends so. Asking again later may help.
     #[error(
         "it is proven that the chain has stalled: the state at height {} is {} s old; try again later, or allow a greater age",
@@ -207,7 +210,8 @@ impl Error {
     pub fn failures(&self) -> &[Failure] {
         match self {
             Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,
-            Self::Stalled(_)
+            Self::Late(_)
+            | Self::Stalled(_)
             | Self::Fork(_)
             | Self::Answer(_)
             | Self::UnknownKey { .. }

@@ -22,12 +22,14 @@ use std::{
     task::Poll,
     time::Duration,
 };
-use troth_model::{Catalogue, Datum, Hash, Header, Height, Query, Timestamp};
+use troth_model::{Catalogue, Datum, Header, Height, Query, Timestamp};
 use troth_sql::{Heading, Plan};
 use troth_verify::{ScanResults, Verified};
 
 /// So that two phones do not pass one reading back and forth, and round its time down at each turn.
 const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
+
+const PAUSE: Duration = Duration::from_millis(1);
 
 const HOME_WAIT_MIN: Duration = Duration::from_secs(1);
 
@@ -140,6 +142,11 @@ impl<D: Platform> LightClientOn<D> {
     /// Asks for at least one more reply towards `reading`, which must not be complete.
     pub async fn next_page(&self, reading: &mut PagedQuery) -> Result<Page, Error> {
         reading.forget_tasks();
+        let deadline = self.now().steady.saturating_add(self.limits().timeout);
+        // An earlier call was dropped in the middle of a computation.
+        if reading.is_paused() {
+            return Ok(self.compute_page(reading, deadline).await?.unwrap_or_default());
+        }
         let buffers = &Buffers::default();
         let mut tasks = Vec::new();
         loop {
@@ -152,10 +159,30 @@ impl<D: Platform> LightClientOn<D> {
             }
             // The server stays on record while the query is evaluated on its reply, too.
             let (request, result, _called) = first_to_finish(&mut tasks).await;
-            if let Some(page) = reading.end_task(request, result, self.now().steady)? {
+            let (now, replies) = (self.now(), reading.replies());
+            reading.end_task_until_paused(request, result, now.steady)?;
+            if reading.replies() > replies {
+                reading.note_reply(now);
+            }
+            if let Some(page) = self.compute_page(reading, deadline).await? {
                 return Ok(page);
             }
         }
+    }
+
+    /// A long computation pauses now and then, so that it can be cancelled, and other requests can go on.
+    async fn compute_page(&self, reading: &mut PagedQuery, deadline: Duration) -> Result<Option<Page>, Error> {
+        while reading.is_paused() {
+            self.platform.sleep_until(self.now().steady + PAUSE).await;
+            if self.now().steady >= deadline {
+                return Err(Error::Late(
+                    "this client could not join the query's rows in time; narrow it, match on equal values, or raise the timeout",
+                ));
+            }
+            reading.resume()?;
+        }
+        reading.age_until(self.now())?;
+        Ok(reading.due_page())
     }
 
     fn next_task(&self, reading: &mut PagedQuery) -> Result<Option<(PageRequest, RequestTask<Query>)>, Error> {
@@ -165,11 +192,20 @@ impl<D: Platform> LightClientOn<D> {
 
     /// For saved evidence: a reply that proves the date of the state that an answer shows. None is needed if that is the
     /// state of the answer's own header.
-    pub async fn prove_date(&self, answer: &Warrant, first_catalogue: Hash) -> Result<Option<Vec<u8>>, Error> {
-        if answer.as_of == answer.header.header().height {
+    ///
+    /// The answer must be complete. The wait counts towards its age.
+    pub async fn prove_date(&self, reading: &mut PagedQuery) -> Result<Option<Vec<u8>>, Error> {
+        let Some(answer) = reading.warrant().filter(|answer| answer.as_of != answer.header.header().height) else {
             return Ok(None);
-        }
-        Ok(Some(self.header(answer.as_of).await?.to_reply(first_catalogue)))
+        };
+        let reply = self.header(answer.as_of).await?.to_reply(self.first_catalogue());
+        reading.age_until(self.now())?;
+        Ok(Some(reply))
+    }
+
+    /// See [`Limits::max_proof_bytes`]. A saved answer records it, since it decides what a compound query asks.
+    pub fn max_proof_bytes(&self) -> u64 {
+        self.limits().max_proof_bytes
     }
 
     /// The header at `height`, or the proof that there is no such block yet.

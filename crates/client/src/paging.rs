@@ -12,8 +12,10 @@
 //! All attempts share one budget of memory. Past it, the largest are dropped, except for the leading one.
 //!
 //! [`byte_budget`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`time_budget`]
-//! says how long the whole answer may take. [`replanning`] follows a change of the schema.
+//! says how long the whole answer may take. [`replanning`] follows a change of the schema, and [`ageing`] counts the
+//! time between a reply and the handing over of its rows.
 
+mod ageing;
 mod byte_budget;
 mod planned_write;
 mod progress;
@@ -21,7 +23,7 @@ mod replanning;
 mod requests;
 mod time_budget;
 
-use crate::{Accepted, Failure, Fault, Warrant};
+use crate::{Accepted, Failure, Fault, Now, Warrant};
 use byte_budget::ByteBudget;
 pub use progress::Progress;
 pub use requests::PageRequest;
@@ -66,6 +68,13 @@ pub struct PagedQuery {
     age_max: Option<Duration>,
     /// Whether the shared state has passed that age.
     is_too_old: bool,
+    /// When the age in the warrant was true, if a light client is fetching the pages.
+    aged_at: Option<Now>,
+    /// Whether rows were too old by the time that they could be handed over. It is then never complete.
+    has_expired: bool,
+    /// See [`Self::as_old_as`].
+    pinned_date: Option<Timestamp>,
+    paused: Option<Box<Evaluating>>,
     /// See [`Self::with_fixed_columns`].
     has_fixed_columns: bool,
     /// Present in a transaction.
@@ -94,6 +103,16 @@ struct Attempt {
     replies: Vec<KeptReply>,
     /// Roughly the memory that it takes.
     bytes: usize,
+}
+
+/// An attempt that is taking a reply.
+#[derive(Debug)]
+struct Evaluating {
+    server: usize,
+    attempt: Attempt,
+    too_old: Option<Fault>,
+    /// The reply's.
+    catalogue: Arc<Catalogue>,
 }
 
 impl Attempt {
@@ -153,6 +172,10 @@ impl PagedQuery {
             spool: None,
             age_max: None,
             is_too_old: false,
+            aged_at: None,
+            has_expired: false,
+            pinned_date: None,
+            paused: None,
             has_fixed_columns: false,
             earlier_writes: None,
             write: None,
@@ -215,8 +238,8 @@ impl PagedQuery {
         Progress { received_bytes: self.warrant.as_ref().map_or(0, |warrant| warrant.wire_bytes), remaining_bytes }
     }
 
-    /// Call it before any reply has come.
-    fn limit_proof(&mut self, proof_bytes: u64) {
+    /// Call it before any reply has come. A light client does so itself.
+    pub fn limit_proof(&mut self, proof_bytes: u64) {
         let budget = AnswerBudget { proof_bytes, ..self.shared.answer.budget() };
         if budget != self.shared.answer.budget() {
             let shared = Arc::make_mut(&mut self.shared);
@@ -226,7 +249,7 @@ impl PagedQuery {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.shared.answer.next_query().is_none()
+        self.shared.answer.next_query().is_none() && !self.has_expired
     }
 
     /// What `server` must be asked next, or why its attempt has failed. The answer must not be complete.
@@ -241,6 +264,7 @@ impl PagedQuery {
             return Err(AnswerError::NotAsked);
         }
         self.add(reply, Duration::ZERO..Duration::ZERO)?;
+        self.finish_computing()?;
         Ok(self.take_page())
     }
 
@@ -267,7 +291,7 @@ impl PagedQuery {
         }
         attempt.catalogue.get_or_insert_with(|| reply.catalogue.clone());
         let time = reply.warrant.header.header().time;
-        reply.warrant.age += time.since(*attempt.dated.get_or_insert(time));
+        reply.warrant.age += time.since(*attempt.dated.get_or_insert(self.pinned_date.unwrap_or(time)));
         let (height, age) = (reply.value.as_of, reply.warrant.age);
         let too_old =
             self.age_max.filter(|&max_age| age > max_age).map(|max_age| Fault::TooOld { height, age, max_age });
@@ -279,13 +303,43 @@ impl PagedQuery {
         if self.shares.leader().is_none_or(|leader| leader == server) {
             self.remaining_bytes = progress::remaining_bytes(&reply.value.pieces);
         }
-        let ending = attempt.answer.accept(reply.value);
+        let ending = attempt.answer.accept_until_paused(reply.value);
 
         self.page.failures.append(&mut reply.warrant.failures.clone());
         self.warrant = Some(match self.warrant.take() {
             Some(earlier) => earlier.followed_by(reply.warrant),
             None => reply.warrant,
         });
+        self.conclude(Evaluating { server, attempt, too_old, catalogue: reply.catalogue }, ending)
+    }
+
+    /// Whether it is in the middle of a long computation. Only [`Self::resume`] may be called then.
+    pub(crate) fn is_paused(&self) -> bool {
+        self.paused.is_some()
+    }
+
+    /// Goes on until the next pause. It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    pub(crate) fn resume(&mut self) -> Result<(), AnswerError> {
+        let Some(mut paused) = self.paused.take() else { return Ok(()) };
+        let ending = paused.attempt.answer.resume();
+        self.conclude(*paused, ending)
+    }
+
+    fn finish_computing(&mut self) -> Result<(), AnswerError> {
+        while self.is_paused() {
+            self.resume()?;
+        }
+        Ok(())
+    }
+
+    /// Decides what becomes of an attempt that has taken a reply.
+    fn conclude(&mut self, evaluating: Evaluating, ending: Result<(), AnswerError>) -> Result<(), AnswerError> {
+        if evaluating.attempt.answer.is_paused() {
+            self.paused = Some(evaluating.into());
+            return Ok(());
+        }
+        let Evaluating { server, attempt, too_old, catalogue } = evaluating;
         match ending {
             Ok(()) => {}
             Err(_) if attempt.answer.needs_smaller_pages() && self.shares.shrink_pages(server) => {
@@ -301,7 +355,7 @@ impl PagedQuery {
             }
             Err(error) => return Err(error),
         }
-        let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(&reply.catalogue));
+        let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(&catalogue));
         let sorts = attempt
             .answer
             .next_query()
@@ -325,7 +379,7 @@ impl PagedQuery {
         while let Some(place) = self.attempt_to_evict() {
             self.shares.evict(self.attempts.swap_remove(place).0);
         }
-        if self.write.is_some() { self.advance_write(&reply.catalogue) } else { Ok(()) }
+        if self.write.is_some() { self.advance_write(&catalogue) } else { Ok(()) }
     }
 
     fn attempt_to_evict(&self) -> Option<usize> {

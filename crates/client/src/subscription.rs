@@ -98,9 +98,14 @@ impl<D: Platform> LightClientOn<D> {
                 Err(Error::Answer(AnswerError::LabelAdded)) if subscription.plan.lacks_labels_of(&self.catalogue()) => {
                     subscription.replan(&self.catalogue())?;
                 }
+                Err(Error::Answer(AnswerError::TooCostly(_))) if subscription.narrow_below(self.floor()) => {}
                 fetched => return fetched,
             }
         }
+    }
+
+    fn floor(&self) -> Height {
+        self.client().memory().floor()
     }
 
     async fn fetch_changes(&self, subscription: &mut Subscription) -> Result<(), Error> {
@@ -117,7 +122,8 @@ impl<D: Platform> LightClientOn<D> {
                 continue;
             }
             let warrant = reading.finish();
-            subscription.accept(found, warrant.as_of);
+            let has_room = found.bytes < BACKLOG_BYTES_MAX / 4 && warrant.wire_bytes < self.max_proof_bytes() / 4;
+            subscription.accept(found, warrant.as_of, has_room);
             if until != Moment::Now || self.move_on_if_old(subscription, &warrant) {
                 subscription.next_poll = Duration::ZERO;
             }
@@ -187,9 +193,20 @@ impl Subscription {
         self.backlog = Some(Backlog { end, span: ((last.0 - self.proven.0) / 4).max(1) });
     }
 
-    fn accept(&mut self, found: Found, as_of: Height) {
+    /// Chooses a shorter range, after one has had too many unwanted rows for the budget of proof. The chain has reached
+    /// `floor`. Returns false if the range was one block already.
+    fn narrow_below(&mut self, floor: Height) -> bool {
+        let Backlog { end, span } = self.backlog.unwrap_or(Backlog { end: floor, span: u64::MAX });
+        let tried = span.min(end.0.saturating_sub(self.proven.0));
+        if tried > 1 {
+            self.backlog = Some(Backlog { end, span: (tried / 4).max(1) });
+        }
+        tried > 1
+    }
+
+    fn accept(&mut self, found: Found, as_of: Height, has_room: bool) {
         self.proven = self.proven.max(as_of);
-        let growth = if found.bytes < BACKLOG_BYTES_MAX / 4 { 2 } else { 1 };
+        let growth = if has_room { 2 } else { 1 };
         let rest = self.backlog.filter(|backlog| backlog.end > as_of);
         self.backlog = rest.map(|backlog| Backlog { span: backlog.span.saturating_mul(growth), ..backlog });
         let changes = found.by_height.into_values().map(Change::net);

@@ -80,7 +80,7 @@ impl From<Error> for TrothError {
         let (reason, failures) = (error.to_string(), error.failures().iter().map(Failure::from).collect());
         match error {
             Error::Answer(_) => Self::Invalid { reason },
-            Error::Timeout(_) => Self::Timeout { reason, failures, stalled: None },
+            Error::Timeout(_) | Error::Late(_) => Self::Timeout { reason, failures, stalled: None },
             Error::Stalled(stall) => Self::Timeout { reason, failures, stalled: Some((*stall).into()) },
             Error::Busy(_) => Self::Busy { reason, failures },
             Error::Refused(_) => Self::Refused { reason, failures },

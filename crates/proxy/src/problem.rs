@@ -105,7 +105,7 @@ impl From<Error> for Problem {
             }
             Error::Answer(AnswerError::ColumnsChanged) => return Self::columns_changed(),
             Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels)) => "40001",
-            Error::Timeout(_) | Error::Stalled(_) => "58000",
+            Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) => "58000",
             // XX001 means corrupted data, which would accuse the servers.
             Error::Refused(_) if error.is_other_version() => "58000",
             Error::Busy(_) => "53000",

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
     Claim, ColumnId, Comparison, Condition, Ending, Expression, Figure, Guard, Moment, Operator, Range, Reads, Reason,
-    SignedTransaction, Statement, TableId, Value, Version, Versions, reason::Sample, system::receipts, wire,
+    SignedTransaction, Statement, TableId, Timestamp, Value, Version, Versions, reason::Sample, system::receipts, wire,
 };
 use troth_sql::{Command, Plan, Source, WritePlan};
 
@@ -37,6 +37,8 @@ pub struct Transaction {
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
     intent: TransactionBody,
+    /// The date of the state that it read first.
+    date: Option<Timestamp>,
     /// Whether an upsert has found nothing to do. What it read may be out of date, and only a commit can tell.
     has_idle_write: bool,
     /// How many of its statements have passed a [dry run](Self::dry_run).
@@ -121,8 +123,12 @@ impl Transaction {
         let is_pinned = is_repeatable || matches!(&command, Command::PlannedWrite(plan) if plan.headings.is_empty());
         draft.run(Command::Write(seen), &catalogue)?;
         let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
+        let reading = reading.as_old_as(self.date.filter(|_| is_pinned && self.has_read()));
         let pin = self.intent.reads.as_ref().filter(|_| is_pinned).map(|reads| reads.height);
         let rows = ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
+            if !self.has_read() {
+                self.date = reading.date();
+            }
             rows_written = reading.rows_written().unwrap_or(0);
             draft.finish(reading)
         })?;

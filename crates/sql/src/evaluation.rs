@@ -47,6 +47,10 @@ pub struct Evaluation {
     depth: usize,
     newest: Vec<Arc<Table>>,
     memory_bytes: usize,
+    /// How many pairs of rows the present run has compared.
+    pairs: usize,
+    /// The join in which the last run has paused. The stages before it are in the log, so it is the next to run.
+    paused: Option<join::Progress>,
 }
 
 /// What the caller must do next.
@@ -56,6 +60,8 @@ pub enum Step {
     Read(Box<Plan>),
     /// Read this plan, whose rows are the answer.
     Stream(Box<Plan>),
+    /// It has worked for a while. Resume, unless the query has been cancelled or its time is up.
+    Paused,
     Done(Vec<Vec<Datum>>),
 }
 
@@ -119,6 +125,8 @@ impl Evaluation {
             depth: 0,
             newest,
             memory_bytes: 0,
+            pairs: 0,
+            paused: None,
         }
     }
 
@@ -129,7 +137,7 @@ impl Evaluation {
 
     /// Goes on as far as it can. All the rows that the last step asked for must have been received.
     pub fn resume(&mut self, headings: &[Heading], memory_bytes: usize) -> Result<Step, EvaluationError> {
-        (self.position, self.depth, self.memory_bytes) = (0, 0, memory_bytes);
+        (self.position, self.depth, self.pairs, self.memory_bytes) = (0, 0, 0, memory_bytes);
         self.newest.clear();
         let (compound, demand) = (self.compound.clone(), Demand { is_answer: true, ..Demand::default() });
         match self.relation(&compound.root, &Table::unit(), &demand) {

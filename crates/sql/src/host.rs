@@ -64,9 +64,13 @@ pub fn evaluate(
     });
     // This type shows integers and bytes as they are.
     let headings = vec![Heading { name: String::new(), kind: Kind::WholeNumeric }; width];
-    match Evaluation::new(compound, Timestamp::default()).resume(&headings, memory_bytes)? {
-        Step::Done(rows) => Ok(rows),
-        Step::Read(_) | Step::Stream(_) => unreachable!("only the binder can name a table"),
+    let mut evaluation = Evaluation::new(compound, Timestamp::default());
+    loop {
+        match evaluation.resume(&headings, memory_bytes)? {
+            Step::Done(rows) => return Ok(rows),
+            Step::Paused => {}
+            Step::Read(_) | Step::Stream(_) => unreachable!("only the binder can name a table"),
+        }
     }
 }
 

@@ -287,10 +287,42 @@ impl Answer {
     }
 
     pub fn accept(&mut self, findings: Verified<ScanResults>) -> Result<(), AnswerError> {
+        self.accept_until_paused(findings)?;
+        while self.is_paused() {
+            self.resume()?;
+        }
+        Ok(())
+    }
+
+    /// Whether it is in the middle of a long computation. It then takes no reply until [`Self::resume`] has finished that.
+    pub fn is_paused(&self) -> bool {
+        self.failure.is_none() && self.steps.as_ref().is_some_and(|steps| steps.is_paused())
+    }
+
+    /// Goes on until the next pause. Pauses alter neither the rows nor the queries.
+    pub fn resume(&mut self) -> Result<(), AnswerError> {
+        if self.is_paused() {
+            let asked = self.query.take();
+            // Only the first steps of a compound query read the header.
+            self.failure = self.step(Default::default()).err();
+            self.keep_incomplete(asked);
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// An answer that has failed or paused must not look complete.
+    fn keep_incomplete(&mut self, asked: Option<Query>) {
+        if self.failure.is_some() || self.is_paused() {
+            self.query = asked;
+        }
+    }
+
+    /// Like [`Self::accept`], for a caller that has other things to do during a long computation.
+    pub fn accept_until_paused(&mut self, findings: Verified<ScanResults>) -> Result<(), AnswerError> {
         let header = (findings.header().header().height, findings.header().header().time);
         let ScanResults { asked, as_of, pieces } = findings.into_inner();
         // A late reply to an earlier page is genuine too, and would count its rows twice.
-        if self.query.as_ref() != Some(&asked) {
+        if self.query.as_ref() != Some(&asked) || self.is_paused() {
             return Err(AnswerError::NotAsked);
         }
         if self.failure.is_none() {
@@ -299,10 +331,7 @@ impl Answer {
             if self.failure.is_none() && self.steps.is_some() {
                 self.failure = self.step(header).err();
             }
-            // An answer that has failed must not look complete.
-            if self.failure.is_some() {
-                self.query = Some(asked);
-            }
+            self.keep_incomplete(Some(asked));
         }
         self.failure.clone().map_or(Ok(()), Err)
     }

@@ -51,7 +51,7 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{columns, rows, replies, planner, failures, progress, warrant, date}`, of which only the last page has the last two.
+    /// Gives the `Step` of js/troth/src/engine.ts.
     /// It has `columns` only if they have changed, since making them takes many calls into JavaScript.
     pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let light_client = &self.core.light_client;
@@ -69,6 +69,11 @@ impl Reading {
         let Progress { received_bytes, remaining_bytes } = reading.progress();
         let progress = [("receivedBytes", received_bytes), ("remainingBytes", remaining_bytes)];
         let progress = object(&progress.map(|(name, bytes)| (name, (bytes as f64).into())));
+        let date = match keeps_replies && reading.is_complete() {
+            true => unless(cancelled, light_client.prove_date(&mut reading)).await??,
+            false => None,
+        };
+        let age_max_ms = reading.age_max().map(|most| most.as_secs_f64() * 1000.0);
         let warrant = match &self.draft {
             _ if !reading.is_complete() => {
                 self.reading = Some(reading);
@@ -77,10 +82,6 @@ impl Reading {
             Some(draft) => Some(draft.borrow_mut().finish(reading)),
             None => Some(reading.finish()),
         };
-        let date = match warrant.as_ref().filter(|_| keeps_replies) {
-            Some(warrant) => unless(cancelled, light_client.prove_date(warrant, self.core.first_catalogue)).await??,
-            None => None,
-        };
         let date = date.map(|reply| Uint8Array::from(&*reply)).into();
         let warrant = warrant.as_ref().map(values::warrant).into();
         Ok(object(&[
@@ -88,6 +89,8 @@ impl Reading {
             ("rows", rows),
             ("replies", replies.into()),
             ("planner", troth_sql::PLANNER_VERSION.into()),
+            ("maxProofBytes", (light_client.max_proof_bytes() as f64).into()),
+            ("maxAgeMs", age_max_ms.into()),
             ("failures", failures),
             ("progress", progress),
             ("warrant", warrant),

@@ -141,7 +141,7 @@ impl Thrown {
 impl From<Error> for Thrown {
     fn from(error: Error) -> Self {
         let kind = match &error {
-            Error::Timeout(_) => "timeout",
+            Error::Timeout(_) | Error::Late(_) => "timeout",
             Error::Stalled(stall) => {
                 let mut fields =
                     vec![("height", stall.height.0.into()), ("ageMs", (stall.age.as_millis() as f64).into())];

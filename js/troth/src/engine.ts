@@ -44,6 +44,10 @@ export interface Step {
   replies: Uint8Array[];
   /** The version of the planner that made the scans which the replies answer. */
   planner: number;
+  /** The budget that they were asked under. */
+  maxProofBytes: number;
+  /** The limit on the age in the warrant, if one applies. */
+  maxAgeMs?: number;
   /** Proves the date of the state that the answer shows, if the answer's own header is later. */
   date?: Uint8Array;
 }

@@ -1,5 +1,6 @@
 import { callUnless, newHandle, tell } from "./calling.js";
 import type { Engine, Statement, Step } from "./engine.js";
+import { TrothError } from "./error.js";
 import { toHex } from "./hex.js";
 import { unpack } from "./rows.js";
 import { Sql } from "./sql.js";
@@ -64,6 +65,10 @@ async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
   try {
     step = await callUnless(signal, (cancelled) => engine.start(handle, spelt, cancelled));
     while (step) {
+      // The step has aged on its way from the core, for long if the page was busy.
+      if (step.warrant && step.warrant.ageMs > (step.maxAgeMs ?? Infinity)) {
+        throw new TrothError("timeout", "the answer was older than maxAnswerAgeMs by the time that it was ready");
+      }
       yield step;
       if (step.warrant) return;
       onProgress?.(step.progress);
@@ -87,7 +92,8 @@ function proof(statement: Sql, taken: Step[]): string {
   const { text, parameters } = Sql.spell(statement);
   const replies = taken.flatMap((step) => step.replies.map((reply) => ({ reply: toHex(reply) })));
   const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));
-  return [{ query: { sql: text, parameters, planner: taken[0]?.planner } }, ...replies, ...dates]
+  const query = { sql: text, parameters, planner: taken[0]?.planner, max_proof_bytes: taken[0]?.maxProofBytes };
+  return [{ query }, ...replies, ...dates]
     .map((line) => `${JSON.stringify(line)}\n`)
     .join("");
 }

@@ -166,7 +166,7 @@ impl From<Error> for Report {
     fn from(error: Error) -> Self {
         let reason = error.to_string();
         match error {
-            Error::Timeout(_) => Self::Timeout { reason },
+            Error::Timeout(_) | Error::Late(_) => Self::Timeout { reason },
             Error::Stalled(stall) => Self::Stalled { reason, stall },
             Error::Answer(AnswerError::Unforeseen(_) | AnswerError::Sql(_)) => Self::invalid(reason),
             _ => Self::Refused { reason },

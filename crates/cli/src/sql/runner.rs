@@ -157,11 +157,12 @@ impl Runner {
                 show::note("These rows are not saved: only a query's can be.");
                 None
             }
-            Some(_) if reading.shows_own_writes() => {
-                show::note("This answer is not saved: it shows writes that have not committed.");
-                None
-            }
-            Some(archive) => Some(archive.draft(sql, &self.parameters, self.session.height())?),
+            Some(archive) => Some(archive.draft(
+                sql,
+                &self.parameters,
+                self.session.height(),
+                self.light_client.max_proof_bytes(),
+            )?),
             None => None,
         };
         draft.iter().for_each(|draft| draft.keep_replies_of(&mut reading));
@@ -182,9 +183,12 @@ impl Runner {
         }
         let sheet = sheet.unwrap_or_else(|| empty_sheet(&reading));
         let has_columns = !reading.columns().is_empty();
-        let warrant = self.session.finish(reading);
+        // A compound query finds that out only as it goes.
+        if draft.take_if(|_| reading.shows_own_writes()).is_some() {
+            show::note("This answer is not saved: it shows writes that have not committed.");
+        }
         if let Some(draft) = &mut draft {
-            match self.wait(self.light_client.prove_date(&warrant, draft.first_catalogue)) {
+            match self.wait(self.light_client.prove_date(&mut reading)) {
                 Some(Ok(date)) => date.into_iter().try_for_each(|reply| draft.date(reply))?,
                 failed => {
                     self.session.refuse(sql);
@@ -192,6 +196,7 @@ impl Runner {
                 }
             }
         }
+        let warrant = self.session.finish(reading);
         if let (Some(archive), Some(draft)) = (&mut self.archive, draft) {
             archive.keep(draft)?;
         }

@@ -35,6 +35,9 @@ pub enum Line {
         /// The [`PLANNER_VERSION`] that made the scans which the replies answer.
         #[serde(default = "first_version")]
         planner: u32,
+        /// The budget of the client that saved it. Files from before planner 4 lack it.
+        #[serde(default)]
+        max_proof_bytes: Option<u64>,
     },
     Reply(#[serde(with = "hex")] Vec<u8>),
     /// A reply to the look-up of the header at the answer's height. It follows an answer whose own header is later.
@@ -133,7 +136,7 @@ pub struct TransactionBuilder {
     spool: SpooledTempFile,
     /// Every reply so far, also those that will not become part of the answer; or why one could not be written.
     received: Arc<Mutex<io::Result<SpooledTempFile>>>,
-    pub first_catalogue: Hash,
+    first_catalogue: Hash,
 }
 
 impl Archive {
@@ -141,7 +144,13 @@ impl Archive {
         Self { path, first_catalogue: network.founding.catalogue, file: None }
     }
 
-    pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<TransactionBuilder> {
+    pub fn draft(
+        &self,
+        sql: &str,
+        parameters: &[String],
+        pinned_at: Option<Height>,
+        max_proof_bytes: u64,
+    ) -> Result<TransactionBuilder> {
         let received = Arc::new(Mutex::new(Ok(SpooledTempFile::new(1 << 20))));
         let mut draft = TransactionBuilder {
             spool: SpooledTempFile::new(1 << 20),
@@ -149,7 +158,13 @@ impl Archive {
             first_catalogue: self.first_catalogue,
         };
         let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
-        draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at, planner: PLANNER_VERSION })?;
+        draft.write(&Line::Query {
+            sql: sql.into(),
+            parameters,
+            pinned_at,
+            planner: PLANNER_VERSION,
+            max_proof_bytes: Some(max_proof_bytes),
+        })?;
         Ok(draft)
     }
 

@@ -120,6 +120,7 @@ impl PagedQuery {
         let stage = Stage::Unresolved { last_id: greatest + i128::from(inserted) };
         *self = Self {
             warrant: self.warrant.take(),
+            pinned_date: self.shared.dated,
             has_fixed_columns: self.has_fixed_columns,
             earlier_writes: self.earlier_writes.take(),
             ..next.pinned_at(reads.height).for_write(plan, stage)

@@ -38,6 +38,7 @@ impl PagedQuery {
         client: &mut Client,
         now: Now,
     ) -> Result<Option<(PageRequest, RequestTask<Query>)>, Error> {
+        self.check_not_expired()?;
         if self.is_too_old {
             return Err(Error::Timeout(self.failures()));
         }
@@ -96,7 +97,7 @@ impl PagedQuery {
         };
         let routes = turns.into_iter().enumerate().map(route).collect();
         let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
-        if query.as_of == Moment::Now {
+        if query.as_of == Moment::Now || self.pinned_date.is_some() {
             self.age_max = client.limits.max_answer_age;
         }
         let mut task = RequestTask::within(timeout, query, client, now).routed(routes, may_overlap);
@@ -121,6 +122,17 @@ impl PagedQuery {
         result: Result<Accepted<Verified<ScanResults>>, Error>,
         now: Duration,
     ) -> Result<Option<Page>, Error> {
+        self.end_task_until_paused(request, result, now)?;
+        self.finish_computing()?;
+        Ok(self.due_page())
+    }
+
+    pub(crate) fn end_task_until_paused(
+        &mut self,
+        request: PageRequest,
+        result: Result<Accepted<Verified<ScanResults>>, Error>,
+        now: Duration,
+    ) -> Result<(), Error> {
         let place = self.requests.iter().position(|other| other.server == request.server);
         self.requests.swap_remove(place.expect("the errand is under way"));
         request.server.into_iter().for_each(|server| self.shares.release(server));
@@ -136,10 +148,14 @@ impl PagedQuery {
                 self.go_on(request.bytes_heard(), failures, took);
             }
         }
+        Ok(())
+    }
+
+    pub(crate) fn due_page(&mut self) -> Option<Page> {
         // Handing over a page drops the second opinions that are on their way, so rows wait for those while they fit.
         let is_due =
             self.requests.is_empty() || self.is_complete() || self.page_bytes > AnswerBudget::default().memory_bytes;
-        Ok(is_due.then(|| self.take_page()))
+        is_due.then(|| self.take_page())
     }
 
     /// Says that the requests under way have been dropped. What they received still counts, or a liar could send most of a
@@ -206,7 +222,7 @@ impl PagedQuery {
         Failures(self.warrant.as_ref().map_or(Vec::new(), |warrant| warrant.failures.clone()))
     }
 
-    fn replies(&self) -> u32 {
+    pub(crate) fn replies(&self) -> u32 {
         self.warrant.as_ref().map_or(0, |warrant| warrant.replies)
     }
 }

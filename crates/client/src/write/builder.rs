@@ -1,7 +1,7 @@
 //! An open transaction. It is gathered here, and no server hears of its writes before it is whole.
 
 use crate::{Invalid, PagedQuery, Warrant};
-use troth_model::{Catalogue, Height, Reads, Statement};
+use troth_model::{Catalogue, Height, Reads, Statement, Timestamp};
 use troth_sql::Command;
 
 /// What is to be signed.
@@ -20,6 +20,8 @@ pub struct TransactionBuilder {
     /// A [`PagedQuery`] is out. Unless it comes back complete, its rows may have been used with no range reported.
     is_reading: bool,
     is_read_only: bool,
+    /// The date of the state that it reads.
+    date: Option<Timestamp>,
 }
 
 impl TransactionBuilder {
@@ -51,7 +53,7 @@ impl TransactionBuilder {
         };
         // If this fails, no reading comes back.
         self.is_reading = true;
-        Ok(Some(reading?.in_transaction(self.height(), &self.intent.statements, catalogue)?))
+        Ok(Some(reading?.in_transaction(self.height(), &self.intent.statements, catalogue)?.as_old_as(self.date)))
     }
 
     /// Notes what a complete reading depended on, and what it writes.
@@ -63,6 +65,7 @@ impl TransactionBuilder {
         self.intent.statements.extend(statements);
         if let Some(Reads { height, ranges }) = reading.reads() {
             let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
+            self.date = self.date.or(reading.date());
             self.is_spoiled |= reads.height != height;
             for range in earlier_ranges.into_iter().chain(ranges).chain(schema_ranges) {
                 if !reads.ranges.contains(&range) {

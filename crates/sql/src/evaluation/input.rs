@@ -142,7 +142,7 @@ impl Evaluation {
         match &right.origin {
             Origin::Table(source, partial) if kind != JoinKind::Full => {
                 let (slots, rows) = self.table(source, partial.as_ref(), &right.filter, needed)?;
-                join.run(left, &vec![0; left.rows.len()], &rows, &slots, self.room())
+                self.run_join(&join, left, &vec![0; left.rows.len()], &rows, &slots, self.room())
             }
             Origin::Derived { relation, arguments, slots } if kind != JoinKind::Full => {
                 let (inner, slots) = (left.contexts(arguments, &[], self.room())?, Vec::from_iter(slots.clone()));
@@ -159,11 +159,11 @@ impl Evaluation {
                     }
                 }
                 let slots = Vec::from_iter(places.iter().map(|&n| slots[n]));
-                join.run(left, &inner.of_rows, &kept, &slots, self.room().saturating_sub(kept.bytes))
+                self.run_join(&join, left, &inner.of_rows, &kept, &slots, self.room().saturating_sub(kept.bytes))
             }
             _ => {
                 let rows = self.input(&right, contexts, needed)?;
-                join.run(left, &own_contexts(), &rows, &rows.slots, self.room())
+                self.run_join(&join, left, &own_contexts(), &rows, &rows.slots, self.room())
             }
         }
     }

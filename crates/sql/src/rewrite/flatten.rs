@@ -63,7 +63,7 @@ fn add_sources(input: &Input, plan: &mut Plan) -> Option<()> {
 fn total_of_all_rows(formula: &Formula) -> Option<Aggregate> {
     let (Callee::Window(window), [argument, filter]) = (formula.callee()?, formula.parts()) else { return None };
     let WindowFunction::Aggregate(function) = window.function else { return None };
-    let is_whole = window.frame.unit == FrameUnit::Range && window.frame.start == Bound::First;
+    let is_whole = window.frame.unit == FrameUnit::Range && matches!(window.frame.start, Bound::First);
     (is_whole && !argument.is_pending() && !filter.is_pending())
         .then(|| Aggregate::new(function, argument.clone(), filter.clone()))
 }

@@ -1,5 +1,7 @@
 //! Servers that never lie, but cut their pieces so as to make an answer dear, slow or impossible.
 
+mod ages;
+mod backlogs;
 mod costs;
 mod entangled;
 mod holding;

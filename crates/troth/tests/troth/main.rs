@@ -1,5 +1,6 @@
 //! The real binary, driven as its users drive it, against real server processes.
 
+mod ages;
 mod anchors;
 mod answers;
 mod app;
@@ -69,6 +70,7 @@ mod rejoining;
 mod relay;
 mod restores;
 mod sandbox;
+mod saved_answers;
 mod schema_changes;
 mod segment_repair;
 mod shell;

@@ -1,11 +1,14 @@
 //! A joined row, on its way through a plan.
 
-use std::mem;
-
 use troth_model::{Group, Value};
 use troth_sql::Source;
 
 use crate::Piece;
+
+/// The sizes of a [`Row`] and a [`Value`] on a 64-bit machine. They decide where an answer is cut into requests, and a saved
+/// answer must be cut alike wherever it is checked. So they never change.
+const ROW_BYTES: usize = 56;
+const VALUE_BYTES: usize = 24;
 
 #[derive(Clone, Debug)]
 pub struct Row {
@@ -45,6 +48,6 @@ impl Row {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
         let text = self.values.iter().filter_map(|value| value.cell().bytes()).map(<[u8]>::len);
-        mem::size_of::<Row>() + mem::size_of_val(&*self.values) + text.sum::<usize>()
+        ROW_BYTES + VALUE_BYTES * self.values.len() + text.sum::<usize>()
     }
 }

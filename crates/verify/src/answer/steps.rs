@@ -1,7 +1,7 @@
 //! Answers a compound query. Its [`Evaluation`] asks for one plain plan after another, and the [`Answer`] reads each in turn,
 //! as it would read a whole query. All are read at the height of the first, and the evaluation sees nothing but their rows.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use troth_model::{Catalogue, Condition, Datum, Height, Moment, Range, Statement, Timestamp, wire};
 use troth_sql::{Compound, Evaluation, EvaluationError, Operand, Plan, Step};
@@ -44,6 +44,10 @@ enum Phase {
     Input,
     /// Its rows are the answer.
     Last,
+    /// No plan is being read, since the evaluation has paused.
+    Paused,
+    /// The evaluation has given the answer.
+    Done,
 }
 
 impl Steps {
@@ -56,6 +60,10 @@ impl Steps {
     pub fn follow_labels(&mut self, catalogue: &Catalogue) {
         let headings = &mut Arc::make_mut(&mut self.query).headings;
         headings.iter_mut().for_each(|heading| heading.kind.follow_labels(catalogue.tables()));
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.phase == Phase::Paused
     }
 
     pub fn bytes(&self) -> usize {
@@ -74,7 +82,8 @@ impl Answer {
         let mut evaluation = fresh.clone();
         // Even a query of no table takes one reply, so that it is answered at a proven height.
         let (phase, plan) = match (!compound.uses_now && !query.sources.is_empty())
-            .then(|| evaluation.resume(&query.headings, budget.memory_bytes))
+            .then(|| iter::repeat_with(|| evaluation.resume(&query.headings, budget.memory_bytes)))
+            .and_then(|mut steps| steps.find(|step| !matches!(step, Ok(Step::Paused))))
         {
             Some(Ok(Step::Read(plan))) => (Phase::Input, *plan),
             Some(Ok(Step::Stream(plan))) => (Phase::Last, *plan),
@@ -143,7 +152,12 @@ impl Answer {
             _ => match steps.evaluation.resume(&steps.query.headings, memory_bytes) {
                 Ok(Step::Read(plan)) => (Phase::Input, *plan, height),
                 Ok(Step::Stream(plan)) => (Phase::Last, *plan, height),
+                Ok(Step::Paused) => {
+                    steps.phase = Phase::Paused;
+                    return Ok(None);
+                }
                 Ok(Step::Done(rows)) => {
+                    steps.phase = Phase::Done;
                     steps.rows.extend(rows.into_iter().filter(|_| self.explanation.is_none()));
                     return Ok(None);
                 }

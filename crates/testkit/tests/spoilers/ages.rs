@@ -1,0 +1,59 @@
+//! Time passes at each step of an answer: in requests, in the client's own work, and between a transaction's queries.
+
+use crate::scripted::{Response, Stage};
+use std::time::Duration;
+use troth_client::{Action, Error, Limits, Session, Warrant};
+use troth_model::Datum;
+use troth_testkit::TestChain;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn chain() -> TestChain {
+    let mut chain = TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    chain
+        .write(0, &format!("INSERT INTO t VALUES {}", Vec::from_iter((0..1500).map(|id| format!("({id})"))).join(",")));
+    chain
+}
+
+/// Returns the last answer. Each reply takes a second, and each pause of a computation a millisecond.
+fn run(chain: &TestChain, limits: Limits, script: &[&str]) -> Result<(Vec<Vec<Datum>>, Warrant), Error> {
+    let stage = Stage::new(chain, 0, |_, request, _| {
+        Response::after(SECOND, chain.serve(request, chain.header().time).unwrap())
+    });
+    let (phone, mut session, mut last) = (stage.phone(chain, 1, limits), Session::default(), None);
+    for sql in script {
+        if let Action::Read(mut reading) = session.read(sql, &[], chain.catalogue()).unwrap() {
+            last = Some((stage.run(phone.complete(&mut reading))?, session.finish(*reading)));
+        }
+    }
+    Ok(last.unwrap())
+}
+
+#[test]
+fn a_long_join_counts_towards_the_age_and_the_timeout() {
+    let join = |rows| {
+        format!("SELECT count(*) FROM generate_series(1, {rows}) a, generate_series(1, {rows}) b WHERE a + b < 3")
+    };
+    let (chain, short, long) = (chain(), join(10), join(1500));
+    let age = run(&chain, Limits::default(), &[&short]).unwrap().1.age;
+    assert!(run(&chain, Limits::default(), &[&long]).unwrap().1.age > age);
+    let timeout = SECOND + Duration::from_millis(1);
+    for limits in [Limits { max_answer_age: Some(age), ..Limits::default() }, Limits { timeout, ..Limits::default() }] {
+        run(&chain, limits, &[&short]).unwrap();
+        assert!(matches!(run(&chain, limits, &[&long]), Err(Error::Late(_))));
+    }
+}
+
+#[test]
+fn pauses_change_no_row_of_any_kind_of_join() {
+    let chain = chain();
+    for (from, count) in [
+        ("t a JOIN t b ON a.id + b.id < 10", 55),
+        ("t a LEFT JOIN t b ON a.id + b.id < 10 LEFT JOIN t c ON a.id + c.id < 1", 55 + 1490),
+        ("t a FULL JOIN t b ON a.id + b.id < 10", 55 + 2 * 1490),
+        ("t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.id + 2 * b.id = 1000)", 501),
+    ] {
+        let (rows, _) = run(&chain, Limits::default(), &[&format!("SELECT count(*) FROM {from}")]).unwrap();
+        assert_eq!(rows, [[Datum::Integer(count)]], "{from}");
+    }
+}
