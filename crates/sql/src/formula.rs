@@ -22,7 +22,7 @@ pub enum Formula {
     Numeric(Operator, Box<[Formula; 2]>),
     /// The number itself, or an overflow if its digits, read without the point, are outside the range.
     Within(RangeInclusive<i128>, Box<Formula>),
-    /// The date itself, or an overflow if it is outside the years that Troth knows.
+    /// The date or the time itself, or an overflow if it is outside the years that Troth knows.
     InCalendar(Box<Formula>),
     /// A divisor in a condition on rows. See `Formula::ignore_errors_of_rows`.
     NullIfZero(Box<Formula>),
@@ -108,7 +108,11 @@ impl Formula {
             (Formula::Arithmetic(operator, _), _) => first.apply(*operator, &second)?,
             (Formula::Numeric(operator, _), _) => first.apply_numeric(*operator, &second)?,
             (Formula::Within(range, _), _) if first.decimal().is_some_and(|n| range.contains(&n.digits)) => first,
-            (Formula::InCalendar(_), Operand::Int(seconds)) if time::checked(*seconds).is_some() => first,
+            (Formula::InCalendar(_), _)
+                if first.decimal().and_then(|seconds| time::checked(seconds.floor())).is_some() =>
+            {
+                first
+            }
             (Formula::Within(..) | Formula::InCalendar(_), _) => return Err(Undefined::Overflow.into()),
             (Formula::NullIfZero(_), _) if first == zero => Operand::Null,
             (Formula::Absolute(_), _) if first < zero => zero.apply_numeric(Operator::Subtract, &first)?,

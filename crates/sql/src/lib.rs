@@ -113,7 +113,7 @@ pub enum Dialect {
     V2,
     /// Means the same as `V2`, but asks scans for more: totals of multiples of a column, and conditions in other units.
     V3,
-    /// Takes `AS OF` a time whose fraction is zero for that millisecond, and not for the end of its second.
+    /// Takes `AS OF` a time whose fraction is zero for that millisecond, and refuses to round a time past the calendar.
     #[default]
     V4,
 }

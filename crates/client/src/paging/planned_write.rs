@@ -117,6 +117,7 @@ impl PagedQuery {
         };
         let greatest = if let Some(&Datum::Integer(id)) = found.iter().flatten().next() { id.max(0) } else { 0 };
         let reads = self.reads().expect("it is a complete query of a transaction");
+        let ranges = Vec::from_iter(plan.ids_above(greatest as i64));
         let stage = Stage::Unresolved { last_id: greatest + i128::from(inserted) };
         *self = Self {
             warrant: self.warrant.take(),
@@ -125,7 +126,7 @@ impl PagedQuery {
             earlier_writes: self.earlier_writes.take(),
             ..next.pinned_at(reads.height).for_write(plan, stage)
         };
-        self.write.as_mut().expect("it has just been set").ranges = reads.ranges;
+        self.write.as_mut().expect("it has just been set").ranges = ranges;
     }
 
     /// Call it after each reply. It stays a function so that crates/wasm/deferred.txt can name it.

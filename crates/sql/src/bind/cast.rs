@@ -10,7 +10,7 @@ use super::{Binder, chars};
 use crate::callee::Callee;
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Expr, TypeName};
-use crate::{Builtin, Formula, Kind, Operand, schema};
+use crate::{Builtin, Dialect, Formula, Kind, Operand, schema};
 
 const PRECISION_MAX: u32 = Type::PRECISION_MAX as u32;
 
@@ -62,7 +62,8 @@ impl Binder<'_> {
                 let moved =
                     |operator, time| Formula::Arithmetic(operator, [time, integer(time::POSTGRES_EPOCH)].into());
                 let rounded = Formula::Rounded(*precision as i8, moved(Operator::Subtract, formula).into());
-                (moved(Operator::Add, rounded), target)
+                let time = moved(Operator::Add, rounded);
+                (if self.dialect >= Dialect::V4 { Formula::InCalendar(time.into()) } else { time }, target)
             }
             _ if kind == Kind::Numeric && target.is_integer() => {
                 (within(&target, Formula::Rounded(0, Box::new(formula))), target)

@@ -152,10 +152,22 @@ impl<'a> Binder<'a> {
         match assigned {
             Assigned::Value(expr) if !column.is_identity() => {
                 let typed = self.convertible(expr, &Kind::of(&column.kind));
-                Some(typed.map(|typed| super::write::for_column(typed, column)))
+                Some(typed.map(|typed| {
+                    let mut value = super::write::for_column(typed, column);
+                    check_periods(&mut value);
+                    value
+                }))
             }
             _ => None,
         }
+    }
+}
+
+/// A period would clamp a time that is beyond the calendar, and that must not be stored.
+fn check_periods(formula: &mut Formula) {
+    formula.parts_mut().iter_mut().for_each(check_periods);
+    if let Formula::StartOf(_, time) = formula {
+        **time = Formula::InCalendar(time.take().into());
     }
 }
 

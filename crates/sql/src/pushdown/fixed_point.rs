@@ -12,6 +12,9 @@ use crate::{Formula, Operand};
 /// A date that moves by no more than this stays within PostgreSQL's calendar, which is wider than Troth's.
 const DAYS_MOVED_MAX: i128 = 1_000_000;
 
+/// Each check of a period nests an expression eight levels deeper, and servers decode only so many.
+const CHECKED_PERIODS_MAX: usize = 2;
+
 /// Prepares a formula for a write or a rule. The division of NUMERICs stays as it is, and servers cannot do it.
 pub fn for_servers(mut formula: Formula) -> Formula {
     for part in formula.parts_mut() {
@@ -58,7 +61,11 @@ pub fn as_cell(value: Formula, column: &Type) -> Option<Formula> {
             let places = scale.min(places.unsigned_abs());
             (at_scale((digits, scale), places), places)
         }
-        other => split(for_servers(without_calendar(other))),
+        other => {
+            let mut value = for_servers(without_calendar(other));
+            forbid_clamping(&mut value, CHECKED_PERIODS_MAX);
+            split(value)
+        }
     };
     if scale <= column.scale() || matches!(column, Type::Numeric { .. }) {
         return Some(at_scale((digits, scale), column.scale()));
@@ -105,6 +112,32 @@ fn without_calendar(date: Formula) -> Formula {
     match date {
         Formula::InCalendar(moved) if moved.parts().get(1).is_some_and(is_small) => *moved,
         other => other,
+    }
+}
+
+/// Servers take a time beyond the calendar for the nearest within it when they find its period. This has them overflow instead.
+fn forbid_clamping(formula: &mut Formula, levels: usize) {
+    match formula {
+        Formula::StartOf(_, time) if levels > 0 && time.has(&|part| matches!(part, Formula::Arithmetic(..))) => {
+            forbid_clamping(time, levels - 1);
+            let (digits, scale) = split(time.take());
+            let unit = 10i128.pow(scale.min(time::PRECISION_MAX).into());
+            let (least, most) =
+                (i128::from(*time::SECONDS.start()) * unit, i128::from(time::SECONDS.end() + 1) * unit - 1);
+            // This centres the range on zero, and stretches it over all of 128 bits by two factors that each fit in a cell.
+            let stretch = i128::MAX / (most - least);
+            let first = stretch / i128::from(i64::MAX) + 1;
+            let steps = [
+                (Multiply, Divide, 2),
+                (Subtract, Add, least + most),
+                (Multiply, Divide, first),
+                (Multiply, Divide, stretch / first),
+            ];
+            let stretched = steps.iter().fold(digits, |value, &(forth, _, by)| apply(forth, value, constant(by)));
+            let restored = steps.iter().rfold(stretched, |value, &(_, back, by)| apply(back, value, constant(by)));
+            **time = Formula::scaled(restored, scale);
+        }
+        _ => formula.parts_mut().iter_mut().for_each(|part| forbid_clamping(part, levels)),
     }
 }
 

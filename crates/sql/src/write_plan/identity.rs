@@ -5,7 +5,8 @@
 //! So guards check the ids that were really given.
 
 use troth_model::{
-    Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Order, Rows, Sort, Statement, Value, Versions,
+    Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Order, Range, Rows, Sort, Statement, Value,
+    Versions,
 };
 
 use super::{Row, WritePlan, admitted};
@@ -28,6 +29,12 @@ impl WritePlan {
         (plan.outputs, plan.headings) =
             (vec![plan.outputs.swap_remove(column.index())], vec![plan.headings.swap_remove(column.index())]);
         Some(plan)
+    }
+
+    /// The rows that would have taken the ids after `greatest`. A write to any other leaves the foreseen ids right.
+    pub fn ids_above(&self, greatest: i64) -> Option<Range> {
+        let condition = Condition::Compare(self.foreseen_identity()?, Comparison::Greater, greatest.into());
+        Some(Range { table: self.table_id, condition, last: None })
     }
 
     /// How many rows `statements` insert in the table that this writes to.

@@ -158,3 +158,31 @@ fn an_upsert_that_changes_its_conflict_key_returns_rows_in_the_proposed_order() 
         assert_eq!(returned(&mut chain, &sql, "UPDATE jars SET coins = 1"), ids, "{sql}");
     }
 }
+
+#[test]
+fn a_write_does_not_abort_for_rows_beside_those_that_it_depends_on() {
+    for (mine, other) in [
+        (
+            "INSERT INTO jars (id, owner, shelf) VALUES (1, 'a', 1), (2, 'b', 2) ON CONFLICT (owner, shelf) DO NOTHING",
+            "INSERT INTO jars (id, owner, shelf) VALUES (3, 'a', 2)",
+        ),
+        ("INSERT INTO notes (n) VALUES (2) RETURNING id", "UPDATE notes SET n = 3"),
+    ] {
+        let mut chain = TestChain::new(SCHEMA);
+        commit(&mut chain, 0, "INSERT INTO notes (n) VALUES (1)");
+        let mut session = begin(&chain);
+        rows(&chain, &mut session, mine);
+        commit(&mut chain, 1, other);
+        assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed, "{mine}");
+    }
+}
+
+#[test]
+fn an_upsert_may_list_a_child_before_its_new_parent() {
+    let mut chain = TestChain::new("CREATE TABLE tree (id INT PRIMARY KEY, parent INT REFERENCES tree)");
+    commit(&mut chain, 0, "INSERT INTO tree VALUES (1, NULL)");
+    let upsert =
+        "INSERT INTO tree VALUES (2, 3), (1, 3), (3, NULL) ON CONFLICT (id) DO UPDATE SET parent = excluded.parent";
+    assert_eq!(end(&mut chain, Session::default(), upsert).ending, Ending::Committed);
+    expect(&mut chain, "SELECT * FROM tree ORDER BY id", "1 3; 2 3; 3 -");
+}

@@ -115,3 +115,22 @@ fn a_date_without_quotes_is_not_taken_for_unix_seconds() {
     site.sql("SELECT id FROM pay WHERE due >= 2026").expect("invalid");
     assert_eq!(site.rows("SELECT id FROM pay WHERE due >= 1767225600 + 40 * 86400"), json!([[3]]));
 }
+
+#[test]
+fn a_time_beyond_the_calendar_is_not_taken_for_its_last_day() {
+    let site = site("CREATE TABLE t (id INT PRIMARY KEY, due DATE, at TIMESTAMPTZ);");
+    let ends = "(1, '0001-01-01', '0001-01-01'), (2, '9998-12-31', '9998-12-31 23:59:59.999999')";
+    site.sql(&format!("INSERT INTO t VALUES {ends}")).expect("committed");
+    for (set, status) in [
+        ("due = due + INTERVAL '23:59:59'", "committed"),
+        ("due = at + INTERVAL '0 days'", "committed"),
+        ("due = due + INTERVAL '1 day'", "rejected"),
+        ("due = due - INTERVAL '1 second'", "rejected"),
+        ("at = date_trunc('month', at + INTERVAL '1 microsecond')", "rejected"),
+    ] {
+        site.sql(&format!("UPDATE t SET {set}")).expect(status);
+    }
+    site.sql("INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET due = t.due + INTERVAL '1 month'")
+        .expect("invalid");
+    site.sql("SELECT at::timestamptz(0)::date FROM t").expect("refused");
+}
