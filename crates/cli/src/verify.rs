@@ -134,7 +134,10 @@ fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&st
         };
         let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
         reading.limit_proof(budget.min(budget_max));
-        replay(reading, reply.clone(), lines, trust, args.format)
+        let answer = replay(reading, reply.clone(), lines, trust, args.format)?;
+        // A greater budget than the true one can finish with the first of the replies.
+        ensure!(budget.is_some() || !lines.is_at_reply()?, "the file has more replies than its query needs");
+        Ok(answer)
     };
     let start = lines.input.stream_position().ok().map(|position| (position, lines.number));
     let mut replayed = replay_under(budget.unwrap_or(LIKELY_BUDGETS[0] << 20), lines);

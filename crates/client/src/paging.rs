@@ -371,7 +371,7 @@ impl PagedQuery {
             _ if self.shares.is_outdated(server) => self.keep_outdated(server, attempt),
             Some(fault) => {
                 // Until a page is shared, another server can still begin at a newer height.
-                self.is_too_old |= self.shared.dated.is_some();
+                self.is_too_old |= self.shared.dated.or(self.pinned_date).is_some();
                 self.dismiss(server, fault);
             }
             None => self.place(server, attempt, handover),

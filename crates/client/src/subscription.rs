@@ -229,10 +229,6 @@ impl Found {
             _ => None,
         };
         let (until, since) = (pop_height(), pop_height());
-        // No state ever held a version that its own block replaced.
-        if since == until {
-            return;
-        }
         if let Some(height) = until {
             self.at(height, &row).removed.push(row.clone());
         }

@@ -1,6 +1,8 @@
 //! Turns a query into one for the versions of its rows that have begun or ended since some height.
 
-use troth_model::{Catalogue, ColumnId, Comparison, Condition, Height, Moment, Order, Rows, Version, Versions};
+use troth_model::{
+    Catalogue, ColumnId, Comparison, Condition, Height, Moment, Operator, Order, Rows, Version, Versions,
+};
 
 use crate::{Formula, Heading, Kind, Plan};
 
@@ -23,6 +25,13 @@ impl ChangePlan {
         plan.order.clear();
         plan.provenance = None;
         plan.read_in_order = false;
+        // No state ever held a version that its own block replaced, so no expression may fail on one.
+        let height = |column: ColumnId| {
+            let sides = [Formula::Slot(column.index()), Formula::Constant((1 << Version::POSITION_BITS).into())];
+            Formula::Arithmetic(Operator::Divide, sides.into())
+        };
+        let is_passing = Formula::Compare(Comparison::Equal, [ColumnId::SINCE, ColumnId::UNTIL].map(height).into());
+        plan.filter = Formula::Case(vec![is_passing, Formula::NULL, plan.filter]);
         for column in [ColumnId::SINCE, ColumnId::UNTIL] {
             plan.outputs.push(Formula::Slot(column.index()));
             plan.headings.push(Heading { name: table.columns[column.index()].name.clone(), kind: Kind::INTEGER });

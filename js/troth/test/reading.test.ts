@@ -3,6 +3,9 @@ import { join } from "node:path";
 import { connect, memoryStorage, PreciseDate, type Progress, sql } from "troth";
 import { expect, test } from "vitest";
 import { troth } from "../../testing/troth.js";
+import type { Engine } from "../src/engine.js";
+import { whole } from "../src/reading.js";
+import { sql as ownSql } from "../src/sql.js";
 import {
   ALTERING,
   charity,
@@ -224,4 +227,19 @@ test("decimals, dates, UUIDs and microseconds come back exactly, and find their 
     expect(columns.map(({ type }) => type).join()).toBe("uuid,decimal,date,text,time");
   }
   expect(new PreciseDate(-1n).toISOString()).toBe("1969-12-31T23:59:59.999999Z");
+});
+
+test("the proof of an answer that is sorted in several rounds verifies on a 64-bit machine", async () => {
+  const sorter = await phone({ maxProofBytes: 64 << 20 });
+  const { proof = "", rows } = await sorter.query(sql`SELECT id FROM lines ORDER BY words DESC`, { keepProof: true });
+  const file = join(folder(), "answer");
+  writeFileSync(file, proof);
+  const verified = JSON.parse(await troth("verify", file, "--network", NETWORK_FILE, "--format", "json"));
+  expect(verified.rows).toHaveLength(rows.length);
+});
+
+test("an answer that has passed its limit of age on its way from the worker is not handed over", async () => {
+  const step = { columns: [], rows: { count: 0 }, warrant: { ageMs: 6000 }, maxAgeMs: 2000 };
+  const engine = { start: async () => step } as unknown as Engine;
+  await expect(whole(engine, ownSql`SELECT 1`, {})).rejects.toMatchObject({ kind: "timeout" });
 });

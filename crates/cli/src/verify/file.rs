@@ -21,6 +21,7 @@ use troth_sql::PLANNER_VERSION;
 /// The version of a line, including the bytes of fork evidence. A line of any later version has it in the field `version`.
 const FILE_VERSION: u32 = 1;
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
+const REPLY_START: &[u8] = br#"{"reply""#;
 const NO_ROOM: &str = "cannot hold the proofs in a temporary file; set TMPDIR";
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +111,15 @@ pub struct Lines {
 }
 
 impl Lines {
+    pub fn is_at_reply(&mut self) -> io::Result<bool> {
+        // The buffer may end within the start of the line.
+        let position = self.input.stream_position();
+        if let (true, Ok(position)) = (self.input.buffer().len() < REPLY_START.len(), position) {
+            self.input.seek(SeekFrom::Start(position))?;
+        }
+        Ok(self.input.fill_buf()?.starts_with(REPLY_START))
+    }
+
     pub fn next(&mut self) -> Result<Option<Line>> {
         let mut line = Vec::new();
         self.number += 1;

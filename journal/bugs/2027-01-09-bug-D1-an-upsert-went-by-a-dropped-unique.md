@@ -1,0 +1,20 @@
+# D1: an upsert went by a dropped UNIQUE, and left rows out
+
+**Found by** two independent tests, of the clients and of writes. The second called it W1.
+
+**How it showed.** A proposal dropped a `UNIQUE`. A new or idle client then sent three rows with `ON CONFLICT DO NOTHING`, was told `committed`, and stored one. `DO UPDATE` overwrote another row.
+
+**Cause.** A client planned by the catalogue that it last saw, on the ground that a catalogue only grows. Constraints do not. Each front end had patched its own exceptions, one of them by looking for `*` in the text.
+
+**The fix.** A plan keeps its SQL and its catalogue's hash. `PagedQuery` plans again whenever a reply that begins an answer proves another catalogue, for queries and writes in every front end. `following_schema`, `is_outdated_by` and the search for `*` are gone. An upsert that does not name the primary key also reports the enacted proposals as read, so an `ENACT` before its commit aborts it.
+
+**Tests.** `troth: old_catalogues::an_upsert_does_not_go_by_a_constraint_that_has_been_dropped`, `proxy::old_catalogues`, and in `governance: replanning` the tests of upserts.
+
+**Cost.** COSTS
+
+Any `ENACT`, also one of an unrelated proposal, aborts such an upsert while it is open. The proxy and `transact` try again by themselves.
+
+**Other options.** Fetching the catalogue before each upsert costs a round trip and leaves a gap. A guard on the catalogue's hash, or `ON CONFLICT` in execution, needs new rules, and networks under rules 2 must not lose rows either.
+Giving every plan its SQL was dropped too: the proxy and subscriptions edit plans, and planning again would undo the edits.
+
+**What is left.** A read under rules 1 has no table of proposals to report. A transaction that stays open through the upgrade to rules 2 and then through a whole vote is therefore not aborted.

@@ -1,0 +1,17 @@
+# D6: drivers lost a rejection that came only at Sync
+
+**Found by** an independent test of the clients and the proxy.
+
+**How it showed.** Outside `BEGIN`, `pg-cursor` returned the rows of a duplicate `INSERT` and no error. psycopg's `executemany(returning=True)` lost its connection.
+
+**Cause.** Those drivers send Flush and wait. The proxy answered from its own prediction, and committed at the Sync.
+
+**The fix.** Before it flushes such replies, the proxy sends the writes with a last guard that never holds. Any other ending than that guard's is reported in place of the rows.
+
+**Tests.** `troth: proxy::by_hand::a_write_that_is_flushed_before_its_sync_gets_its_rejection_in_place_of_its_rows`.
+
+**Cost.** Each such Flush takes a block and leaves a rejected receipt. The writes reach the validators even if a later statement fails.
+
+**Other options.** A proven read would cover keys, but the client would have to repeat every other rule. Committing at the Flush would split the transaction. Refusing `RETURNING` there would refuse ordinary programs.
+
+**What is left.** Rules over sums are checked after the guard, and another write can come between the trial and the commit. Those errors still come at the Sync, as deferred constraints and serialization failures do in PostgreSQL.

@@ -1,0 +1,13 @@
+# U12: a date without quotes meant 1 January 1970
+
+**Found by** an independent test of a treasurer's work.
+
+**How it showed.** `day >= 2026-12-14` counted every row, and the same in an `INSERT` stored 1970-01-01.
+
+**Cause.** A constant number is unix seconds wherever a time is wanted, and this one is 2000.
+
+**The fix.** A number is refused there if it is written like a date with `-` or `/`, or its digits spell one. For a `DATE`, so is any number before 1973 that is not a midnight, such as a year. Refusing all arithmetic would have broken `1767225600 + 86400`, which is documented.
+
+**Tests.** `troth: meaning::a_date_without_quotes_is_not_taken_for_unix_seconds`.
+
+**Cost.** A few unix times of August 1970 must be quoted as times. A saved answer with such a date is refused, with the reason.

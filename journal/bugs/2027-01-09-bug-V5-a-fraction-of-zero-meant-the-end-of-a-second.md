@@ -1,0 +1,15 @@
+# V5: `AS OF '...:10.000Z'` meant the end of that second
+
+**Found by** an independent comparison of answers with PostgreSQL.
+
+**How it showed.** It showed a row that was written 458 ms later.
+
+**Cause.** A fraction of zero counted as none.
+
+**The fix.** In the dialect of planner 4 a written fraction always counts. Older files are read as before.
+
+**Tests.** `answers: history::a_query_may_be_as_of_any_height_or_time`, which had pinned the old reading.
+
+**Cost.** A program that spells a receipt's time with `.000` must drop the fraction.
+
+**What is left.** A typed parameter, such as a JavaScript `Date`, cannot tell a warrant's round millisecond from a receipt's whole second. Drivers also write `.000` unasked. Both still mean the end of the second, since the other reading would miss the write of every receipt.

@@ -1,0 +1,13 @@
+# W6: a date beyond the calendar was clamped and stored
+
+**Found by** an independent test of writes. V9 is the same in a cast.
+
+**How it showed.** `SET due = due + INTERVAL '30 days'` stored 9998-12-31, and rounding the last instant gave the wrong day.
+
+**Cause.** The period of a time outside the years 1 to 9998 is the nearest within them.
+
+**The fix.** In a `SET`, the client wraps the time in arithmetic that overflows exactly outside the calendar, so the rules need not change. An upsert and a rounding cast check the range themselves.
+
+**Tests.** `troth: meaning::a_time_beyond_the_calendar_is_not_taken_for_its_last_day`.
+
+**Cost.** Eight more operators for each such value. Only the two outermost periods of a value are checked. A `CHECK` and a `WHERE` are unchanged, since a schema file must give the catalogue that it always gave.
