@@ -10,7 +10,21 @@
 
 **Tests.** `troth: old_catalogues::an_upsert_does_not_go_by_a_constraint_that_has_been_dropped`, `proxy::old_catalogues`, and in `governance: replanning` the tests of upserts.
 
-**Cost.** COSTS
+**Cost.** A relay counted the requests of `troth sql` with a new home, and the bytes of their bodies, once each, among four validators. Replies to writes vary by about 300 bytes with the size of the state.
+The change dropped a `UNIQUE` and added a column.
+
+| First statement | Schema | Round trips | Bytes sent | Bytes received |
+|---|---|---|---|---|
+| `SELECT *` by key | as founded | 1 → 1 | 112 → 112 | 807 → 807 |
+| | changed | 1 → 1 | 112 → 112 | 4,172 → 4,172 |
+| `INSERT` | as founded | 2 → 2 | 376 → 376 | 1,794 → 1,863 |
+| | changed | 2 → 2 | 376 → 376 | 5,392 → 5,449 |
+| `ON CONFLICT (id)` | changed | 2 → 2 | 420 → 421 | 5,056 → 5,056 |
+| `ON CONFLICT DO NOTHING` | as founded | 2 → 2 | 462 → 468 | 1,679 → 1,684 |
+| | changed | 2 → 3 | 462 → 560 | 5,123 → 5,977 |
+| `DELETE` with `LIKE` on a label | as founded | 2 → 2 | 390 → 426 | 2,083 → 1,816 |
+
+In the last row the request for the catalogue replaces that for the time. A client that holds a time reading pays one more round trip.
 
 Any `ENACT`, also one of an unrelated proposal, aborts such an upsert while it is open. The proxy and `transact` try again by themselves.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only five kinds of error made the client ask for the catalogue.
 
-**The fix.** Every error in binding does, except the kinds that no change of the schema can cure. So a bad value in a write is still reported at once on a device that is offline.
+**The fix.** Every error in binding does, except the kinds that no change of the schema can cure. So a bad value in a write is still reported at once on a device that is offline. A first version took an unknown function for incurable, and the script showed that `now()` is one under rules 1.
 
-**Tests.** `troth: old_catalogues::a_statement_is_refused_only_by_a_catalogue_that_has_been_proven`.
+**Tests.** `troth: old_catalogues::a_statement_is_refused_only_by_a_catalogue_that_has_been_proven` and `governance: replanning::what_rules_1_lack_is_not_refused_without_asking_the_network`.
 
 **Cost.** More errors take a round trip.

@@ -127,13 +127,13 @@ fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&st
             != Ok(&command);
     let (Command::Select(plan) | Command::Explain(plan)) = &command else { bail!("the query is not a SELECT") };
     let budget_max = u64::from(args.max_proof) << 20;
-    let replay_under = |budget: u64, lines: &mut Lines| {
+    let replay_under = |bytes: u64, lines: &mut Lines| {
         let reading = match command {
             Command::Explain(_) => PagedQuery::explaining(plan.clone(), &catalogue),
             _ => PagedQuery::new(plan.clone()),
         };
         let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
-        reading.limit_proof(budget.min(budget_max));
+        reading.limit_proof(bytes.min(budget_max));
         let answer = replay(reading, reply.clone(), lines, trust, args.format)?;
         // A greater budget than the true one can finish with the first of the replies.
         ensure!(budget.is_some() || !lines.is_at_reply()?, "the file has more replies than its query needs");

@@ -27,7 +27,7 @@ impl ChangePlan {
         plan.read_in_order = false;
         // No state ever held a version that its own block replaced, so no expression may fail on one.
         let height = |column: ColumnId| {
-            let sides = [Formula::Slot(column.index()), Formula::Constant((1 << Version::POSITION_BITS).into())];
+            let sides = [Formula::Slot(column.index()), Formula::Constant((1i64 << Version::POSITION_BITS).into())];
             Formula::Arithmetic(Operator::Divide, sides.into())
         };
         let is_passing = Formula::Compare(Comparison::Equal, [ColumnId::SINCE, ColumnId::UNTIL].map(height).into());

@@ -183,8 +183,8 @@ impl Mistake {
     pub fn in_binding(self, text: &str, is_query: bool) -> SqlError {
         use ErrorKind::*;
         let may_be_outdated = match self.kind {
-            // No change of the schema alters a column's type, or a function.
-            TooComplex | UnknownFunction | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | NotNull
+            // No change of the schema alters a column's type.
+            TooComplex | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | NotNull
             | TextTooLong | NumberOutOfRange | TimeOutOfRange | Arithmetic(_) | Forbidden => false,
             // But in a query, a name may come to mean a new column of another type.
             TypeMismatch | InvalidText | UnknownOperator => is_query,
