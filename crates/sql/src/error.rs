@@ -184,8 +184,8 @@ impl Mistake {
         use ErrorKind::*;
         let may_be_outdated = match self.kind {
             // No change of the schema alters a column's type.
-            TooComplex | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | NotNull
-            | TextTooLong | NumberOutOfRange | TimeOutOfRange | Arithmetic(_) | Forbidden => false,
+            TooComplex | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | NotNull | TextTooLong
+            | NumberOutOfRange | TimeOutOfRange | Arithmetic(_) | Forbidden => false,
             // But in a query, a name may come to mean a new column of another type.
             TypeMismatch | InvalidText | UnknownOperator => is_query,
             _ => true,

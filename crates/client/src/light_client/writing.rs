@@ -10,6 +10,8 @@ use troth_model::{
 };
 use troth_sql::{Command, WritePlan};
 
+const LATENESS_MAX: Duration = Duration::from_secs(1);
+
 impl<D: Platform> LightClientOn<D> {
     /// The transaction of one write with `ON CONFLICT` or `RETURNING`. This reads whatever the write depends on.
     pub async fn resolve(&self, plan: &WritePlan) -> Result<TransactionBody, Unsent> {
@@ -43,8 +45,18 @@ impl<D: Platform> LightClientOn<D> {
 
     /// The same, for a key that is held elsewhere.
     pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<TransactionBody>) -> Result<Transaction, Unsent> {
-        let time = self.time().await?;
+        // The usual life only has to outlast the timeout, but a life that the caller has chosen is a promise.
+        let time = if self.limits().life.is_some() { self.earliest_time().await? } else { self.time().await? };
         Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
+    }
+
+    /// Like [`Self::time`], but a request that was held up on its way out makes it at most [`LATENESS_MAX`] too late.
+    async fn earliest_time(&self) -> Result<Timestamp, Error> {
+        // A slow reading would otherwise shorten the life of every write for minutes.
+        self.client().clock.fix.take_if(|fix| fix.round_trip > LATENESS_MAX);
+        let latest = self.time().await?;
+        let excess = self.client().clock.fix.map_or(Duration::ZERO, |fix| fix.round_trip.saturating_sub(LATENESS_MAX));
+        Ok(Timestamp(latest.0.saturating_sub(excess.as_millis() as u64)))
     }
 
     /// For when no server tells the time. The expiry counts from the newest header seen, so it may be past already.

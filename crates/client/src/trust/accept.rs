@@ -254,7 +254,8 @@ impl Client {
                 if terms.freshness == Freshness::Strict(nonce) && !is_strict {
                     return Err(Rejection::NotStrict.into());
                 }
-                (terms.wakings == self.clock.wakings).then_some(TimeBound::new(terms.sent, time, reading.coverage()))
+                let fix = TimeBound::new(terms.sent, time, reading.coverage());
+                (terms.wakings == self.clock.wakings).then_some(TimeBound { round_trip: now.since(terms.sent), ..fix })
             }
         };
         let (fix, time) = fix.and_then(|fix| Some((fix, fix.advanced(now)?.time))).ok_or(Fault::Lapsed)?;

@@ -19,6 +19,8 @@ pub(crate) struct TimeBound {
     /// What `time` was when the reading's nonce was sent.
     pub stamped: Timestamp,
     pub life: Duration,
+    /// How long the reading took to fetch. `time` may be too late by as much.
+    pub round_trip: Duration,
     pub coverage: Coverage,
 }
 
@@ -36,7 +38,7 @@ pub(crate) struct Clock {
 impl TimeBound {
     /// From the reading of a nonce that was `sent` then.
     pub fn new(sent: Now, time: Timestamp, coverage: Coverage) -> Self {
-        Self { at: sent, time, stamped: time, life: READING_LIFE, coverage }
+        Self { at: sent, time, stamped: time, life: READING_LIFE, round_trip: Duration::ZERO, coverage }
     }
 
     /// The same fix, as of `now`. `None` if it has lapsed.

@@ -57,3 +57,14 @@ fn pauses_change_no_row_of_any_kind_of_join() {
         assert_eq!(rows, [[Datum::Integer(count)]], "{from}");
     }
 }
+
+#[test]
+fn a_slow_time_reading_does_not_lengthen_the_life_that_a_write_was_given() {
+    let chain = chain();
+    // The request takes all of the eight seconds, so the stamps are of the moment at which the write is signed.
+    let now = chain.header().time.after(8 * SECOND);
+    let stage = Stage::new(&chain, 0, |_, request, _| Response::after(8 * SECOND, chain.serve(request, now).unwrap()));
+    let phone = stage.phone(&chain, 1, Limits { life: Some(3 * SECOND), ..Limits::default() });
+    let write = stage.run(phone.unsigned(TestChain::key(0).public(), Vec::new())).unwrap();
+    assert_eq!(write.expiry, now.after(4 * SECOND));
+}
