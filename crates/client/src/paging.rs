@@ -183,6 +183,7 @@ impl PagedQuery {
     }
 
     /// Makes it one of a transaction's, which reads `height` if it has read before.
+    #[inline(never)]
     pub(crate) fn in_transaction(
         self,
         height: Option<Height>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use troth_model::{Catalogue, Datum, Hash};
 
-use crate::{Command, Dialect, Kind, SqlError, Zone, is_proposal, parse_and_bind};
+use crate::{Command, Dialect, Kind, SqlError, WritePlan, Zone, is_proposal, parse_and_bind};
 
 /// One statement, with all that decides its meaning except the catalogue.
 #[derive(Debug, PartialEq, Eq)]
@@ -56,7 +56,7 @@ impl Sql {
                 false
             }
             Command::PlannedWrite(plan) => {
-                Arc::make_mut(plan).provenance = provenance;
+                WritePlan::set_provenance(plan, provenance);
                 reads_labels_as_text
             }
             _ => reads_labels_as_text || is_proposal(text),

@@ -61,6 +61,12 @@ impl WritePlan {
         }))
     }
 
+    /// It stays a function so that crates/wasm/deferred.txt covers it.
+    #[inline(never)]
+    pub(crate) fn set_provenance(plan: &mut Arc<Self>, provenance: Option<Provenance>) {
+        Arc::make_mut(plan).provenance = provenance;
+    }
+
     /// Whether it would write other rows if its table gained or lost a UNIQUE.
     pub fn rests_on_constraints(&self) -> bool {
         self.on_conflict.as_ref().is_some_and(|conflict| conflict.rests_on_constraints)
