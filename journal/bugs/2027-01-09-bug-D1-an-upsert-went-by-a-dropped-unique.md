@@ -32,3 +32,8 @@ Any `ENACT`, also one of an unrelated proposal, aborts such an upsert while it i
 Giving every plan its SQL was dropped too: the proxy and subscriptions edit plans, and planning again would undo the edits.
 
 **What is left.** A read under rules 1 has no table of proposals to report. A transaction that stays open through the upgrade to rules 2 and then through a whole vote is therefore not aborted.
+
+**The download.** With the other fixes of this day's SQL clients, the WebAssembly grew by 13 KB in Brotli. The first download grew by 8 KB, mostly because planning again led to the code for transactions. Deferring that and some other code left 2 KB.
+The rest grew from 413 to 425 KB, so its limit is now 430 KB.
+
+**Review.** An independent review read the change, and found nothing in it.

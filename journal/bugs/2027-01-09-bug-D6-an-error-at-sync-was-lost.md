@@ -10,7 +10,7 @@
 
 **Tests.** `troth: proxy::by_hand::a_write_that_is_flushed_before_its_sync_gets_its_rejection_in_place_of_its_rows`.
 
-**Cost.** Each such Flush takes a block and leaves a rejected receipt. The writes reach the validators even if a later statement fails.
+**Cost.** Each such Flush takes a block and leaves a rejected receipt. The writes reach the validators' blocks even if they are then rolled back. They count towards the quota twice: an independent review measured 149,707 bytes in place of 71,773 for 1,000 rows.
 
 **Other options.** A proven read would cover keys, but the client would have to repeat every other rule. Committing at the Flush would split the transaction. Refusing `RETURNING` there would refuse ordinary programs.
 

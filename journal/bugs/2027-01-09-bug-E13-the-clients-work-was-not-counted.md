@@ -11,3 +11,6 @@
 **Tests.** `spoilers: ages`, in simulated time.
 
 **Cost.** A join that takes longer than the timeout now fails. Each pause repeats the sort of that join. Other work does not pause, but it is bounded by memory, and counts towards the age.
+
+**Review.** An independent review found a wrong answer in the first version. A pause was taken for a request for rows, so the next table was read as empty. Our test had only a later `LEFT JOIN`, whose count hid that.
+It now has other reads after a pause, and the comparison with PostgreSQL was run once with a pause after every row.

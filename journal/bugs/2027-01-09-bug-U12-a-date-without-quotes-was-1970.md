@@ -11,3 +11,7 @@
 **Tests.** `troth: meaning::a_date_without_quotes_is_not_taken_for_unix_seconds`.
 
 **Cost.** A few unix times of August 1970 must be quoted as times. A saved answer with such a date is refused, with the reason.
+
+**A wrong guess.** We thought that nobody writes such unix times, but the test of the limit on work inserts thousands of small ones. So an `INSERT` goes by the first row of each column.
+
+**What is left.** Beside a timestamp, a bare year or `14122026` is still a time in 1970. Small numbers are ordinary unix seconds there.

@@ -11,3 +11,5 @@
 **Tests.** `troth: meaning::nothing_hides_a_second_moment`.
 
 **Cost.** Those queries are refused, and so are their saved answers, with the reason.
+
+**What is left.** An `AS OF` in the outermost `FROM` holds for the whole query, also in a join of a table with itself. That is documented, and the app relies on it.

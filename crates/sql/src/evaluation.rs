@@ -154,7 +154,7 @@ impl Evaluation {
                 Ok(Step::Stream(Box::new(Plan { headings: headings.into(), ..*plan })))
             }
             Err(Stop::Needs(step)) => {
-                self.has_rows = true;
+                self.has_rows = matches!(step, Step::Read(_));
                 Ok(step)
             }
             Err(Stop::Failed(error)) => Err(error),

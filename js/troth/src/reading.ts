@@ -93,7 +93,5 @@ function proof(statement: Sql, taken: Step[]): string {
   const replies = taken.flatMap((step) => step.replies.map((reply) => ({ reply: toHex(reply) })));
   const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));
   const query = { sql: text, parameters, planner: taken[0]?.planner, max_proof_bytes: taken[0]?.maxProofBytes };
-  return [{ query }, ...replies, ...dates]
-    .map((line) => `${JSON.stringify(line)}\n`)
-    .join("");
+  return [{ query }, ...replies, ...dates].map((line) => `${JSON.stringify(line)}\n`).join("");
 }

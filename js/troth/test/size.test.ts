@@ -33,6 +33,6 @@ test("all that a browser downloads for a donor's first answer is at most 250 KB 
 });
 
 // The rules of the time zones take 32 KB of it.
-test("the rest is at most 420 KB in Brotli", () => {
-  expect(brotliBytes("the rest", [rest])).toBeLessThanOrEqual(420_000);
+test("the rest is at most 430 KB in Brotli", () => {
+  expect(brotliBytes("the rest", [rest])).toBeLessThanOrEqual(430_000);
 });

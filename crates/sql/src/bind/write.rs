@@ -10,7 +10,7 @@ use super::value::{Typed, column_value};
 use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::{as_cell, for_servers};
-use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
+use crate::syntax::{Assigned, Delete, Expr, Form, Insert, Name, Update};
 use crate::{Formula, Kind, Operand, grammar};
 
 impl<'a> Binder<'a> {
@@ -21,6 +21,10 @@ impl<'a> Binder<'a> {
             None => (0..table.declared().len()).collect(),
         };
         let mut rows = Vec::with_capacity(insert.rows.len());
+        let mut begins_with_integer = vec![false; table.declared().len()];
+        for (&column, value) in columns.iter().zip(&insert.rows[0].0) {
+            begins_with_integer[column] = matches!(value, Assigned::Value(Expr { form: Form::Integer(_), .. }));
+        }
         for (values, span) in &insert.rows {
             // Without a list of columns, the last ones may be left to their defaults.
             let wanted =
@@ -33,17 +37,24 @@ impl<'a> Binder<'a> {
             }
             let mut given = vec![None; table.declared().len()];
             columns.iter().zip(values).for_each(|(&column, value)| given[column] = Some(value));
-            let row = table.declared().iter().zip(given).map(|(column, given)| {
-                let value = match given {
-                    Some(Assigned::Value(value)) if column.is_identity() => {
-                        return Err(chosen_identity(column, value.span));
-                    }
-                    Some(Assigned::Value(value)) => self.stored(value, column),
-                    Some(Assigned::Default(span)) => default_of(column, *span),
-                    None => default_of(column, *span),
-                }?;
-                self.check_zone_of(&value, column, *span).map(|()| value)
-            });
+            let row =
+                table.declared().iter().zip(given).zip(&begins_with_integer).map(|((column, given), &is_integer)| {
+                    // The first row has shown that the column is given in unix seconds, though some may read as dates.
+                    let is_in_seconds =
+                        is_integer && !rows.is_empty() && column.kind.is_time() && column.kind != Type::Date;
+                    let value = match given {
+                        Some(Assigned::Value(value)) if column.is_identity() => {
+                            return Err(chosen_identity(column, value.span));
+                        }
+                        Some(Assigned::Value(Expr { form: Form::Integer(seconds), span })) if is_in_seconds => {
+                            self.fitting(&Operand::Int(*seconds), column, *span)
+                        }
+                        Some(Assigned::Value(value)) => self.stored(value, column),
+                        Some(Assigned::Default(span)) => default_of(column, *span),
+                        None => default_of(column, *span),
+                    }?;
+                    self.check_zone_of(&value, column, *span).map(|()| value)
+                });
             rows.push(row.collect::<Checked<_>>()?);
         }
         Ok(Statement::Insert { table: id, rows })

@@ -106,7 +106,12 @@ fn a_query_does_not_show_an_own_write_that_a_new_label_has_outdated() {
 
 #[test]
 fn what_rules_1_lack_is_not_refused_without_asking_the_network() {
-    let sql = "DELETE FROM notes WHERE now() > '2027-01-01'";
+    let sql = "INSERT INTO events VALUES (now())";
+    let catalogue = |rules| {
+        let mut schema = troth_sql::Schema::with_rules(rules);
+        schema.read("CREATE TABLE events (at TIMESTAMPTZ PRIMARY KEY)").unwrap();
+        schema.finish()
+    };
     troth_sql::parse(sql, &[], &catalogue(Rules::NEWEST)).unwrap();
     assert!(troth_sql::parse(sql, &[], &catalogue(Rules::V1)).unwrap_err().may_be_outdated);
 }

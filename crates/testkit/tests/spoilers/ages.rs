@@ -50,6 +50,11 @@ fn pauses_change_no_row_of_any_kind_of_join() {
     for (from, count) in [
         ("t a JOIN t b ON a.id + b.id < 10", 55),
         ("t a LEFT JOIN t b ON a.id + b.id < 10 LEFT JOIN t c ON a.id + c.id < 1", 55 + 1490),
+        (
+            "(SELECT a.id FROM t a JOIN t b ON a.id + b.id < 10, generate_series(1, 1) g UNION ALL SELECT id FROM t) s",
+            1555,
+        ),
+        ("t a FULL JOIN t b ON a.id + b.id < 10 JOIN t c ON c.id = a.id", 55 + 1490),
         ("t a FULL JOIN t b ON a.id + b.id < 10", 55 + 2 * 1490),
         ("t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.id + 2 * b.id = 1000)", 501),
     ] {

@@ -249,7 +249,8 @@ def exact():
     same(connection.execute(sql).fetchone(), (Decimal("3.5000000000000000"), False, date(2026, 4, 1), "abc"))
     fails("0A000", connection.execute, "PREPARE half (float) AS SELECT id / $1 FROM funds")
     connection.execute("PREPARE early AS SELECT count(*) FROM entries WHERE at < $1")
-    same([one(connection, "EXECUTE early (20260301)"), one(connection, "EXECUTE early ('20260102')")], [0, 173])
+    fails("42804", connection.execute, "EXECUTE early (20260301)")
+    same([one(connection, "EXECUTE early (86400)"), one(connection, "EXECUTE early ('20260102')")], [0, 173])
     fails("0A000", connection.execute, "SET transform_null_equals = on")
     for sql in "SELECT 7 / 2.0 FROM pg_namespace", "SELECT nspname::varchar(3) FROM pg_namespace":
         fails("0A000", connection.execute, sql)
