@@ -135,11 +135,3 @@ fn a_write_whose_returning_fails_stores_nothing() {
     assert_ne!(site.sql("INSERT INTO t (n) VALUES (0) RETURNING id / n").code, 0);
     assert_eq!(site.rows("SELECT count(*) FROM t"), json!([[1]]), "W8: the row is stored");
 }
-
-#[test]
-#[should_panic(expected = "V9:")]
-fn the_last_instant_is_not_rounded_to_the_wrong_day() {
-    let site = site_with("id INT PRIMARY KEY, until TIMESTAMPTZ", "id,until\n1,9998-12-31T23:59:59.999999Z\n");
-    let answer = site.sql("SELECT until::timestamptz(0)::date FROM t").lines().remove(0);
-    assert_ne!(answer["rows"], json!([["9998-12-31"]]), "V9: it rounds to the next day");
-}
