@@ -278,7 +278,7 @@ impl Executor {
         self.stuck.map_or(Duration::ZERO, |(waited, counted_at)| waited + elapsed(runtime, counted_at).min(counted_max))
     }
 
-    /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit
+    /// With a snapshot and no vote in its journal, a server may take itself for one that has lost its log. It would sit
     /// out rounds that may need it, so it had better replay.
     fn report_lag(&self) -> Result<(), Error> {
         let may_skip = self.is_far_behind() && self.vote_tracker.has_recent_vote(self.server);

@@ -33,7 +33,7 @@ fn start(site: &mut Site) {
     (0..SERVERS as u16).for_each(|server| until_ready(site, server));
 }
 
-fn same_rules() -> String {
+pub fn same_rules() -> String {
     format!("SET RULES {}", Rules::NEWEST.version)
 }
 

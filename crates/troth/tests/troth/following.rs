@@ -14,7 +14,7 @@ use troth_model::{Network, SecretKey};
 
 pub const COUNT: &str = "SELECT count(*) FROM entries";
 
-fn key_of(site: &Site, server: u16) -> String {
+pub fn key_of(site: &Site, server: u16) -> String {
     SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap().public().to_string()
 }
 

@@ -51,6 +51,7 @@ mod meaning;
 mod measure;
 mod mending;
 mod mirrors;
+mod missed_epochs;
 mod moments;
 mod monitoring;
 mod narrow_mirrors;

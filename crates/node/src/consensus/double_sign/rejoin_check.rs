@@ -6,7 +6,8 @@
 //!
 //! If the chain stands still it may be waiting for this very server, as when all have restarted. Then evidence decides.
 //! A vote is journalled before it is sent, so a server with a sound journal is never shown a newer one, and votes at once.
-//! One that is shown a newer vote, or that has a snapshot and no journal, stays silent through M + 2 all the same.
+//! One that is shown a newer vote stays silent through M + 2 all the same. So does one that has a snapshot and no journal,
+//! unless its record shows that it has not voted in this epoch.
 //!
 //! That is the last defence, for a whole disk that was rolled back unnoticed. Any other loss shows in the [`VoteRecord`]:
 //!
@@ -440,10 +441,18 @@ impl RejoinCheck {
             // A sound journal has no vote either, if the server has never voted or the engine has pruned its old votes.
             // Silencing that server too could stop the chain for good.
             None => {
-                let last_view = self.own.view.max(self.disk.snapshot_view);
+                let snapshot_view = if self.is_new_to_epoch() { 0 } else { self.disk.snapshot_view };
+                let last_view = self.own.view.max(snapshot_view);
                 last_view > 0 && last_view + VIEWS_KEPT.get() >= self.disk.highest_view
             }
         }
+    }
+
+    /// Whether a genuine record shows that it has cast no vote in this epoch. Its journal is then rightly empty.
+    ///
+    /// A vouching for a folder that has lost its record also leaves one without a vote, and that shows nothing.
+    fn is_new_to_epoch(&self) -> bool {
+        self.disk.record == VoteRecord::Last(Step::default()) && (self.recorded_view > 0 || !self.may_follow_a_word())
     }
 
     /// Up to f peers were outside any one quorum and up to f lie. But up to f may never answer.
