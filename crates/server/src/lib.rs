@@ -19,6 +19,7 @@ mod mirror;
 mod monitoring;
 mod old_logs;
 mod peers;
+mod retired_key;
 mod roles;
 mod roster;
 mod run;

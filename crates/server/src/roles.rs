@@ -9,7 +9,7 @@
 //! | A validator that missed a boundary | it has saved the last state before the newest epoch. Its own epoch has no peers left |
 //! | A validator that has left | it is stopped. It deletes its key once the next epoch has a certificate |
 
-use std::{fs, io, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 use tokio::{
     runtime::Runtime,
     time::{Instant, sleep},
@@ -17,16 +17,11 @@ use tokio::{
 use troth_client::{LightClient, Limits};
 use troth_model::{Height, SecretKey};
 use troth_node::{
-    Service,
+    Error as NodeError, Service,
     announcer::{self, Advertised},
 };
 
-use crate::{
-    Error,
-    folder::{KEY, RETIRED, cannot},
-    roster::Roster,
-    settings::Advertise,
-};
+use crate::{Error, retired_key, roster::Roster, settings::Advertise};
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
 const STANDSTILL: Duration = Duration::from_secs(2);
@@ -104,8 +99,8 @@ pub async fn has_begun(roster: &Roster, epoch: u64) {
     }
 }
 
-/// Deletes the key of a validator that has left, once this server has executed a certified block of a later epoch. A key that no
-/// longer exists cannot leak, and so cannot deceive a client that still trusts the old committee.
+/// Deletes the key of a validator that has left, once this server has executed a block of a later epoch that was certified since
+/// its start. Only that shows that the running network does without the key. It then returns [`NodeError::Retired`].
 pub async fn retire(
     dir: &Path,
     operator: Option<&Operator<'_>>,
@@ -116,44 +111,10 @@ pub async fn retire(
     loop {
         let epoch = service.states.reached(Height(0)).await.header.epoch;
         if epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch) {
-            let (marker, draft) = (dir.join(RETIRED), dir.join(RETIRED).with_extension("draft"));
-            let mark = || {
-                fs::write(&draft, format!("{key}\n"))?;
-                fs::File::open(&draft)?.sync_all()?;
-                fs::rename(&draft, &marker)?;
-                fs::File::open(dir)?.sync_all()
-            };
-            mark().map_err(cannot("write", &marker))?;
-            delete_key(dir);
+            retired_key::delete(dir, key)?;
             tracing::info!("this server has left the committee, and serves as a mirror until it is stopped");
-            return Err(Error::NewRole);
+            return Err(NodeError::Retired(epoch).into());
         }
         sleep(LOOK_EVERY).await;
-    }
-}
-
-/// Whether the folder's server has left. It finishes a deletion that a crash has interrupted.
-pub fn is_retired(dir: &Path) -> bool {
-    let Ok(marker) = fs::read_to_string(dir.join(RETIRED)) else { return false };
-    let key = fs::read_to_string(dir.join(KEY)).ok().and_then(|text| SecretKey::from_hex(&text).ok());
-    // Its operator may have given it a new key.
-    let is_retired = key.is_none_or(|key| key.public().to_string() == marker.trim());
-    if is_retired {
-        delete_key(dir);
-    }
-    is_retired
-}
-
-/// The bytes are overwritten first, which also reaches a file that `key` only links to. The key may be mounted read-only, and
-/// a mirror is of use even so.
-fn delete_key(dir: &Path) {
-    let path = dir.join(KEY);
-    if let Ok(mut file) = fs::OpenOptions::new().write(true).open(&path) {
-        drop(io::Write::write_all(&mut file, &[b'\n'; 64]).and_then(|()| file.sync_all()));
-    }
-    if let Err(cause) = fs::remove_file(&path).and_then(|()| fs::File::open(dir)?.sync_all())
-        && cause.kind() != io::ErrorKind::NotFound
-    {
-        tracing::error!("cannot delete the retired key {}: {cause}; delete it, and every copy of it", path.display());
     }
 }

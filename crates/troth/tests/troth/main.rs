@@ -70,6 +70,7 @@ mod quotas;
 mod rejoining;
 mod relay;
 mod restores;
+mod retired_keys;
 mod sandbox;
 mod saved_answers;
 mod schema_changes;
