@@ -68,9 +68,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn rebuild(dir: &Path, backup: &Path) -> Result<()> {
-    let Rebuilt { header, backup_height, is_proven } = troth_server::rebuild_from_backup(dir, backup)?;
+    let Rebuilt { header, backup_height, is_proven, has_unread_blocks } =
+        troth_server::rebuild_from_backup(dir, backup)?;
     let (height, hash) = (header.height, header.hash());
     let proof = if is_proven { "its rows are proven" } else { "NO CERTIFICATE proves its rows" };
     let line = format!("height {height}, header {hash}. The backup's state was at height {backup_height}, and {proof}");
-    Ok(writeln!(io::stdout(), "{}: {line}", dir.display())?)
+    let unread = if has_unread_blocks {
+        ". The log has LATER BLOCKS that this state cannot reach, so keep it, and try it with a later state"
+    } else {
+        ""
+    };
+    Ok(writeln!(io::stdout(), "{}: {line}{unread}", dir.display())?)
 }

@@ -13,7 +13,7 @@ pub use double_sign::{handover::Handover, takeovers::takeover_at, vote_tracker::
 pub use log::deliveries::Deliveries;
 pub use log::{
     Log, UNSAVED_BLOCKS_MAX,
-    archives::{Archives, BlockRequest},
+    archives::{Archives, BlockRequest, LogLayout},
     deliveries::{UNACKNOWLEDGED_BLOCKS_MAX, has_room_for_batch},
     proposal_buffer::{Own, ProposalBuffer},
 };
@@ -152,7 +152,7 @@ impl ConsensusContext {
                 .digested(),
             // Execution ends an epoch, and the engine is never told.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),
-            pages: CacheRef::new(page_size(4096), NZUsize!(2048)),
+            pages: page_cache(),
             chain,
             timing,
             dilation: Dilation::default(),
@@ -422,8 +422,21 @@ impl ConsensusContext {
 
     /// The same for any epoch with this committee.
     fn partition_of(&self, epoch: u64, name: &str) -> String {
-        if epoch == 0 { format!("server-{}-{name}", self.number) } else { format!("epoch-{epoch}-{name}") }
+        partition_name(epoch, self.number, name)
     }
+
+    pub fn log_layout(&self) -> LogLayout {
+        let (chain, pages) = (self.chain.clone(), self.pages.clone());
+        LogLayout { chain, server: self.number, pages, blocks_per_file: self.blocks_per_file }
+    }
+}
+
+fn partition_name(epoch: u64, server: u16, name: &str) -> String {
+    if epoch == 0 { format!("server-{server}-{name}") } else { format!("epoch-{epoch}-{name}") }
+}
+
+fn page_cache() -> CacheRef {
+    CacheRef::new(page_size(4096), NZUsize!(2048))
 }
 
 /// The last epoch that uses this set of files. `None` if that is not known, since takeovers last as long as their committee.

@@ -422,8 +422,8 @@ impl EpochRun {
         if let Some(seat) =
             earlier.and_then(|epoch| ConsensusContext::new(&epoch, &self.key, self.timing, self.limits).ok())
         {
-            let last = self.seat.chain.base;
-            runtime.child("earlier_log").spawn(async move |runtime| match Archives::open(&runtime, &seat).await {
+            let (last, layout) = (self.seat.chain.base, seat.log_layout());
+            runtime.child("earlier_log").spawn(async move |runtime| match Archives::open(&runtime, &layout).await {
                 Ok(archives) => archives.serve(last, requests).await,
                 Err(failure) => tracing::warn!("the blocks of the epoch before cannot be served: {failure}"),
             });

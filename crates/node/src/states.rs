@@ -260,7 +260,7 @@ impl States {
     }
 
     /// For a certified state that clients must not be given, because it may lack confirmed writes.
-    pub(crate) fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
+    pub fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
         let (head, proofs) = (Reply::head(&header, certificate), ProofCache::new(0));
         self.stale.store(Some(Arc::new(Newest { header, state, published: Instant::now(), head, proofs })));
     }

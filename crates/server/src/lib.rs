@@ -5,6 +5,7 @@
 
 mod address;
 pub mod backup;
+mod block_log;
 mod capacity;
 #[cfg(test)]
 mod cost_search;

@@ -12,6 +12,7 @@
 mod folder;
 mod follower;
 mod lag;
+mod own_log;
 mod puller;
 mod race;
 mod readings;
@@ -19,6 +20,7 @@ mod spool;
 mod upstreams;
 mod writes;
 
+use futures::FutureExt;
 use std::{
     net::SocketAddr,
     path::Path,
@@ -28,7 +30,7 @@ use std::{
 };
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::{Database, State, StoreError};
-use troth_model::{Header, Height, Network, ServerAddress, Timestamp};
+use troth_model::{Height, Network, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
 use super::{
@@ -45,11 +47,12 @@ use super::{
 use crate::Error;
 use folder::Settings;
 use follower::Follower;
+use own_log::OwnLog;
 use puller::Puller;
 use spool::Spool;
 use troth_node::{
-    Error as NodeError, Limits, Service, Timing, feed::Feed, mempool::Mempool, server::check_network, service::Inbox,
-    settings::millis, states::proof_cache::ProofCache,
+    Error as NodeError, Limits, Service, Timing, execution::Replica, feed::Feed, history::FinalBlock, mempool::Mempool,
+    server::check_network, service::Inbox, settings::millis, states::proof_cache::ProofCache,
 };
 use upstreams::Upstreams;
 
@@ -132,7 +135,7 @@ impl Following<'_> {
         if follow.is_empty() && until_stopped(phones, roster.refresh(), &mut stop).is_none() {
             return Ok(());
         }
-        let upstreams = upstreams(roster, follow)?;
+        let upstreams = if self.is_validator() { Upstreams::everyone(roster)? } else { upstreams(roster, follow)? };
         let puller_after = |header: &_| Puller::new(upstreams.clone(), header, millis(timing.catch_up_timeout_ms));
         let mut spool = None;
         let is_fetching = trouble.is_some() || state_sync::lacks_state(dir)?;
@@ -152,14 +155,28 @@ impl Following<'_> {
                 }
                 state_sync::fetch(dir, &upstreams.servers, None, &limits, trouble, false, attempts).await
             };
+            // A mirror's snapshot needs a new block, and that may need this server's vote.
+            let fetch = async {
+                tokio::select! {
+                    fetched = fetch => fetched,
+                    () = self.becomes_validator() => Err(Error::NewRole),
+                }
+            };
             let Some(fetched) = until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
             fetched?;
         }
         let (database, saved) = self.open(phones, &service, &upstreams)?;
-        let Some(start) = until_stopped(phones, self.start(&database, &saved, &upstreams), &mut stop) else {
-            return Ok(());
-        };
-        let (header, started) = start?;
+        let (trust, header) = (roster.trust(), database.header());
+        let header = header.unwrap_or_else(|| trust.founding().header());
+        if header.state != saved.root() {
+            return Err(Error::Foreign(header.height));
+        }
+        let mut replica = Replica::new(trust.founding(), database.clone(), header, saved)?;
+        let Some(unreached) = self.replay_own_log(&mut replica, &service, stop.as_mut())? else { return Ok(()) };
+        let Some(start) = until_stopped(phones, self.start(&replica, &upstreams), &mut stop) else { return Ok(()) };
+        let (header, started) = (replica.header().clone(), start?);
+        // The next epoch has begun, so nobody needs a leaver's last blocks any more.
+        service.states.stop_answering();
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
         phones.spawn(lag::watch(upstreams.clone(), service.clone()));
@@ -169,9 +186,8 @@ impl Following<'_> {
         self.operator.iter().for_each(|operator| operator.announce(phones, &service));
 
         let (runs, pulled) = mpsc::channel(1);
-        let first = header.clone();
         let pull = async {
-            let (runs, mut last) = (runs, first);
+            let (runs, mut last) = (runs, header);
             if let Some(spool) = spool {
                 last = spool.replay(last, &upstreams, &runs).await;
             }
@@ -188,12 +204,13 @@ impl Following<'_> {
             database,
             service: service.clone(),
             record: attempts.record.clone(),
+            unreached,
             started,
             timing,
             limits,
         };
         let ended = thread::scope(|scope| {
-            let follower = scope.spawn(|| follower.run(header, saved, pulled));
+            let follower = scope.spawn(|| follower.run(replica, pulled));
             // On this thread, so that no crowd of clients delays a block. Each side ends when the other does.
             let ended = phones.block_on(async {
                 tokio::select! {
@@ -236,36 +253,58 @@ impl Following<'_> {
         Ok((database, saved))
     }
 
-    /// The header of the saved state, and the time after which a header must be dated for clients to be answered under it.
-    async fn start(
+    /// Returns the blocks of [`OwnLog::replay`], or `None` if the server is to stop.
+    fn replay_own_log(
         &self,
-        database: &Database,
-        saved: &State,
-        upstreams: &Upstreams,
-    ) -> Result<(Header, Timestamp), Error> {
-        let becomes_validator = async {
-            if self.operator.is_none() {
-                std::future::pending().await
-            }
-            while !self.is_validator() {
-                self.roster.next_epoch().await;
-            }
-        };
+        replica: &mut Replica,
+        service: &Service,
+        mut stop: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<Option<Vec<FinalBlock>>, Error> {
+        let Some(operator) = &self.operator else { return Ok(Some(Vec::new())) };
+        let (trust, mut is_stopping) = (self.roster.trust(), false);
+        let log = OwnLog::find(self.dir, operator.key.public(), &trust, &self.limits)?;
+        let unreached = log.replay(replica, service, || {
+            is_stopping = is_stopping || stop.as_mut().now_or_never().is_some();
+            is_stopping
+        });
+        if is_stopping {
+            return Ok(None);
+        }
+        if !self.is_validator()
+            && let Err(failure) = log.offer_last_blocks(replica, service)
+        {
+            tracing::warn!("the blocks of the epoch before cannot be served: {failure}");
+        }
+        unreached.map(Some)
+    }
+
+    /// Returns once the newest committee has this server's key.
+    async fn becomes_validator(&self) {
+        if self.operator.is_none() {
+            std::future::pending().await
+        }
+        while !self.is_validator() {
+            self.roster.next_epoch().await;
+        }
+    }
+
+    /// Checks the header of `replica`, and returns the time after which a header must be dated for clients to be answered under it.
+    async fn start(&self, replica: &Replica, upstreams: &Upstreams) -> Result<Timestamp, Error> {
+        let own = replica.header();
         let (header, started) = tokio::select! {
             biased;
             // The chain may be waiting for this server, so it cannot wait for a recent header. It answers no client.
-            () = becomes_validator => {
+            () = self.becomes_validator() => {
                 let trust = self.roster.trust();
-                let header = database.header().unwrap_or_else(|| trust.founding().header());
                 upstreams.servers.certifier().follow(trust.proofs()).map_err(|why| Error::Failed(why.to_string()))?;
-                if header.epoch == trust.epoch() {
+                if own.epoch == trust.epoch() {
                     return Err(Error::NewRole);
                 }
-                (header, Timestamp(u64::MAX))
+                (own.clone(), Timestamp(u64::MAX))
             }
-            proven = upstreams.header(saved.height()) => proven?,
+            proven = upstreams.header(own.height) => proven?,
         };
-        database.header().map_or(Ok(()), |own| NodeError::unless_same_block(&own, header.block))?;
-        if header.state == saved.root() { Ok((header, started)) } else { Err(Error::Foreign(header.height)) }
+        NodeError::unless_same_block(own, header.block)?;
+        if header == *own { Ok(started) } else { Err(Error::Foreign(header.height)) }
     }
 }

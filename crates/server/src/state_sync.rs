@@ -25,6 +25,7 @@ mod volumes;
 
 pub use executed_record::ExecutedRecord;
 pub use frames::FrameFile;
+pub use kept::KeptData;
 pub use queries::ask_until_proven;
 pub use rebuild::{Rebuilt, rebuild_from_backup};
 pub use repair::wait_until_released;
@@ -47,7 +48,6 @@ use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::Error;
 use download::Progress;
 use history::OwnHistory;
-use kept::KeptData;
 use plan::Plan;
 use repair::RepairError;
 use troth_node::{Error as NodeError, Limits, history::ExecutedBlocks};

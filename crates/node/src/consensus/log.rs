@@ -41,6 +41,7 @@ use crate::{
     runtime::{Partitions, Wal},
     settings::millis,
 };
+use archives::LogLayout;
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
@@ -78,9 +79,9 @@ impl Log {
         // The archives are on the disk, but remove no file before the cursor that has passed it is durable.
         let logged = |name| runtime.child(name).behind(wal.clone());
         let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
-        let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
+        let config = archive(&seat.log_layout(), "certificates", Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(logged("certificates"), config).await.map_err(unreadable)?;
-        let config = archive(seat, "blocks", seat.chain.clone());
+        let config = archive(&seat.log_layout(), "blocks", seat.chain.clone());
         let blocks = prunable::Archive::init(logged("blocks"), config).await.map_err(unreadable)?;
         let chain = seat.chain.clone();
         let runs_at_start: Arc<[_]> =
@@ -226,17 +227,17 @@ fn small_files(seat: &ConsensusContext) -> Partitions {
     }
 }
 
-pub(super) fn archive<C>(seat: &ConsensusContext, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
-    let name = seat.partition(name);
+pub(super) fn archive<C>(layout: &LogLayout, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+    let name = super::partition_name(layout.chain.epoch, layout.server, name);
     prunable::Config {
         translator: EightCap,
         metadata_partition: format!("{name}-metadata"),
         key_partition: format!("{name}-keys"),
-        key_page_cache: seat.pages.clone(),
+        key_page_cache: layout.pages.clone(),
         value_partition: format!("{name}-values"),
         compression: None,
         codec_config,
-        items_per_section: seat.blocks_per_file,
+        items_per_section: layout.blocks_per_file,
         key_write_buffer: SMALL_BUFFER_BYTES,
         value_write_buffer: LARGE_BUFFER_BYTES,
         replay_buffer: LARGE_BUFFER_BYTES,

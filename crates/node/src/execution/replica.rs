@@ -41,6 +41,15 @@ impl Replica {
         &self.header
     }
 
+    /// `None` if it has not reached `height`.
+    pub fn header_at(&self, height: Height) -> Result<Option<Header>, Error> {
+        Ok(if height == self.header.height { Some(self.header.clone()) } else { self.state.past_header(height)? })
+    }
+
+    pub fn database(&self) -> &Database {
+        &self.database
+    }
+
     pub fn state(&self) -> &State {
         &self.state
     }

@@ -6,7 +6,7 @@ use troth_trie::DiskStore;
 
 use super::{BackupError, Contents, Report, proof::Start, read::Backup};
 use crate::{
-    Error,
+    Error, block_log,
     folder::{LOG, STATE, cannot},
     roster::Roster,
     state_sync::{download::SAVE_EVERY, rebuild},
@@ -29,7 +29,7 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
         let log = work.join(LOG);
         fs::create_dir_all(&log).map_err(cannot("create", &log))?;
         match seat_in(epoch) {
-            Ok(seat) => block.iter().try_for_each(|block| rebuild::begin_log(&log, &seat, block))?,
+            Ok(seat) => block.iter().try_for_each(|block| block_log::begin(&log, &seat.log_layout(), block))?,
             // It has joined since, and follows the chain without a log up to its own epoch.
             Err(NodeError::Outsider(_)) if !loses_later_writes => {}
             Err(failure) => return Err(failure.into()),

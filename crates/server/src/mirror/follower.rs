@@ -3,16 +3,18 @@
 use std::{sync::mpsc as sync, thread, time::Instant};
 use tokio::sync::mpsc;
 use troth_client::Servers;
-use troth_database::{Database, State};
+use troth_database::Database;
 use troth_model::{Header, Height, PublicKey, Timestamp};
 use troth_verify::CertifiedHeader;
 
 use crate::state_sync::ExecutedRecord;
 use troth_node::{
     Error as NodeError, Limits, Service, Timing,
+    block::Block,
     consensus::UNSAVED_BLOCKS_MAX,
     execution::{Replica, make_headroom},
     feed::Run,
+    history::FinalBlock,
     settings::millis,
 };
 
@@ -26,19 +28,19 @@ pub struct Follower {
     pub database: Database,
     pub service: Service,
     pub record: ExecutedRecord,
+    /// Final blocks in the server's own log that it has not executed, the lowest first.
+    pub unreached: Vec<FinalBlock>,
     pub started: Timestamp,
     pub timing: Timing,
     pub limits: Limits,
 }
 
 impl Follower {
-    /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
+    /// Blocks its thread until there are no more runs.
     ///
     /// It ends with [`Error::NewRole`] once it has saved the state from which its key's epoch begins.
-    pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
-        self.note_executed(&header);
-        let trust = self.upstreams.certifier().trust();
-        let mut replica = Replica::new(trust.founding(), self.database.clone(), header, saved)?;
+    pub fn run(&self, mut replica: Replica, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
+        self.note_executed(replica.header());
         // It holds nothing, so a save can be asked for only once the last has ended.
         let (saves, wanted) = sync::sync_channel(0);
         thread::scope(|scope| {
@@ -76,12 +78,9 @@ impl Follower {
         {
             self.service.states.epochs.catch_up_with(&self.upstreams.certifier().trust());
             for block in &blocks {
-                // An epoch's first block names the header before it, which execution compares.
-                if last.next_epoch().is_none()
-                    && let Err(fork) = NodeError::unless_same_block(last.header(), block.head().parent)
-                {
+                if let Err(fork) = self.check_for_fork(last, block) {
                     // What it has executed may be on no other disk. A checkpointer that has failed says why.
-                    let _ = saves.send(());
+                    let _ = (unsaved_blocks > 0).then(|| saves.send(()));
                     return Err(fork.into());
                 }
                 let included = last.execute(block)?.included;
@@ -114,9 +113,19 @@ impl Follower {
         Ok(())
     }
 
-    /// A mirror has no log to replay.
+    /// Fails if the final `block`, which is to follow `last`, is of another history than this server's state or log.
+    fn check_for_fork(&self, last: &Replica, block: &Block) -> Result<(), NodeError> {
+        let head = block.head();
+        // An epoch's first block names the header before it, which execution compares.
+        if last.next_epoch().is_none() {
+            NodeError::unless_same_block(last.header(), head.parent)?;
+        }
+        let logged = self.unreached.iter().find(|own| own.height == head.height);
+        logged.map_or(Ok(()), |&own| NodeError::unless_same_hash(own, head.hash()))
+    }
+
     fn note_executed(&self, header: &Header) {
-        self.record.note(header, Height(0));
+        self.record.note(header, self.unreached.last().map_or(Height(0), |block| block.height));
     }
 
     /// Answers from `last` on, if its certificate is at hand. A mirror that lags gets runs that end short of their

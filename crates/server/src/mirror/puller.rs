@@ -133,10 +133,9 @@ impl Puller {
         let trust = self.upstreams.servers.certifier().trust();
         let last_deleted = trust.epoch().checked_sub(2).and_then(|epoch| trust.proof(epoch));
         let round = PATIENCE * self.overdue.len() as u32;
-        let lacking = self.overdue.iter().flatten();
         last_deleted.is_some_and(|proof| self.height < proof.header.height)
-            && 2 * lacking.clone().count() > self.overdue.len()
-            && lacking.clone().any(|(_, since)| since.elapsed() > round)
+            && self.upstreams.are_most(|upstream| self.overdue[upstream].is_some())
+            && self.overdue.iter().flatten().any(|(_, since)| since.elapsed() > round)
     }
 
     fn forgive(&mut self, time: Duration) {

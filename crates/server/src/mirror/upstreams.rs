@@ -10,13 +10,17 @@ use std::{
 use troth_client::{LightClient, Limits, Servers};
 use troth_model::{Header, Height, Network, Timestamp};
 
-use crate::{Error, state_sync};
+use crate::{Error, roster::Roster, state_sync};
 
 #[derive(Clone)]
 pub struct Upstreams {
     pub servers: Servers,
     /// The one that was first with the latest block, and so is probably near.
     pub quickest: UpstreamSelector,
+    /// How many at the start of the list are expected to answer. The rest may be long gone.
+    regular: usize,
+    /// Whether this server is one of those.
+    includes_self: bool,
 }
 
 /// One of the upstreams, by its place in the list.
@@ -25,10 +29,24 @@ pub struct UpstreamSelector(Arc<AtomicUsize>);
 
 impl Upstreams {
     pub fn new(network: &Network) -> Result<Self, Error> {
-        let servers = Servers::new(network)?;
+        Ok(Self::of(Servers::new(network)?, network.servers.len()))
+    }
+
+    /// For a validator that catches up. The blocks that it lacks may be only with one that has left, or with a mirror.
+    pub fn everyone(roster: &Roster) -> Result<Self, Error> {
+        Ok(Self { includes_self: true, ..Self::of(roster.everyone()?, roster.trust().committee().0.len()) })
+    }
+
+    fn of(servers: Servers, regular: usize) -> Self {
         // At random, so that mirrors spread over the voters.
-        let quickest = UpstreamSelector::new(rand::random_range(0..servers.urls().len()));
-        Ok(Self { servers, quickest })
+        let quickest = UpstreamSelector::new(rand::random_range(0..regular.min(servers.urls().len())));
+        Self { servers, quickest, regular, includes_self: false }
+    }
+
+    /// Whether `holds` is true of most of the others that are expected to answer.
+    pub fn are_most(&self, holds: impl Fn(usize) -> bool) -> bool {
+        let found = (0..self.regular.min(self.count())).filter(|&upstream| holds(upstream)).count();
+        2 * found > self.regular - usize::from(self.includes_self)
     }
 
     pub fn count(&self) -> usize {

@@ -1,13 +1,12 @@
 //! Rebuilds a server's data from a backup that no server can start from, because its state and its log do not meet.
 //!
 //! The engine begins only at a block that it holds, with its finalization. So this finds the last such block that the backup's
-//! state can reach: forwards by executing the log as far as its first gap, or else backwards, since a state holds every past
+//! state can reach: forwards by [replaying](BlockLog::replay) the log, or else backwards, since a state holds every past
 //! one. The result is what a state sync to that height would leave, with that one block in a new log.
 //!
 //! It keeps no certificate and no later block, since those may be of heights that a second history will fill anew. It says
 //! nothing of votes: the server is one that has lost its log, until its operator says more.
 
-use commonware_runtime::{Runner, tokio as engine};
 use std::{fs, path::Path, sync::Arc};
 use troth_database::{Database, ProveError, StateBuilder, StoreError};
 use troth_model::{
@@ -19,7 +18,9 @@ use troth_verify::Piece;
 
 use super::{exists, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
-    Error, diagnosis, fit_to_memory,
+    Error,
+    block_log::{self, Archives, BlockLog},
+    fit_to_memory,
     folder::{DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
     genesis::{copy_tree, sync_tree},
     settings::Folder,
@@ -27,13 +28,15 @@ use crate::{
     vote_record::Claim,
 };
 use troth_node::{
-    Anchor, Epoch, Epochs, Error as NodeError, Limits, block::Block, consensus::ConsensusContext, execution::Replica,
+    Anchor, Epoch, Epochs, Error as NodeError, Limits,
+    block::Block,
+    consensus::{ConsensusContext, LogLayout},
+    execution::Replica,
     server::check_network,
 };
 
 /// The server's place in an epoch.
 type SeatIn<'a> = &'a dyn Fn(&Epoch) -> Result<ConsensusContext, NodeError>;
-type Archives = troth_node::consensus::Archives<engine::Context>;
 
 pub struct Rebuilt {
     /// Of the new state.
@@ -42,6 +45,8 @@ pub struct Rebuilt {
     pub backup_height: Height,
     /// Whether the founding or a certificate vouches for the rows. Otherwise only the backup does.
     pub is_proven: bool,
+    /// Whether the log has later blocks, which the state cannot reach.
+    pub has_unread_blocks: bool,
 }
 
 /// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
@@ -100,27 +105,41 @@ fn rebuild(
     if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
         return Err(Error::Foreign(backup_height));
     }
-    let epochs = Epochs::default();
+    let (epochs, mut has_earlier_log) = (Epochs::default(), false);
     epochs.recall(founding, &header, &state, database.certificate())?;
-    let epoch = epochs.newest(founding);
-    let seat = &seat_in(&epoch)?;
     for folder in fs::read_dir(backup.join("log")).map_err(cannot("read the log in", backup))? {
         let folder = folder.map_err(cannot("read the log in", backup))?;
-        if let Some(name) = Archives::folder_for(seat, &folder.file_name().to_string_lossy()) {
-            copy_tree(&folder.path(), &old_log.join(name), true).map_err(cannot("copy", &folder.path()))?;
+        match LogLayout::folder_for(0, &folder.file_name().to_string_lossy()) {
+            Some((epoch, name)) if epoch >= epochs.newest_number() => {
+                copy_tree(&folder.path(), &old_log.join(name), true).map_err(cannot("copy", &folder.path()))?;
+            }
+            earlier => has_earlier_log |= earlier.is_some(),
         }
     }
 
-    let mut replica = Replica::new(founding, database.clone(), header, state)?;
-    let (anchor, block) = with_log(&old_log, seat, async |log| {
-        let last = last_anchor(&log, &mut replica, &database, &epoch, limits).await?;
-        let base = Anchor { header: epoch.base(), finalization: Vec::new() };
-        last.or_else(|| (backup_height == base.header.height).then_some((base, None)))
-            .ok_or(Error::NoBlockForState(backup_height))
+    let (log, mut replica) =
+        (BlockLog::find(&old_log, 0, limits)?, Replica::new(founding, database.clone(), header, state)?);
+    log.replay(&mut replica, founding, &epochs, |_| true)?;
+    let epoch = epochs.newest(founding);
+    let (seat, base) = (seat_in(&epoch)?, epoch.base());
+    let mut has_unread_blocks = log.epochs().last() > Some(&epoch.number());
+    let last = log.read(epoch.chain()?, async |log| {
+        // The blocks after the last of an epoch are void.
+        let reached = replica.header();
+        has_unread_blocks |= !epoch.is_ended_by(reached) && log.heights().next() > Some(reached.height);
+        last_anchor(&log, &replica, &epoch).await
     })?;
-    let certified = certified_height(&replica, backup_height, database.certificate(), &epochs, founding)?;
     // The backup's header has a root over all earlier ones, and a later header follows from it by execution.
-    let is_proven = certified >= backup_height;
+    let certified = certified_height(&replica, backup_height, database.certificate(), &epochs, founding)?;
+    let is_proven = certified.max(base.height) >= backup_height;
+    // An epoch's engine needs no block to begin at its base. That is later than any block of a log that ends before the epoch.
+    let (anchor, block) = match last {
+        Some((anchor, block)) => (anchor, Some(block)),
+        None if backup_height <= base.height || has_earlier_log => {
+            (Anchor { header: base, finalization: Vec::new() }, None)
+        }
+        None => return Err(Error::NoBlockForState(backup_height)),
+    };
 
     let (new_state, new_log) = (work.join(STATE), work.join(LOG));
     let height = anchor.header.height;
@@ -139,66 +158,27 @@ fn rebuild(
     genesis.finish_with_certificate(&anchor.header, &anchor.finalization, certificate)?;
     fs::create_dir_all(&new_log).map_err(cannot("create", &new_log))?;
     if let Some(block) = block {
-        begin_log(&new_log, seat, &block)?;
+        block_log::begin(&new_log, &seat.log_layout(), &block)?;
     }
-    Ok(Rebuilt { header: anchor.header, backup_height, is_proven })
+    Ok(Rebuilt { header: anchor.header, backup_height, is_proven, has_unread_blocks })
 }
 
-/// Makes a log in `folder` that holds only `block`.
-pub fn begin_log(folder: &Path, seat: &ConsensusContext, block: &Block) -> Result<(), Error> {
-    with_log(folder, seat, async |log| Ok(log.add(block).await?))
-}
-
-fn with_log<T>(
-    folder: &Path,
-    seat: &ConsensusContext,
-    work: impl AsyncFnOnce(Archives) -> Result<T, Error>,
-) -> Result<T, Error> {
-    let (config, mut ended) = (engine::Config::new().with_storage_directory(folder), None);
-    let work = async |runtime| work(Archives::open(&runtime, seat).await?).await;
-    diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(work)))?;
-    ended.expect("the engine has returned")
-}
-
-/// Executes the blocks that follow the state, and returns the highest one that is in its history and has a finalization.
-async fn last_anchor(
-    log: &Archives,
-    replica: &mut Replica,
-    database: &Database,
-    epoch: &Epoch,
-    limits: &Limits,
-) -> Result<Option<(Anchor, Option<Block>)>, Error> {
-    while let Some(block) = log.block(replica.header().height.next()).await {
-        match replica.execute(&block) {
-            // A server that stopped at a fork may first have stored blocks of the other history after its own. And a log
-            // has void blocks after the last of its epoch.
-            Err(NodeError::Mismatched(_)) => break,
-            executed => drop(executed?),
-        }
-        replica.finalize();
-        if database.unsaved_bytes() >= limits.unsaved_bytes {
-            database.save()?;
-        }
-    }
-    let saved = database.anchor();
+/// The highest block of `epoch` that is in the history of `replica`, and has a finalization.
+async fn last_anchor(log: &Archives, replica: &Replica, epoch: &Epoch) -> Result<Option<(Anchor, Block)>, Error> {
+    let saved = replica.database().anchor();
     for height in log.heights().filter(|&height| epoch.base().height < height && height <= replica.header().height) {
         let saved = saved.clone().filter(|(header, _)| header.height == height).map(|(_, finalization)| finalization);
         let (Some(header), Some(finalization), Some(block)) =
-            (header_at(replica, height)?, log.finalization(height).await.or(saved), log.block(height).await)
+            (replica.header_at(height)?, log.finalization(height).await.or(saved), log.block(height).await)
         else {
             continue;
         };
         let anchor = Anchor { header, finalization };
         if block.head().hash() == anchor.header.block && anchor.is_final(epoch) {
-            return Ok(Some((anchor, Some(block))));
+            return Ok(Some((anchor, block)));
         }
     }
     Ok(None)
-}
-
-fn header_at(replica: &Replica, height: Height) -> Result<Option<Header>, StoreError> {
-    let newest = replica.header();
-    if height == newest.height { Ok(Some(newest.clone())) } else { replica.state().past_header(height) }
 }
 
 /// The height of the backup's `certificate`, if that has been reached, and otherwise 0. It fails if that is of another header,
@@ -214,7 +194,7 @@ fn certified_height(
     let is_genuine = epochs
         .get(founding, id.epoch)
         .is_some_and(|epoch| epoch.validators().check_certificate(&id, certificate).is_ok());
-    match header_at(replica, id.height)? {
+    match replica.header_at(id.height)? {
         Some(own) if own.id() == id && is_genuine => Ok(id.height),
         // A server that replays saves its state with the newest certificate, which after a fork is of the other history.
         // A header takes its date from its block, so neither a wrong state nor a wrong execution can change that.

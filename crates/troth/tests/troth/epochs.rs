@@ -4,7 +4,7 @@ use crate::{
     governance::{pass, proposal, propose, relay, rows_from},
     harness::{Site, is_running, payment, until},
     mirrors::said,
-    restores::until_ready,
+    restores::{shell, until_ready},
 };
 use serde_json::json;
 use std::{
@@ -86,6 +86,47 @@ fn a_backup_of_a_later_epoch_can_be_rebuilt_into_a_network() {
     }
     start(&mut site);
     site.sql_with(&["--home", "new-home"], &payment(2, 1, 7, 5)).expect("committed");
+    let found = site.sql_with(&["--home", "new-home"], "SELECT count(*) FROM entries").expect("verified");
+    assert_eq!(found["rows"], json!([[2]]));
+}
+
+/// Stops all servers. `old` is the data of server 0 from before `epochs` ended, and a payment was made in each of those that followed.
+fn with_an_old_state(epochs: u64) -> Site {
+    let mut site = site();
+    site.kill([0]);
+    shell(&site, "cp -a net/server-0/data old");
+    site.serve_aloud(0);
+    for id in 1..=epochs {
+        // Links keep the files of the log that is about to be deleted.
+        shell(&site, "mkdir -p mixed/log; cp -alf net/server-1/data/log/*-blocks-* mixed/log");
+        pass(&site, &same_rules());
+        site.sql(&payment(id, 1, 7, 5)).expect("committed");
+        assert_eq!(rows_from(&site, 1, "SELECT count(*) FROM entries"), json!([[id]]));
+    }
+    site.kill(0..SERVERS);
+    shell(&site, "cp -alf old/state net/server-1/data/log mixed");
+    site
+}
+
+/// Returns what the command says.
+fn on_all_disks(site: &Site, args: &[&str]) -> String {
+    let folders = ["net/server-0", "net/server-1", "net/server-2", "net/server-3"];
+    let output = site.run(&[&["disk"], args, &folders].concat());
+    assert_eq!(output.code, 0, "{}", output.stderr);
+    output.stdout
+}
+
+#[test]
+fn a_rebuild_executes_the_log_through_the_ends_of_epochs() {
+    let mut site = with_an_old_state(2);
+    shell(&site, "rm -r net/server-*/data; cp -a mixed gap; rm -r gap/log/epoch-1-*");
+    assert!(on_all_disks(&site, &["rebuild", "--from", "gap"]).contains("LATER BLOCKS"));
+
+    shell(&site, "rm -r net/server-*/data");
+    let said = on_all_disks(&site, &["rebuild", "--from", "mixed"]);
+    assert!(said.contains("its rows are proven") && !said.contains("LATER BLOCKS"), "{said}");
+    on_all_disks(&site, &["vouch", "--despite-lost-votes"]);
+    start(&mut site);
     let found = site.sql_with(&["--home", "new-home"], "SELECT count(*) FROM entries").expect("verified");
     assert_eq!(found["rows"], json!([[2]]));
 }

@@ -1,6 +1,8 @@
 //! A state of the first history may be the last copy of confirmed writes, so no state of a second history replaces it.
 
 use crate::{
+    epochs::same_rules,
+    governance::pass,
     harness::{Output, Site, payment, until},
     mirrors::{assert_serves, said, status, url, wait_for_blocks},
     rejoining::files_in,
@@ -194,6 +196,31 @@ fn a_server_whose_last_writes_are_only_in_its_log_stops_and_they_can_be_rebuilt(
     assert!(rebuilt_height(&rebuild_from_server_3(&site)) >= paid);
 }
 
+/// Server 3 comes back after `epochs` of the second history have ended, and so would follow as a mirror does.
+fn stops_after_missing_epochs(epochs: usize) {
+    let (mut site, _) = with_an_absent_log();
+    shell(&site, "rm -r home");
+    (0..epochs).for_each(|_| pass(&site, &same_rules()));
+    // The second start knows of the later epoch, and as after a power cut, only the log shows what the server has executed.
+    for _ in 0..2 {
+        site.serve_aloud(3);
+        until_stopped_at_fork(&site, 3, "net/server-3");
+        shell(&site, "rm -f net/server-3/executed");
+    }
+    shell(&site, "rm net/server-*/servers.json");
+    assert_payment_is_recovered(&mut site, "net/server-3/data");
+}
+
+#[test]
+fn it_also_stops_if_it_has_missed_the_end_of_an_epoch() {
+    stops_after_missing_epochs(1);
+}
+
+#[test]
+fn it_also_stops_if_it_has_missed_several_epochs() {
+    stops_after_missing_epochs(3);
+}
+
 /// Server 3 fetches a state before it has replayed its log, because of what `harm` does in its `data`.
 fn stops_before_replaying(harm: &str) {
     let (mut site, paid) = with_an_absent_log();
@@ -212,7 +239,7 @@ fn stops_before_replaying(harm: &str) {
 
 /// Follows the steps in docs/restoring.md.
 fn assert_payment_is_recovered(site: &mut Site, from: &str) {
-    site.kill(0..4);
+    site.kill((0..4).filter(|server| site.path(format!("net/server-{server}/pid")).exists()));
     shell(site, &format!("cp -aL {from} recovered; rm -r net/server-[0-3]/data"));
     for server in 0..4 {
         let folder = format!("net/server-{server}");

@@ -1,20 +1,22 @@
-//! The final blocks of a log that no engine has open, for followers of an epoch that has ended, and for a command that
-//! rebuilds a server's data.
+//! The final blocks of a log that no engine has open, for followers of an epoch that has ended, and for executing
+//! them without an engine.
 
 use commonware_codec::Encode;
 use commonware_cryptography::{Digestible, blake3::Digest, certificate::Verifier};
+use commonware_runtime::buffer::paged::CacheRef;
 use commonware_storage::{
     Context,
     archive::{self, Archive, Identifier, prunable},
     translator::EightCap,
 };
+use std::num::NonZeroU64;
 use tokio::sync::{mpsc, oneshot};
 use troth_model::Height;
 
 use crate::{
-    Error,
-    block::Block,
-    consensus::{ConsensusContext, Scheme, double_sign::vote_tracker::Finalization},
+    Error, Limits,
+    block::{Block, Chain},
+    consensus::{Scheme, double_sign::vote_tracker::Finalization, last_epoch_of_partition, page_cache, partition_name},
 };
 
 pub type BlockRequest = (Height, oneshot::Sender<Option<bytes::Bytes>>);
@@ -26,25 +28,39 @@ pub struct Archives<E: Context> {
     base: Height,
 }
 
-impl<E: Context> Archives<E> {
-    /// The name under which `seat` reads this folder of any server's log, if it holds final blocks or their finalizations.
-    /// The folders that say how much of those was synced are left out, since a copy may have caught them at a later moment.
-    pub fn folder_for(seat: &ConsensusContext, folder: &str) -> Option<String> {
-        let name = match seat.epoch.number() {
-            0 => folder.strip_prefix("server-")?.split_once('-')?.1,
-            epoch => folder.strip_prefix(&format!("epoch-{epoch}-"))?,
-        };
-        let is_archive = ["blocks-keys", "blocks-values", "certificates-keys", "certificates-values"].contains(&name);
-        is_archive.then(|| seat.partition(name))
+/// Where one server keeps the final blocks of one epoch. Reading them takes no key.
+#[derive(Clone)]
+pub struct LogLayout {
+    pub(in crate::consensus) chain: Chain,
+    /// The server's number, which only the folders of epoch 0 have in their names.
+    pub(in crate::consensus) server: u16,
+    pub(in crate::consensus) pages: CacheRef,
+    pub(in crate::consensus) blocks_per_file: NonZeroU64,
+}
+
+impl LogLayout {
+    pub fn new(chain: Chain, server: u16, limits: &Limits) -> Self {
+        Self { chain, server, pages: page_cache(), blocks_per_file: limits.blocks_per_file }
     }
 
+    /// If this folder of any server's log holds final blocks or their finalizations, returns their epoch, and the name under
+    /// which `server` reads it. The folders that say how much of those was synced are left out, since a copy may have caught
+    /// them at a later moment.
+    pub fn folder_for(server: u16, folder: &str) -> Option<(u64, String)> {
+        let (epoch, name) = (last_epoch_of_partition(folder)?, folder.splitn(3, '-').last()?);
+        let is_archive = ["blocks-keys", "blocks-values", "certificates-keys", "certificates-values"].contains(&name);
+        is_archive.then(|| (epoch, partition_name(epoch, server, name)))
+    }
+}
+
+impl<E: Context> Archives<E> {
     /// This cuts off whatever is torn.
-    pub async fn open(runtime: &E, seat: &ConsensusContext) -> Result<Self, Error> {
-        let config = super::archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
+    pub async fn open(runtime: &E, layout: &LogLayout) -> Result<Self, Error> {
+        let config = super::archive(layout, "certificates", Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(failed)?;
-        let config = super::archive(seat, "blocks", seat.chain.clone());
+        let config = super::archive(layout, "blocks", layout.chain.clone());
         let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(failed)?;
-        Ok(Self { certificates, blocks, base: seat.chain.base })
+        Ok(Self { certificates, blocks, base: layout.chain.base })
     }
 
     /// The heights of its blocks, the highest first.

@@ -1,0 +1,137 @@
+//! Reads and executes the final blocks of a log that no engine has open.
+//!
+//! A folder stands where its state and its whole log lead. The saved state is some blocks behind the log, and each epoch has a
+//! log of its own. Whatever needs that position without voting, as following and rebuilding do, finds it by [`BlockLog::replay`].
+
+use commonware_runtime::{Runner, tokio as engine};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use troth_model::Founding;
+use troth_node::{
+    Boundary, Epochs, Error as NodeError, Limits,
+    block::{Block, Chain},
+    consensus::LogLayout,
+    execution::Replica,
+    peer_keys,
+};
+
+use crate::{Error, diagnosis, folder::cannot, state_sync::exists};
+
+pub type Archives = troth_node::consensus::Archives<engine::Context>;
+
+/// Its methods must not be called from an async task.
+pub struct BlockLog<'a> {
+    folder: PathBuf,
+    /// Its server's number in epoch 0.
+    server: u16,
+    limits: &'a Limits,
+    epochs: BTreeSet<u64>,
+}
+
+impl<'a> BlockLog<'a> {
+    /// A `folder` that is missing holds no blocks.
+    pub fn find(folder: &Path, server: u16, limits: &'a Limits) -> Result<Self, Error> {
+        let mut epochs = BTreeSet::new();
+        if exists(folder)? {
+            for entry in fs::read_dir(folder).map_err(cannot("read", folder))? {
+                let name = entry.map_err(cannot("read", folder))?.file_name();
+                let found = LogLayout::folder_for(server, &name.to_string_lossy());
+                epochs.extend(found.filter(|(_, own_name)| name == own_name.as_str()).map(|(epoch, _)| epoch));
+            }
+        }
+        Ok(Self { folder: folder.into(), server, limits, epochs })
+    }
+
+    /// The epochs of which it has files.
+    pub fn epochs(&self) -> &BTreeSet<u64> {
+        &self.epochs
+    }
+
+    /// Returns `None` if it has no files of that chain's epoch.
+    pub fn read<T>(
+        &self,
+        chain: Chain,
+        work: impl AsyncFnOnce(Archives) -> Result<Option<T>, Error>,
+    ) -> Result<Option<T>, Error> {
+        if !self.epochs.contains(&chain.epoch) {
+            return Ok(None);
+        }
+        with_archives(&self.folder, &LogLayout::new(chain, self.server, self.limits), work)
+    }
+
+    /// Executes the blocks that follow `replica`, through the ends of epochs, up to the first gap or until `goes_on` refuses one.
+    /// `epochs` has the proofs of the epochs that `replica` has reached, and gets those of the others that it enters.
+    pub fn replay(
+        &self,
+        replica: &mut Replica,
+        founding: &Founding,
+        epochs: &Epochs,
+        mut goes_on: impl FnMut(&Block) -> bool,
+    ) -> Result<(), Error> {
+        loop {
+            let from = replica.header().height;
+            self.read(next_chain(replica, founding, epochs)?, async |log| {
+                while let Some(block) = log.block(replica.header().height.next()).await
+                    && goes_on(&block)
+                    && execute_if_next(replica, &block, founding, epochs)?
+                {
+                    if replica.database().unsaved_bytes() >= self.limits.unsaved_bytes {
+                        replica.database().save()?;
+                    }
+                }
+                Ok(Some(()))
+            })?;
+            if replica.header().height == from || replica.next_epoch().is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Makes a log in `folder` that holds only `block`.
+pub fn begin(folder: &Path, layout: &LogLayout, block: &Block) -> Result<(), Error> {
+    with_archives(folder, layout, async |log| Ok(log.add(block).await?))
+}
+
+/// The chain of the block that `replica` is to execute next.
+fn next_chain(replica: &Replica, founding: &Founding, epochs: &Epochs) -> Result<Chain, NodeError> {
+    let header = replica.header();
+    let Some(next) = replica.next_epoch() else {
+        return epochs.get(founding, header.epoch).expect("the replica has reached it").chain();
+    };
+    let servers = Arc::new(peer_keys(&next.committee)?);
+    Ok(Chain { network: founding.id(), servers, epoch: next.number, base: header.height })
+}
+
+/// Returns whether `block` continues the history of `replica`. A server that stopped at a fork may first have stored blocks of
+/// the other history after its own, and a log has void blocks after the last of its epoch.
+fn execute_if_next(replica: &mut Replica, block: &Block, founding: &Founding, epochs: &Epochs) -> Result<bool, Error> {
+    if let Some(Boundary::Opening(certificate)) = &block.head().boundary {
+        let last = replica.header();
+        epochs.recall(founding, last, replica.state(), certificate)?;
+        if epochs.proof_ending(last.epoch).is_none_or(|proof| proof.header != *last) {
+            return Ok(false);
+        }
+    }
+    match replica.execute(block) {
+        Err(NodeError::Mismatched(_)) => return Ok(false),
+        executed => drop(executed?),
+    }
+    replica.finalize();
+    Ok(true)
+}
+
+fn with_archives<T>(
+    folder: &Path,
+    layout: &LogLayout,
+    work: impl AsyncFnOnce(Archives) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let (config, mut ended) = (engine::Config::new().with_storage_directory(folder), None);
+    let work = async |runtime| work(Archives::open(&runtime, layout).await?).await;
+    diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(work)))?;
+    ended.expect("the engine has returned")
+}
