@@ -187,9 +187,10 @@ impl ConsensusContext {
         if !self.is_vouched_for && !is_second_history {
             self.enter_epoch(runtime, &fence)?;
         }
+        let has_served = self.epoch.had_validator_before(self.epoch.committee().0[usize::from(self.number)]);
         let mut record = match runtime.vote_record() {
             // It would otherwise pass for a server that has never run.
-            VoteRecord::Missing if self.has_fetched_first_state => VoteRecord::Doubtful,
+            VoteRecord::Missing if self.has_fetched_first_state || has_served => VoteRecord::Doubtful,
             record => record,
         };
         let whole_peers = WholePeers::new(self.faults, runtime.liars_max());

@@ -62,7 +62,11 @@ const INNER_FILE: &str = "identity";
 
 /// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
 pub fn declare_restored(dir: &Path) -> Result<(), Error> {
-    let _claim = claim(dir)?;
+    note_restore(dir, &claim(dir)?)
+}
+
+/// The same, for a caller that has claimed the folder.
+pub fn note_restore(dir: &Path, _: &Claim) -> Result<(), Error> {
     let declare = |voted: VoteRecordFolder| {
         voted.vouch_token.remove();
         voted.doubt().and_then(|()| voted.remove_bounds())

@@ -35,9 +35,11 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
             Err(failure) => return Err(failure.into()),
         }
         copy_state(&backup, &work.join(STATE), limits, report)?;
-        backup.contents()
+        Ok((backup.anchor.header.clone(), backup.contents()?))
     })?;
-    if loses_later_writes { vote_record::vouch(dir, true) } else { vote_record::declare_restored(dir) }?;
+    if loses_later_writes {
+        vote_record::vouch(dir, true)?;
+    }
     Ok(contents)
 }
 

@@ -4,8 +4,8 @@
 //! state can reach: forwards by [replaying](BlockLog::replay) the log, or else backwards, since a state holds every past
 //! one. The result is what a state sync to that height would leave, with that one block in a new log.
 //!
-//! It keeps no certificate and no later block, since those may be of heights that a second history will fill anew. It says
-//! nothing of votes: the server is one that has lost its log, until its operator says more.
+//! It keeps no certificate and no later block, since those may be of heights that a second history will fill anew. The
+//! server counts as restored, until its operator says more.
 
 use std::{fs, path::Path, sync::Arc};
 use troth_database::{Database, ProveError, StateBuilder, StoreError};
@@ -25,7 +25,7 @@ use crate::{
     genesis::{copy_tree, sync_tree},
     settings::Folder,
     state_sync::ownership,
-    vote_record::Claim,
+    vote_record::{self, Claim},
 };
 use troth_node::{
     Anchor, Epoch, Epochs, Error as NodeError, Limits,
@@ -56,12 +56,13 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
 }
 
 /// Has `make` fill the `data` of a scratch folder, and then gives that to the stopped server in `dir`, which must have none.
+/// `make` also returns the header of the new state.
 pub fn make_data<T>(
     dir: &Path,
-    make: impl FnOnce(&Path, &Network, SeatIn, &Limits) -> Result<T, Error>,
+    make: impl FnOnce(&Path, &Network, SeatIn, &Limits) -> Result<(Header, T), Error>,
 ) -> Result<T, Error> {
     let Folder { settings, key, network } = Folder::read(dir)?;
-    let _claim = Claim::take(dir)?;
+    let claim = Claim::take(dir)?;
     let (data, founding) = (dir.join(DATA), &network.founding);
     if let Some(in_the_way) = volumes::any_data(dir)? {
         return Err(Error::DataInTheWay(in_the_way));
@@ -73,8 +74,12 @@ pub fn make_data<T>(
     let work = if has_folder { &data } else { dir }.join(REBUILDING);
     let seat_in = |epoch: &Epoch| ConsensusContext::new(epoch, &key, settings.timing, limits);
     remove(&work)?;
-    let made = make(&work, &network, &seat_in, &limits).and_then(|made| {
+    let made = make(&work, &network, &seat_in, &limits).and_then(|(header, made)| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
+        // This comes first, so that no crash leaves old data that passes for the newest. The first state marks itself.
+        if header.height > Height(0) {
+            vote_record::note_restore(dir, &claim)?;
+        }
         // The record is of the data that was moved away, and may name a block that the new data gives up.
         remove(&dir.join(EXECUTED))?;
         sync(dir)?;
@@ -93,7 +98,7 @@ fn rebuild(
     Network { founding, catalogue: first_catalogue, .. }: &Network,
     seat_in: SeatIn,
     limits: &Limits,
-) -> Result<Rebuilt, Error> {
+) -> Result<(Header, Rebuilt), Error> {
     // Opening a state or a log can change it, so both are copied.
     let (old_state, old_log) = (work.join("old-state"), work.join("old-log"));
     fs::create_dir_all(&old_state).map_err(cannot("create", &old_state))?;
@@ -160,7 +165,7 @@ fn rebuild(
     if let Some(block) = block {
         block_log::begin(&new_log, &seat.log_layout(), &block)?;
     }
-    Ok(Rebuilt { header: anchor.header, backup_height, is_proven, has_unread_blocks })
+    Ok((anchor.header.clone(), Rebuilt { header: anchor.header, backup_height, is_proven, has_unread_blocks }))
 }
 
 /// The highest block of `epoch` that is in the history of `replica`, and has a finalization.

@@ -3,7 +3,7 @@
 use crate::{
     governance::{pass, proposal, propose, relay, rows_from},
     harness::{Site, is_running, payment, until},
-    mirrors::said,
+    mirrors::{said, status},
     restores::{shell, until_ready},
 };
 use serde_json::json;
@@ -129,6 +129,32 @@ fn a_rebuild_executes_the_log_through_the_ends_of_epochs() {
     start(&mut site);
     let found = site.sql_with(&["--home", "new-home"], "SELECT count(*) FROM entries").expect("verified");
     assert_eq!(found["rows"], json!([[2]]));
+}
+
+/// All servers have lost their records, and are rebuilt at the last block of an epoch. `then` is done to them before they start.
+fn waits_at_the_end_of_an_epoch(then: &str) {
+    let mut site = with_an_old_state(1);
+    shell(
+        &site,
+        "rm -r mixed/log/epoch-1-*; for n in 0 1 2 3; do (cd net/server-$n; rm -rf data voted servers.json); done",
+    );
+    on_all_disks(&site, &["rebuild", "--from", "mixed"]);
+    shell(&site, then);
+    (0..SERVERS).for_each(|server| site.serve_aloud(server));
+    until("it says why it waits", || {
+        assert!((0..4).all(|server| status(&site, server)["ready"] != true), "a second history has begun");
+        said(&site, 3).contains("a confirmed write may be gone")
+    });
+}
+
+#[test]
+fn servers_that_are_rebuilt_at_the_end_of_an_epoch_begin_no_second_history() {
+    waits_at_the_end_of_an_epoch("true");
+}
+
+#[test]
+fn servers_without_records_do_not_take_a_new_epoch_for_a_new_network() {
+    waits_at_the_end_of_an_epoch("rm -rf net/server-*/voted");
 }
 
 #[test]
