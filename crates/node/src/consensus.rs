@@ -8,7 +8,11 @@ mod pacemaker;
 #[cfg(test)]
 mod tests;
 
-pub use double_sign::{handover::Handover, takeovers::takeover_at, vote_tracker::VoteTracker};
+pub use double_sign::{
+    handover::Handover,
+    takeovers::{takeover_at, takeover_of_candidate},
+    vote_tracker::VoteTracker,
+};
 #[cfg(test)]
 pub use log::deliveries::Deliveries;
 pub use log::{

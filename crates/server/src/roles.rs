@@ -9,43 +9,53 @@
 //! | A validator that missed a boundary | it has saved the last state before the newest epoch. Its own epoch has no peers left |
 //! | A validator that has left | it is stopped. It deletes its key once the next epoch has a certificate |
 
-use std::{path::Path, time::Duration};
+use parking_lot::Mutex;
+use std::{io, path::Path, sync::Arc, time::Duration};
 use tokio::{
     runtime::Runtime,
     time::{Instant, sleep},
 };
 use troth_client::{LightClient, Limits};
-use troth_model::{Height, SecretKey};
+use troth_model::{Height, PublicKey, SecretKey};
 use troth_node::{
     Error as NodeError, Service,
     announcer::{self, Advertised},
 };
 
-use crate::{Error, retired_key, roster::Roster, settings::Advertise};
+use crate::{Error, retired_key, roster::Roster, settings::Advertise, vote_record::VoteRecordFolder};
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
 const STANDSTILL: Duration = Duration::from_secs(2);
 /// A server that is crossing a boundary by itself is given this long to finish.
 const CROSSING_TIME: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// About ten seconds.
+const BLOCKS_BETWEEN_TRIES: u64 = 40;
 
 /// What a validator's folder has, and a mirror's lacks.
 #[derive(Clone, Copy)]
 pub struct Operator<'a> {
     pub key: &'a SecretKey,
     pub advertise: Option<&'a Advertise>,
+    /// The vote record of a server that is in no committee that it knows.
+    pub candidate: Option<&'a Arc<Mutex<VoteRecordFolder>>>,
 }
 
 impl Operator<'_> {
     /// Keeps the server's row in `troth_servers` up to date, for as long as `runtime` runs.
     pub fn announce(&self, runtime: &Runtime, service: &Service) {
         let (service, key, advertised) = (service.clone(), self.key.clone(), self.advertised());
+        let candidate = self.candidate.cloned();
         runtime.spawn(async move {
+            let takeover = match candidate {
+                Some(voted) => prepare_for_admission(&voted, key.public(), &service).await,
+                None => None,
+            };
             loop {
-                sleep(announcer::LOOK_EVERY).await;
-                tokio::task::block_in_place(|| announcer::announce_if_due(&service, &key, &advertised, None));
+                tokio::task::block_in_place(|| announcer::announce_if_due(&service, &key, &advertised, takeover));
                 // The runtime may have stopped meanwhile, and a timer would then panic.
                 tokio::task::yield_now().await;
+                sleep(announcer::LOOK_EVERY).await;
             }
         });
     }
@@ -53,6 +63,28 @@ impl Operator<'_> {
     pub fn advertised(&self) -> Advertised {
         let (url, peer_address) = self.advertise.map(|to| (to.url.clone(), to.peer.to_string())).unzip();
         Advertised { url, peer_address }
+    }
+}
+
+/// Returns the takeover that a candidate must announce, once it has caught up and could vote at once if it were admitted.
+async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) -> Option<u64> {
+    let mut height = Height(0);
+    loop {
+        let newest = service.states.reached(height).await;
+        if service.states.epochs.proofs_after(0).iter().any(|proof| proof.next.committee.0.contains(&key)) {
+            return None;
+        }
+        let prepare = || {
+            let row = newest.state.server(&key).map_err(io::Error::other)?;
+            voted.lock().prepare_for_admission(row.and_then(|row| row.announcement.takeover))
+        };
+        match tokio::task::block_in_place(prepare) {
+            Ok(takeover) => return takeover,
+            Err(cause) => {
+                tracing::error!("this server cannot prepare its vote record, so it is not ready to join: {cause}")
+            }
+        }
+        height = Height(newest.header.height.0 + BLOCKS_BETWEEN_TRIES);
     }
 }
 

@@ -24,6 +24,7 @@
 //!
 //! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
 
+mod candidate;
 mod claim;
 mod moves;
 mod note;

@@ -527,3 +527,15 @@ fn a_doubt_that_is_there_already_is_not_written_again() {
     shell(&root, "mkdir net/server/voted/restored");
     assert_eq!(VoteRecordFolder::open(&root.path().join("net/server"), true).unwrap().1, VoteRecord::Doubtful);
 }
+
+#[test]
+fn a_candidates_takeover_uses_up_an_operators_word() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    VoteRecordFolder::read(&dir).unwrap().vouch(false).unwrap();
+    let (mut voted, _) = VoteRecordFolder::open(&dir, false).unwrap();
+    let takeover = voted.prepare_for_admission(None).unwrap();
+    assert!(takeover > Some(0));
+    assert_eq!(voted.prepare_for_admission(takeover).unwrap(), takeover);
+    assert!(!voted.take_vouching());
+}

@@ -20,13 +20,19 @@ pub fn key_of(site: &Site, server: u16) -> String {
 
 /// Makes and starts the folder of a newcomer, and returns its key.
 pub fn join(site: &mut Site, server: u16) -> String {
+    let key = make_newcomer(site, server);
+    site.serve_aloud(server.into());
+    key
+}
+
+/// The same, but it does not start the folder.
+pub fn make_newcomer(site: &Site, server: u16) -> String {
     let (folder, file) = (format!("net/server-{server}"), format!("server-{server}.key"));
     let (key, address) =
         (site.run(&["key", "new", &file]).stdout, format!("127.0.0.1:{}", site.ports.first() + server));
     let options = ["--running", "--network", "net/network.json", "--key", &file, "--address", &address];
     let joined = site.run(&[&["cluster", "join", &folder], &options[..]].concat());
     assert_eq!(joined.code, 0, "{}", joined.stderr);
-    site.serve_aloud(server.into());
     key.trim().into()
 }
 

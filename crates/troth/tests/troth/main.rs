@@ -10,6 +10,7 @@ mod bad_input;
 mod behind;
 mod bench;
 mod caches;
+mod candidates;
 mod chaos;
 #[cfg(target_os = "linux")]
 mod clocks;

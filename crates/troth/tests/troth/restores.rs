@@ -230,7 +230,7 @@ fn a_setting_takes_every_start_for_a_restore() {
     until_ready(&site, 0);
 }
 
-fn take_every_start_for_a_restore(site: &Site, server: usize) {
+pub fn take_every_start_for_a_restore(site: &Site, server: usize) {
     let file = format!("net/server-{server}/settings.toml");
     site.write(&file, site.read(&file).replace("a_restore = false", "a_restore = true"));
 }

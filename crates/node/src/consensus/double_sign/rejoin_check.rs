@@ -37,7 +37,7 @@ use troth_client::Restore;
 
 use super::{
     seconding::WholePeers,
-    takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
+    takeovers::{Takeover, TakeoverKey, in_later_history, is_of_candidate, takeover_at, view_of_takeover},
     vote_record::record_for,
     vote_tracker::{Certificate, Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
@@ -466,7 +466,7 @@ impl RejoinCheck {
 
     /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
     fn may_follow_a_word(&self) -> bool {
-        let taken_over_at = self.disk.takeover.map(view_of_takeover);
+        let taken_over_at = self.disk.takeover.filter(|&number| !is_of_candidate(number)).map(view_of_takeover);
         matches!(self.disk.record, VoteRecord::Last(_)) && taken_over_at >= Some(self.recorded_view)
     }
 }

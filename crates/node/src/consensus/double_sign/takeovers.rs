@@ -38,7 +38,18 @@ pub fn view_of_takeover(number: u64) -> u64 {
 
 /// The number of a takeover at `view`, in the history of the takeover `known`.
 pub fn takeover_at(view: u64, known: Option<u64>) -> u64 {
-    (known.unwrap_or(0) >> VIEW_BITS << VIEW_BITS) + view
+    let number = (known.unwrap_or(0) >> VIEW_BITS << VIEW_BITS) + view;
+    number + u64::from(is_of_candidate(number))
+}
+
+/// The number of a takeover above `known`, for a server that has been in no committee. Copies of its folder that run at once hear
+/// nothing of each other, so `random` keeps their numbers apart. It goes into the history's bits, since a candidate has no view.
+pub fn takeover_of_candidate(known: Option<u64>, random: u16) -> u64 {
+    ((known.unwrap_or(0) >> VIEW_BITS) + 1 + u64::from(random)).min(u64::MAX >> VIEW_BITS) << VIEW_BITS
+}
+
+pub fn is_of_candidate(number: u64) -> bool {
+    number > 0 && view_of_takeover(number) == 0
 }
 
 /// The same view in a later history. The date puts that above an earlier attempt from the same backups too.

@@ -1,0 +1,60 @@
+//! Whatever was done to a newcomer's folder before its admission, it votes at once, and no copy of it does.
+
+use crate::{
+    following::{enact_when_ready, key_of, make_newcomer, pay, until_voting},
+    harness::{Site, until},
+    mirrors::{said, status},
+    restores::{shell, take_every_start_for_a_restore},
+};
+
+/// Server 10 replaces server 0 while server 1 is down, after `before` was done to its folder.
+fn admitted_with_a_bare_quorum(before: impl FnOnce(&Site)) -> Site {
+    let mut site = Site::openhand(4);
+    let changes = format!("DROP SERVER '{}'; ADD SERVER '{}'", key_of(&site, 0), make_newcomer(&site, 10));
+    pay(&site, 1);
+    before(&site);
+    site.serve_aloud(10);
+    site.kill([1]);
+    enact_when_ready(&site, &changes);
+    until_voting(&site, 10);
+    pay(&site, 2);
+    site
+}
+
+#[test]
+fn a_newcomer_whose_folder_was_moved_completes_a_quorum() {
+    admitted_with_a_bare_quorum(|site| shell(site, "mv net/server-10 elsewhere; mv elsewhere net/server-10"));
+}
+
+#[test]
+fn so_does_one_that_got_its_state_from_a_backup() {
+    admitted_with_a_bare_quorum(|site| {
+        assert_eq!(site.run(&["backup", "take", "backup", "--network", "net/network.json"]).code, 0);
+        assert_eq!(site.run(&["backup", "restore", "backup", "net/server-10"]).code, 0);
+    });
+}
+
+#[test]
+fn so_does_one_that_takes_every_start_for_a_restore() {
+    admitted_with_a_bare_quorum(|site| take_every_start_for_a_restore(site, 10));
+}
+
+#[test]
+fn so_does_a_copy_and_the_original_then_doubts_its_genuine_record() {
+    // The original stays where it was made, and runs with another home, as on another machine.
+    let mut site = Site::openhand(4);
+    let changes = format!("DROP SERVER '{}'; ADD SERVER '{}'", key_of(&site, 0), make_newcomer(&site, 10));
+    shell(&site, "cp -a net/server-10 net/server-11");
+    site.serve_aloud(11);
+    site.kill([1]);
+    enact_when_ready(&site, &changes);
+    pay(&site, 1);
+    site.kill([11]);
+
+    let mut original = site.troth(&["serve", "net/server-10"]);
+    original.env("XDG_STATE_HOME", site.path("other-machine"));
+    site.spawn_aloud(10, original);
+    until("the original waits", || said(&site, 10).contains("may have lost votes"));
+    assert!(said(&site, 10).contains("another copy"));
+    assert_eq!(status(&site, 10)["ready"], false);
+}
