@@ -67,6 +67,8 @@ pub enum Error {
     MirrorListen { address: SocketAddr, cause: io::Error },
     #[error("{} is a voter's folder; give the mirror one of its own", .0.display())]
     VotersFolder(PathBuf),
+    #[error("{} is not a mirror's, and a mirror would replace it; give the mirror a folder of its own", .0.display())]
+    NotMirrorsFile(PathBuf),
     #[error(transparent)]
     Upstreams(#[from] troth_client::SetupError),
     #[error("the state here is not this network's at height {0}")]

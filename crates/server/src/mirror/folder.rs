@@ -11,14 +11,20 @@
 //! ```
 
 use serde::Deserialize;
-use std::{fs, net::SocketAddr, path::Path};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use crate::{
     Error,
-    folder::{KEY, SETTINGS, bad_file, cannot, parse},
+    folder::{EXECUTED, KEY, PID, ROSTER, SETTINGS, SHORTCUT, SNAPSHOT, STATE, bad_file, cannot, parse},
+    state_sync::ExecutedRecord,
     tls,
 };
 use troth_node::{Limits, Timing};
+use troth_trie::DiskStore;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -39,10 +45,39 @@ impl Settings {
         if dir.join(KEY).exists() {
             return Err(Error::VotersFolder(dir.into()));
         }
+        if let Some(path) = foreign_entry(dir) {
+            return Err(Error::NotMirrorsFile(path));
+        }
         fs::create_dir_all(dir).map_err(cannot("create", dir))?;
         let path = dir.join(SETTINGS);
         let settings: Self = if path.exists() { parse(&path, |text| toml::from_str(text))? } else { Self::default() };
         settings.timing.check().and(settings.limits.check()).map_err(bad_file(&path))?;
         Ok(settings)
     }
+}
+
+/// Something that a mirror would replace or delete, and that no mirror has written. A folder with a state is a mirror's own.
+fn foreign_entry(dir: &Path) -> Option<PathBuf> {
+    let snapshot = dir.join(SNAPSHOT);
+    if [dir.join(STATE), snapshot.join("state")].iter().any(|state| state.join(DiskStore::FILE_NAME).exists()) {
+        return None;
+    }
+    // A state sync writes its plan first.
+    let has_other_entries = |folder: &PathBuf| {
+        let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        let is_empty = |path: PathBuf| fs::read_dir(path).is_ok_and(|mut inside| inside.next().is_none());
+        folder.is_file() || entries.any(|entry| entry.file_name() != "plan" && !is_empty(entry.path()))
+    };
+    // These outlast a `data` that was moved away. A power cut may have left zeros in them.
+    let unless = |name, is_own: fn(&[u8]) -> bool| {
+        let is_foreign = |bytes: Vec<u8>| bytes.iter().any(|&byte| byte != 0) && !is_own(&bytes);
+        Some(dir.join(name)).filter(|path| fs::read(path).is_ok_and(is_foreign))
+    };
+    [snapshot, dir.join(SHORTCUT)]
+        .into_iter()
+        .find(has_other_entries)
+        .or_else(|| Some(dir.join(STATE)).filter(|state| state.is_file()))
+        .or_else(|| unless(PID, |bytes| bytes.trim_ascii().iter().all(u8::is_ascii_digit)))
+        .or_else(|| unless(ROSTER, |bytes| String::from_utf8_lossy(bytes).contains("\"epochs\"")))
+        .or_else(|| unless(EXECUTED, ExecutedRecord::is_one))
 }

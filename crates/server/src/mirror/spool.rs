@@ -4,7 +4,7 @@
 //! snapshot may need a second one.
 
 use parking_lot::Mutex;
-use std::{fs, io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 use tokio::{
     sync::mpsc,
     task::{JoinSet, block_in_place},
@@ -15,8 +15,6 @@ use troth_verify::CertifiedHeader;
 use super::{Puller, Upstreams};
 use crate::state_sync::FrameFile;
 use troth_node::feed::Run;
-
-const FILE_NAME: &str = "spool";
 
 pub struct Spool {
     /// Each frame is the height that was asked for, and the upstream's reply.
@@ -29,9 +27,9 @@ pub struct Spool {
 impl Spool {
     /// Keeps what `puller` brings, up to the height `last`. If it or the disk fails, the spool just ends early.
     pub fn start(dir: &Path, puller: Puller, last: Height) -> io::Result<Self> {
-        let (path, seed) = (dir.join(FILE_NAME), rand::random());
+        let (path, seed) = (tempfile::NamedTempFile::new_in(dir)?.into_temp_path(), rand::random());
         let (mut writer, reader) = (FrameFile::open(&path, seed)?, FrameFile::open(&path, seed)?);
-        fs::remove_file(&path)?;
+        path.close()?;
         let (newest, mut pulling) = (Arc::<Mutex<Option<CertifiedHeader>>>::default(), JoinSet::new());
         let ((replies, mut pulled), noted) = (mpsc::channel(1), newest.clone());
         pulling

@@ -83,6 +83,11 @@ impl ExecutedRecord {
         Ok(Self(Arc::new(record.into())))
     }
 
+    /// Whether `bytes` are a record, of whichever network.
+    pub fn is_one(bytes: &[u8]) -> bool {
+        Contents::decode(bytes).is_some()
+    }
+
     pub fn newest(&self) -> Option<FinalBlock> {
         self.0.lock().newest
     }

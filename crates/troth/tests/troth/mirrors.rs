@@ -408,3 +408,19 @@ fn a_mirror_whose_readings_take_seconds_answers() {
     site.mirror(4, &[distant]);
     assert_serves(&site, 4, 1);
 }
+
+#[test]
+fn a_mirror_leaves_alone_what_is_not_its_own() {
+    let mut site = Site::openhand(1);
+    for name in
+        ["data/snapshot/march.csv", "data/shortcut/march.csv", "data/state", "servers.json", "executed", "spool"]
+    {
+        let file = format!("net/mirror-4/{name}");
+        crate::restores::shell(&site, &format!("rm -rf net/mirror-4; mkdir -p $(dirname {file}); echo mine > {file}"));
+        site.mirror(4, &[]);
+        let has_refused = || said(&site, 4).contains("a folder of its own");
+        until("it has started or refused to", || has_refused() || status(&site, 4)["ready"] == true);
+        assert_eq!(has_refused(), name != "spool", "{name}");
+        assert_eq!(site.read(&file), "mine\n");
+    }
+}
