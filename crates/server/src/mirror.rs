@@ -153,7 +153,7 @@ impl Following<'_> {
                     spool =
                         Some(Spool::start(dir, puller_after(&newest), last).map_err(cannot("keep blocks in", dir))?);
                 }
-                state_sync::fetch(dir, &upstreams.servers, None, &limits, trouble, false, attempts).await
+                state_sync::fetch(dir, &upstreams.servers, None, &limits, trouble, None, attempts).await
             };
             // A mirror's snapshot needs a new block, and that may need this server's vote.
             let fetch = async {

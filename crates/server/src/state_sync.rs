@@ -111,7 +111,7 @@ pub async fn fetch(
     founding: Option<&Founding>,
     limits: &Limits,
     trouble: Option<&Error>,
-    is_second_history: bool,
+    liars_max: Option<usize>,
     attempts: &mut Attempts,
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
@@ -125,8 +125,7 @@ pub async fn fetch(
 
     loop {
         let own = own_state(dir, limits, trouble).await?;
-        let Some(height) = prepare(dir, peers, founding, limits, trouble, is_second_history, (&own, attempts)).await?
-        else {
+        let Some(height) = prepare(dir, peers, founding, limits, trouble, liars_max, (&own, attempts)).await? else {
             return try_own_data();
         };
         let now = own_state(dir, limits, trouble).await?;
@@ -154,7 +153,7 @@ async fn prepare(
     founding: Option<&Founding>,
     limits: &Limits,
     trouble: Option<&Error>,
-    is_second_history: bool,
+    liars_max: Option<usize>,
     (own, attempts): (&OwnState, &mut Attempts),
 ) -> Result<Option<Height>, Error> {
     let work = dir.join(SNAPSHOT);
@@ -188,7 +187,7 @@ async fn prepare(
                 let mut planning = pin!(async {
                     tokio::select! {
                         plan = Plan::make(peers, founding, least, own) => plan,
-                        plan = Plan::make_without_new_block(peers, founding, least, own, is_second_history, &answered) => plan,
+                        plan = Plan::make_without_new_block(peers, founding, least, own, liars_max, &answered) => plan,
                     }
                 });
                 let plan = tokio::select! {

@@ -341,6 +341,12 @@ impl VoteRecordFolder {
         self.bound().is_some_and(|bound| bound.liars_max.is_none())
     }
 
+    /// How many peers may offer too old a state, if its operator has said so. For a second history one offer must do, since only
+    /// one backup may be left.
+    pub fn false_offers_max(&self) -> Option<usize> {
+        Some(self.bound()?.liars_max.unwrap_or(0))
+    }
+
     fn bound(&self) -> Option<Bound> {
         self.entries.iter().filter_map(|entry| entry.bound).max_by_key(|bound| bound.liars_max)
     }

@@ -120,7 +120,7 @@ impl Taking<'_> {
         match timeout(wait, plan::new_block(&light_client)).await {
             Ok(newest) => Ok((patiently("a final block", anchor::find(&self.servers, newest?.height)).await?, false)),
             Err(_) if self.allows_stale => {
-                let highest = async { Ok(anchor::find_highest(&self.servers, Height(0), true).await) };
+                let highest = async { Ok(anchor::find_highest(&self.servers, Height(0), Some(0)).await) };
                 Ok((patiently("a final block", highest).await?, true))
             }
             Err(_) => Err(BackupError::NoNewBlock(wait).into()),

@@ -44,11 +44,11 @@ pub async fn find(peers: &Servers, least: Height) -> Result<Offer, Error> {
 }
 
 /// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
-/// For a second history one offer will do, since only one backup may be left.
-pub async fn find_highest(peers: &Servers, least: Height, is_second_history: bool) -> Offer {
+/// An operator's `liars_max` takes the place of f.
+pub async fn find_highest(peers: &Servers, least: Height, liars_max: Option<usize>) -> Offer {
     loop {
         let mut offers = offers(peers).await;
-        let are_enough = is_second_history || offers.len() > faults(peers);
+        let are_enough = offers.len() > faults(peers).min(liars_max.unwrap_or(usize::MAX));
         match offers.pop() {
             Some(offer) if are_enough && offer.height() >= least => return offer,
             _ => sleep(10 * RETRY).await,

@@ -83,12 +83,12 @@ impl Plan {
         founding: Option<&Founding>,
         least: Height,
         own: &OwnHistory,
-        is_second_history: bool,
+        liars_max: Option<usize>,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
         tokio::time::sleep(NEW_BLOCK_WAIT).await;
-        let highest = anchor::find_highest(peers, least, is_second_history).await;
+        let highest = anchor::find_highest(peers, least, liars_max).await;
         Self::at_or_below(peers, founding, highest, least, own, answered).await
     }
 

@@ -111,3 +111,22 @@ fn a_newcomer_without_a_state_that_starts_before_its_peers_completes_a_quorum() 
     until_voting(&site, 10);
     pay(&site, 2);
 }
+
+#[test]
+fn a_bound_on_liars_resumes_the_chain_though_one_intact_validator_is_two_epochs_behind() {
+    let mut site = Site::openhand(4);
+    site.kill([1]);
+    for id in 1..=2 {
+        pass(&site, &same_rules());
+        pay(&site, id);
+    }
+    site.kill([0, 2, 3]);
+    shell(&site, "rm -r net/server-[23]/data");
+    assert_eq!(site.run(&["disk", "recover", "--liars", "0", "net/server-2", "net/server-3"]).code, 0);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    for server in [2, 3, 1] {
+        until("it has a state", || said(&site, server).contains("installed the snapshot"));
+    }
+    pay(&site, 3);
+    assert_eq!(rows_from(&site, 1, COUNT), json!([[3]]));
+}
