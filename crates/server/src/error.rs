@@ -35,6 +35,11 @@ pub enum Error {
         "the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state"
     )]
     NoBlockForState(Height),
+    #[error(
+        "the backup reaches height {height} without entering the epoch {known} that this server knows of, so the server would not \
+         vote after it. Use a later backup, or see \"If the validators have changed since\" in docs/backups.md"
+    )]
+    EpochOutOfReach { height: Height, known: u64 },
     #[error("these rows and members' keys do not make this network's genesis state; give those that it began with")]
     OtherGenesis,
     #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]

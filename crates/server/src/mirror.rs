@@ -198,6 +198,9 @@ impl Following<'_> {
             }
         };
         phones.spawn(attempts.record.clone().sync_periodically());
+        if self.is_validator() {
+            phones.spawn(roles::explain_standstill(roster.clone(), attempts.record.clone()));
+        }
         let follower = Follower {
             upstreams: upstreams.servers.clone(),
             key: self.operator.as_ref().map(|operator| operator.key.public()),

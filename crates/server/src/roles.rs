@@ -22,13 +22,16 @@ use troth_node::{
     announcer::{self, Advertised},
 };
 
-use crate::{Error, retired_key, roster::Roster, settings::Advertise, vote_record::VoteRecordFolder};
+use crate::{
+    Error, retired_key, roster::Roster, settings::Advertise, state_sync::ExecutedRecord, vote_record::VoteRecordFolder,
+};
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
 const STANDSTILL: Duration = Duration::from_secs(2);
 /// A server that is crossing a boundary by itself is given this long to finish.
 const CROSSING_TIME: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(15);
 /// About ten seconds.
 const BLOCKS_BETWEEN_TRIES: u64 = 40;
 
@@ -109,6 +112,22 @@ pub async fn missed_boundary(roster: Roster, service: Service) {
                     roster.trust().epoch()
                 );
             }
+        }
+    }
+}
+
+/// Says what a validator waits for, whenever it gets no closer to the epoch in which it is to vote.
+pub async fn explain_standstill(roster: Roster, record: ExecutedRecord) {
+    loop {
+        let before = record.newest();
+        sleep(EXPLAIN_EVERY).await;
+        if record.newest() == before {
+            tracing::warn!(
+                "this validator knows of epoch {}, and no server supplies the blocks that lead there. Start those that are down. \
+                 If the network has started again from an earlier epoch, see \"If the validators have changed since\" in \
+                 docs/backups.md",
+                roster.trust().epoch()
+            );
         }
     }
 }

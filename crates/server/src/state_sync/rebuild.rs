@@ -14,7 +14,7 @@ use troth_model::{
     Scan, TableId, Versions, row, wire::Reader,
 };
 use troth_trie::DiskStore;
-use troth_verify::Piece;
+use troth_verify::{Piece, TrustAnchor};
 
 use super::{exists, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
     fit_to_memory,
     folder::{DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
     genesis::{copy_tree, sync_tree},
+    roster::Roster,
     settings::Folder,
     state_sync::ownership,
     vote_record::{self, Claim},
@@ -52,7 +53,9 @@ pub struct Rebuilt {
 /// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
 /// it is. Folders that exist are filled where they are, since they may be mount points.
 pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
-    make_data(dir, |work, network, seat_in, limits| rebuild(backup, work, network, seat_in, limits))
+    make_data(dir, |work, network, seat_in, limits| {
+        rebuild(backup, work, network, &Roster::open(dir, network)?.trust(), seat_in, limits)
+    })
 }
 
 /// Has `make` fill the `data` of a scratch folder, and then gives that to the stopped server in `dir`, which must have none.
@@ -96,6 +99,7 @@ fn rebuild(
     backup: &Path,
     work: &Path,
     Network { founding, catalogue: first_catalogue, .. }: &Network,
+    known: &TrustAnchor,
     seat_in: SeatIn,
     limits: &Limits,
 ) -> Result<(Header, Rebuilt), Error> {
@@ -145,6 +149,12 @@ fn rebuild(
         }
         None => return Err(Error::NoBlockForState(backup_height)),
     };
+
+    if let Some(end) = known.proofs().last().map(|proof| &proof.header)
+        && (end.height > anchor.header.height || replica.header_at(end.height)?.as_ref() != Some(end))
+    {
+        return Err(Error::EpochOutOfReach { height: anchor.header.height, known: known.epoch() });
+    }
 
     let (new_state, new_log) = (work.join(STATE), work.join(LOG));
     let height = anchor.header.height;

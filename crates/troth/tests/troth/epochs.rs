@@ -4,6 +4,7 @@ use crate::{
     governance::{pass, proposal, propose, relay, rows_from},
     harness::{Site, is_running, payment, until},
     mirrors::{said, status},
+    missed_epochs::until_it_has_a_proof,
     restores::{shell, until_ready},
 };
 use serde_json::json;
@@ -103,6 +104,7 @@ fn with_an_old_state(epochs: u64) -> Site {
         site.sql(&payment(id, 1, 7, 5)).expect("committed");
         assert_eq!(rows_from(&site, 1, "SELECT count(*) FROM entries"), json!([[id]]));
     }
+    until_it_has_a_proof(&site, 1);
     site.kill(0..SERVERS);
     shell(&site, "cp -alf old/state net/server-1/data/log mixed");
     site
@@ -119,7 +121,7 @@ fn on_all_disks(site: &Site, args: &[&str]) -> String {
 #[test]
 fn a_rebuild_executes_the_log_through_the_ends_of_epochs() {
     let mut site = with_an_old_state(2);
-    shell(&site, "rm -r net/server-*/data; cp -a mixed gap; rm -r gap/log/epoch-1-*");
+    shell(&site, "rm -rf net/server-*/data net/server-*/servers.json; cp -a mixed gap; rm -r gap/log/epoch-1-*");
     assert!(on_all_disks(&site, &["rebuild", "--from", "gap"]).contains("LATER BLOCKS"));
 
     shell(&site, "rm -r net/server-*/data");
@@ -129,6 +131,17 @@ fn a_rebuild_executes_the_log_through_the_ends_of_epochs() {
     start(&mut site);
     let found = site.sql_with(&["--home", "new-home"], "SELECT count(*) FROM entries").expect("verified");
     assert_eq!(found["rows"], json!([[2]]));
+}
+
+#[test]
+fn a_rebuild_that_gives_up_an_epoch_says_what_else_that_takes() {
+    let mut site = with_an_old_state(1);
+    shell(&site, "rm -r net/server-*/data");
+    site.run(&["disk", "rebuild", "--from", "old", "net/server-1"]).expect_complaint(&["epoch 1", "docs/backups.md"]);
+    shell(&site, "rm -f net/server-*/servers.json");
+    on_all_disks(&site, &["rebuild", "--from", "old"]);
+    on_all_disks(&site, &["vouch", "--despite-lost-votes"]);
+    start(&mut site);
 }
 
 /// All servers have lost their records, and are rebuilt at the last block of an epoch. `then` is done to them before they start.

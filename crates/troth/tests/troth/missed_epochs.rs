@@ -52,7 +52,7 @@ fn ready_to_replace(site: &mut Site, newcomers: &[u16]) -> String {
     id
 }
 
-fn until_it_has_a_proof(site: &Site, server: usize) {
+pub fn until_it_has_a_proof(site: &Site, server: usize) {
     let roster = site.path(format!("net/server-{server}/servers.json"));
     let has_proof = |text: String| serde_json::from_str::<serde_json::Value>(&text).unwrap()["epochs"] != "";
     until("it has stored the proof", || std::fs::read_to_string(&roster).is_ok_and(has_proof));
