@@ -7,15 +7,17 @@ use commonware_runtime::{Runner, tokio as engine};
 use std::{
     collections::BTreeSet,
     fs,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
-use troth_model::Founding;
+use troth_model::{Founding, Height};
 use troth_node::{
     Boundary, Epochs, Error as NodeError, Limits,
     block::{Block, Chain},
     consensus::LogLayout,
     execution::Replica,
+    history::FinalBlock,
     peer_keys,
 };
 
@@ -34,13 +36,16 @@ pub struct BlockLog<'a> {
 
 impl<'a> BlockLog<'a> {
     /// A `folder` that is missing holds no blocks.
-    pub fn find(folder: &Path, server: u16, limits: &'a Limits) -> Result<Self, Error> {
-        let mut epochs = BTreeSet::new();
+    pub fn find(folder: &Path, limits: &'a Limits) -> Result<Self, Error> {
+        let (mut epochs, mut server) = (BTreeSet::new(), 0);
         if exists(folder)? {
             for entry in fs::read_dir(folder).map_err(cannot("read", folder))? {
                 let name = entry.map_err(cannot("read", folder))?.file_name();
-                let found = LogLayout::folder_for(server, &name.to_string_lossy());
-                epochs.extend(found.filter(|(_, own_name)| name == own_name.as_str()).map(|(epoch, _)| epoch));
+                let name = name.to_string_lossy();
+                if let Some((epoch, _)) = LogLayout::folder_for(server, &name) {
+                    epochs.insert(epoch);
+                    server = LogLayout::server_of(&name).unwrap_or(server);
+                }
             }
         }
         Ok(Self { folder: folder.into(), server, limits, epochs })
@@ -61,6 +66,16 @@ impl<'a> BlockLog<'a> {
             return Ok(None);
         }
         with_archives(&self.folder, &LogLayout::new(chain, self.server, self.limits), work)
+    }
+
+    /// The highest block of that chain's epoch among `heights`.
+    pub fn newest_block(&self, chain: Chain, heights: RangeInclusive<Height>) -> Result<Option<FinalBlock>, Error> {
+        self.read(chain, async |log| {
+            let Some(height) = log.heights().find(|height| heights.contains(height)) else { return Ok(None) };
+            let unreadable = || NodeError::DamagedLog(format!("block {height} cannot be read"));
+            let block = log.block(height).await.ok_or_else(unreadable)?;
+            Ok(Some(FinalBlock { height, hash: block.head().hash(), time: block.head().time }))
+        })
     }
 
     /// Executes the blocks that follow `replica`, through the ends of epochs, up to the first gap or until `goes_on` refuses one.

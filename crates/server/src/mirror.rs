@@ -263,9 +263,11 @@ impl Following<'_> {
         service: &Service,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Option<Vec<FinalBlock>>, Error> {
-        let Some(operator) = &self.operator else { return Ok(Some(Vec::new())) };
+        if self.operator.is_none() {
+            return Ok(Some(Vec::new()));
+        }
         let (trust, mut is_stopping) = (self.roster.trust(), false);
-        let log = OwnLog::find(self.dir, operator.key.public(), &trust, &self.limits)?;
+        let log = OwnLog::find(self.dir, &trust, &self.limits)?;
         let unreached = log.replay(replica, service, || {
             is_stopping = is_stopping || stop.as_mut().now_or_never().is_some();
             is_stopping

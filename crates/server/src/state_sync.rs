@@ -62,13 +62,20 @@ pub struct Attempts {
     interruptions: u32,
     pub executed: ExecutedBlocks,
     pub record: ExecutedRecord,
+    /// Set by a state sync whose history lacks a block that this server once held as final.
+    pub has_joined_other_history: bool,
 }
 
 impl Attempts {
     /// Call it once `dir` has been claimed.
     pub fn new(dir: &Path, network: Hash) -> Result<Self, Error> {
         kept::warn_of_kept_data(dir);
-        Ok(Self { interruptions: 0, executed: ExecutedBlocks::default(), record: ExecutedRecord::read(dir, network)? })
+        Ok(Self {
+            has_joined_other_history: false,
+            interruptions: 0,
+            executed: ExecutedBlocks::default(),
+            record: ExecutedRecord::read(dir, network)?,
+        })
     }
 }
 
@@ -131,9 +138,17 @@ pub async fn fetch(
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
             let history = OwnHistory::new(dir, &OwnState { is_unreadable: now.is_unreadable, ..own }, attempts)?;
-            match history.check_built(&work, limits).await {
+            attempts.has_joined_other_history |= match history.check_built(&work, limits).await {
                 Err(fork @ Error::Node(NodeError::Fork { .. })) => return discard_work(dir).and(Err(fork)),
                 checked => checked?,
+            };
+            // The engine would deliver that log's blocks after the new state.
+            if let Some(founding) = founding.filter(|_| !history.is_covered_by(height))
+                && history::is_log_of_other_history(dir, &work, founding, limits).await?
+            {
+                KeptData::begin(dir)?.keep_log()?;
+                volumes::set_log_aside(dir)?;
+                attempts.has_joined_other_history = true;
             }
             if !history.has_data() {
                 attempts.record.forget()?;

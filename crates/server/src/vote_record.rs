@@ -310,6 +310,13 @@ impl VoteRecordFolder {
         self.record_doubt().map(|()| self.has_voted = false)
     }
 
+    /// The views of another history say nothing of this one, which could take as long to reach them as its backup was old. So the
+    /// server finds out from its peers how far it may have voted, as a restored one does.
+    pub fn note_other_history(&mut self) -> io::Result<()> {
+        let names_a_vote = matches!(self.vote_record(), VoteRecord::Last(vote) if vote != Step::default());
+        if names_a_vote && !self.allows_second_history() { self.begin_epoch_in_doubt() } else { Ok(()) }
+    }
+
     /// Whether this process began with an operator's word, and has not been asked that before.
     pub fn take_vouching(&mut self) -> bool {
         !std::mem::replace(&mut self.is_vouching_taken, true) && self.was_vouched_for

@@ -5,7 +5,7 @@
 //! history that the server follows, or is kept.
 
 use std::path::Path;
-use troth_model::{Height, PublicKey};
+use troth_model::Height;
 use troth_node::{Epoch, Error as NodeError, Limits, Service, execution::Replica, history::FinalBlock};
 use troth_verify::TrustAnchor;
 
@@ -26,9 +26,8 @@ pub struct OwnLog<'a> {
 }
 
 impl<'a> OwnLog<'a> {
-    pub fn find(dir: &'a Path, key: PublicKey, trust: &'a TrustAnchor, limits: &'a Limits) -> Result<Self, Error> {
-        let number = trust.committee_of(0).0.iter().position(|&founder| founder == key).unwrap_or(0);
-        Ok(Self { dir, log: BlockLog::find(&dir.join(LOG), number as u16, limits)?, trust })
+    pub fn find(dir: &'a Path, trust: &'a TrustAnchor, limits: &'a Limits) -> Result<Self, Error> {
+        Ok(Self { dir, log: BlockLog::find(&dir.join(LOG), limits)?, trust })
     }
 
     /// Executes its blocks of the epochs that have ended, unless `is_stopping`. Returns the newest block that it could not reach of
@@ -88,12 +87,7 @@ impl<'a> OwnLog<'a> {
         for end in ends.filter(|end| end.height > replica.header().height && self.log.epochs().contains(&end.epoch)) {
             let chain = Epoch::of(self.trust, end.epoch).chain()?;
             let heights = chain.base.max(replica.header().height).next()..=end.height;
-            unreached.extend(self.log.read(chain, async |log| {
-                let Some(height) = log.heights().find(|height| heights.contains(height)) else { return Ok(None) };
-                let unreadable = || NodeError::DamagedLog(format!("block {height} cannot be read"));
-                let block = log.block(height).await.ok_or_else(unreadable)?;
-                Ok(Some(FinalBlock { height, hash: block.head().hash(), time: block.head().time }))
-            })?);
+            unreached.extend(self.log.newest_block(chain, heights)?);
         }
         Ok(unreached)
     }

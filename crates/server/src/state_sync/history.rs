@@ -5,13 +5,13 @@
 
 use std::{path::Path, sync::Arc};
 use troth_database::Database;
-use troth_model::Height;
+use troth_model::{Founding, Height};
 use troth_trie::DiskStore;
 
 use super::{Attempts, OwnState, blocking, executed_record::warn_of_lost_history, repair, volumes};
-use crate::Error;
+use crate::{Error, block_log::BlockLog, folder::LOG};
 use troth_node::{
-    Error as NodeError, Limits,
+    Epochs, Error as NodeError, Limits,
     history::{ExecutedBlocks, FinalBlock},
 };
 
@@ -76,9 +76,11 @@ impl OwnHistory {
     ///
     /// Peers are asked for its blocks before any row is fetched. But after a fork, the one that answers may have another
     /// history than the one that made the offer.
-    pub async fn check_built(&self, work: &Path, limits: &Limits) -> Result<(), Error> {
+    ///
+    /// A server without data has nothing to lose, and joins another history. It returns whether that is so.
+    pub async fn check_built(&self, work: &Path, limits: &Limits) -> Result<bool, Error> {
         if self.recorded.is_none() && self.blocks_for(Height(u64::MAX)).is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let folder = work.join("state");
         let budget = limits.memory_budget();
@@ -106,8 +108,9 @@ impl OwnHistory {
                     .into());
                 }
                 warn_of_lost_history(recorded);
+                return Ok(true);
             }
-            Ok(())
+            Ok(false)
         })
         .await
     }
@@ -115,4 +118,37 @@ impl OwnHistory {
     pub fn has_data(&self) -> bool {
         self.has_data
     }
+}
+
+/// Whether the log in `dir` has a final block of another history than the state that has been built in `work`. A log that cannot be
+/// read shows nothing, and is for the engine to report.
+pub async fn is_log_of_other_history(
+    dir: &Path,
+    work: &Path,
+    founding: &Founding,
+    limits: &Limits,
+) -> Result<bool, Error> {
+    let (log, folder, founding, limits) = (dir.join(LOG), work.join("state"), founding.clone(), *limits);
+    repair::wait_until_released(&folder).await;
+    let compare = move || {
+        let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), limits.memory_budget())?;
+        let (Some(header), epochs) = (database.header(), Epochs::default()) else { return Ok(false) };
+        epochs.recall(&founding, &header, &state, &[])?;
+        let log = BlockLog::find(&log, &limits)?;
+        let Some(epoch) = log.epochs().iter().rev().find_map(|&epoch| epochs.get(&founding, epoch)) else {
+            return Ok(false);
+        };
+        // The blocks after the last of an epoch are void.
+        let last = epochs.proof_ending(epoch.number()).map_or(Height(u64::MAX), |proof| proof.header.height);
+        let Ok(Some(logged)) = log.newest_block(epoch.chain()?, epoch.base().height.next()..=last) else {
+            return Ok(false);
+        };
+        let nearest = if logged.height < header.height { state.past_header(logged.height)? } else { Some(header) };
+        let is_other = nearest.is_some_and(|nearest| logged.conflicts_with(&nearest));
+        if is_other {
+            warn_of_lost_history(logged);
+        }
+        Ok(is_other)
+    };
+    blocking(compare).await
 }

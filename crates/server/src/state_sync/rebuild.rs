@@ -127,7 +127,7 @@ fn rebuild(
     }
 
     let (log, mut replica) =
-        (BlockLog::find(&old_log, 0, limits)?, Replica::new(founding, database.clone(), header, state)?);
+        (BlockLog::find(&old_log, limits)?, Replica::new(founding, database.clone(), header, state)?);
     log.replay(&mut replica, founding, &epochs, |_| true)?;
     let epoch = epochs.newest(founding);
     let (seat, base) = (seat_in(&epoch)?, epoch.base());

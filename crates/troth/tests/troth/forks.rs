@@ -580,3 +580,43 @@ fn an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork() {
         assert!(!output.stderr.contains("row imported"), "{}", output.stderr);
     }
 }
+
+/// Three servers have begun a second history, which is far shorter than the first. Server 3 is down, and its folder is of the first.
+fn with_a_short_second_history() -> Site {
+    let mut site = with_backups();
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "block_interval_ms", 1);
+        site.serve(server);
+    }
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    (0..12).for_each(|_| wait_for_blocks(&site, 50));
+    let height = status(&site, 0)["height"].as_u64();
+    until("server 3 has those blocks", || status(&site, 3)["height"].as_u64() >= height);
+    site.kill(0..4);
+    site.set(3, "block_interval_ms", 250);
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    site
+}
+
+#[test]
+fn a_server_that_joins_without_data_does_not_sit_out_the_views_of_the_first_history() {
+    let mut site = with_a_short_second_history();
+    shell(&site, "rm -r net/server-3/data");
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    site.kill([0]);
+    site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
+}
+
+#[test]
+fn a_server_with_only_a_log_of_the_first_history_keeps_that_once_and_joins() {
+    let mut site = with_a_short_second_history();
+    shell(&site, "cd net/server-3; rm -r data/state executed");
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    assert_eq!(said(&site, 3).matches("installed the snapshot").count(), 1);
+    shell(&site, "cp -a backup-3/data/state net/server-3/data/kept-1");
+    assert_payment_is_recovered(&mut site, "net/server-3/data/kept-1");
+}

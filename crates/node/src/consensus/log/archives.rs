@@ -43,6 +43,11 @@ impl LogLayout {
         Self { chain, server, pages: page_cache(), blocks_per_file: limits.blocks_per_file }
     }
 
+    /// The number of the server whose log has this folder, if that is of epoch 0.
+    pub fn server_of(folder: &str) -> Option<u16> {
+        folder.strip_prefix("server-")?.split_once('-')?.0.parse().ok()
+    }
+
     /// If this folder of any server's log holds final blocks or their finalizations, returns their epoch, and the name under
     /// which `server` reads it. The folders that say how much of those was synced are left out, since a copy may have caught
     /// them at a later moment.
