@@ -247,6 +247,12 @@ impl Following<'_> {
         super::capacity::warn(dir, &database, &saved, &limits)?;
         if let Some(header) = database.header() {
             epochs.recall(trust.founding(), &header, &saved, database.certificate())?;
+            // A mirror keeps such proofs, since retired keys may have led it astray. A validator is one of those keys.
+            let committee = &trust.committee_of(header.epoch).0;
+            let has_seat = self.operator.is_some_and(|operator| committee.contains(&operator.key.public()));
+            if has_seat && roster.note_own_header(&header) {
+                return Err(Error::NewRole);
+            }
         }
         roster.learn(epochs, &saved);
         let certifier = upstreams.servers.certifier();

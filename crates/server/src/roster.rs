@@ -29,7 +29,7 @@ use std::{
 use tokio::{sync::watch, time::timeout};
 use troth_client::{Servers, SetupError};
 use troth_database::State;
-use troth_model::{EpochProof, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord};
+use troth_model::{EpochProof, Header, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord};
 use troth_node::{Epochs, Service};
 use troth_verify::TrustAnchor;
 
@@ -62,6 +62,8 @@ struct Known {
     /// The epoch of the validators with which `file.servers` starts.
     file_epoch: u64,
     trust: Arc<TrustAnchor>,
+    /// See [`Roster::note_own_header`].
+    own_header: Option<Header>,
     announced: Vec<Announced>,
     /// The URLs in the last state that it has learnt from.
     urls_in_state: Vec<String>,
@@ -160,6 +162,7 @@ impl Roster {
             file: file.clone(),
             file_epoch: trust.epoch(),
             trust,
+            own_header: None,
             announced: Vec::new(),
             urls_in_state: Vec::new(),
             hints: Hints::default(),
@@ -281,8 +284,29 @@ impl Roster {
     pub fn follow(&self, proofs: &[EpochProof]) {
         self.update(|known| {
             let is_new = proofs.last().is_some_and(|proof| proof.header.epoch >= known.trust.epoch());
-            is_new && known.trust.follow(proofs).map(|followed| known.trust = followed.into()).is_ok()
+            is_new
+                && !known.own_header.as_ref().is_some_and(|own| is_given_up(proofs, own))
+                && known.trust.follow(proofs).map(|followed| known.trust = followed.into()).is_ok()
         });
+    }
+
+    /// Takes a header that this validator has executed, and that a certificate covers. Proofs of a history that was given up for
+    /// that header's are forgotten, and ignored from now on. Returns whether it held any.
+    pub fn note_own_header(&self, own: &Header) -> bool {
+        let mut has_forgotten = false;
+        self.update(|known| {
+            known.own_header = Some(own.clone());
+            has_forgotten = own.epoch >= known.file_epoch && is_given_up(known.trust.proofs(), own);
+            if has_forgotten {
+                tracing::warn!(
+                    "this server forgets an end of epoch {} that belongs to a history which was given up",
+                    own.epoch
+                );
+                known.trust = known.trust.as_of(own.epoch).into();
+            }
+            has_forgotten
+        });
+        has_forgotten
     }
 
     /// Takes in what this server's own chain has reached. A state that cannot be read is for execution to report.
@@ -322,6 +346,9 @@ impl Roster {
                 self.known.send_if_modified(|known| known.note_header(newest.published));
             }
             let executed = states.executed().map(|executed| executed.1.clone());
+            if let (Some(_), Ok(certified)) = (&executed, states.certified()) {
+                self.note_own_header(&certified.header);
+            }
             if let Some(state) = executed.or_else(|| Some(states.newest().ok()?.state.clone())) {
                 let (roster, epochs) = (self.clone(), states.epochs.clone());
                 drop(tokio::task::spawn_blocking(move || roster.learn(&epochs, &state)).await);
@@ -383,6 +410,11 @@ impl Roster {
             has_changed
         });
     }
+}
+
+/// Whether `proofs` end the epoch of `own` before that header's date. Its validators then went on from a backup of before that end.
+fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
+    proofs.iter().any(|proof| proof.header.epoch == own.epoch && proof.header.time < own.time)
 }
 
 /// Those of the newest epoch and of the one before, in order.

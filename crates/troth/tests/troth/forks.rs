@@ -620,3 +620,24 @@ fn a_server_with_only_a_log_of_the_first_history_keeps_that_once_and_joins() {
     shell(&site, "cp -a backup-3/data/state net/server-3/data/kept-1");
     assert_payment_is_recovered(&mut site, "net/server-3/data/kept-1");
 }
+
+#[test]
+fn a_late_server_that_knows_a_later_epoch_of_the_first_history_does_not_halt_the_second() {
+    let mut site = with_backups();
+    pass(&site, &same_rules());
+    crate::missed_epochs::until_it_has_a_proof(&site, 3);
+    site.kill(0..4);
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    // A server saves at least every 32 blocks.
+    wait_for_blocks(&site, 40);
+    site.kill(0..3);
+    // One has stored that proof, and the others ask for it as they start.
+    shell(&site, "cp net/server-3/servers.json net/server-0");
+    site.serve(3);
+    until("server 3 runs", || !status(&site, 3).is_null());
+    (1..3).for_each(|server| site.serve(server));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    site.serve(0);
+    site.sql_with(&["--home", "new", "--server", &url(&site, 1)], &payment(1, 1, 7, 500)).expect("committed");
+}

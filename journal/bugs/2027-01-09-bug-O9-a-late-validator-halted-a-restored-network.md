@@ -1,0 +1,15 @@
+# O9: one validator that joined a restored network late halted all of it
+
+**Found by** an independent test that followed the guide for backups.
+
+**How it showed.** A quorum started from a backup of an earlier epoch. Another validator joined later, and still had the first history's `servers.json`. At the next pause of 2 s the others fetched its proof, stored it, and stopped voting for good.
+
+**Cause.** A valid proof was never compared with the validator's own chain.
+
+**Fix.** A validator ignores, and forgets, a proof that ends its epoch before the date of a certified header that it has executed in that epoch.
+Heights were the first idea, but a second history stays below the proof's height for as long as its backup was old. Dates also say which history is the later one, so a validator of the first still takes the second's proof and stops at the fork.
+Mirrors do not use the rule, since for them such a header could be the work of retired keys.
+
+**Test.** `a_late_server_that_knows_a_later_epoch_of_the_first_history_does_not_halt_the_second`.
+
+**What is left.** The late validator itself joins only once its `servers.json` is deleted, which its log and the guide now say. Until then it can mislead a client, a mirror, or a validator that has no state.
