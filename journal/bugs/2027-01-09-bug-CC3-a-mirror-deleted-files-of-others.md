@@ -12,3 +12,5 @@ Refusing every folder with other files was the simpler choice, but operators kee
 **Test.** `a_mirror_leaves_alone_what_is_not_its_own`.
 
 **What is left.** Another program's file `pid` looks like a mirror's, and is replaced.
+
+**Review.** An independent review approved the fix.

@@ -14,3 +14,5 @@ Setting every uncompared log aside would have been simpler, but after an ordinar
 **Test.** `a_server_with_only_a_log_of_the_first_history_keeps_that_once_and_joins`, which also recovers the write from what was kept.
 
 **Cost.** Such a state sync reads the index of the log once more.
+
+**Review.** An independent review approved the fix.

@@ -11,3 +11,5 @@
 **Tests.** `a_key_that_cannot_be_used_stops_the_start_and_the_retired_one_is_deleted_again` and `only_the_key_that_has_left_is_deleted`.
 
 **Cost.** None.
+
+**Review.** An independent review approved the fix.

@@ -12,3 +12,5 @@ A leaver that restarts before the next epoch has a certificate offers its last b
 **Tests.** `validators_that_know_of_an_epoch_reach_it_from_their_own_logs` and `a_leaver_that_has_restarted_supplies_the_blocks_that_nobody_else_has`.
 
 **What is left.** A restarted leaver offers about an hour's blocks, or `limits.feed_bytes` of them, and no state.
+
+**Review.** An independent review approved the fix.

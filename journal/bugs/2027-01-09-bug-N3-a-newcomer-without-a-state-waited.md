@@ -11,3 +11,5 @@
 **Test.** `a_newcomer_without_a_state_that_starts_before_its_peers_completes_a_quorum`.
 
 **Cost.** None.
+
+**Review.** An independent review approved the fix.

@@ -14,3 +14,5 @@ The old rule stays for a record that names no vote at all because an operator ha
 **Tests.** `an_intact_validator_that_has_missed_two_epochs_completes_a_quorum` and `a_validator_that_lost_its_data_before_the_epoch_began_completes_a_quorum`.
 
 **Cost.** A whole disk that is rolled back undeclared to an earlier epoch, and then fetches a state while the chain stands still, used to abstain by luck. It is now caught only as every other such rollback is, by a peer that shows one of its votes.
+
+**Review.** An independent review approved the fix.

@@ -17,3 +17,5 @@ The replayed state is not saved at a fork, since it has no certificate, and `dis
 **Tests.** `it_also_stops_if_it_has_missed_the_end_of_an_epoch` and `it_also_stops_if_it_has_missed_several_epochs`. Both then recover the write.
 
 **Cost.** A validator that has missed a boundary reads the index of its old log once more.
+
+**Review.** An independent review approved the fix.

@@ -10,7 +10,7 @@
 So it also draws a takeover, and commits it with its announcement. The existing comparison at the start of an epoch then lets only the folder with that number vote at once.
 The number is random, because two copies that wait for the same proposal would otherwise choose the same. The rules and the stored formats are as they were.
 
-**Tests.** The four in `candidates.rs`: a move, a restore, `every_start_is_a_restore`, and a copy whose original must then wait.
+**Tests.** Those in `candidates.rs`: a move, a restore, `every_start_is_a_restore`, and a copy whose original must then wait.
 
 **Cost.** Two copies that run at once draw the same number once in 65,536 times, and then count as one faulty validator.
 A folder that is replaced after its announcement joins in doubt if the `ENACT` comes before its next announcement, which takes up to 10 s after it has caught up.

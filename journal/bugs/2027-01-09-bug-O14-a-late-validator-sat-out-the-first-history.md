@@ -11,4 +11,6 @@ Another option was to doubt every record that is far ahead of the peers. But tha
 
 **Test.** `a_server_that_joins_without_data_does_not_sit_out_the_views_of_the_first_history`.
 
-**What is left.** A folder that has `voted`, but neither `executed` nor a log, cannot tell. It needs `troth disk restored`.
+**What is left.** A folder that has `voted`, but neither `executed` nor a log, cannot tell, and nor can one that crashes just as it installs the state. It needs `troth disk restored`.
+
+**Review.** An independent review approved the fix.

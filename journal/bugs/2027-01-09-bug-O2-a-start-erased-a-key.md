@@ -12,3 +12,5 @@ That also finishes an interrupted deletion. The first idea was to ask the folder
 **Test.** `a_key_that_is_put_back_votes_in_a_network_that_starts_from_an_older_backup`.
 
 **Cost.** After a crash between writing the file and deleting the key, the key lasts until the server reaches a running network again.
+
+**Review.** An independent review approved the fix.

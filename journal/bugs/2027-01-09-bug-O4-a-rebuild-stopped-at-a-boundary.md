@@ -13,3 +13,5 @@ A state that is an epoch newer than its log now goes back to the start of its ep
 **Test.** `a_rebuild_executes_the_log_through_the_ends_of_epochs`.
 
 **Cost.** The command needs room for a copy of the later epochs' logs too.
+
+**Review.** An independent review approved the fix.

@@ -12,3 +12,5 @@ The command could have deleted the proofs itself. But they are what keeps a serv
 **Test.** `a_rebuild_that_gives_up_an_epoch_says_what_else_that_takes`.
 
 **Cost.** To rebuild one validator of a running network from an old copy, its `servers.json` must now be deleted first.
+
+**Review.** An independent review approved the fix.

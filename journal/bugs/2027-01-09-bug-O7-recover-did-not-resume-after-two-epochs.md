@@ -11,3 +11,5 @@
 **Test.** `a_bound_on_liars_resumes_the_chain_though_one_intact_validator_is_two_epochs_behind`.
 
 **Cost.** None.
+
+**Review.** An independent review approved the fix.

@@ -13,3 +13,5 @@ Both commands now declare the restore before they move the data into place. The 
 **Tests.** `servers_that_are_rebuilt_at_the_end_of_an_epoch_begin_no_second_history` and `servers_without_records_do_not_take_a_new_epoch_for_a_new_network`.
 
 **Cost.** A rebuild takes back an earlier vouching or bound, so those must come after it, as the guide has them.
+
+**Review.** An independent review approved the fix.

@@ -13,3 +13,5 @@ Mirrors do not use the rule, since for them such a header could be the work of r
 **Test.** `a_late_server_that_knows_a_later_epoch_of_the_first_history_does_not_halt_the_second`.
 
 **What is left.** The late validator itself joins only once its `servers.json` is deleted, which its log and the guide now say. Until then it can mislead a client, a mirror, or a validator that has no state.
+
+**Review.** An independent review approved the fix.

@@ -35,7 +35,7 @@ use troth_trie::DiskStore;
 
 use super::{
     address::{Address, servers_here},
-    folder::{DATA, STATE, cannot},
+    folder::{DATA, LOG, STATE, cannot},
     http, memory,
     roles::{self, Operator},
     roster::Roster,
@@ -255,6 +255,10 @@ impl Following<'_> {
             }
         }
         roster.learn(epochs, &saved);
+        // A validator without a folder for its log fetches a state, which a candidate must not have to do on its admission.
+        if self.operator.is_some_and(|operator| roster.last_epoch_of(operator.key.public()).is_none()) {
+            ownership::label(dir, trust.founding(), &[LOG])?;
+        }
         let certifier = upstreams.servers.certifier();
         certifier.follow(roster.trust().proofs()).map_err(|why| Error::Failed(why.to_string()))?;
         roster.follow(certifier.trust().proofs());

@@ -40,6 +40,12 @@ fn so_does_one_that_takes_every_start_for_a_restore() {
 }
 
 #[test]
+fn so_does_one_that_has_lost_its_data_and_it_fetches_no_second_state() {
+    let site = admitted_with_a_bare_quorum(|site| shell(site, "rm -r net/server-10/data"));
+    assert_eq!(said(&site, 10).matches("installed the snapshot").count(), 1);
+}
+
+#[test]
 fn so_does_a_copy_and_the_original_then_doubts_its_genuine_record() {
     // The original stays where it was made, and runs with another home, as on another machine.
     let mut site = Site::openhand(4);
