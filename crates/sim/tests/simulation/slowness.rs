@@ -218,6 +218,18 @@ fn a_server_whose_link_carries_three_times_the_writes_draws_level() {
     assert!(recovers_on_a_downlink_of(650_000, is_level), "it stays behind");
 }
 
+#[test]
+fn a_distant_server_rejoins_while_the_chain_moves() {
+    Simulation::run(85, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        simulation.delay_links_of(3, Duration::from_millis(700)).await;
+        simulation.start(3).await;
+        simulation.wait(40 * SECOND).await;
+        assert!(!simulation.service(3).status.is_sitting_out());
+    });
+}
+
 /// No reply can come within `fetch_timeout_ms`, and the others' rounds are quick.
 #[test]
 fn a_restarted_server_catches_up_over_round_trips_of_over_two_seconds() {

@@ -30,7 +30,7 @@ use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, SystemTime},
 };
 use troth_client::Restore;
@@ -51,6 +51,8 @@ use crate::{
 const ANSWER_LIFE: Duration = Duration::from_secs(1);
 /// A busy chain is always a little ahead of one who follows it.
 const LAG_VIEWS_MAX: u64 = 4;
+/// A distant server needs several round trips for each block that it fetches, and gets no closer than this until its engine runs.
+const LAG_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a second history waits for a peer that has not answered, whose backup may be the newest.
 const LATE_PEER_WAIT: Duration = Duration::from_secs(30);
 
@@ -84,6 +86,8 @@ pub struct RejoinCheck {
     /// When a peer last showed a higher view, or answered for the first time.
     last_news: SystemTime,
     finalized: Option<Finalization>,
+    /// When it heard of each newest final view, back to the last that is [`LAG_TIME_MAX`] old.
+    final_views: VecDeque<(SystemTime, u64)>,
     proof_of_chain: Option<Certificate>,
     /// The newest signature of its own that it has been shown.
     own: Step,
@@ -167,6 +171,7 @@ impl RejoinCheck {
             highest_view: 0,
             last_news: now,
             finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
+            final_views: VecDeque::new(),
             proof_of_chain: None,
             own: Step::default(),
             takeover_key: seat.takeover_key,
@@ -234,6 +239,7 @@ impl RejoinCheck {
     pub fn hear(&mut self, peer: Participant, last_votes: LastVotes, is_voting: bool, runtime: &mut impl Runtime) {
         let (before, time) = (self.highest_view, runtime.current());
         self.weigh(last_votes, runtime);
+        self.note_final_view(time);
         let is_first = self.answers.insert(peer, Answer { time, is_voting }).is_none();
         let is_new_voter = is_voting && self.voters.insert(peer);
         if is_first || is_new_voter && self.is_in_doubt() {
@@ -242,6 +248,22 @@ impl RejoinCheck {
         if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
             self.last_news = time;
         }
+    }
+
+    fn note_final_view(&mut self, now: SystemTime) {
+        let view = view_of(self.finalized());
+        if self.final_views.back().is_none_or(|&(_, last)| last < view) {
+            self.final_views.push_back((now, view));
+        }
+        while self.final_views.get(1).is_some_and(|&(heard, _)| heard + LAG_TIME_MAX <= now) {
+            self.final_views.pop_front();
+        }
+    }
+
+    /// Whether a log that has the blocks up to the view `logged` keeps pace with the chain.
+    fn keeps_pace(&self, now: SystemTime, logged: u64) -> bool {
+        logged + LAG_VIEWS_MAX >= view_of(self.finalized())
+            || self.final_views.front().is_some_and(|&(heard, view)| heard + LAG_TIME_MAX <= now && logged > view)
     }
 
     /// Takes in the takeover that a peer holds for this server, before the rest of its answer. Returns whether that has
@@ -370,8 +392,7 @@ impl RejoinCheck {
     /// have been executed. Only the log need keep pace, or a slow machine would never vote again while the load lasts.
     pub fn is_over(&self, now: SystemTime, logged: u64, executed: u64) -> bool {
         let fresh = Vec::from_iter(self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE));
-        let is_caught_up =
-            executed >= self.first_final_view && logged.max(executed) + LAG_VIEWS_MAX >= view_of(self.finalized());
+        let is_caught_up = executed >= self.first_final_view && self.keeps_pace(now, logged.max(executed));
         let has_passed = self.highest_view > self.first_highest_view + 2;
         let stands_still = now >= self.last_news + self.patience;
         // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
