@@ -21,7 +21,7 @@ use troth_node::{
     peer_keys,
 };
 
-use crate::{Error, diagnosis, folder::cannot, state_sync::exists};
+use crate::{Error, diagnosis, folder::cannot};
 
 pub type Archives = troth_node::consensus::Archives<engine::Context>;
 
@@ -38,7 +38,7 @@ impl<'a> BlockLog<'a> {
     /// A `folder` that is missing holds no blocks.
     pub fn find(folder: &Path, limits: &'a Limits) -> Result<Self, Error> {
         let (mut epochs, mut server) = (BTreeSet::new(), 0);
-        if exists(folder)? {
+        if folder.try_exists().map_err(cannot("look for", folder))? {
             for entry in fs::read_dir(folder).map_err(cannot("read", folder))? {
                 let name = entry.map_err(cannot("read", folder))?.file_name();
                 let name = name.to_string_lossy();
