@@ -2,7 +2,7 @@
 
 use super::{
     Import,
-    overlap::Overlap,
+    overlap::{Adopted, Overlap},
     plan::Plan,
     progress::Progress,
     repeats,
@@ -81,13 +81,17 @@ impl Import<'_> {
         remembered: &Cells,
         split_day: Option<SplitDay>,
     ) -> Result<Run<Line>> {
+        let noted = |Adopted { lines, respelt }| {
+            respelt.note().inspect(|note| self.note(note));
+            lines
+        };
         let has_text = |key: &&[ColumnId]| key.iter().any(|column| self.table.columns[column.index()].kind.is_text());
         let text_key = repeats::lookup_key(self.table, &source.filled_places).filter(has_text);
         let formula = match (&source.formula, text_key) {
             (Some(formula), _) if !snapshot.is_empty().await? => formula,
             (None, Some(key)) if self.args.mapping.is_some() && !snapshot.is_empty().await? => {
                 let overlap = Overlap::find(snapshot, source, &source.compared_places, None, self.home).await?;
-                return Ok(overlap.respell(source, key, self.home)?);
+                return Ok(noted(overlap.respell(source, key, self.home)?));
             }
             _ => return Ok(source.lines.clone()),
         };
@@ -95,16 +99,12 @@ impl Import<'_> {
         let bounded = edges.as_ref().map_or_else(|| source.compared_places.clone(), Edges::bounded_places);
         let overlap = Overlap::find(snapshot, source, &bounded, None, self.home).await?;
         let Some(edges) = edges else {
-            let lines = overlap.adopt(source, formula, |_, _| {}, self.home)?;
+            let lines = noted(overlap.adopt(source, formula, |_, _| {}, self.home)?);
             return repeats::without_guessed_ids(snapshot, source, formula.place, lines, self.home).await;
         };
         let ruling = edges.rule(&overlap, remembered, split_day)?;
         ruling.notes.iter().for_each(|note| self.note(note));
-        Ok(overlap.adopt(
-            source,
-            formula,
-            |meaning, pairing| edges.revise(&ruling, remembered, meaning, pairing),
-            self.home,
-        )?)
+        let revise = |meaning, pairing: &mut _| edges.revise(&ruling, remembered, meaning, pairing);
+        Ok(overlap.adopt(source, formula, revise, self.home)?.lines)
     }
 }

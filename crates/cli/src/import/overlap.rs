@@ -55,6 +55,30 @@ pub struct Twin {
     occurrence: u64,
 }
 
+pub struct Adopted {
+    pub lines: Run<Line>,
+    pub respelt: Respelt,
+}
+
+/// How many lines were paired although their reference or key is spelt differently, as 007 is from 7, and the first.
+#[derive(Default)]
+pub struct Respelt(Option<(u64, u64)>);
+
+impl Respelt {
+    fn add(&mut self, line: u64) {
+        self.0 = Some(self.0.map_or((1, line), |(count, first)| (count + 1, first.min(line))));
+    }
+
+    pub fn note(&self) -> Option<String> {
+        let (count, first) = self.0?;
+        Some(format!(
+            "Taken for stored rows whose references differ in spaces, accents or leading zeros: {}, starting with line \
+             {first}.",
+            crate::show::count(count, "line")
+        ))
+    }
+}
+
 impl Overlap {
     /// Fetches the rows that were written after `after`, and whose numbers and times at the `bounded` places lie within the file's.
     pub async fn find(
@@ -119,8 +143,8 @@ impl Overlap {
         formula: &IdFormula,
         revise: impl Fn(Fingerprint, &mut Pairing),
         dir: &Path,
-    ) -> io::Result<Run<Line>> {
-        let mut sorter = unreadable_lines(source, dir)?;
+    ) -> io::Result<Adopted> {
+        let (mut sorter, mut respelt) = (unreadable_lines(source, dir)?, Respelt::default());
         // A refund that stands above its gift and bears its reference would get the gift's id. It takes the id that the
         // gift's line has given up.
         let mut vacated = HashMap::new();
@@ -138,6 +162,10 @@ impl Overlap {
                 };
                 match twin {
                     Some(twin) => {
+                        let makes_id = |series| formula.nth(series, twin.occurrence) == twin.row[formula.place];
+                        if formula.has_reference() && !formula.series(reference, row).iter().any(makes_id) {
+                            respelt.add(line.number);
+                        }
                         if twin.occurrence != *occurrence && formula.has_reference() {
                             vacated.insert(formula.id(reference, row, twin.occurrence), row[formula.place].clone());
                         }
@@ -165,22 +193,23 @@ impl Overlap {
             }
             spool.push(&line)?;
         }
-        spool.end_run()
+        Ok(Adopted { lines: spool.end_run()?, respelt })
     }
 
     /// The same for lines with a `key` of their own, whose texts the table may spell in another way.
-    pub fn respell(&self, source: &Source, key: &[ColumnId], dir: &Path) -> io::Result<Run<Line>> {
-        let mut sorter = unreadable_lines(source, dir)?;
+    pub fn respell(&self, source: &Source, key: &[ColumnId], dir: &Path) -> io::Result<Adopted> {
+        let (mut sorter, mut respelt) = (unreadable_lines(source, dir)?, Respelt::default());
         self.for_each(|_, Equals { stored, mut lines }| {
             let mut free = BTreeSet::from_iter(stored.iter().map(|row| values_in(key, row)));
-            let rows = lines.iter_mut().filter_map(|line| line.row.as_mut().ok());
-            let unpaired = Vec::from_iter(rows.filter(|row| !free.remove(&values_in(key, row))));
-            for (row, spelling) in unpaired.into_iter().zip(free) {
+            let rows = lines.iter_mut().filter_map(|line| Some((line.number, line.row.as_mut().ok()?)));
+            let unpaired = Vec::from_iter(rows.filter(|(_, row)| !free.remove(&values_in(key, row))));
+            for ((number, row), spelling) in unpaired.into_iter().zip(free) {
+                respelt.add(number);
                 key.iter().zip(spelling).for_each(|(&column, value)| row[reader::place(column)] = value);
             }
             lines.into_iter().try_for_each(|line| sorter.push(line))
         })?;
-        sorter.into_run(dir)
+        Ok(Adopted { lines: sorter.into_run(dir)?, respelt })
     }
 }
 

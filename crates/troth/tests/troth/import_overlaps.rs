@@ -63,7 +63,10 @@ fn a_line_is_found_however_either_file_spelt_it() {
     site.write("savings", site.read("values").replace("bank", "savings"));
     expect_success(&import(&site, "savings", &["5,123,1,"], &[]), &["1 row imported"]);
     expect_success(&import(&site, "references", &["6,\"Gift  \",7,0042"], &[]), &["1 row imported"]);
-    expect_success(&import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &[]), &["1 row imported"]);
+    expect_success(
+        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &[]),
+        &["1 row imported", "zeros: 1 line, starting with line 2"],
+    );
 }
 
 #[test]
@@ -74,7 +77,10 @@ fn a_line_is_found_however_either_file_spelt_its_own_key() {
     site.up(&["--servers", "1", "--schema", "schema.sql"]);
     expect_success(&import(&site, "own", &["1,,25,\"ch_1  \"", "1,,25,7"], &[]), &[]);
     // A file that has both spellings means two keys.
-    expect_success(&import(&site, "own", &["1,,25,ch_1", "1,,25,007", "1,,25,7"], &[]), &["1 row imported"]);
+    expect_success(
+        &import(&site, "own", &["1,,25,ch_1", "1,,25,007", "1,,25,7"], &[]),
+        &["1 row imported", "with line 2"],
+    );
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([["007"], ["7"], ["ch_1  "]]));
 }
 
