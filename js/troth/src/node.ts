@@ -3,7 +3,7 @@ import { homedir } from "node:os";
 import { join } from "node:path";
 import { LocalEngine } from "./engine.js";
 import { fileStorage } from "./files.js";
-import { fetchTrusting } from "./node-tls.js";
+import { fetchTrusting } from "./node-fetch.js";
 import { type Options, Phone, parseNetwork } from "./phone.js";
 import { failingOnTrap, type Instance, loadGuarded, sharedInstance } from "./trap.js";
 
@@ -19,7 +19,7 @@ export async function connect(network: string | object, options: Options = {}): 
   const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
   const file: { tls_roots?: unknown } | null = parseNetwork(network);
   const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
-  const fetch = options.fetch ?? (roots.length > 0 ? fetchTrusting(roots) : undefined);
+  const fetch = options.fetch ?? fetchTrusting(roots);
   const storage = options.storage ?? fileStorage(home);
   return Phone.open(failingOnTrap(instance, new LocalEngine(instance, storage, fetch)), network, {
     ...options,

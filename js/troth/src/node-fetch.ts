@@ -1,0 +1,81 @@
+// Node's own `fetch` is not fit for hostile servers. A short reply can make it throw where nothing can catch, and it reads
+// interim responses without end. Nor can it be given certificate authorities. So calls go through `node:http` and `node:https`.
+
+import http from "node:http";
+import https from "node:https";
+import type { Socket } from "node:net";
+import { createSecureContext, rootCertificates } from "node:tls";
+
+/** What a reply may take apart from its body. It also covers the part of a body that waits to be read. */
+const FRAMING_BYTES_MAX = 512 << 10;
+/** So many bytes of a body earn one more of framing, since its chunks and TLS records each have some. */
+const BODY_BYTES_PER_FRAMING_BYTE = 16;
+/** An idle connection is closed before a server would close it. */
+const POOL = { keepAlive: true, timeout: 60_000 };
+/** Clients share these, so that a program which makes many does not keep connections open for each. */
+const PLAIN_AGENT = new http.Agent(POOL);
+const PUBLIC_AGENT = new https.Agent(POOL);
+
+/** Returns as much of `fetch` as a client uses. It trusts the public authorities and `roots`, which are in PEM. */
+export function fetchTrusting(roots: string[]): typeof fetch {
+  const trust = roots.length > 0 && {
+    secureContext: createSecureContext({ ca: [...rootCertificates, ...roots], minVersion: "TLSv1.3" }),
+  };
+  const secure = trust ? new https.Agent({ ...POOL, ...trust }) : PUBLIC_AGENT;
+  return (url, init = {}) =>
+    new Promise((resolve, reject) => {
+      const options = { method: init.method, signal: init.signal ?? undefined };
+      const request = /^https:/i.test(String(url))
+        ? https.request(String(url), { ...options, agent: secure })
+        : http.request(String(url), { ...options, agent: PLAIN_AGENT });
+      const noteBody = boundFraming(request);
+      request.on("response", (reply) => {
+        try {
+          resolve(toResponse(reply, noteBody));
+        } catch (error) {
+          // A `Response` with a body cannot have a status such as 204 or 999.
+          reject(error);
+          request.destroy();
+        }
+      });
+      // A reply that switches to another protocol ends with no other event.
+      request.on("close", () => reject(new Error("the connection was closed")));
+      request.on("error", reject).end(init.body);
+    });
+}
+
+/** Decodes nothing, whatever encoding the reply names. */
+function toResponse(reply: http.IncomingMessage, noteBody: (bytes: number) => void): Response {
+  const pieces: AsyncIterator<Uint8Array> = reply[Symbol.asyncIterator]();
+  const pull = async (stream: ReadableStreamDefaultController) => {
+    const { done, value } = await pieces.next();
+    if (done) return stream.close();
+    noteBody(value.length);
+    stream.enqueue(value);
+  };
+  const headers = Object.entries(reply.headers).map(([name, value]): [string, string] => [name, String(value)]);
+  return new Response(new ReadableStream({ pull }), { status: reply.statusCode, headers });
+}
+
+/** Ends `request` once its socket has read too much apart from the body. Returns what to call with each piece of that body. */
+function boundFraming(request: http.ClientRequest): (bytes: number) => void {
+  let framing = 0;
+  request.on("socket", (socket) => {
+    let counted = bytesRead(socket);
+    const count = () => {
+      framing += bytesRead(socket) - counted;
+      counted = bytesRead(socket);
+      if (framing > FRAMING_BYTES_MAX) request.destroy(new Error("its reply has too many bytes apart from its body"));
+    };
+    socket.on("data", count).on("session", count);
+    request.on("close", () => socket.off("data", count).off("session", count));
+  });
+  return (bytes) => {
+    framing = Math.max(0, framing - bytes - bytes / BODY_BYTES_PER_FRAMING_BYTE);
+  };
+}
+
+/** A TLS socket counts only what it has decrypted. The TCP handle under it, which is not public, also counts padding and tickets. */
+function bytesRead(socket: Socket & { _handle?: { _parent?: { bytesRead?: number } } }): number {
+  return socket._handle?._parent?.bytesRead ?? socket.bytesRead;
+}
