@@ -4,6 +4,7 @@ mod accepting;
 mod asking;
 mod backlog;
 mod crowd;
+mod framing;
 mod history;
 mod known_issues;
 mod late_writes;

@@ -4,6 +4,7 @@
 
 use super::{
     SetupError,
+    framing::{CountedBody, TooMuchFraming},
     hello::protocols_announcing,
     lingering::{self, Lingering},
     servers::Watcher,
@@ -13,10 +14,7 @@ use crate::{Call, Fault, Question};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{
-    Request, Response, Uri,
-    body::{Body, Incoming},
-};
+use hyper::{Request, Response, Uri, body::Body};
 use hyper_rustls::HttpsConnector;
 use hyper_util::{
     client::legacy,
@@ -88,13 +86,13 @@ impl HttpClient {
         Ok(Response::from_parts(head, body.to_bytes()))
     }
 
-    pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
+    pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<CountedBody>, Fault> {
         let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
             && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
         let response = self.pool.request(request);
         let response =
             if is_small_write { Lingering::new(response, lingering::TIME_MAX).await } else { response.await };
-        response.map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
+        response.map(CountedBody::of).map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
     }
 }
 
@@ -187,5 +185,7 @@ pub(super) fn unreachable(mut error: &(dyn Error + 'static)) -> Fault {
     while let Some(cause) = error.source() {
         error = cause;
     }
-    Fault::Unreachable(error.to_string())
+    let is_endless =
+        error.downcast_ref().and_then(io::Error::get_ref).is_some_and(|cause| cause.is::<TooMuchFraming>());
+    if is_endless { Fault::Endless } else { Fault::Unreachable(error.to_string()) }
 }

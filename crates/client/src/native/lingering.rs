@@ -4,6 +4,7 @@
 //! so would cost a new connection. An overloaded server refuses those, which makes the next writes late in turn. But all
 //! servers have a receipt at about the same time, so the call that lost only has to wait for a moment.
 
+use super::framing::CountedBody;
 use futures_util::FutureExt;
 use http_body_util::{BodyExt, Limited};
 use hyper_util::client::legacy::ResponseFuture;
@@ -43,7 +44,8 @@ impl Future for Lingering {
 impl Drop for Lingering {
     fn drop(&mut self) {
         let (Some(response), Ok(runtime)) = (self.response.take(), Handle::try_current()) else { return };
-        let read = async { Limited::new(response.await.ok()?.into_body(), BYTES_MAX).collect().await.ok() };
+        let read =
+            async { Limited::new(CountedBody::of(response.await.ok()?).into_body(), BYTES_MAX).collect().await.ok() };
         let time_max = self.time_max;
         runtime.spawn(async move { timeout(time_max, read).await });
     }

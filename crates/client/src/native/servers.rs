@@ -2,18 +2,14 @@
 
 use super::{
     ServerVersions, WIRE_VERSION_HEADER,
+    framing::CountedBody,
     http::{HttpClient, unreachable},
     sockets::{CALL_CONTEXT, CallContext},
 };
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{
-    Method, Request, StatusCode, Uri,
-    body::{Body, Incoming},
-    header::AUTHORIZATION,
-    http::response::Parts,
-};
+use hyper::{Method, Request, StatusCode, Uri, body::Body, header::AUTHORIZATION, http::response::Parts};
 use serde::Deserialize;
 use std::{
     fmt, mem,
@@ -97,7 +93,7 @@ struct Server {
 #[derive(Debug)]
 pub struct Arriving {
     head: Parts,
-    body: Incoming,
+    body: CountedBody,
     received: crate::Body,
     /// What has been taken from `body`, but did not fit.
     piece: Bytes,

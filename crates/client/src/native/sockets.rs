@@ -4,6 +4,7 @@
 //! have gone with the next data, and farewells. A watcher is told of each socket, so that a benchmark can count them.
 
 use super::{
+    framing::{Framing, READ_BYTES_MAX},
     resolver,
     servers::{Sighting, Watcher},
 };
@@ -31,6 +32,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
+    io::AsyncReadExt,
     net::{TcpSocket, TcpStream},
     time::timeout,
 };
@@ -75,6 +77,7 @@ pub(super) struct WatchedSocket {
     tcp: TokioIo<TcpStream>,
     is_tls: bool,
     writes: u32,
+    framing: Framing,
     _closing: ReportClosing,
 }
 
@@ -112,7 +115,13 @@ impl Service<Uri> for WatchedConnector {
             let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses));
             let tcp = note_if_slow(connecting, &is_slow).await??;
             closing.0.tell(Sighting::Connected);
-            Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })
+            Ok(WatchedSocket {
+                tcp: TokioIo::new(tcp),
+                is_tls,
+                writes: 0,
+                framing: Framing::default(),
+                _closing: closing,
+            })
         };
         connect.boxed()
     }
@@ -160,13 +169,16 @@ fn cork(_socket: SockRef, _is_on: bool) {
 
 impl Connection for WatchedSocket {
     fn connected(&self) -> Connected {
-        self.tcp.connected()
+        self.tcp.connected().extra(self.framing.clone())
     }
 }
 
 impl Read for WatchedSocket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_read(context, into)
+        let mut limited = TokioIo::new(self.tcp.inner_mut().take(READ_BYTES_MAX));
+        ready!(Pin::new(&mut limited).poll_read(context, into))?;
+        let bytes = READ_BYTES_MAX - limited.inner().limit();
+        Poll::Ready(self.framing.note_read(bytes))
     }
 }
 

@@ -1,0 +1,59 @@
+//! Replies whose bytes are mostly HTTP's own.
+
+use crate::{Fault, HttpClient};
+use bytes::Bytes;
+use hyper::Request;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpListener,
+};
+
+/// Makes so many calls on one connection, each of which gets `reply`. Returns the length of the last body.
+async fn call(times: usize, reply: String) -> Result<usize, Fault> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (reader, mut writer) = listener.accept().await?.0.into_split();
+        drop(listener);
+        let mut lines = BufReader::new(reader).lines();
+        while let Some(line) = lines.next_line().await? {
+            if line.is_empty() {
+                writer.write_all(reply.as_bytes()).await?;
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    let (client, mut length) = (HttpClient::new(&[]).unwrap(), 0);
+    for _ in 0..times {
+        length = client.fetch(Request::get(&url).body(Bytes::new())).await?.body().len();
+        tokio::task::yield_now().await;
+    }
+    Ok(length)
+}
+
+const CHUNKED: &str = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
+const INTERIM: &str = "HTTP/1.1 102 Processing\r\n\r\n";
+
+#[tokio::test]
+async fn megabytes_of_framing_end_a_call() {
+    let padded = |spaces| format!("1{}\r\na\r\n", " ".repeat(spaces));
+    for (start, chunks) in [
+        (INTERIM.repeat(100_000), padded(0)),
+        (String::new(), padded(2 << 20)),
+        (String::new(), padded(2000).repeat(1000)),
+    ] {
+        let ending = call(1, format!("{start}{CHUNKED}{chunks}0\r\n\r\n")).await;
+        assert!(matches!(ending, Err(Fault::Endless)), "{ending:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_framing_of_a_long_reply_or_of_many_is_no_fault() {
+    let chunks = format!("80\r\n{}\r\n", "a".repeat(0x80)).repeat(60_000);
+    assert_eq!(call(2, format!("{INTERIM}{CHUNKED}{chunks}0\r\n\r\n")).await.unwrap(), 0x80 * 60_000);
+    let plain = |length| {
+        format!("HTTP/1.1 200 OK\r\nx: {}\r\ncontent-length: {length}\r\n\r\n{}", "x".repeat(8000), "a".repeat(length))
+    };
+    assert_eq!(call(2, plain(8_000_000)).await.unwrap(), 8_000_000);
+    assert_eq!(call(200, plain(0)).await.unwrap(), 0);
+}
