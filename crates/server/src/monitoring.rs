@@ -4,7 +4,14 @@
 
 mod exposition;
 
-use axum::{Router, http::header::CONTENT_TYPE, routing::get, serve::Listener};
+use axum::{
+    Router,
+    http::header::{CACHE_CONTROL, CONTENT_TYPE},
+    middleware::map_response,
+    response::Response,
+    routing::get,
+    serve::Listener,
+};
 use std::{io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -45,7 +52,8 @@ impl Monitoring {
         let router = Router::new()
             .route("/metrics", get(metrics))
             .route("/livez", get(health::livez))
-            .route("/readyz", get(health::process_readyz));
+            .route("/readyz", get(health::process_readyz))
+            .layer(map_response(|response: Response| std::future::ready(([(CACHE_CONTROL, "no-store")], response))));
         runtime.spawn(serve(listener, router));
         Ok(Self { _runtime: runtime })
     }

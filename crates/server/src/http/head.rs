@@ -1,6 +1,9 @@
 //! The heads of HTTP/1.1 requests and responses. `httparse` does the parsing, and RFC 9112 gives the rules of framing.
 
-use axum::http::{HeaderValue, Method, StatusCode, Uri, header::CONTENT_LENGTH};
+use axum::http::{
+    HeaderValue, Method, StatusCode, Uri,
+    header::{CACHE_CONTROL, CONTENT_LENGTH},
+};
 use std::mem::MaybeUninit;
 
 use super::{bodies::UNCHARGED_BYTES_MAX, routing::Response};
@@ -115,6 +118,10 @@ pub fn encode(response: &Response, persistence: Persistence, body_start: &[u8]) 
     line(&[b"access-control-allow-origin: *"]);
     for (name, value) in headers {
         line(&[name.as_ref(), b": ", value.as_bytes()]);
+    }
+    // A cache may choose a lifetime for a response that states none, and would then hide that this server has stopped.
+    if headers.iter().all(|(name, _)| name != CACHE_CONTROL) {
+        line(&[b"cache-control: no-store"]);
     }
     // The router states the length itself, since it leaves out the body of its response to `HEAD`.
     if *status != StatusCode::NO_CONTENT && headers.iter().all(|(name, _)| name != CONTENT_LENGTH) {

@@ -10,12 +10,18 @@ use std::{
 
 const MONITORING: u16 = 75;
 
-/// The status and the body, from the port at this offset in the site's block.
-fn get(site: &Site, offset: u16, path: &str) -> Option<(u16, String)> {
+/// The whole reply, from the port at this offset in the site's block.
+fn reply(site: &Site, offset: u16, path: &str) -> Option<String> {
     let mut socket = TcpStream::connect(("127.0.0.1", site.ports.first() + offset)).ok()?;
     write!(socket, "GET {path} HTTP/1.1\r\nhost: troth\r\nconnection: close\r\n\r\n").ok()?;
     let mut reply = String::new();
     socket.read_to_string(&mut reply).ok()?;
+    Some(reply)
+}
+
+/// Its status and its body.
+fn get(site: &Site, offset: u16, path: &str) -> Option<(u16, String)> {
+    let reply = reply(site, offset, path)?;
     let (head, body) = reply.split_once("\r\n\r\n")?;
     Some((head[9..12].parse().unwrap(), body.into()))
 }
@@ -130,4 +136,15 @@ fn neither_a_taken_port_nor_idle_connections_do_harm() {
     site.serve_aloud(0);
     site.sql(&payment(1, 1, 7, 100)).expect("committed");
     assert!(site.read("said-0").contains("no metrics are served"));
+}
+
+/// A cache may otherwise choose a lifetime, and go on showing a server that has stopped as healthy.
+#[test]
+fn no_cache_may_keep_what_a_server_says_of_itself() {
+    let site = Site::openhand(1);
+    let public = ["/v1/status", "/livez", "/readyz", "/none"].map(|path| (0, path));
+    for (port, path) in public.into_iter().chain(["/metrics", "/livez", "/readyz"].map(|path| (MONITORING, path))) {
+        let reply = reply(&site, port, path).unwrap();
+        assert!(reply.contains("\r\ncache-control: no-store\r\n"), "{path}: {reply:.300}");
+    }
 }
