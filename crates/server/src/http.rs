@@ -61,6 +61,7 @@ use admission::{
     connection_table::{ConnectionCounts, ConnectionTable},
     fair_queue::{Class, Source},
     link_throttle::LinkThrottle,
+    packet_loss::Segments,
     start_throttle::StartThrottle,
 };
 use early_reading::{BeginReading, EarlyReading};
@@ -182,7 +183,7 @@ pub fn serve(
     let states = service.states.clone();
     let is_catching_up = move || states.is_catching_up_with_quorum();
     let status = service.status.clone();
-    let link_throttle = LinkThrottle::new(move || status.link_is_full());
+    let link_throttle = LinkThrottle::new(move || status.link_is_full()).confirmed_by(Segments::total);
     let status = service.status.clone();
     let listener = listener
         .with_throttle(StartThrottle::new(is_catching_up))

@@ -6,6 +6,7 @@ pub mod fair_queue;
 pub mod link_throttle;
 pub mod listener;
 pub mod newcomers;
+pub mod packet_loss;
 pub mod policy;
 pub mod pool;
 pub mod port;

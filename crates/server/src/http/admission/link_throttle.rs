@@ -6,12 +6,15 @@
 
 use std::time::Instant;
 
+use super::packet_loss::{PacketLoss, Segments};
 use super::policy::{
     LINK_FULL_STEPS_MIN, LINK_MEMORY, LINK_SHARE_GROWTH, LINK_SHARE_MIN, LINK_THROTTLE_STEP, THROTTLE_CONNECTIONS_MIN,
 };
 
 pub struct LinkThrottle {
     is_link_full: Box<dyn Fn() -> bool + Send + Sync>,
+    count_segments: Box<dyn Fn() -> Option<Segments> + Send + Sync>,
+    loss: PacketLoss,
     /// How often it has lately found the link full.
     full_steps: f64,
     was_full: bool,
@@ -27,6 +30,8 @@ impl LinkThrottle {
     pub fn new(is_link_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
             is_link_full: Box::new(is_link_full),
+            count_segments: Box::new(|| None),
+            loss: PacketLoss::default(),
             full_steps: 0.0,
             was_full: false,
             allowance: 1.0,
@@ -34,6 +39,11 @@ impl LinkThrottle {
             attempts: 0.0,
             stepped_at: Instant::now(),
         }
+    }
+
+    /// Has it believe that the link is full only while these counts, if there are any, show a loss of packets.
+    pub fn confirmed_by(self, count_segments: impl Fn() -> Option<Segments> + Send + Sync + 'static) -> Self {
+        Self { count_segments: Box::new(count_segments), ..self }
     }
 
     pub fn admitted(&self) -> f64 {
@@ -59,7 +69,9 @@ impl LinkThrottle {
         let least = (THROTTLE_CONNECTIONS_MIN / self.attempts).clamp(LINK_SHARE_MIN, 1.0);
         let seems_full = (self.is_link_full)();
         self.full_steps = self.full_steps * (-elapsed.div_duration_f64(LINK_MEMORY)).exp() + f64::from(seems_full);
-        let is_full = seems_full && self.full_steps >= LINK_FULL_STEPS_MIN;
+        let is_usual = self.full_steps < 1.0 && !self.is_active();
+        self.loss.observe((self.count_segments)(), elapsed, is_usual);
+        let is_full = seems_full && self.full_steps >= LINK_FULL_STEPS_MIN && !self.loss.is_as_usual();
         let allowance = match (std::mem::replace(&mut self.was_full, is_full), is_full) {
             (false, true) => self.allowance / 2.0,
             (true, true) => self.allowance,
@@ -74,6 +86,8 @@ impl LinkThrottle {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use parking_lot::Mutex;
+    use std::sync::Arc;
 
     /// Offers so many attempts a second for so many seconds. Returns how many a second it admits at the end.
     fn run(throttle: &mut LinkThrottle, is_full: bool, attempts: f64, seconds: f64) -> f64 {
@@ -87,6 +101,25 @@ mod tests {
             throttle.step(throttle.stepped_at + LINK_THROTTLE_STEP);
         }
         attempts * throttle.admitted()
+    }
+
+    #[test]
+    fn late_peers_hold_back_nobody_unless_more_packets_are_lost_than_usual() {
+        for usual in [0.0, 0.05] {
+            let (loss, total) = (Arc::new(Mutex::new(usual)), Mutex::new(Segments::default()));
+            let present = loss.clone();
+            let mut throttle = LinkThrottle::new(|| false).confirmed_by(move || {
+                let mut total = total.lock();
+                total.sent += 100.0;
+                total.retransmitted += 100.0 * *present.lock();
+                Some(*total)
+            });
+            run(&mut throttle, false, 200.0, 10.0);
+            assert_eq!(run(&mut throttle, true, 200.0, 10.0), 200.0);
+            *loss.lock() += 0.1;
+            assert!(run(&mut throttle, true, 200.0, 0.5) < 20.0);
+            assert!(run(&mut throttle, true, 200.0, 600.0) < 20.0, "a full link does not become the usual one");
+        }
     }
 
     #[test]

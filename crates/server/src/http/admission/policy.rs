@@ -96,6 +96,12 @@ pub const LINK_THROTTLE_STEP: Duration = Duration::from_millis(50);
 pub const LINK_FULL_STEPS_MIN: f64 = 3.0;
 pub const LINK_MEMORY: Duration = Duration::from_secs(3);
 
+/// A full link also loses packets. The share of segments that were lately sent again must be this far above the usual share.
+pub const LOSS_RISE_MIN: f64 = 0.02;
+/// A segment counts for about so long towards the recent share, and towards the usual one.
+pub const LOSS_MEMORY: Duration = Duration::from_secs(1);
+pub const USUAL_LOSS_MEMORY: Duration = Duration::from_secs(60);
+
 /// While the link has room, the share that it admits grows by this much in a second.
 pub const LINK_SHARE_GROWTH: f64 = 0.2;
 
@@ -121,7 +127,7 @@ pub const ACTIVE_BYTES: usize = 64 << 10;
 /// A connection that has been idle for longer is the first to be evicted.
 pub const THINK_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// A full table evicts the other idle connections only so quickly that replacing them all would take this long, which is
+/// A full table evicts its other connections only so quickly that replacing them all would take this long, which is
 /// about two visits. Further newcomers are refused, since each evicted visitor comes back and evicts another.
 pub const TURNOVER_TIME: Duration = Duration::from_secs(20);
 
