@@ -346,8 +346,12 @@ async fn submit(
     let is_stalled = api.service.status.lacks_quorum() && matches!(freshness, Freshness::Nonce(_));
     let receipt_wait = if is_stalled { Duration::ZERO } else { api.receipt_wait };
     let answer = async {
+        // The transaction stays pending, so its client loses little by asking again, and holds no place meanwhile.
+        let is_crowded_out = async { !is_stalled && !admission.slot.try_to_wait_for_receipt() };
         tokio::select! {
+            biased;
             settled = timeout_at(began + receipt_wait, settled) => settled.unwrap_or(Ok(()))?,
+            true = is_crowded_out => return Err(Refusal::Busy),
             () = api.service.readings.stall(freshness) => {}
         }
         api.answer(request, &admission).await

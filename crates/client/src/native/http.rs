@@ -4,6 +4,7 @@
 
 use super::{
     SetupError,
+    dialling::Dialling,
     framing::{CountedBody, TooMuchFraming},
     hello::protocols_announcing,
     lingering::{self, Lingering},
@@ -12,12 +13,12 @@ use super::{
 };
 use crate::{Call, Fault, Question};
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, Response, Uri, body::Body};
 use hyper_rustls::HttpsConnector;
 use hyper_util::{
-    client::legacy,
+    client::legacy::{self, connect::capture_connection},
     rt::{TokioExecutor, TokioTimer},
 };
 use rustls::{
@@ -44,6 +45,7 @@ use troth_model::{Reply, SignedTransaction};
 pub struct HttpClient {
     tls: Arc<ClientConfig>,
     pool: legacy::Client<Connector, Full<Bytes>>,
+    dialling: Arc<Dialling>,
 }
 
 impl HttpClient {
@@ -70,12 +72,13 @@ impl HttpClient {
     }
 
     fn with_config(tls: Arc<ClientConfig>, watcher: Watcher, idle_max: usize) -> Self {
-        let connector = Connector { tcp: WatchedConnector { watcher }, tls: tls.clone() };
+        let dialling = Arc::new(Dialling::new());
+        let connector = Connector { tcp: WatchedConnector { watcher }, tls: tls.clone(), dialling: dialling.clone() };
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(idle_max)
             .build(connector);
-        Self { tls, pool }
+        Self { tls, pool, dialling }
     }
 
     /// Makes one request and returns the whole response, whatever its status. Nothing in it is checked.
@@ -86,12 +89,20 @@ impl HttpClient {
         Ok(Response::from_parts(head, body.to_bytes()))
     }
 
-    pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<CountedBody>, Fault> {
+    pub(super) async fn request(&self, mut request: Request<Full<Bytes>>) -> Result<Response<CountedBody>, Fault> {
         let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
             && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
+        let permit = self.dialling.turn().await?;
+        let mut connection = capture_connection(&mut request);
+        let seek = async move {
+            // This also ends if the request fails without a connection.
+            connection.wait_for_connection_metadata().await;
+            drop(permit);
+        };
         let response = self.pool.request(request);
         let response =
-            if is_small_write { Lingering::new(response, lingering::TIME_MAX).await } else { response.await };
+            async { if is_small_write { Lingering::new(response, lingering::TIME_MAX).await } else { response.await } };
+        let (response, ()) = join(response, seek).await;
         response.map(CountedBody::of).map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
     }
 }
@@ -113,6 +124,7 @@ pub fn tls_provider() -> CryptoProvider {
 #[derive(Clone, Debug)]
 struct Connector {
     tcp: WatchedConnector,
+    dialling: Arc<Dialling>,
     tls: Arc<ClientConfig>,
 }
 
@@ -128,13 +140,16 @@ impl Service<Uri> for Connector {
     /// The pool goes on connecting after a request has found another connection. Without a time limit, a server that
     /// never finishes its handshakes could make the client hold any number of sockets.
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let mut tls = self.tls.clone();
+        let Self { tcp, mut tls, dialling } = self.clone();
         if let Ok(Some(nonce)) = CALL_CONTEXT.try_with(|call| call.nonce) {
             Arc::make_mut(&mut tls).alpn_protocols = protocols_announcing(nonce);
         }
-        let connecting = timeout(Call::TIME_MAX, HttpsConnector::from((self.tcp.clone(), tls)).call(uri));
-        Box::pin(async {
-            connecting.await?.map(Abrupt).map_err(|error| explain_handshake(&*error).map_or(error, Into::into))
+        let connect = async move { timeout(Call::TIME_MAX, HttpsConnector::from((tcp, tls)).call(uri)).await? };
+        Box::pin(async move {
+            match dialling.dial::<_, Self::Error>(connect).await {
+                Ok((stream, _counted)) => Ok(Abrupt { stream, _counted }),
+                Err(error) => Err(explain_handshake(&*error).map_or(error, Into::into)),
+            }
         })
     }
 }

@@ -83,7 +83,11 @@ pub(super) struct WatchedSocket {
 
 /// A connection that ends with a reset alone, which is one packet. An orderly close takes three and TLS's farewell
 /// another, and those are repeated if a full link drops them.
-pub(super) struct Abrupt(pub MaybeHttpsStream<WatchedSocket>);
+pub(super) struct Abrupt {
+    pub stream: MaybeHttpsStream<WatchedSocket>,
+    /// See [`super::dialling::Dialling::dial`].
+    pub _counted: Arc<()>,
+}
 
 /// Reports the closing also when the attempt to connect fails or is cancelled.
 struct ReportClosing(Watcher);
@@ -221,19 +225,19 @@ impl Write for WatchedSocket {
 
 impl Connection for Abrupt {
     fn connected(&self) -> Connected {
-        self.0.connected()
+        self.stream.connected()
     }
 }
 
 impl Read for Abrupt {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, into)
+        Pin::new(&mut self.stream).poll_read(context, into)
     }
 }
 
 impl Write for Abrupt {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -241,15 +245,15 @@ impl Write for Abrupt {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
+        self.stream.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     /// The socket is dropped next, which resets the connection.

@@ -56,7 +56,7 @@ pub enum Code {
     WrongMethod,
     /// The body is over the endpoint's limit.
     TooLarge,
-    /// The server has no room for the request now. A transaction that a mirror refuses so may still commit.
+    /// The server has no room for the request now. A transaction that is refused so may still commit.
     Busy,
     /// The server has not caught up since it started.
     CatchingUp,

@@ -88,6 +88,8 @@ struct State {
     lease: Lease,
     /// What the current request holds while it waits for the server, apart from its reply.
     waiting_bytes: usize,
+    /// Whether that is a write's receipt, or anything else that the server owes it.
+    waiting_for: WaitingFor,
     /// For a large reply that waits for its time reading.
     reply_lease: Option<Lease>,
     validator: Option<usize>,
@@ -127,10 +129,17 @@ impl ConnectionTable {
         self.open.fetch_add(1, Relaxed);
         let number = self.accepted.fetch_add(1, Relaxed);
         let evicted = Arc::new(Notify::new());
-        let mut lease = self.strangers.shard(number).lease(&evicted);
+        let mut lease = self.strangers.shard(number).lease(&evicted).before_admission();
         lease.renew(IDLE_BYTES, WaitingFor::Client);
         let deadline = Instant::now() + IDLE_TIME_MAX;
-        let state = State { lease, waiting_bytes: 0, reply_lease: None, validator: None, deadline };
+        let state = State {
+            lease,
+            waiting_bytes: 0,
+            waiting_for: WaitingFor::Server,
+            reply_lease: None,
+            validator: None,
+            deadline,
+        };
         Arc::new(Slot { table: self.clone(), number, evicted, state: state.into() })
     }
 
@@ -232,16 +241,27 @@ impl Slot {
     pub fn note_waiting(&self, received_bytes: usize) {
         let bytes = IDLE_BYTES + REQUEST_BYTES + received_bytes;
         let mut state = self.state.lock();
-        state.waiting_bytes = bytes;
+        (state.waiting_bytes, state.waiting_for) = (bytes, WaitingFor::Server);
         self.hold(&mut state, bytes, WaitingFor::Server);
+    }
+
+    /// Keeps the connection of a write open until its receipt comes. Returns false if too many writes wait already.
+    pub fn try_to_wait_for_receipt(&self) -> bool {
+        let state = &mut *self.state.lock();
+        let has_room = self.table.allocation(state.validator).shard(self.number).has_room_for_write();
+        if has_room {
+            state.waiting_for = WaitingFor::Receipt;
+            self.hold(state, state.waiting_bytes, state.waiting_for);
+        }
+        has_room
     }
 
     /// The request now holds its reply too, and may still have to wait for a time reading.
     pub fn note_proven(&self, reply_bytes: usize) {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         let bytes = state.waiting_bytes + reply_bytes;
         if bytes <= ACTIVE_BYTES {
-            self.hold(&mut state, bytes, WaitingFor::Server);
+            self.hold(state, bytes, state.waiting_for);
         } else {
             let lease = self.table.allocation(state.validator).messages.lease(&self.evicted);
             state.reply_lease.insert(lease).renew(reply_bytes, WaitingFor::Server);

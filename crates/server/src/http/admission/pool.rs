@@ -6,6 +6,9 @@
 //! Idle connections are the exception. Visitors think for similar times, so the longest idle is the one about to ask again,
 //! and evicting it would make every query need a handshake. One of a random age is evicted instead, unless one has been idle
 //! for so long that its visitor has probably left. The pool says when it [evicts visitors too quickly](Pool::is_churning).
+//!
+//! A write that waits for its receipt is not evicted at all. The one that has waited longest is the nearest to its end, so a
+//! crowd of retries could otherwise keep every write from ending.
 
 mod holders;
 
@@ -16,14 +19,20 @@ use tokio::{sync::Notify, time::Instant};
 use super::policy::{EVICTION_BURST, EVICTION_INTERVAL_MAX, THINK_TIME_MAX, TURNOVER_TIME};
 use holders::{HolderId, Holders};
 
+/// Writes that wait for receipts leave one part in so many of a nearly full pool to others.
+const UNPROTECTED_PARTS: usize = 2;
+/// While one part in so many is free, a newcomer evicts nobody, even once its request has come.
+const ROOMY_PARTS: usize = 8;
+
 /// What a holder is waiting for. Idle connections are evicted first, unless another kind holds half of the pool. So a
-/// flood of silent connections does not cut off a write that waits for its receipt, a flood of long polls does not cut off
+/// flood of silent connections does not cut off a query that waits for its turn, a flood of long polls does not cut off
 /// a newcomer, and neither takes all the room from visitors who are reading.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum WaitingFor {
     Client,
     Server,
     NextRequest,
+    Receipt,
 }
 
 pub struct Pool {
@@ -37,7 +46,7 @@ pub struct Pool {
 #[derive(Default)]
 struct Ledger {
     /// One for each kind of [`WaitingFor`].
-    kinds: [Kind; 3],
+    kinds: [Kind; 4],
     /// When the visitors that were evicted will have been made up for, at one in each interval.
     rested_at: Option<Instant>,
 }
@@ -51,6 +60,7 @@ struct Kind {
 struct Holder {
     amount: usize,
     renewed_at: Instant,
+    is_admitted: bool,
     evicted: Arc<Notify>,
 }
 
@@ -59,6 +69,7 @@ pub struct Lease {
     pool: Arc<Pool>,
     evicted: Arc<Notify>,
     entry: Option<(WaitingFor, HolderId)>,
+    is_admitted: bool,
 }
 
 impl Pool {
@@ -71,18 +82,39 @@ impl Pool {
         Arc::new(Self { capacity, holders_max, eviction_interval, ledger: Mutex::default() })
     }
 
-    /// Whether it has lately evicted too many idle connections that were likely to be used again.
+    /// Whether it has lately evicted too many connections whose clients will come back, and a newcomer could evict another.
     pub fn is_churning(&self, now: Instant) -> bool {
-        self.ledger.lock().rested_at.is_some_and(|at| at > now + EVICTION_BURST)
+        let ledger = self.ledger.lock();
+        ledger.rested_at.is_some_and(|at| at > now + EVICTION_BURST) && !self.has_part_free(ROOMY_PARTS, &ledger.kinds)
+    }
+
+    /// Whether one more holder may wait for a [receipt](WaitingFor::Receipt).
+    pub fn has_room_for_write(&self) -> bool {
+        let kinds = &self.ledger.lock().kinds;
+        self.has_part_free(ROOMY_PARTS, kinds)
+            || self.has_part_free(UNPROTECTED_PARTS, &kinds[WaitingFor::Receipt as usize..])
+    }
+
+    /// Whether these holders leave over one of so many `parts` of the pool.
+    fn has_part_free(&self, parts: usize, kinds: &[Kind]) -> bool {
+        let is_below =
+            |most: usize, used: fn(&Kind) -> usize| kinds.iter().map(used).sum::<usize>() < most - most / parts;
+        is_below(self.capacity, |kind| kind.total) && is_below(self.holders_max, |kind| kind.holders.count())
     }
 
     /// It holds nothing until it is renewed. `evicted` is notified if its connection must close.
     pub fn lease(self: &Arc<Self>, evicted: &Arc<Notify>) -> Lease {
-        Lease { pool: self.clone(), evicted: evicted.clone(), entry: None }
+        Lease { pool: self.clone(), evicted: evicted.clone(), entry: None, is_admitted: true }
     }
 }
 
 impl Lease {
+    /// For a connection that has sent nothing yet. Nothing limits how quickly those come, so their evictions are no churn.
+    pub fn before_admission(mut self) -> Self {
+        self.is_admitted = false;
+        self
+    }
+
     /// Holds `amount` from now on, and evicts others to make room for it. One that is alone may exceed the capacity.
     pub fn renew(&mut self, amount: usize, waiting_for: WaitingFor) {
         self.renew_at(Instant::now(), amount, waiting_for);
@@ -98,7 +130,8 @@ impl Lease {
         while let Some(victim) = ledger.take_victim(&self.pool, amount, now) {
             victim.evicted.notify_one();
         }
-        self.entry = Some(ledger.add(waiting_for, Holder { amount, renewed_at: now, evicted: self.evicted.clone() }));
+        let holder = Holder { amount, renewed_at: now, is_admitted: self.is_admitted, evicted: self.evicted.clone() };
+        self.entry = Some(ledger.add(waiting_for, holder));
     }
 
     pub fn is_from(&self, pool: &Arc<Pool>) -> bool {
@@ -135,40 +168,36 @@ impl Ledger {
     /// Returns `None` once `pool` has room for one more holder of `amount`.
     fn take_victim(&mut self, pool: &Pool, amount: usize, now: Instant) -> Option<Holder> {
         let counts = self.kinds.each_ref().map(|kind| kind.holders.count());
-        let [for_client, for_server, idle] = if counts.iter().sum::<usize>() >= pool.holders_max {
+        let [for_client, for_server, idle, _] = if counts.iter().sum::<usize>() >= pool.holders_max {
             counts
         } else if self.total() + amount > pool.capacity {
             self.kinds.each_ref().map(|kind| kind.total)
         } else {
             return None;
         };
-        if for_client >= for_server + idle {
-            self.kinds[WaitingFor::Client as usize].take_oldest()
+        let waiting_for = if for_client >= for_server + idle {
+            WaitingFor::Client
         } else if for_server >= for_client + idle {
-            self.kinds[WaitingFor::Server as usize].take_oldest()
+            WaitingFor::Server
         } else {
-            self.take_idle(pool, now)
-        }
-    }
-
-    fn take_idle(&mut self, pool: &Pool, now: Instant) -> Option<Holder> {
-        let idle = &mut self.kinds[WaitingFor::NextRequest as usize];
-        if now > idle.holders.get(idle.holders.oldest()?)?.renewed_at + THINK_TIME_MAX {
-            return idle.take_oldest();
+            WaitingFor::NextRequest
+        };
+        let kind = &mut self.kinds[waiting_for as usize];
+        let oldest = kind.holders.oldest()?;
+        let Holder { renewed_at, is_admitted, .. } = *kind.holders.get(oldest)?;
+        let is_abandoned = waiting_for != WaitingFor::Server && now > renewed_at + THINK_TIME_MAX;
+        if is_abandoned || !is_admitted {
+            return kind.take(oldest);
         }
         let debt = self.rested_at.map_or(Duration::ZERO, |at| at - now) + pool.eviction_interval;
         self.rested_at = Some(now + debt.min(2 * EVICTION_BURST));
-        idle.take(idle.holders.random()?)
+        kind.take(if waiting_for == WaitingFor::NextRequest { kind.holders.random()? } else { oldest })
     }
 }
 
 impl Kind {
     fn take(&mut self, id: HolderId) -> Option<Holder> {
         self.holders.remove(id).inspect(|holder| self.total -= holder.amount)
-    }
-
-    fn take_oldest(&mut self) -> Option<Holder> {
-        self.take(self.holders.oldest()?)
     }
 }
 
@@ -253,6 +282,48 @@ mod tests {
         assert!(!pool.is_churning(later));
         let _many = arrive(5000, later);
         assert!(pool.is_churning(later) && !pool.is_churning(later + EVICTION_BURST));
+    }
+
+    /// Each request takes 300 ms, and 1,000 fit. A client that is refused or evicted tries again, ten in each millisecond.
+    #[test]
+    fn a_crowd_of_retries_is_served_at_nearly_the_pace_that_the_pool_allows() {
+        for waiting_for in [Client, Server] {
+            let (pool, start) = (Pool::with_holders_max(usize::MAX, 1000), Instant::now());
+            let (mut waiting, mut served) = (Vec::new(), 0);
+            for ms in 0..3000 {
+                let now = start + Duration::from_millis(ms);
+                waiting.retain(|(lease, _)| !is_evicted(lease));
+                served += waiting.extract_if(.., |(_, began)| ms == *began + 300).count();
+                for _ in (0..10).take_while(|_| !pool.is_churning(now)) {
+                    let mut lease = pool.lease(&Arc::default());
+                    lease.renew_at(now, 1, waiting_for);
+                    waiting.push((lease, ms));
+                }
+            }
+            assert!(served > 7000, "{served}");
+        }
+    }
+
+    #[test]
+    fn writes_keep_their_places_until_their_receipts_but_cannot_take_all() {
+        let pool = Pool::new(100);
+        let writes = Vec::from_iter((0..100).filter(|_| pool.has_room_for_write()).map(|_| holding(&pool, 1, Receipt)));
+        let _floods = [Server, Client, NextRequest].map(|kind| [1; 100].map(|amount| holding(&pool, amount, kind)));
+        assert_eq!((writes.len(), writes.iter().position(is_evicted)), (88, None));
+        assert_eq!(pool.ledger.lock().total(), 100);
+
+        drop(writes);
+        let _visitors = [1; 100].map(|amount| holding(&pool, amount, NextRequest));
+        let writes = Vec::from_iter((0..100).filter(|_| pool.has_room_for_write()).map(|_| holding(&pool, 1, Receipt)));
+        assert_eq!(writes.len(), 50, "of a full pool they get half");
+    }
+
+    #[test]
+    fn silent_connections_that_evict_each_other_hold_back_no_newcomer() {
+        let (pool, now) = (Pool::with_holders_max(usize::MAX, 10), Instant::now());
+        let mut silent = Vec::from_iter((0..1000).map(|_| pool.lease(&Arc::default()).before_admission()));
+        silent.iter_mut().for_each(|lease| lease.renew_at(now, 1, Client));
+        assert!(!pool.is_churning(now));
     }
 
     #[test]
