@@ -30,6 +30,7 @@ pub mod work;
 pub use admit::{Inadmissible, Signer, Standings};
 pub use epochs::Transition;
 pub use harmless::is_harmless;
+pub use junk::InVain;
 pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
@@ -38,7 +39,6 @@ use crate::{State, loan::Meter};
 use admit::CANDIDATES_PER_THREAD_MIN;
 use ahead::{BATCH_TRANSACTIONS, ReadAhead};
 use claims::Balances;
-use junk::InVain;
 use quota::Ledger;
 use rayon::prelude::*;
 use std::{

@@ -13,28 +13,23 @@ pub use priority::Priority;
 pub use replica::{Outcome, Replica};
 
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
-use std::{
-    collections::BTreeMap,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
 use troth_database::{Checkpoint, Executed, Inadmissible, Standings, State};
-use troth_model::{EpochConfig, Header, Height, PublicKey, Timestamp, TransactionId};
+use troth_model::{EpochConfig, Header, Height, Timestamp, TransactionId};
 
 use crate::{
     Error, Position, Runtime, Service,
     block::Block,
     clock_check::ClockCheck,
     consensus::{Log, VoteTracker},
-    mempool::{Mempool, SCREENING_BLOCKS_MAX},
+    mempool::Mempool,
     ordering::{Delivery, Orderer},
     runtime::{Dilation, elapsed},
 };
 
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
 const BLOCKS_BEHIND_MAX: u64 = 256;
-/// A transaction whose signature was being checked as its key was revoked joins the mempool within so many blocks.
-const REVOKED_BLOCKS: u64 = 2 * SCREENING_BLOCKS_MAX;
 const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 /// After a longer silence between two new final blocks, this server was cut off or the chain stood still.
 const TIP_GAP_MAX: Duration = Duration::from_secs(2);
@@ -80,8 +75,6 @@ pub struct Executor {
     /// Whether it started from a snapshot, and has not caught up since.
     pub is_after_snapshot: bool,
     pub priority: Priority,
-    /// The keys that were revoked lately, and when.
-    pub revoked: BTreeMap<PublicKey, Height>,
 }
 
 impl Executor {
@@ -184,8 +177,9 @@ impl Executor {
             }
         }
         self.service.states.note_executed(self.replica.header(), self.replica.state());
-        self.mempool.note_executed(height);
+        self.mempool.note_executed(height, !executed.revoked.is_empty());
         self.evict(&executed, block.head().time)?;
+        self.orderer.note_executed(block.head());
         self.service.feed.push(block);
         self.hand_over(included).await;
         Ok(())
@@ -214,22 +208,23 @@ impl Executor {
     }
 
     /// Empties the mempool of what a revoked or barred key, or a member without quota has signed, which would be logged in vain.
-    fn evict(&mut self, Executed { state, revoked, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
-        self.revoked.retain(|_, height| height.0 + REVOKED_BLOCKS > state.height().0);
-        self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
+    /// It also takes out the announcements of a server whose key has become a member's, since they are in the wrong lane.
+    fn evict(&self, Executed { state, revoked, work, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
         let standings = Standings::default();
         for signer in self.mempool.signers() {
-            let is_shut_out = state.is_shut_out(signer.member, time)? || state.shuts_out_barred_keys(signer, time)?;
-            if !is_shut_out && self.revoked.is_empty() {
+            let is_doubtful = signer.is_server() && !work.is_empty()
+                || state.is_shut_out(signer.member, time)?
+                || state.shuts_out_barred_keys(signer, time)?;
+            if !is_doubtful && revoked.is_empty() {
                 continue;
             }
             for transaction in self.mempool.held_for(signer) {
-                if self.revoked.contains_key(&transaction.signer())
-                    || is_shut_out
-                        && matches!(
-                            state.admits_knowing(&standings, &transaction, time)?,
-                            Err(Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred)
-                        )
+                if revoked.contains(&transaction.signer())
+                    || is_doubtful
+                        && match state.admits_knowing(&standings, &transaction, time)? {
+                            Ok(present) => present != signer,
+                            Err(why) => matches!(why, Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred),
+                        }
                 {
                     self.mempool.evict(transaction.id());
                     // Its client then asks again at once, and is told why.

@@ -59,8 +59,8 @@ struct Queue {
     signed_twice: BTreeSet<Signer>,
     final_time: Timestamp,
     executed: Height,
-    /// The newest block that has left `ordered`.
-    forgotten: Height,
+    /// The newest block that has left `ordered`, or has revoked a key. A verdict from before it is outdated.
+    outdating: Height,
     arrived: u64,
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
@@ -138,10 +138,12 @@ impl Mempool {
     }
 
     /// The caller has checked its signature, and has screened it against the state at `height` or a later one. Returns `None`
-    /// if that is so long ago that this server may have forgotten its inclusion, or the revocation of its key.
+    /// if that is so long ago that this server may have forgotten its inclusion, or if a key has been revoked since.
     pub fn add_screened(&self, signer: Signer, transaction: &SignedTransaction, height: Height) -> Option<Added> {
         let queue = &mut *self.0.lock();
-        let is_recent = height >= queue.forgotten && queue.executed.0 <= height.0 + SCREENING_BLOCKS_MAX;
+        // Any block may have given a server's key to a member.
+        let blocks_max = if signer.is_server() { 0 } else { SCREENING_BLOCKS_MAX };
+        let is_recent = height >= queue.outdating && queue.executed.0 <= height.0 + blocks_max;
         is_recent.then(|| queue.add(signer, transaction))
     }
 
@@ -321,11 +323,12 @@ impl Mempool {
 
     /// Forgets older blocks, whose receipts keep their transactions out from now on. A server that lags must remember all
     /// that it has yet to execute, or a stranger could replay those transactions to it, and have it order them again.
-    pub fn note_executed(&self, height: Height) {
+    pub fn note_executed(&self, height: Height, has_revoked: bool) {
         let queue = &mut *self.0.lock();
         let kept = queue.ordered.partition_point(|(other, _)| *other > height) + EXECUTED_BLOCKS_REMEMBERED;
         queue.executed = height;
-        queue.forgotten = queue.ordered.get(kept).map_or(queue.forgotten, |(newest, _)| *newest);
+        let outdating = if has_revoked { Some(height) } else { queue.ordered.get(kept).map(|(newest, _)| *newest) };
+        queue.outdating = queue.outdating.max(outdating.unwrap_or_default());
         queue.ordered.truncate(kept);
     }
 

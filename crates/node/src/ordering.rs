@@ -41,7 +41,7 @@ use troth_model::{Announcement, Hash, Height, SignedTransaction, Signer, Timesta
 use crate::{
     Limits,
     block::{Block, Boundary, Head, Slot},
-    mempool::Mempool,
+    mempool::{Mempool, SCREENING_BLOCKS_MAX},
 };
 use suspensions::Suspensions;
 
@@ -49,7 +49,7 @@ use suspensions::Suspensions;
 const UNDELIVERED_BLOCKS_MAX: u64 = 16;
 /// Nor does one whose execution is further behind. What it holds may be of members that are out of quota, or keys that are
 /// revoked, and would by then count as its junk.
-const UNEXECUTED_BLOCKS_MAX: u64 = GRACE_BLOCKS - 8;
+const UNEXECUTED_BLOCKS_MAX: u64 = GRACE_BLOCKS - SCREENING_BLOCKS_MAX - 1;
 /// Nor, under back-pressure, does one that a quorum has left so far behind. It cannot know what was ordered lately.
 const LAG_MAX: Duration = Duration::from_secs(1);
 /// The log cannot be trimmed above the highest certificate. The chain pauses once that part of it has this many blocks, which
@@ -108,6 +108,8 @@ struct Shared {
     executed: AtomicU64,
     /// The date of that block, or 0 before the first.
     executed_time: AtomicU64,
+    /// The newest block with transactions that came before one of this server's own. See [`suspensions`].
+    must_execute: AtomicU64,
     logged_view: AtomicU64,
     logged_height: AtomicU64,
     uncertified_max: u64,
@@ -144,6 +146,7 @@ impl Orderer {
             delivered: saved.0.into(),
             executed: saved.0.into(),
             executed_time: 0.into(),
+            must_execute: 0.into(),
             logged_view: 0.into(),
             logged_height: 0.into(),
             uncertified_max: UNCERTIFIED_BLOCKS_MAX.min(UNCERTIFIED_FILES_MAX * limits.blocks_per_file.get()),
@@ -204,6 +207,9 @@ impl Orderer {
         transactions.truncate(validity::count_affordable(self.0.terms.rules, &transactions));
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
         transactions.retain(|transaction| transaction.id().expiry >= time);
+        if !transactions.is_empty() {
+            self.0.must_execute.fetch_max(parent.last_filled_for_child()[1].0, Ordering::Relaxed);
+        }
         let head = Head {
             epoch: parent.head().epoch,
             view: slot.round.view().get(),
@@ -234,6 +240,7 @@ impl Orderer {
         let lag = parent.head().time.since(Timestamp(self.0.executed_time.load(Ordering::Relaxed)));
         let [certified, _] = parent.last_filled_for_child();
         parent.head().height.0 > executed + UNEXECUTED_BLOCKS_MAX
+            || self.0.must_execute.load(Ordering::Relaxed) > executed
             || self.0.back_pressure.is_on() && certified.0 > executed && lag > LAG_MAX
     }
 
@@ -290,12 +297,20 @@ impl Orderer {
     /// Learns what members' transactions cost, and whether the block's leader has ordered junk.
     pub fn observe(&self, block: &Block, executed: &Executed) {
         let Head { leader, time, height, .. } = *block.head();
-        self.0.suspensions.lock().observe(leader, time, executed.in_vain.junk_bytes);
+        let mut suspensions = self.0.suspensions.lock();
+        let is_empty = block.transactions().is_empty();
+        let junk_bytes = if is_empty { 0 } else { suspensions.blame(leader, height, &executed.in_vain) };
+        suspensions.observe(leader, time, junk_bytes);
+        drop(suspensions);
         self.0.back_pressure.observe(height, leader, time, &executed.work);
         let mut shares = self.0.shares.lock();
         shares.note_back_pressure(self.0.back_pressure.is_on());
         shares.observe_bytes(&executed.work, &executed.included_bytes, &executed.in_vain.unfitted_bytes);
         shares.observe(&executed.work, &executed.least_work);
+    }
+
+    /// Call it once the mempool is rid of what the block has made inadmissible.
+    pub fn note_executed(&self, &Head { time, height, .. }: &Head) {
         self.0.executed_time.store(time.0, Ordering::Relaxed);
         self.0.executed.store(height.0, Ordering::Release);
     }

@@ -358,7 +358,6 @@ impl EpochRun {
             dilation: seat.dilation.clone(),
             stuck: None,
             priority: Priority::default(),
-            revoked: Default::default(),
         };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());

@@ -3,6 +3,9 @@
 //! A member must not be able to make an honest leader look faulty. So three kinds of transaction that get no receipt are not
 //! junk: one that did not fit because others cost more than they seemed to, one whose key was revoked while it may have
 //! waited in the leader's mempool, and one whose member or key ran out of quota, or whose key expired, meanwhile.
+//!
+//! The rules make nobody pay for what is left out because a key went from one role to another, or because a proposal lowered a
+//! quota. So junk comes with the height of the last such change, and voters excuse a leader that could not know of it.
 
 use super::{
     Failure, Inadmissible, Signer, keys,
@@ -11,9 +14,12 @@ use super::{
     tables::Tables,
 };
 use crate::State;
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+};
 use troth_model::{
-    Announcement, Cell, ColumnId, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, Version, row,
+    Announcement, Cell, ColumnId, Height, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, Version, row,
     system::{self, headers},
 };
 use troth_trie::StoreError;
@@ -22,6 +28,8 @@ use troth_trie::StoreError;
 #[derive(Default)]
 pub struct InVain {
     pub junk_bytes: usize,
+    /// The newest recent block that may have turned admissible transactions into this junk. No state depends on it.
+    pub invalidated_at: Option<Height>,
     /// By member, those that did not fit and are not junk.
     pub unfitted_bytes: BTreeMap<i64, usize>,
 }
@@ -65,19 +73,19 @@ pub(super) fn charge(
             _ => in_vain.junk_bytes += candidate.bytes().len(),
         }
     }
+    if in_vain.junk_bytes > 0 {
+        // Every signer counts. An announcement that has become a member's can push that member's others beyond the allowance.
+        for key in BTreeSet::from_iter(candidates.iter().map(SignedTransaction::signer)) {
+            in_vain.invalidated_at = in_vain.invalidated_at.max(parent.role_or_quota_changed_at(&key)?);
+        }
+    }
     Ok(in_vain)
 }
 
 impl State {
     /// Whether `key` is a member's or a server's, or was until it was revoked.
     pub fn has_granted(&self, key: &PublicKey) -> Result<bool, StoreError> {
-        let mut tables = Tables::new(self);
-        tables.begin(Version::default(), u64::MAX);
-        match keys::find_revoked(&mut tables, key) {
-            Ok(Some(_)) => Ok(true),
-            Err(Failure::Store(error)) => Err(error),
-            _ => Ok(self.signer(key)?.is_some() || self.has_been_server(key)?),
-        }
+        Ok(self.revoked_row(key)?.is_some() || self.signer(key)?.is_some() || self.has_been_server(key)?)
     }
 
     /// Who answers for what `key` has signed, in a next block that is dated `time`. A revocation does not end that at once.
@@ -91,13 +99,7 @@ impl State {
     /// Whom `key` spoke for, if it was revoked so lately that an honest leader may still order what it signed, in the next
     /// block and at `time`.
     fn lately_revoked(&self, key: &PublicKey, time: Timestamp) -> Result<Option<Signer>, StoreError> {
-        let mut tables = Tables::new(self);
-        tables.begin(Version::default(), u64::MAX);
-        let revoked = match keys::find_revoked(&mut tables, key) {
-            Ok(Some(revoked)) => revoked,
-            Err(Failure::Store(error)) => return Err(error),
-            _ => return Ok(None),
-        };
+        let Some(revoked) = self.revoked_row(key)? else { return Ok(None) };
         let height = Version(self.integer(system::keys::TABLE, &revoked, ColumnId::UNTIL)?).height();
         // The newest header is not in the table yet.
         let revoked_at = match self.find(headers::TABLE, &[Cell::Null, Cell::Null, Cell::Int(height.0 as i64)])? {
@@ -108,6 +110,35 @@ impl State {
             self.height().next().0 > height.0 + GRACE_BLOCKS || time > revoked_at.after(Transaction::LIFE_MAX);
         let cells = row::decode(&self.catalogue().tables()[usize::from(system::keys::TABLE.0)], &revoked)?;
         Ok(Signer::from_row(&cells).filter(|_| !is_late))
+    }
+
+    /// The newest block within the grace that granted or revoked `key` although it is a server's, or set its member's quota.
+    fn role_or_quota_changed_at(&self, key: &PublicKey) -> Result<Option<Height>, StoreError> {
+        let (row, column) = match self.find(system::keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? {
+            Some(row) => (Some(row), ColumnId::SINCE),
+            None => (self.revoked_row(key)?, ColumnId::UNTIL),
+        };
+        let (Some(row), Some(ids)) = (row, self.0.schema.governance) else { return Ok(None) };
+        let member = self.integer(system::keys::TABLE, &row, system::keys::MEMBER)?;
+        let mut version = match self.find(ids.members, &[Cell::Null, Cell::Null, Cell::Int(member)])? {
+            Some(member) => self.integer(ids.members, &member, ColumnId::SINCE)?,
+            None => 0,
+        };
+        if self.has_been_server(key)? {
+            version = version.max(self.integer(system::keys::TABLE, &row, column)?);
+        }
+        let height = Version(version).height();
+        Ok((version > 0 && self.height().next().0 <= height.0 + GRACE_BLOCKS).then_some(height))
+    }
+
+    fn revoked_row(&self, key: &PublicKey) -> Result<Option<Arc<[u8]>>, StoreError> {
+        let mut tables = Tables::new(self);
+        tables.begin(Version::default(), u64::MAX);
+        // With no limit on work, only the store can fail.
+        match keys::find_revoked(&mut tables, key) {
+            Err(Failure::Store(error)) => Err(error),
+            found => Ok(found.unwrap_or_default()),
+        }
     }
 
     fn integer(&self, table: TableId, bytes: &[u8], column: ColumnId) -> Result<i64, StoreError> {

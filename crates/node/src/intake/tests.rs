@@ -55,7 +55,7 @@ impl Fixture {
         self.state = executed.state;
         self.database.finalize(&self.state, &self.header);
         self.service.states.note_executed(&self.header, &self.state);
-        self.service.intake.mempool.note_executed(height);
+        self.service.intake.mempool.note_executed(height, !executed.revoked.is_empty());
     }
 }
 
@@ -69,10 +69,21 @@ fn a_slow_signature_check_lets_in_nothing_of_a_key_that_was_revoked_meanwhile() 
     let verdicts = slow.each_ref().map(|one| server.service.intake.screen(one).unwrap().unwrap());
 
     server.execute(&[server.sign(&server.member, 2, vec![Statement::Revoke { key: staff.public() }])]);
-    (0..64).for_each(|_| server.execute(&[]));
     let [revoked, good] = [0, 1].map(|n| server.service.intake.hold(verdicts[n], &slow[n]));
     assert!(matches!(revoked, Err(Refusal::Inadmissible(Inadmissible::UnknownKey))), "{revoked:?}");
     assert_eq!((good.unwrap(), server.service.intake.pending()), (Added::New, 1));
+}
+
+#[test]
+fn a_members_verdict_lasts_for_some_blocks_and_a_servers_for_none() {
+    let server = Signer::of_server(&SecretKey::from_seed([1; 32]).public());
+    for (signer, blocks) in [(crate::mempool::tests::member(0), crate::mempool::SCREENING_BLOCKS_MAX), (server, 0)] {
+        let mempool = Mempool::new(1 << 20, usize::MAX);
+        for (height, added) in [(blocks, Some(Added::New)), (blocks + 1, None)] {
+            mempool.note_executed(Height(height), false);
+            assert_eq!(mempool.add_screened(signer, &transaction(height), Height(0)), added);
+        }
+    }
 }
 
 #[test]

@@ -3,13 +3,17 @@
 //! A vote reads no state, so it cannot tell junk. The executor can, a moment later. A leader whose blocks have held too much
 //! is *suspended*: only its empty blocks get a first vote. Servers need not agree on that, since a vote may always be
 //! withheld, and a block that a quorum has voted for is fetched and judged like any other.
+//!
+//! A leader proposes before it has executed the newest blocks, and one of those may turn what it holds into junk. So its first
+//! block with transactions after such a change is excused. An honest leader has executed the change before it fills another.
 
 use std::{collections::BTreeMap, time::Duration};
-use troth_model::Timestamp;
+use troth_database::InVain;
+use troth_model::{Height, Timestamp};
 
 /// So in the long run a leader can order 1,000 bytes of junk a second.
 const DEBT_PER_BYTE: Duration = Duration::from_millis(1);
-/// A leader is suspended while its debt is greater. An honest one orders no junk, except by a rare race.
+/// A leader is suspended while its debt is greater.
 const DEBT_MAX: Duration = Duration::from_secs(64);
 
 #[derive(Default)]
@@ -18,9 +22,17 @@ pub struct Suspensions {
     now: Timestamp,
     /// By leader, the date at which its debt will have run out.
     debt_ends: BTreeMap<u16, Timestamp>,
+    /// By leader, its last block with transactions.
+    last_filled: BTreeMap<u16, Height>,
 }
 
 impl Suspensions {
+    /// Takes each final block with transactions, and returns the bytes of junk for which its leader is to blame.
+    pub fn blame(&mut self, leader: u16, height: Height, in_vain: &InVain) -> usize {
+        let previous = self.last_filled.insert(leader, height).unwrap_or_default();
+        if in_vain.invalidated_at >= Some(previous) { 0 } else { in_vain.junk_bytes }
+    }
+
     /// Takes each final block, once it has been executed.
     pub fn observe(&mut self, leader: u16, time: Timestamp, junk_bytes: usize) {
         self.now = time;
@@ -53,4 +65,16 @@ fn a_leader_that_orders_all_the_junk_it_can_averages_a_thousand_bytes_a_second()
         total += junk;
     }
     assert!((1000 * day_s..1000 * day_s + 64_000 + (4 << 20)).contains(&total), "{total}");
+}
+
+#[test]
+fn one_change_excuses_one_block_of_each_leader() {
+    let mut suspensions = Suspensions::default();
+    let mut blame = |leader, height, changed: Option<u64>| {
+        let in_vain = InVain { junk_bytes: 9, invalidated_at: changed.map(Height), ..InVain::default() };
+        suspensions.blame(leader, Height(height), &in_vain)
+    };
+    assert_eq!([blame(0, 4, None), blame(1, 5, None)], [9, 9]);
+    assert_eq!([blame(0, 8, Some(5)), blame(1, 9, Some(5))], [0, 0]);
+    assert_eq!([blame(0, 12, Some(5)), blame(1, 13, Some(5))], [9, 9]);
 }

@@ -71,6 +71,12 @@ impl Fixture {
         let _ = self.orderer.report(Update::Block(self.branch[height].clone(), Exact::handle().0));
     }
 
+    /// This server is among the quorum that has executed the block.
+    fn certify(&self, height: usize) {
+        self.orderer.note_executed(self.branch[height].inner().head());
+        self.certified.raise(Height(height as u64));
+    }
+
     /// Of a child of the first block.
     fn flaw(&self, body: &[SignedTransaction], alter: fn(&mut Head)) -> Option<Flaw> {
         let mut head = Head { height: Height(1), time: Timestamp(1), ..Head::first(&founding()) };
@@ -132,7 +138,7 @@ fn a_third_block_with_transactions_waits_for_the_first_to_be_certified_and_an_em
     let gets_vote = |block: &Digested<Block>| voter.orderer.wait_for_window(block.inner()).now_or_never().is_some();
     assert!(leader.branch.iter().all(gets_vote));
 
-    leader.certified.raise(Height(1));
+    leader.certify(1);
     assert_eq!(leader.lead(&[]), three);
     assert!(!gets_vote(&leader.branch[6]));
     voter.certified.raise(Height(1));
@@ -205,7 +211,7 @@ fn a_server_that_lags_takes_no_replay_of_what_it_has_yet_to_execute() {
     let mempool = Fixture::new().mempool;
     let replay = |height| mempool.add(member(0), &transaction(SOON + height));
     (1..=60).for_each(|height| mempool.note_final(Height(height), &[transaction(SOON + height)]));
-    mempool.note_executed(Height(10));
+    mempool.note_executed(Height(10), false);
     assert!((8..=60).all(|height| replay(height) == Added::AlreadyHeld));
     assert_eq!(replay(1), Added::New);
 }
@@ -219,6 +225,19 @@ fn a_leader_whose_execution_is_far_behind_proposes_only_empty_blocks() {
     assert_eq!(leader.lead(std::slice::from_ref(&one)), []);
     leader.orderer.0.executed.store(GRACE_BLOCKS / 2, Ordering::Release);
     assert_eq!(leader.lead(&[]), [one]);
+}
+
+/// Voters excuse only its first block after a change that it has not executed.
+#[test]
+fn a_leader_fills_no_block_until_it_has_executed_all_before_its_last() {
+    let mut leader = Fixture::new();
+    let [one, two, three] = some();
+    leader.lead(&[one]);
+    leader.lead(&[two]);
+    leader.certified.raise(Height(2));
+    assert_eq!(leader.lead(std::slice::from_ref(&three)), []);
+    leader.orderer.note_executed(leader.branch[1].inner().head());
+    assert_eq!(leader.lead(&[]), [three]);
 }
 
 #[test]
@@ -280,7 +299,7 @@ fn a_throttled_members_small_writes_hold_back_its_staffs_largest_for_only_some_s
         let small = transaction(SOON + height as u64);
         let block = leader.lead(std::slice::from_ref(&small));
         leader.finalize(height);
-        leader.certified.raise(Height(height as u64));
+        leader.certify(height);
         let included = [(0, small.bytes().len())].into();
         leader.orderer.0.shares.lock().observe_bytes(&BTreeMap::new(), &included, &BTreeMap::new());
         assert!(block.contains(&small));

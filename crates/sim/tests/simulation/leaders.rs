@@ -6,7 +6,7 @@ use troth_model::Height;
 use troth_sim::{Load, Misbehaviour, Simulation};
 
 /// The leaders that the servers name in warnings with these `words`, while `story` runs.
-fn leaders_named(words: &str, story: impl FnOnce()) -> BTreeSet<usize> {
+pub fn leaders_named(words: &str, story: impl FnOnce()) -> BTreeSet<usize> {
     let log = tempfile::NamedTempFile::new().unwrap();
     let subscriber = tracing_subscriber::fmt().with_env_filter("troth_node=warn").with_ansi(false);
     tracing::subscriber::with_default(subscriber.with_writer(Arc::new(log.reopen().unwrap())).finish(), story);

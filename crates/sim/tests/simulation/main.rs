@@ -6,6 +6,7 @@ mod clocks;
 mod epochs;
 mod gate;
 mod gossip;
+mod hostile_member;
 mod known_issues;
 mod leaders;
 mod load;

@@ -3,6 +3,7 @@
 mod approvals;
 mod job_recovery;
 mod jobs;
+mod junk;
 mod labels;
 mod members;
 mod replanning;
