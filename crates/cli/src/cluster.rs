@@ -273,10 +273,11 @@ impl Contents {
         members: usize,
         interrupt: &'a Interrupt,
     ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
-        show::note(&self.quotas.describe(members)?);
+        show::note(&self.quotas.describe(members, catalogue)?);
+        let default = quotas::default_quota(catalogue);
         let sources = load::open(&self.load, &self.mapping, &self.options, catalogue)?;
         Ok(move |genesis: &mut StateBuilder| {
-            genesis.add_quotas(|member| self.quotas.of(member))?;
+            genesis.add_quotas(|member| self.quotas.of(member, default))?;
             let progress = load::progress_bar(&sources);
             load::pour_all(sources, genesis, &progress, interrupt)?;
             load::follow(genesis, &progress);

@@ -31,7 +31,7 @@ pub use admit::{Inadmissible, Signer, Standings};
 pub use epochs::Transition;
 pub use harmless::is_harmless;
 pub use junk::InVain;
-pub use quota::GRACE_BLOCKS;
+pub use quota::{GRACE_BLOCKS, most_memory_for};
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 

@@ -98,7 +98,7 @@ fn fixed_bytes_per_row(schema_sql: &str, name: &str, group: &[Entry]) -> f64 {
     );
     assert!(heap_bytes <= counted_bytes + counted_bytes / 8, "{name}: the budget counts too little");
     let (charged, disk_bytes) = (state.used_quota(0).unwrap(), file_bytes() - file_before);
-    let most = state.most_memory_for(charged);
+    let most = troth_database::most_memory_for(state.catalogue(), charged);
     println!(
         "{name}: {charged} bytes of quota took {fixed_bytes} of at most {most} in memory, and {disk_bytes} on disk"
     );

@@ -1,7 +1,7 @@
 //! Warns at a start if one member's quota could fill this server, or a state sync could. `docs/quotas.md` explains the figures.
 
 use std::path::Path;
-use troth_database::{Database, MemoryBudget, Quota, State, StoreError};
+use troth_database::{Database, MemoryBudget, Quota, State, StoreError, most_memory_for};
 use troth_trie::DiskStore;
 
 use super::folder::{DATA, STATE};
@@ -28,7 +28,7 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
             let [quota, needed, present] = [quota.bytes, needed, present].map(|bytes| bytes / MB);
             tracing::warn!(
                 "member {member} alone could fill this server: at worst its quota of {quota} MB needs {needed} MB of {what}, \
-                 and there are {present} MB; see docs/quotas.md"
+                 and there are {present} MB; add room, or lower the quota by a proposal, as docs/quotas.md says"
             );
         }
     };
@@ -39,7 +39,7 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
             disk.f_bavail.saturating_mul(disk.f_frsize),
         );
     }
-    let crowns_bytes = database.usage().fixed_bytes.saturating_add(state.most_memory_for(bytes));
+    let crowns_bytes = database.usage().fixed_bytes.saturating_add(most_memory_for(state.catalogue(), bytes));
     lack("memory", crowns_bytes.saturating_mul(MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE), limits.memory_bytes);
     Ok(())
 }

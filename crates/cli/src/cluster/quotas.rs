@@ -1,22 +1,31 @@
 //! The storage quotas of a founding.
+//!
+//! Every party must work out the same genesis, so the defaults follow from the schema alone, and never from this machine.
 
 use anyhow::{Context, Result, ensure};
 use std::{num::NonZeroU32, str::FromStr};
-use troth_database::Quota;
+use troth_database::{MemoryBudget, Quota, most_memory_for};
+use troth_model::{Catalogue, Rules};
 
 const MB: u64 = 1_000_000;
-/// These are for a trial: one member can import about 100 million of Openhand's rows.
-const QUOTA_MB: u64 = 50_000;
-const QUOTA_MB_PER_DAY: u64 = 1_000;
+/// Under the defaults, no member can fill a server with this much room within [`RENEWAL_DAYS`].
+const LEAST_SERVER: Room = Room { disk_mb: 12_000, memory_mb: 4_000 };
+const RENEWAL_DAYS: u64 = 365;
+const DEFAULT_MB_PER_DAY_MAX: u64 = 10;
+/// A default quota holds so many of its daily renewals.
+const DEFAULT_DAYS_HELD: u64 = 100;
+/// Only release 0.1.0 founded networks under rules 1, and a party may have to work out such a genesis again.
+const DEFAULT_OF_RULES_1: Quota = Quota { bytes: 50_000 * MB, bytes_per_day: 1_000 * MB };
 
 #[derive(clap::Args)]
 pub struct Quotas {
-    /// How much each member, or the one named, may make every server store at once. May be repeated [default: 50000]
+    /// How much each member, or the one named, may make every server store at once. May be repeated [default: up to 1000]
     ///
-    /// A write of one short row counts for about 1,200 bytes. docs/quotas.md says how to size quotas, disks and memory.
+    /// A write of one short row counts for about 1,200 bytes. The defaults suit servers with 4 GB of memory, and are lower if
+    /// the schema has wide indexes. docs/quotas.md says how to size quotas, disks and memory.
     #[arg(long, value_name = "[MEMBER=]MB", value_delimiter = ',')]
     quota: Vec<Figure>,
-    /// How much of its used quota each member, or the one named, gets back in a day. May be repeated [default: 1000]
+    /// How much of its used quota each member, or the one named, gets back in a day. May be repeated [default: up to 10]
     #[arg(long, value_name = "[MEMBER=]MB", value_delimiter = ',')]
     quota_per_day: Vec<Figure>,
 }
@@ -39,21 +48,52 @@ impl FromStr for Figure {
     }
 }
 
+struct Room {
+    disk_mb: u64,
+    memory_mb: u64,
+}
+
+impl Room {
+    /// The most that one member can take within [`RENEWAL_DAYS`], with its quota and its two small accounts.
+    fn taken_by(quota: Quota, catalogue: &Catalogue) -> Self {
+        let renewal = quota.bytes_per_day + 2 * Quota::RESERVE.bytes_per_day;
+        let bytes = quota.bytes + Quota::OVERRUN_BYTES + RENEWAL_DAYS * renewal;
+        let memory_mb = most_memory_for(catalogue, bytes).div_ceil(MB) * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE;
+        Self { disk_mb: bytes / MB * Quota::DISK_BYTES_PER_BYTE, memory_mb }
+    }
+}
+
+/// The largest quota that [`LEAST_SERVER`] can bear with this schema, or else the smallest.
+pub fn default_quota(catalogue: &Catalogue) -> Quota {
+    if catalogue.rules() == Rules::V1 {
+        return DEFAULT_OF_RULES_1;
+    }
+    let renewed_by = |megabytes| Quota { bytes: DEFAULT_DAYS_HELD * megabytes * MB, bytes_per_day: megabytes * MB };
+    let fits = |quota: &Quota| {
+        let Room { disk_mb, memory_mb } = Room::taken_by(*quota, catalogue);
+        disk_mb <= LEAST_SERVER.disk_mb && memory_mb <= LEAST_SERVER.memory_mb
+    };
+    (1..=DEFAULT_MB_PER_DAY_MAX).rev().map(renewed_by).find(fits).unwrap_or(renewed_by(1))
+}
+
 impl Quotas {
     pub fn are_given(&self) -> bool {
         !self.quota.is_empty() || !self.quota_per_day.is_empty()
     }
 
-    pub fn of(&self, member: i64) -> Quota {
+    pub fn of(&self, member: i64, default: Quota) -> Quota {
         let bytes = |figures: &[Figure], default| {
             let given = |whom| figures.iter().find(|figure| figure.member.map(i64::from) == whom);
-            MB * given(Some(member)).or(given(None)).map_or(default, |figure| figure.megabytes.get().into())
+            given(Some(member)).or(given(None)).map_or(default, |figure| MB * u64::from(figure.megabytes.get()))
         };
-        Quota { bytes: bytes(&self.quota, QUOTA_MB), bytes_per_day: bytes(&self.quota_per_day, QUOTA_MB_PER_DAY) }
+        Quota {
+            bytes: bytes(&self.quota, default.bytes),
+            bytes_per_day: bytes(&self.quota_per_day, default.bytes_per_day),
+        }
     }
 
     /// Also checks that the figures suit a network with so many members.
-    pub fn describe(&self, members: usize) -> Result<String> {
+    pub fn describe(&self, members: usize, catalogue: &Catalogue) -> Result<String> {
         for (option, figures) in [("--quota", &self.quota), ("--quota-per-day", &self.quota_per_day)] {
             for (n, Figure { member, .. }) in figures.iter().enumerate() {
                 let whom = member.map_or("all members".into(), |member| format!("member {member}"));
@@ -64,10 +104,14 @@ impl Quotas {
                 ensure!(figures[..n].iter().all(|other| other.member != *member), "{option} is given twice for {whom}");
             }
         }
-        let quotas = || (0..members as i64).map(|member| self.of(member));
+        let default = default_quota(catalogue);
+        let quotas = || (0..members as i64).map(|member| self.of(member, default));
+        let costliest = quotas().max_by_key(|quota| quota.bytes + RENEWAL_DAYS * quota.bytes_per_day);
+        let Room { disk_mb, memory_mb } = Room::taken_by(costliest.unwrap_or(default), catalogue);
         let sum = |part: fn(Quota) -> u64| quotas().map(|quota| part(quota) / MB).sum::<u64>();
         Ok(format!(
-            "The members' storage quotas come to {} MB, and {} MB more each day. The largest is {} MB.",
+            "The members' storage quotas come to {} MB, and {} MB more each day. The largest is {} MB. \
+             In a year one member can take at most {disk_mb} MB of each server's disk, and {memory_mb} MB of its memory.",
             sum(|quota| quota.bytes),
             sum(|quota| quota.bytes_per_day),
             quotas().map(|quota| quota.bytes / MB).max().unwrap_or(0),

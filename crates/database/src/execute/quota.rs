@@ -9,14 +9,14 @@ use super::{
     scope::{self, ScopedKey},
     tables::Tables,
 };
-use crate::State;
+use crate::{State, schema::shape_of};
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
 };
 use troth_model::{
-    Cell, Height, KEY_BYTES_MAX, Malformed, PublicKey, Quota, Reason, SignedTransaction, Slot, Statement, Timestamp,
-    Transaction, Version,
+    Catalogue, Cell, Height, KEY_BYTES_MAX, Malformed, PublicKey, Quota, Reason, SignedTransaction, Slot, Statement,
+    Timestamp, Transaction, Version,
     row::{self, Cells},
     seal::HASH_BYTES,
     system::{self, headers, quotas},
@@ -40,6 +40,30 @@ pub fn first_row(since: Version, member: i64, quota: Quota) -> Cells<'static> {
 /// What a row counts for in one index.
 pub fn of_row(bytes: usize) -> u64 {
     bytes.next_multiple_of(BYTES_PER_WEIGHT) as u64
+}
+
+/// The most memory that the crowns take for rows, whatever their keys, if they count for `bytes`.
+///
+/// The default quotas follow from it, and every party must work out the same ones whichever version it runs.
+pub fn most_memory_for(catalogue: &Catalogue, bytes: u64) -> u64 {
+    // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
+    const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
+    const NODES_AND_FILTER_BYTES: usize = 560;
+    const SYSTEM_LABEL_BYTES: usize = 160;
+    let label_bytes = |shape: Shape| {
+        let slots = &shape.layout().slots;
+        let of_slot = |slot: &Slot| match slot.bytes_kept {
+            Some(kept) => 2 * (usize::from(kept).min(KEY_BYTES_MAX) + 2),
+            None => 20 + if slot.summed { 12 } else { 0 },
+        };
+        let has_text = slots.iter().any(|slot| slot.bytes_kept.is_some());
+        HASH_BYTES + slots.iter().map(of_slot).sum::<usize>() + if has_text { KEY_BYTES_MAX } else { 8 * slots.len() }
+    };
+    let shapes = catalogue.tries().flat_map(|id| shape_of(catalogue, id));
+    let declared = shapes.filter(|shape| !shape.table.name.starts_with(system::PREFIX));
+    let label_bytes = declared.map(label_bytes).fold(SYSTEM_LABEL_BYTES, usize::max);
+    let segments = bytes / (WEIGHT_PER_SEGMENT_MIN * BYTES_PER_WEIGHT as u64);
+    segments.saturating_mul((NODES_AND_FILTER_BYTES + 2 * label_bytes) as u64)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,29 +170,6 @@ impl State {
     /// The same, less what has been forgiven by `time`.
     pub fn used_quota_at(&self, member: i64, time: Timestamp) -> Result<u64, StoreError> {
         Ok(self.accounts(member, time)?.map_or(0, |accounts| accounts.used[Account::Writes as usize]))
-    }
-
-    /// The most memory that the crowns take for rows, whatever their keys, if they count for `bytes`.
-    pub fn most_memory_for(&self, bytes: u64) -> u64 {
-        // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
-        const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
-        const NODES_AND_FILTER_BYTES: usize = 560;
-        const SYSTEM_LABEL_BYTES: usize = 160;
-        let label_bytes = |shape: &Shape| {
-            let slots = &shape.layout().slots;
-            let of_slot = |slot: &Slot| match slot.bytes_kept {
-                Some(kept) => 2 * (usize::from(kept).min(KEY_BYTES_MAX) + 2),
-                None => 20 + if slot.summed { 12 } else { 0 },
-            };
-            let has_text = slots.iter().any(|slot| slot.bytes_kept.is_some());
-            HASH_BYTES
-                + slots.iter().map(of_slot).sum::<usize>()
-                + if has_text { KEY_BYTES_MAX } else { 8 * slots.len() }
-        };
-        let declared = self.0.schema.shapes.iter().filter(|shape| !shape.table.name.starts_with(system::PREFIX));
-        let label_bytes = declared.map(label_bytes).fold(SYSTEM_LABEL_BYTES, usize::max);
-        let segments = bytes / (WEIGHT_PER_SEGMENT_MIN * BYTES_PER_WEIGHT as u64);
-        segments.saturating_mul((NODES_AND_FILTER_BYTES + 2 * label_bytes) as u64)
     }
 
     /// Whether a block dated `time` would give no receipt to any transaction of the member's, except a revocation.

@@ -131,7 +131,9 @@ impl Parties {
         require(*given == agreed, "its id")?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
-        Ok(require(given.founding.tries == tries, "the members' keys, their quotas or the first rows")?)
+        let part = "the members' keys, their quotas or the first rows (the default quotas of an earlier version were \
+                    `--quota 50000 --quota-per-day 1000`)";
+        Ok(require(given.founding.tries == tries, part)?)
     }
 
     /// Builds the first state in the server's folder `dir`, and returns the hash of its tries.

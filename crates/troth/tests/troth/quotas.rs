@@ -1,7 +1,11 @@
 //! Storage quotas, as founders, operators and writers meet them.
 
-use crate::harness::{Output, Site, payment};
+use crate::harness::{Output, Site, payment, until};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
+use std::{os::unix::fs::MetadataExt, path::Path};
+use troth_database::{MemoryBudget, most_memory_for};
+use troth_model::{Catalogue, Quota};
 
 fn site(quotas: &str) -> Site {
     let mut site = Site::new();
@@ -15,7 +19,7 @@ fn founders_set_each_members_quota_and_a_server_says_if_one_could_fill_it() {
     let site = site("--quota 10,3=4000000000 --quota-per-day 2=7");
     let quotas =
         site.rows("SELECT quota_bytes, bytes_per_day FROM troth_quotas WHERE member IN (2, 3) ORDER BY member");
-    assert_eq!(quotas, json!([[10_000_000, 7_000_000], [4_000_000_000_000_000_u64, 1_000_000_000]]));
+    assert_eq!(quotas, json!([[10_000_000, 7_000_000], [4_000_000_000_000_000_u64, 10_000_000]]));
     let log = site.read("net/server-0/log");
     assert!(
         ["member 3 alone could fill", "of free disk", "of memory"].iter().all(|words| log.contains(words)),
@@ -27,6 +31,72 @@ fn founders_set_each_members_quota_and_a_server_says_if_one_could_fill_it() {
         let output = site.run(&["cluster", "init", "new", "--server", "a,b,c,d", "--quota", quota]);
         assert!(output.code != 0 && output.stderr.contains(words), "{}", output.stderr);
     }
+}
+
+/// The least server of docs/quotas.md, in bytes.
+const DISK: u64 = 12_000_000_000;
+const MEMORY: u64 = 4_000_000_000;
+
+/// A member's default quota and its renewal, and all that it can use in a year.
+fn default_quota(site: &Site) -> ([u64; 2], u64) {
+    let row = site.rows("SELECT quota_bytes, bytes_per_day FROM troth_quotas WHERE member = 1");
+    let [bytes, per_day] = [0, 1].map(|column| row[0][column].as_u64().unwrap());
+    ([bytes, per_day], bytes + Quota::OVERRUN_BYTES + 365 * (per_day + 2 * Quota::RESERVE.bytes_per_day))
+}
+
+/// `hostile_keys` holds `most_memory_for` to the worst keys. The figures are pinned, since parties may run different versions.
+#[test]
+fn the_default_quota_suits_the_least_servers_memory_however_wide_the_indexes_are() {
+    let wide = "CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT, b TEXT, c TEXT); CREATE INDEX ON t (a, b, c);";
+    for (schema, megabytes) in [(&[][..], [1000, 10]), (&["--schema", "wide.sql"], [200, 2])] {
+        let mut site = Site::new();
+        site.write("wide.sql", wide);
+        site.up(&[&["--servers", "1"], schema].concat());
+        let (quota, year) = default_quota(&site);
+        let crowns = most_memory_for(&Catalogue::decode(&site.network().catalogue).unwrap(), year);
+        assert!(crowns * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE <= MEMORY, "{crowns}");
+        assert_eq!(quota, megabytes.map(|figure| figure * 1_000_000));
+    }
+}
+
+/// Both the disk and a year of the default quota are scaled down alike.
+#[test]
+fn a_member_runs_out_of_a_year_of_the_default_quota_before_the_least_servers_disk_is_full() {
+    const SCALE: u64 = 100;
+    fn bytes_in(path: &Path) -> u64 {
+        match path.read_dir() {
+            Ok(entries) => entries.flatten().map(|entry| bytes_in(&entry.path())).sum(),
+            Err(_) => path.metadata().map_or(0, |file| file.blocks() * 512),
+        }
+    }
+    let (_, year) = default_quota(&Site::openhand(1));
+    let mut site = Site::new();
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    site.up(&["--servers", "1", "--load", "funds=funds.csv", "--quota", &year.div_ceil(SCALE * 1_000_000).to_string()]);
+    let (folder, mut random) = (site.path("net/server-0"), StdRng::seed_from_u64(0));
+    let full = bytes_in(&folder) + DISK / SCALE;
+    for batch in 0.. {
+        let row = |n| {
+            let memo = hex::encode(random.random::<[u8; 490]>());
+            format!("({}, 1, 7, 'donation', 1, now(), '{memo}')", 100 * (400 * batch + n) + 1)
+        };
+        let rows = Vec::from_iter((0..400).map(row)).join(",");
+        site.write(
+            "rows.sql",
+            format!("INSERT INTO entries (id, charity, fund, kind, amount, at, memo) VALUES {rows};"),
+        );
+        let rows = std::fs::File::open(site.path("rows.sql")).unwrap();
+        let output = Output::of(site.troth(&Site::sql_args(&[])).stdin(rows));
+        assert!(bytes_in(&folder) < full, "the disk is full after {batch} batches");
+        if output.statuses() != ["committed"] {
+            assert_eq!(output.expect("rejected")["code"], "over_quota");
+            break;
+        }
+    }
+    site.sql_with(&["--key", "net/keys/charity-2.key"], "INSERT INTO funds (id, charity) VALUES (802, 2)")
+        .expect("committed");
+    until("most of the rows are saved", || bytes_in(&folder.join("data/state")) > year / SCALE / 2);
+    assert!(bytes_in(&folder) < full, "{} of {full}", bytes_in(&folder));
 }
 
 #[test]
@@ -66,7 +136,7 @@ fn a_schema_that_leaves_no_room_for_the_table_of_quotas_founds_nothing() {
     let mut schema = troth_sql::Schema::new();
     schema.read(&sql(0)).unwrap();
     let site = Site::new();
-    site.write("schema.sql", sql(troth_model::Catalogue::BYTES_MAX - schema.finish().bytes().len() - 10));
+    site.write("schema.sql", sql(Catalogue::BYTES_MAX - schema.finish().bytes().len() - 10));
     let output = site.run(&["cluster", "init", "new", "--server", "a,b,c,d", "--schema", "schema.sql"]);
     assert!(output.code != 0 && output.stderr.contains("with the table of quotas"), "{}", output.stderr);
 }
