@@ -312,6 +312,16 @@ async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
     assert_eq!(besiege(forged_until(2 * DAY), 2 * DAY, &home).await, ([1; 3], 3));
 }
 
+/// A known issue. A client whose header is under a day old makes no survey.
+#[tokio::test]
+#[should_panic(expected = "G21:")]
+async fn one_honest_address_saves_a_client_that_was_used_today() {
+    let mut client = client_at(&chain());
+    select(&mut client, &chain()).unwrap();
+    let home = Home::new(Some(client.stored()).into());
+    assert_eq!(besiege(forged_until(DAY / 2), DAY / 2, &home).await.0, [1; 3], "G21: retired keys have deceived it");
+}
+
 #[tokio::test]
 async fn retired_stamps_cannot_freeze_a_client_for_more_than_a_day() {
     assert_eq!(besiege(chain(), 2 * DAY, &Home::default()).await, ([1; 3], 3));

@@ -48,6 +48,15 @@ fn hedges_are_earned_by_answers_and_not_by_time() {
 }
 
 #[test]
+#[should_panic(expected = "overflow when")]
+fn a_query_may_have_the_longest_timeout() {
+    let stage = Stage::new();
+    let limits = Limits { timeout: Duration::MAX, ..Limits::default() };
+    let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+    run(&mut client, query(), |_, _| stage.honest(1)).result.unwrap();
+}
+
+#[test]
 fn a_query_among_silent_servers_makes_fourteen_calls() {
     let calls = run(&mut Stage::new().client(SERVERS, 0), short_query(), |_, _| silent()).asked.len();
     assert!(calls <= SERVERS + 2, "too many calls: {calls}");

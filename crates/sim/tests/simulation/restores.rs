@@ -484,6 +484,33 @@ fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
     stage_a_fork(4, 1..2, 2..3, Way::Undeclared);
 }
 
+/// A known issue. Four servers that were rolled back and three that are behind pass for 2f + 1 voting peers.
+#[test]
+#[should_panic(expected = "F1:")]
+fn four_undeclared_rollbacks_of_twelve_mislead_no_declared_restore() {
+    Simulation::run(66, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.crash(&[9, 10, 11], 0.0).await;
+        let copies = Vec::from_iter((3..9).map(|server| (server, simulation.backup(server))));
+        simulation.wait(5 * SECOND).await;
+        let confirmed = commit(simulation, 0, 2).await;
+
+        simulation.crash(&Vec::from_iter(0..9), 0.0).await;
+        simulation.wait(SECOND).await;
+        for (server, copy) in copies {
+            simulation.replace_disk(server, if server < 7 { copy } else { copy.in_doubt() });
+        }
+        for server in 3..12 {
+            simulation.start(server).await;
+        }
+        simulation.wait(40 * SECOND).await;
+        let shown = simulation.receipt(9, confirmed.id);
+        let is_forked =
+            shown.is_ok_and(|shown| shown.header().header().height >= confirmed.version.height() && shown.is_none());
+        assert!(!is_forked, "F1: the chain has forked");
+    });
+}
+
 /// While no round has ended, nothing tells a server that has lost its record from one that is new.
 #[test]
 fn a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again() {

@@ -9,19 +9,19 @@ use std::{
 };
 
 /// A `troth sql` that is fed one statement at a time.
-struct Terminal {
+pub struct Terminal {
     process: Child,
     answers: BufReader<ChildStdout>,
 }
 
 impl Terminal {
-    fn open(site: &Site, home: &str) -> Self {
+    pub fn open(site: &Site, home: &str) -> Self {
         let mut sql = site.troth(&Site::sql_args(&["--home", home]));
         let mut process = sql.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         Self { answers: BufReader::new(process.stdout.take().unwrap()), process }
     }
 
-    fn run(&mut self, sql: &str) -> Value {
+    pub fn run(&mut self, sql: &str) -> Value {
         writeln!(self.process.stdin.as_ref().unwrap(), "{};", sql.trim_end_matches(';')).unwrap();
         let mut line = String::new();
         self.answers.read_line(&mut line).unwrap();

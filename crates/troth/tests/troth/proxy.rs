@@ -5,6 +5,7 @@ mod by_hand;
 mod copy;
 mod damaged_scripts;
 mod interpreter;
+mod known_issues;
 mod old_catalogues;
 mod upserts;
 
