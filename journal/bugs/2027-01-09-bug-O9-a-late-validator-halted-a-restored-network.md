@@ -9,9 +9,12 @@
 **Fix.** A validator ignores, and forgets, a proof that ends its epoch before the date of a certified header that it has executed in that epoch.
 Heights were the first idea, but a second history stays below the proof's height for as long as its backup was old. Dates also say which history is the later one, so a validator of the first still takes the second's proof and stops at the fork.
 Mirrors do not use the rule, since for them such a header could be the work of retired keys.
+That kept the chain going, but a new client asks every address for proofs, and then refused the second history. So `backup restore` also drops the proofs of epochs after the backup's from `servers.json`, and keeps the addresses.
 
-**Test.** `a_late_server_that_knows_a_later_epoch_of_the_first_history_does_not_halt_the_second`.
+**Tests.** `a_late_server_that_knows_a_later_epoch_of_the_first_history_does_not_halt_the_second` and `a_late_server_that_is_restored_forgets_the_epochs_of_the_first_history`.
 
-**What is left.** The late validator itself joins only once its `servers.json` is deleted, which its log and the guide now say. Until then it can mislead a client, a mirror, or a validator that has no state.
+**Cost.** A restored validator trusts the backup's committee again until a peer tells it more, so a quorum of retired keys that reached it first could keep it in that epoch.
+
+**What is left.** A late validator that is not restored, or whose `network.json` has those proofs, joins only once its files are prepared as the guide says. Until then it can mislead a client, a mirror, or a validator that has no state.
 
 **Review.** An independent review approved the fix.

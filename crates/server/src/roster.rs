@@ -290,6 +290,15 @@ impl Roster {
         });
     }
 
+    /// Forgets the later epochs that `network.json` does not prove. Peers tell of them again, if they are still the network's.
+    pub fn forget_epochs_after(&self, epoch: u64) {
+        self.update(|known| {
+            let before = known.trust.epoch();
+            known.trust = known.trust.as_of(epoch.max(known.file_epoch)).into();
+            known.trust.epoch() < before
+        });
+    }
+
     /// Takes a header that this validator has executed, and that a certificate covers. Proofs of a history that was given up for
     /// that header's are forgotten, and ignored from now on. Returns whether it held any.
     pub fn note_own_header(&self, own: &Header) -> bool {

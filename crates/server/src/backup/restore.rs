@@ -22,7 +22,8 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
     let contents = rebuild::make_data(dir, |work, network, seat_in, limits| {
         let backup = Backup::open(from, network)?;
         let Start { epoch, block } = &backup.start;
-        let known = Roster::open(dir, network)?.trust().epoch();
+        let roster = Roster::open(dir, network)?;
+        let known = roster.trust().epoch();
         if loses_later_writes && known > epoch.number() {
             return Err(BackupError::EarlierEpoch { backup: epoch.number(), known }.into());
         }
@@ -35,6 +36,8 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
             Err(failure) => return Err(failure.into()),
         }
         copy_state(&backup, &work.join(STATE), limits, report)?;
+        // The network may have started again from this backup, and the first history's proofs would then mislead its clients.
+        roster.forget_epochs_after(epoch.number());
         Ok((backup.anchor.header.clone(), backup.contents()?))
     })?;
     if loses_later_writes {

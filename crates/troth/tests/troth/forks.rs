@@ -641,3 +641,24 @@ fn a_late_server_that_knows_a_later_epoch_of_the_first_history_does_not_halt_the
     site.serve(0);
     site.sql_with(&["--home", "new", "--server", &url(&site, 1)], &payment(1, 1, 7, 500)).expect("committed");
 }
+
+#[test]
+fn a_late_server_that_is_restored_forgets_the_epochs_of_the_first_history() {
+    let mut site = Site::openhand(4);
+    assert_eq!(site.run(&["backup", "take", "backup", "--network", "net/network.json"]).code, 0);
+    pass(&site, &same_rules());
+    crate::missed_epochs::until_it_has_a_proof(&site, 3);
+    site.kill(0..4);
+    shell(&site, "rm -rf net/server-*/data net/server-[012]/servers.json");
+    for server in 0..3 {
+        let folder = format!("net/server-{server}");
+        assert_eq!(site.run(&["backup", "restore", "--lose-later-writes", "backup", &folder]).code, 0);
+        site.serve_aloud(server);
+    }
+    assert_eq!(site.run(&["backup", "restore", "backup", "net/server-3"]).code, 0);
+    site.serve(3);
+    until("the second history is about to begin", || said(&site, 0).contains("vouched for despite lost votes"));
+    until_ready(&site, 0);
+    until_ready(&site, 3);
+    site.sql_with(&["--home", "new"], &payment(1, 1, 7, 500)).expect("committed");
+}
