@@ -9,6 +9,6 @@ The earlier guess had been that a starved server does that to itself, which the 
 The listener reads TCP's counters from `/proc/net/snmp` at each of its steps. The share of segments that were lately sent again must be 2 points above the usual share, which it learns while peers are prompt. Without those counters it goes by the stamps alone.
 Asking each peer's socket for its round trip was considered. On a lossy link with short queues, some of those would look clear at every moment.
 
-**Tests.** `link_throttle::late_peers_hold_back_nobody_unless_more_packets_are_lost_than_usual`. In the tester's case the server now lets all attempts pass.
+**Tests.** `link_throttle::late_peers_hold_back_nobody_unless_more_packets_are_lost_than_usual`. In the tester's case the server now lets all attempts pass. With the same load on a link of 20 Mbit/s, it still went down to 2%.
 
 **Cost.** A full link is noticed only once its first losses have been repeated, and the counters are those of the whole network namespace, so other traffic can dilute them. `scripts/overload` has not been run with this change.

@@ -24,9 +24,10 @@ A client lets 512 calls seek a connection to one server at once. A pool with 64 
 | further writes get 429 beyond half | and the pause | 115% |
 
 So the first guess, which was the second row, changed nothing by itself. The fix is the last row, with no 429 while the table has room.
+It served 100% in one run, in which no write and 18 queries failed. In two more runs and the control, the machine was too crowded to carry the load even before the surge.
 
 **Tests.** `admission::pool` has a crowd of retries in simulated time, of which none was served before, and the writes' share. `troth-client` has `thousands_of_calls_at_once_make_only_so_many_attempts_to_connect` and `dialling::tests`. No test sends a write that gets this 429.
 
 **Cost.** At a nearly full table, some writes take a second call, and more new visitors are refused, where writes were evicted before. A validator's `busy` no longer shows that it has not taken the write.
 
-**What is left.** This load is about all that such a table holds, so the backlog took about a minute to drain, and some requests failed meanwhile. The JavaScript client has neither limit.
+**What is left.** This load is about all that such a table holds, so waits were normal only about 27 s after the surge. Even without a surge, this load makes about 1.4 calls for each write, where it made 1.1. The JavaScript client has neither limit.
