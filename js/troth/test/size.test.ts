@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "vite";
-import { expect, test } from "vitest";
+import { beforeAll, describe, expect, test } from "vitest";
 
 const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
 const rolldownOptions = { input, preserveEntrySignatures: "strict" as const };
@@ -27,12 +27,18 @@ test("a bundler emits the worker and both parts of the core", () => {
 });
 
 // js/app/test/download.test.ts shows that a donor needs nothing more. crates/wasm/README.md says how to defer code.
-test("all that a browser downloads for a donor's first answer is at most 253 KB in Brotli", () => {
-  const needed = files.filter((file) => !rest.equals(file));
-  expect(brotliBytes("the first download", needed)).toBeLessThanOrEqual(253_000);
-});
+// The rules of the time zones take 32 KB of the rest.
+describe.each([
+  { part: "the first download", isRest: false, target: 250_000, ceiling: 253_000 },
+  { part: "the rest", isRest: true, target: 420_000, ceiling: 430_000 },
+])("$part", ({ part, isRest, target, ceiling }) => {
+  let bytes: number;
+  beforeAll(() => {
+    const own = files.filter((file) => rest.equals(file) === isRest);
+    bytes = brotliBytes(part, own);
+  }, 120_000);
 
-// The rules of the time zones take 32 KB of it.
-test("the rest is at most 430 KB in Brotli", () => {
-  expect(brotliBytes("the rest", [rest])).toBeLessThanOrEqual(430_000);
+  test(`is at most ${ceiling} bytes in Brotli`, () => expect(bytes).toBeLessThanOrEqual(ceiling));
+  // docs/known-issues.md lists this under G86.
+  test.fails(`meets its target of ${target} bytes`, () => expect(bytes).toBeLessThanOrEqual(target));
 });

@@ -59,6 +59,7 @@ fn passes(state: &[u8], proof: &[u8]) -> bool {
     fs::create_dir(dir.path().join("state")).unwrap();
     fs::write(dir.path().join("state").join(DiskStore::FILE_NAME), state).unwrap();
     fs::write(dir.path().join(format!("proof-{}", chain.header().height)), proof).unwrap();
+    fs::write(dir.path().join("network.json"), serde_json::to_vec(&chain.network).unwrap()).unwrap();
     let checked = troth_server::backup::check(dir.path(), &chain.network, &|_, _| ());
     checked
         .map(|found| assert_eq!((&found.header, found.rows), (chain.header(), chain.state().versions().unwrap())))

@@ -106,6 +106,7 @@ impl Platform for Link {
     }
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        // A survey is free here. Beside a silent server, a real client's first request takes up to 2 s longer.
         if call.target.starts_with("/v1/epochs") {
             return Ok(Delivery { wire_bytes: 0, body: Default::default() });
         }

@@ -24,7 +24,7 @@ export class Phone {
       steady: () => this.#steady,
       random: (bytes) => bytes.set(seed),
       sleep: (ms) => this.#sleep(ms),
-      call: (server, _learnt, _target, body) => this.#call(server, body),
+      call: (server, _learnt, target, body) => (target.startsWith("/v1/epochs") ? noProofs() : this.#call(server, body)),
       update: (change) => ({ next: async () => this.#store(change(this.#stored)), cancel() {} }),
       keepExperience() {},
     };
@@ -53,7 +53,7 @@ export class Phone {
 
   reply(afterMs, body) {
     this.#pass(afterMs);
-    this.#calls.shift().answer(body === null ? [400, 0] : [200, 0, fromHex(body)]);
+    this.#calls.shift().answer(body === null ? [400, 0, 0] : [200, 0, 0, fromHex(body)]);
     return this.#run();
   }
 
@@ -114,6 +114,12 @@ export class Phone {
   #store(changed) {
     this.#stored = changed ?? this.#stored;
   }
+}
+
+/** A survey learns nothing, so that the phone judges the test's replies by what the native client knows. */
+function noProofs() {
+  const parts = [200, 0, 0];
+  return { next: async () => parts.shift(), cancel() {} };
 }
 
 function promised() {
