@@ -54,10 +54,15 @@ fn nor_is_one_in_a_reading_a_certificate_a_catalogue_or_a_lineage() {
     assert!(refused.count() > 3 * (reply.certificate.len() + reply.catalogue.len()));
 }
 
-/// The error if the SQL is refused. The wasm phone must refuse it in the same words.
+/// The error if the SQL is refused. The wasm phone must refuse it in the same words, after at most one request for the schema.
 fn select(sql: &str) -> Result<Vec<Vec<Datum>>, String> {
     let Err(error) = troth_sql::parse(sql, &[], TEST_CHAIN.catalogue()) else { return Ok(TEST_CHAIN.select(sql).rows) };
-    wasm_twin::assert_selects(&TEST_CHAIN, sql, Err(&error), |_| panic!("the wasm phone took {sql:.200}"));
+    let mut has_asked = false;
+    wasm_twin::assert_selects(&TEST_CHAIN, sql, Err(&error), |request| {
+        let reads_only_system_tables = request.query.scans.iter().all(|scan| scan.table < ONLY_TABLE);
+        assert!(reads_only_system_tables && !std::mem::replace(&mut has_asked, true), "the wasm phone took {sql:.200}");
+        TEST_CHAIN.serve(request, TEST_CHAIN.header().time).ok()
+    });
     Err(error.problem)
 }
 

@@ -24,7 +24,8 @@ export class Phone {
       steady: () => this.#steady,
       random: (bytes) => bytes.set(seed),
       sleep: (ms) => this.#sleep(ms),
-      call: (server, _learnt, target, body) => (target.startsWith("/v1/epochs") ? noProofs() : this.#call(server, body)),
+      call: (server, _learnt, target, body) =>
+        target.startsWith("/v1/epochs") ? noProofs() : this.#call(server, body),
       update: (change) => ({ next: async () => this.#store(change(this.#stored)), cancel() {} }),
       keepExperience() {},
     };
