@@ -32,6 +32,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use history::History;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use overlap::LeadingZeros;
 use progress::{BadLine, Progress};
 use recognise::Recognised;
 use record::Record;
@@ -86,6 +87,10 @@ pub struct Args {
     /// made from values [default: the same, but refuse them if there is a sign that they are new]
     #[arg(long, value_enum, value_name = "WHAT")]
     split_day: Option<SplitDay>,
+    /// What a line is that equals a stored row, except that one has a key or reference such as 007 and the other 7
+    /// [default: refuse the file]
+    #[arg(long, value_enum, value_name = "WHAT")]
+    leading_zeros: Option<LeadingZeros>,
     #[command(flatten)]
     connect: connect::Args,
     #[command(flatten)]

@@ -2,7 +2,7 @@
 
 use super::{
     Import,
-    overlap::{Adopted, Overlap},
+    overlap::{Adopted, LeadingZeros, Overlap},
     plan::Plan,
     progress::Progress,
     repeats,
@@ -23,7 +23,8 @@ impl Import<'_> {
         let snapshot = Snapshot::newest(self.light_client, self.table).await;
         let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
-            let lines = self.as_stored(source, snapshot, &Cells::new(), Some(SplitDay::Same)).await?;
+            let zeros = self.args.leading_zeros.or(Some(LeadingZeros::Same));
+            let lines = self.as_stored(source, snapshot, &Cells::new(), Some(SplitDay::Same), zeros).await?;
             return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
         }
         let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
@@ -45,7 +46,8 @@ impl Import<'_> {
         let snapshot = self.snapshot_of(progress);
         let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
         let split_day = self.args.split_day.or(progress.has_begun().then_some(SplitDay::Same));
-        let lines = self.as_stored(source, snapshot, remembered, split_day).await.context(refusal)?;
+        let lines =
+            self.as_stored(source, snapshot, remembered, split_day, self.args.leading_zeros).await.context(refusal)?;
         let plan = self.plan_of(source, lines, snapshot).await.context(refusal)?;
         let hash = plan.hash(&source.filled_places)?;
         if is_resumed && progress.plan_hash != hash {
@@ -80,10 +82,12 @@ impl Import<'_> {
         snapshot: Snapshot<'_>,
         remembered: &Cells,
         split_day: Option<SplitDay>,
+        zeros: Option<LeadingZeros>,
     ) -> Result<Run<Line>> {
         let noted = |Adopted { lines, respelt }| {
+            respelt.check(zeros)?;
             respelt.note().inspect(|note| self.note(note));
-            lines
+            anyhow::Ok(lines)
         };
         let has_text = |key: &&[ColumnId]| key.iter().any(|column| self.table.columns[column.index()].kind.is_text());
         let text_key = repeats::lookup_key(self.table, &source.filled_places).filter(has_text);
@@ -91,7 +95,7 @@ impl Import<'_> {
             (Some(formula), _) if !snapshot.is_empty().await? => formula,
             (None, Some(key)) if self.args.mapping.is_some() && !snapshot.is_empty().await? => {
                 let overlap = Overlap::find(snapshot, source, &source.compared_places, None, self.home).await?;
-                return Ok(noted(overlap.respell(source, key, self.home)?));
+                return noted(overlap.respell(source, key, zeros, self.home)?);
             }
             _ => return Ok(source.lines.clone()),
         };
@@ -99,7 +103,7 @@ impl Import<'_> {
         let bounded = edges.as_ref().map_or_else(|| source.compared_places.clone(), Edges::bounded_places);
         let overlap = Overlap::find(snapshot, source, &bounded, None, self.home).await?;
         let Some(edges) = edges else {
-            let lines = noted(overlap.adopt(source, formula, |_, _| {}, self.home)?);
+            let lines = noted(overlap.adopt(source, formula, |_, pairing| pairing.heed(zeros), self.home)?)?;
             return repeats::without_guessed_ids(snapshot, source, formula.place, lines, self.home).await;
         };
         let ruling = edges.rule(&overlap, remembered, split_day)?;

@@ -11,12 +11,12 @@ use super::{
 };
 use crate::reader::{
     self, IdFormula, Origin,
-    meaning::{self, Fingerprint, fingerprint},
+    meaning::{self, Fingerprint, Likeness, fingerprint},
 };
-use anyhow::Result;
+use anyhow::{Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     io,
     path::Path,
 };
@@ -53,6 +53,16 @@ pub struct Pairing {
 pub struct Twin {
     row: Vec<Value>,
     occurrence: u64,
+    /// That of its reference to the line's.
+    likeness: Likeness,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum LeadingZeros {
+    /// It is that row, so pass over it
+    Same,
+    /// It is another, so store it
+    New,
 }
 
 pub struct Adopted {
@@ -60,17 +70,34 @@ pub struct Adopted {
     pub respelt: Respelt,
 }
 
-/// How many lines were paired although their reference or key is spelt differently, as 007 is from 7, and the first.
+/// The lines that were paired although their reference or key is spelt differently.
 #[derive(Default)]
-pub struct Respelt(Option<(u64, u64)>);
+pub struct Respelt {
+    count_and_first: Option<(u64, u64)>,
+    first_with_other_zeros: Option<u64>,
+}
 
 impl Respelt {
-    fn add(&mut self, line: u64) {
-        self.0 = Some(self.0.map_or((1, line), |(count, first)| (count + 1, first.min(line))));
+    fn add(&mut self, line: u64, likeness: Likeness) {
+        let (count, first) = self.count_and_first.unwrap_or((0, line));
+        self.count_and_first = Some((count + 1, first.min(line)));
+        if likeness == Likeness::ButForZeros {
+            self.first_with_other_zeros = Some(self.first_with_other_zeros.unwrap_or(line).min(line));
+        }
+    }
+
+    /// Fails if a line may as well be a new row, and the user has not said which it is.
+    pub fn check(&self, zeros: Option<LeadingZeros>) -> Result<()> {
+        let (Some(line), None) = (self.first_with_other_zeros, zeros) else { return Ok(()) };
+        bail!(
+            "line {line} equals a row that the table holds, except that only one of their keys or references has \
+             leading zeros, as with 007 and 7; give --leading-zeros same if a spreadsheet has dropped them, or \
+             --leading-zeros new if these are different keys"
+        )
     }
 
     pub fn note(&self) -> Option<String> {
-        let (count, first) = self.0?;
+        let (count, first) = self.count_and_first?;
         Some(format!(
             "Taken for stored rows whose references differ in spaces, accents or leading zeros: {}, starting with line \
              {first}.",
@@ -164,7 +191,7 @@ impl Overlap {
                     Some(twin) => {
                         let makes_id = |series| formula.nth(series, twin.occurrence) == twin.row[formula.place];
                         if formula.has_reference() && !formula.series(reference, row).iter().any(makes_id) {
-                            respelt.add(line.number);
+                            respelt.add(line.number, twin.likeness);
                         }
                         if twin.occurrence != *occurrence && formula.has_reference() {
                             vacated.insert(formula.id(reference, row, twin.occurrence), row[formula.place].clone());
@@ -197,20 +224,46 @@ impl Overlap {
     }
 
     /// The same for lines with a `key` of their own, whose texts the table may spell in another way.
-    pub fn respell(&self, source: &Source, key: &[ColumnId], dir: &Path) -> io::Result<Adopted> {
+    pub fn respell(
+        &self,
+        source: &Source,
+        key: &[ColumnId],
+        zeros: Option<LeadingZeros>,
+        dir: &Path,
+    ) -> io::Result<Adopted> {
         let (mut sorter, mut respelt) = (unreadable_lines(source, dir)?, Respelt::default());
         self.for_each(|_, Equals { stored, mut lines }| {
             let mut free = BTreeSet::from_iter(stored.iter().map(|row| values_in(key, row)));
             let rows = lines.iter_mut().filter_map(|line| Some((line.number, line.row.as_mut().ok()?)));
-            let unpaired = Vec::from_iter(rows.filter(|(_, row)| !free.remove(&values_in(key, row))));
-            for ((number, row), spelling) in unpaired.into_iter().zip(free) {
-                respelt.add(number);
-                key.iter().zip(spelling).for_each(|(&column, value)| row[reader::place(column)] = value);
+            let mut unpaired = Vec::from_iter(rows.filter(|(_, row)| !free.remove(&values_in(key, row))));
+            for likeness in Likeness::PAIRING.into_iter().filter(|&likeness| may_pair(likeness, zeros)) {
+                unpaired.retain_mut(|(number, row)| {
+                    let own = values_in(key, row);
+                    let is_alike = |other: &Vec<Value>| Likeness::of_values(own.iter().zip(other)) == likeness;
+                    let Some(spelling) = free.iter().find(|other| is_alike(other)).cloned() else { return true };
+                    free.remove(&spelling);
+                    respelt.add(*number, likeness);
+                    key.iter().zip(spelling).for_each(|(&column, value)| row[reader::place(column)] = value);
+                    false
+                });
             }
             lines.into_iter().try_for_each(|line| sorter.push(line))
         })?;
         Ok(Adopted { lines: sorter.into_run(dir)?, respelt })
     }
+}
+
+impl Pairing {
+    /// Takes away the twins whose references the user has declared to be different ones.
+    pub fn heed(&mut self, zeros: Option<LeadingZeros>) {
+        for (_, twin) in &mut self.pairs {
+            twin.take_if(|twin| !may_pair(twin.likeness, zeros));
+        }
+    }
+}
+
+fn may_pair(likeness: Likeness, zeros: Option<LeadingZeros>) -> bool {
+    likeness == Likeness::Same || zeros != Some(LeadingZeros::New)
 }
 
 fn unreadable_lines(source: &Source, dir: &Path) -> io::Result<Sorter<Line>> {
@@ -241,18 +294,21 @@ impl Equals {
         let ids = free.keys().chain(self.lines.iter().map(|line| &line.made().0[formula.place])).cloned().collect();
         let mut pairs = Vec::from_iter(self.lines.into_iter().map(|line| {
             let (row, &Origin { occurrence, .. }) = line.made();
-            let twin = free.remove(&row[formula.place]).map(|row| Twin { row, occurrence });
+            let twin = free.remove(&row[formula.place]).map(|row| Twin { row, occurrence, likeness: Likeness::Same });
             (line, twin)
         }));
         if formula.has_reference() {
-            for (line, twin) in pairs.iter_mut().filter(|(_, twin)| twin.is_none()) {
-                if free.is_empty() {
-                    break;
+            for likeness in Likeness::PAIRING {
+                for (line, twin) in pairs.iter_mut().filter(|(_, twin)| twin.is_none()) {
+                    if free.is_empty() {
+                        break;
+                    }
+                    let (row, origin) = line.made();
+                    let last_occurrence = source.shared_references.get(&fingerprint(&origin.reference)).unwrap_or(&0);
+                    let mut ids = formula.ids_by_reference(origin, row, last_occurrence + SPARE_OCCURRENCES, likeness);
+                    *twin =
+                        ids.find_map(|(id, occurrence)| Some(Twin { row: free.remove(&id)?, occurrence, likeness }));
                 }
-                let (row, origin) = line.made();
-                let last_occurrence = source.shared_references.get(&fingerprint(&origin.reference)).unwrap_or(&0);
-                let mut ids = formula.ids_by_reference(origin, row, last_occurrence + SPARE_OCCURRENCES);
-                *twin = ids.find_map(|(id, occurrence)| Some(Twin { row: free.remove(&id)?, occurrence }));
             }
             return Pairing { pairs, has_spare_rows: false, ids };
         }
@@ -260,10 +316,17 @@ impl Equals {
         let rows = free.values().map(Vec::as_slice).chain(pairs.iter().map(|(line, _)| line.made().0));
         let spellings = BTreeSet::from_iter(rows.filter(|_| !free.is_empty()).flat_map(|row| formula.series(&[], row)));
         let candidates = spellings.iter().flat_map(|series| (0..count + SPARE_OCCURRENCES).map(move |n| (series, n)));
-        let mut twins = candidates.filter_map(|(series, occurrence)| {
-            Some(Twin { row: free.remove(&formula.nth(series, occurrence))?, occurrence })
+        let twins = candidates.filter_map(|(series, occurrence)| {
+            Some(Twin { row: free.remove(&formula.nth(series, occurrence))?, occurrence, likeness: Likeness::Same })
         });
-        pairs.iter_mut().filter(|(_, twin)| twin.is_none()).for_each(|(_, twin)| *twin = twins.next());
-        Pairing { has_spare_rows: twins.next().is_some(), pairs, ids }
+        let mut twins = VecDeque::from_iter(twins);
+        for (line, twin) in pairs.iter_mut().filter(|(_, twin)| twin.is_none()) {
+            let is_alike = |twin: &Twin| {
+                let values = source.compared_places.iter().map(|&place| (&line.made().0[place], &twin.row[place]));
+                Likeness::of_values(values) != Likeness::Different
+            };
+            *twin = twins.iter().position(is_alike).and_then(|place| twins.remove(place));
+        }
+        Pairing { has_spare_rows: !twins.is_empty(), pairs, ids }
     }
 }

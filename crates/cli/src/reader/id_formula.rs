@@ -4,7 +4,12 @@
 //! it in the file. Tables and first states hold these ids, and earlier versions still make them, so the formula must not
 //! change. An import finds a line whose spelling or owner has changed by trying the other ids that it could have got.
 
-use super::{Mapping, Origin, keys, layout::Layout, meaning, place};
+use super::{
+    Mapping, Origin, keys,
+    layout::Layout,
+    meaning::{self, Likeness},
+    place,
+};
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use troth_model::{Hash, RuleKind, Table, Type, Uuid, Value, wire};
@@ -103,12 +108,13 @@ impl IdFormula {
         }
     }
 
-    /// The ids that a line may have got from its reference, which is not stored, each with its occurrence.
+    /// The ids that a line may have got from a reference with this `likeness` to its own, each with its occurrence.
     pub fn ids_by_reference(
         &self,
         origin: &Origin,
         row: &[Value],
         occurrences: u64,
+        likeness: Likeness,
     ) -> impl Iterator<Item = (Value, u64)> {
         let spelt = |spell: &dyn Fn(&str) -> String| Vec::from_iter(origin.reference.iter().map(|text| spell(text)));
         let decomposed = spelt(&|text| meaning::tidy(text).nfd().collect());
@@ -117,7 +123,8 @@ impl IdFormula {
         let padded = (1..=PADDED_DIGITS_MAX).map(|width| {
             spelt(&|text| if is_digits(text) { format!("{:0>width$}", meaning::of_text(text)) } else { text.into() })
         });
-        let spellings = BTreeSet::from_iter(spellings.into_iter().chain(padded));
+        let mut spellings = BTreeSet::from_iter(spellings.into_iter().chain(padded));
+        spellings.retain(|spelling| Likeness::of(spelling.iter().zip(&origin.reference)) == likeness);
         let all = Vec::from_iter(spellings.iter().flat_map(|reference| self.series(reference, row)));
         (0..occurrences).flat_map(move |n| Vec::from_iter(all.iter().map(|series| (self.nth(series, n), n))))
     }

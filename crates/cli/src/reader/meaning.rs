@@ -24,6 +24,40 @@ pub fn of_text(text: &str) -> String {
     if is_digits { format!("{:0>1}", text.trim_start_matches('0')) } else { text }
 }
 
+/// How sure it is that two texts are one key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Likeness {
+    Different,
+    /// One is what a spreadsheet leaves of the other, as 7 is of 007. It never makes 01 of 001.
+    ButForZeros,
+    Same,
+}
+
+impl Likeness {
+    /// Those that can pair a line with a row, in the order in which they are tried.
+    pub const PAIRING: [Self; 2] = [Self::Same, Self::ButForZeros];
+
+    /// That of the least alike of these pairs.
+    pub fn of<T: AsRef<str>>(pairs: impl Iterator<Item = (T, T)>) -> Self {
+        let all = pairs.map(|(one, other)| match (tidy(one.as_ref()), tidy(other.as_ref())) {
+            (one, other) if one == other => Self::Same,
+            (one, other) if of_text(&one) == other || of_text(&other) == one => Self::ButForZeros,
+            _ => Self::Different,
+        });
+        all.min().unwrap_or(Self::Same)
+    }
+
+    /// For values that have one meaning, so that only their texts can differ.
+    pub fn of_values<'v>(pairs: impl Iterator<Item = (&'v Value, &'v Value)>) -> Self {
+        Self::of(pairs.filter_map(|pair| match pair {
+            (Value::Bytes(one), Value::Bytes(other)) => {
+                Some((String::from_utf8_lossy(one), String::from_utf8_lossy(other)))
+            }
+            _ => None,
+        }))
+    }
+}
+
 /// Of the values at these places, which are in rising order. Empty text means the same as NULL.
 pub fn of_row(table: &Table, places: &[usize], row: &[Value]) -> Fingerprint {
     let values = places.iter().map(|&place| match &row[place] {

@@ -64,7 +64,7 @@ fn a_line_is_found_however_either_file_spelt_it() {
     expect_success(&import(&site, "savings", &["5,123,1,"], &[]), &["1 row imported"]);
     expect_success(&import(&site, "references", &["6,\"Gift  \",7,0042"], &[]), &["1 row imported"]);
     expect_success(
-        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &[]),
+        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &["--leading-zeros", "same"]),
         &["1 row imported", "zeros: 1 line, starting with line 2"],
     );
 }
@@ -82,6 +82,27 @@ fn a_line_is_found_however_either_file_spelt_its_own_key() {
         &["1 row imported", "with line 2"],
     );
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([["007"], ["7"], ["ch_1  "]]));
+    expect_zeros_to_tell_keys_apart(&site, "own");
+}
+
+#[test]
+fn references_that_differ_in_their_zeros_are_not_taken_for_one_unasked() {
+    let site = site("");
+    expect_zeros_to_tell_keys_apart(&site, "references");
+    for line in ["5,01,1,", "5,001,1,"] {
+        expect_success(&import(&site, "values", &[line], &[]), &["1 row imported"]);
+    }
+}
+
+fn expect_zeros_to_tell_keys_apart(site: &Site, mapping: &str) {
+    let import = |key: &str, options: &[&str]| import(site, mapping, &[&format!("1,Gift,9,{key}")], options);
+    for key in ["01", "001", "2"] {
+        expect_success(&import(key, &[]), &["1 row imported"]);
+    }
+    for (key, answer, result) in [("1", "same", "0 rows imported"), ("02", "new", "1 row imported")] {
+        import(key, &[]).expect_complaint(&["line 2", "--leading-zeros"]);
+        expect_success(&import(key, &["--leading-zeros", answer]), &[result]);
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn after_gifts(count: usize, lines: &str) -> String {
 #[test]
 fn a_payee_with_the_name_of_a_total_is_never_skipped() {
     let skipping = format!("{MAPPING}totals = 'skip'");
-    for payee in ["TOTAL 4411", "Summa", "Somme 12", "Sum", "Razem"] {
+    for payee in ["TOTAL 4411", "Summa", "Somme 12", "Sum", "Razem", "Saldo", "Solde 2025"] {
         let payment = format!("2026-03-05,{payee},-10");
         expect(read(BOOK, &skipping, after_gifts(1, &payment)), &[GIFT, "!may be data"]);
         expect(read(BOOK, &skipping, after_gifts(2, &payment)), &[GIFT, GIFT, "!may be data"]);
@@ -34,8 +34,15 @@ fn each_line_that_is_left_out_as_totals_is_named() {
 
 #[test]
 fn a_total_or_a_balance_is_not_stored_whatever_its_label() {
-    let totals = ["Total for December", "Monthly total", "Relief fund: total received", "Balance in hand", ""];
-    let balances = ["Closing balance as at 31/12/2026", "Balance b/f", "Brought forward", "Bal c/fwd", "Saldo"];
+    let totals = ["Total for December", "Monthly total", "Saldo", "Balance in hand"];
+    let balances = [
+        "Closing balance as at 31/12/2026",
+        "Balance b/f",
+        "Brought forward",
+        "Bal c/fwd",
+        "Available balance",
+        "Balance as at 31 March 2026",
+    ];
     let lines =
         totals.map(|label| format!("{label},10")).into_iter().chain(balances.map(|label| format!("{label},77")));
     for line in lines {
@@ -47,7 +54,37 @@ fn a_total_or_a_balance_is_not_stored_whatever_its_label() {
     expect(read(BOOK, MAPPING, "day,memo,n,account\n2026-03-31,Closing balance,7,Current\n"), &["!--totals skip"]);
     let two_columns = "columns = { memo = 'memo', n = { from = 'in', minus = 'out' } }";
     let file = "memo,in,out\nAna,5,\nFuel,,2\nTotals of the appeal,5,2\n";
-    expect(read(BOOK, two_columns, file), &["0|||Ana|5", "0|||Fuel|-2", "!--totals skip"]);
+    expect(read(BOOK, two_columns, file), &["0|||Ana|5", "0|||Fuel|-2", "!may be data"]);
+    expect(read(BOOK, MAPPING, after_gifts(2, ",Balance,532")), &[GIFT, GIFT, "!--totals skip"]);
+}
+
+#[test]
+fn a_dated_line_that_may_be_a_total_is_neither_stored_nor_skipped() {
+    for line in ["Relief fund: total received,10", "Balance of hall hire,10", ",10", "Balance,10", "Balance,532"] {
+        for option in ["", "totals = 'skip'"] {
+            let file = after_gifts(2, &format!("2026-03-31,{line}"));
+            expect(read(BOOK, &format!("{MAPPING}{option}"), file), &[GIFT, GIFT, "!may be data"]);
+        }
+    }
+}
+
+#[test]
+fn a_payment_that_settles_a_sum_or_has_a_remark_is_stored() {
+    let files: [&[&str]; 6] = [
+        &["Shop,-10,", "Fuel,-15,", "Payment of statement balance,25,"],
+        &["Stamps,-10,", "Tea,-3,", ",13,"],
+        &["Deposit,250,", "Deposit,250,", "Balance of hall hire,500,", "Ann,1,"],
+        &["Ann,50,", "Bob,50,", "Lump sum from Cy,100,", "Di,1,"],
+        &["Ann,10,", "Grant,1500,carried forward"],
+        &["Ann,10,BGC", "EDF,15,C/D"],
+    ];
+    for lines in files {
+        let file = String::from_iter(lines.iter().map(|line| format!("2026-03-04,{line}\n")));
+        for option in ["", "totals = 'skip'"] {
+            let rows = read(BOOK, &format!("{MAPPING}{option}"), format!("day,memo,n,note\n{file}"));
+            assert_eq!(rows.iter().filter(|row| !row.starts_with('!')).count(), lines.len(), "{rows:?}");
+        }
+    }
 }
 
 #[test]
@@ -112,6 +149,9 @@ fn a_file_that_is_cut_within_its_last_amount_or_date_is_refused() {
     }
     // A spreadsheet drops the zeros at the end of a number.
     expect(read(CUT, "", "id,amount\n1,20.5\n2,5"), &["1|20.50|", "2|5.00|"]);
+    for (last, row) in [("20", "3|20.00|"), ("20.5", "3|20.50|"), ("20.0", "!cut off")] {
+        expect(read(CUT, "", format!("id,amount\n1,10.25\n2,3.75\n3,{last}")), &["1|10.25|", "2|3.75|", row]);
+    }
 }
 
 #[test]
