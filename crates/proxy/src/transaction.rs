@@ -14,7 +14,10 @@ use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
     Claim, ColumnId, Comparison, Condition, Ending, Expression, Figure, Guard, Moment, Operator, Range, Reads, Reason,
-    SignedTransaction, Statement, TableId, Timestamp, Value, Version, Versions, reason::Sample, system::receipts, wire,
+    SignedTransaction, Statement, TableId, Timestamp, Value, Version, Versions,
+    reason::Sample,
+    system::{quotas, receipts},
+    wire,
 };
 use troth_sql::{Command, Plan, Source, WritePlan};
 
@@ -26,6 +29,9 @@ const COUNT_MARK: i64 = -0x7472_6f74_6800_0000;
 
 /// No count is as large, so this tells the guard of a dry run from the others.
 const DRY_RUN_COUNT: u64 = 1 << 40;
+/// Each dry run repeats all the writes so far, and is charged to the quota. So a transaction's dry runs together may take only
+/// this many times its own bytes.
+const DRY_RUN_FACTOR_MAX: usize = 4;
 
 #[derive(Default)]
 pub struct Transaction {
@@ -43,6 +49,8 @@ pub struct Transaction {
     has_idle_write: bool,
     /// How many of its statements have passed a [dry run](Self::dry_run).
     tried_writes: usize,
+    /// The bytes of all its dry runs.
+    tried_bytes: usize,
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
     /// Each with the numbers of statements, of changed settings and of opened portals before it. What was read after one
@@ -218,6 +226,11 @@ impl Transaction {
             _ => None,
         });
         let Some(table) = table else { return Ok(()) };
+        let bytes = wire::encode(&(&self.intent.reads, &self.intent.statements)).len();
+        if self.tried_bytes + bytes > DRY_RUN_FACTOR_MAX * bytes || self.would_conflict_with_dry_run(ledger) {
+            return Ok(());
+        }
+        self.tried_bytes += bytes;
         let mut intent = self.intent.clone();
         intent.statements.push(guard(table, Condition::Or(Vec::new()), DRY_RUN_COUNT));
         match ledger.dry_run(intent)? {
@@ -231,6 +244,13 @@ impl Transaction {
             Ending::Aborted(reason) => Err(Problem::aborted(&reason)),
             Ending::Committed => unreachable!("a guard claims that a false condition selects rows"),
         }
+    }
+
+    /// A dry run leaves a receipt and changes a quota, so it could abort a transaction that has read either.
+    fn would_conflict_with_dry_run(&self, ledger: &Ledger) -> bool {
+        let quotas = ledger.catalogue().find(quotas::NAME).map(|(id, _)| id);
+        let mut ranges = self.intent.reads.iter().flat_map(|reads| &reads.ranges);
+        ranges.any(|range| range.table == receipts::TABLE || Some(range.table) == quotas)
     }
 
     /// One that only read asks no server.

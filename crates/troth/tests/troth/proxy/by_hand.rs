@@ -256,3 +256,28 @@ fn a_write_that_is_flushed_before_its_sync_gets_its_rejection_in_place_of_its_ro
     }
     assert_eq!(proxy.psql("SELECT id FROM t").ok(), "1\n");
 }
+
+/// Runs the statements outside BEGIN, with a Flush after each and one Sync at the end.
+fn flushed(proxy: &Proxy, statements: impl IntoIterator<Item = String>) -> String {
+    let one = |sql: String| [parse("", &sql), bind("", ""), execute("", 0), message(b'H', &[])];
+    story(proxy, &Vec::from_iter(statements.into_iter().flat_map(one).chain([parse("", ""), sync()])))
+}
+
+#[test]
+fn the_dry_runs_of_a_long_pipeline_are_few() {
+    let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
+    let proxy = Proxy::start(&site, &KEY);
+    flushed(&proxy, (0..60).map(|id| format!("INSERT INTO t VALUES ({id}) RETURNING id")));
+    assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "60\n");
+    assert_eq!(proxy.psql("SELECT count(*) < 20 FROM troth_receipts").ok(), "t\n");
+}
+
+#[test]
+fn a_dry_run_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipts() {
+    let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
+    let proxy = Proxy::start(&site, &KEY);
+    for (id, table) in ["troth_quotas", "troth_receipts"].into_iter().enumerate() {
+        flushed(&proxy, [format!("SELECT member FROM {table}"), format!("INSERT INTO t VALUES ({id}) RETURNING id")]);
+    }
+    assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "2\n");
+}
