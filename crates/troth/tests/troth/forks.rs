@@ -86,7 +86,8 @@ fn an_outstanding_write_of_one_history_is_not_sent_to_another() {
     let upstream = url(&site, 0);
     let swallowing = relay(move |exchange| exchange.target.contains("query").then(|| exchange.pass_to(&upstream))?);
     until("a write is signed, and reaches no validator", || {
-        site.sql_with(&["--server", &swallowing, "--timeout", "3"], &payment(2, 1, 7, 5)).statuses() == ["unknown"]
+        site.sql_with(&["--server", &swallowing, "--timeout", "3", "--expire", "600"], &payment(2, 1, 7, 5)).statuses()
+            == ["unknown"]
     });
     let seen = seen.max(status(&site, 0)["height"].as_u64().unwrap());
     site.kill(0..4);
