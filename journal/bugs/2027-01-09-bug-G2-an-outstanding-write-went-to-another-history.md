@@ -13,3 +13,5 @@
 **What is left.** A copy is still the same network. Anyone who holds a transaction that was signed for it can send it to the original until it expires. Only a number for each history, under every signature, would end that.
 
 **Review.** An independent review found that the first fix left out the native `submit`, which resumed imports and the bindings use. That fix also gave every first write of `troth sql` the extra round trip, since the command sent through `settle`. Both are mended.
+
+**Wrong guesses.** The test at first passed without the fix, since its write expired with its timeout of 3 s. It now has a life of ten minutes, and fails on 0bbf725c.
