@@ -228,7 +228,7 @@ def change_network(cluster: Cluster) -> None:
     cluster.run("job", "run", *NETWORK, "--home=home", "--key", KEY)
     cluster.write("committed", "UPDATE entries SET kind = 'fee' WHERE id = 11")
     cluster.write("committed", "INSERT INTO grants (fund) VALUES (1)")
-    cluster.enact("SET RULES 2; CREATE INDEX entries_by_memo ON entries (memo) WHERE kind = 'fee'")
+    cluster.enact("SET RULES 3; CREATE INDEX entries_by_memo ON entries (memo) WHERE kind = 'fee'")
 
     Path("bank.toml").write_text(MAPPING)
     write_csv("bank", "Date,Details,Value", ["04/03/2026,Gift,25.00", "04/03/2026,Gift,25.00", "12/03/2026,Pumps,-9.50"])

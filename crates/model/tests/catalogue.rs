@@ -18,7 +18,7 @@ fn encode(version: u16, entries: &[Entry]) -> Vec<u8> {
 fn evolve(old: &Catalogue, edit: impl FnOnce(&mut Vec<Table>)) -> Result<Catalogue, CatalogueError> {
     let mut tables = old.tables().to_vec();
     edit(&mut tables);
-    old.evolve(Rules::V2, tables)
+    old.evolve(if old.rules().has_catalogue_trailer { old.rules() } else { Rules::V2 }, tables)
 }
 
 #[test]
@@ -129,6 +129,6 @@ fn a_trailer_with_any_byte_changed_is_refused_or_is_the_only_encoding_of_another
             accepted += 1;
         }
     }
-    // Each of the two secondary indexes has two other states.
-    assert_eq!(accepted, 4);
+    // Each of the two secondary indexes has two other states, and rules 3 have the same encoding.
+    assert_eq!(accepted, 5);
 }

@@ -83,13 +83,14 @@ pub const BUILDING_INDEX: u8 = 3;
 pub const DROPPED_INDEX: u8 = 4;
 
 /// The catalogue after a ready index, an unfinished one and a dropped one were appended to tables that are not the last.
+/// It is under rules 2, whose test vectors are made from it.
 pub fn evolved_catalogue() -> Catalogue {
     let added = "CREATE INDEX ON funds (logo); CREATE INDEX ON entries (amount); CREATE INDEX ON entries (at)";
-    let mut tables = parse(Rules::NEWEST, &[SCHEMA, added].concat()).tables().to_vec();
+    let mut tables = parse(Rules::V2, &[SCHEMA, added].concat()).tables().to_vec();
     let entries = tables.iter_mut().find(|table| table.name == "entries").expect("the schema declares it");
     entries.indexes[usize::from(BUILDING_INDEX)].state = IndexState::Building;
     entries.indexes[usize::from(DROPPED_INDEX)].state = IndexState::Dropped;
-    catalogue(Rules::V1).evolve(Rules::NEWEST, tables).expect("it only appends")
+    catalogue(Rules::V1).evolve(Rules::V2, tables).expect("it only appends")
 }
 
 fn parse(rules: &'static Rules, text: &str) -> Catalogue {

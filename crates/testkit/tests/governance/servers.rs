@@ -56,7 +56,7 @@ fn a_key_is_replaced_once_its_successor_is_ready_and_never_comes_back() {
     assert_eq!(network.chain.state().epoch_proof(1).unwrap(), Some(proof));
 
     let epochs = network.rows("SELECT number, rules, first_height FROM troth_epochs ORDER BY 1");
-    assert_eq!(epochs, ["0 2 0".into(), format!("1 2 {}", last.height.next())]);
+    assert_eq!(epochs, ["0 3 0".into(), format!("1 3 {}", last.height.next())]);
     assert_eq!(network.rows("SELECT count(*), count(url) FROM troth_servers WHERE is_validator"), ["12 1"]);
     assert_eq!(network.try_to_propose(&format!("ADD SERVER '{}'", old.public())), "key_revoked");
 }
@@ -75,13 +75,13 @@ fn twenty_six_approvals_change_no_server() {
 fn a_block_ends_at_most_one_epoch_and_a_proposal_of_that_block_is_outdated() {
     let mut network = Network::new();
     let [first, second] = [0, 1].map(|n| network.approved(&format!("DROP SERVER '{}'", network.validator(n).public())));
-    let sql = [format!("ENACT '{first}'"), format!("ENACT '{second}'"), "PROPOSE 'Late' AS $$ SET RULES 2 $$".into()];
+    let sql = [format!("ENACT '{first}'"), format!("ENACT '{second}'"), "PROPOSE 'Late' AS $$ SET RULES 3 $$".into()];
     let block = sql.map(|sql| network.sign(0, &sql));
     assert_eq!(network.chain.commit(&block), []);
     let codes = block.map(|transaction| code(&network.chain.receipt(transaction.id()).unwrap()));
     assert_eq!(codes, [COMMITTED, "epoch_has_ended", "epoch_has_ended"]);
     assert_eq!(network.enact(second), "epoch_has_ended");
-    network.pass("SET RULES 2");
+    network.pass("SET RULES 3");
     assert_eq!(network.chain.trust.epoch(), 2);
 }
 

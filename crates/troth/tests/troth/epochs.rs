@@ -58,7 +58,7 @@ fn writes_and_queries_go_on_through_three_epochs_and_outlast_a_power_cut() {
         writer.join().unwrap()
     });
     let shown = proposal(&site, &format!("show {outdated}")).stdout;
-    assert!(shown.contains("1. Run version 2 of the rules") && shown.contains("can no longer be enacted"), "{shown}");
+    assert!(shown.contains("1. Run version 3 of the rules") && shown.contains("can no longer be enacted"), "{shown}");
 
     site.kill(0..SERVERS);
     start(&mut site);
