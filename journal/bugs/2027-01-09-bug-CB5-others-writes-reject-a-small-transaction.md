@@ -6,6 +6,11 @@
 
 **Cause.** `conflict::check` charges for every row that was written since the read.
 
-**Not fixed.** There was no time to try. It should be an abort, which takes new rules, or clients should try it again.
+**The fix** is in rules 3. Execution counts the work of those checks that meet a later write. A transaction that runs out of work is aborted as `reads_too_old` if that took over a sixteenth of its limit. Every retry loop repeats an abort, and the proxy gives `40001`.
 
-**Test.** `writes_of_others_do_not_have_a_small_transaction_rejected_for_too_much_work`, which is expected to fail.
+**A wrong first guess** was to abort only if the limit is reached inside the check. The check can also leave too little for the statements after it.
+Aborting after any later write would have been wrong too, since a transaction that is too large by itself would then be repeated in vain on every busy table. A budget of its own for the check would have doubled the longest transaction.
+
+**Tests.** `endings` has the abort beside two transactions that are too costly by themselves, under both versions of the rules. `writes_of_others_do_not_have_a_small_transaction_rejected_for_too_much_work` has the reported case.
+
+**Cost.** A transaction that needs over fifteen sixteenths of the limit by itself can still be tipped over it, and is told to split. A network under rules 2 has the bug until it votes.

@@ -32,4 +32,17 @@ A revocation now outdates every earlier verdict of the intake, which replaces th
 **Cost.** A validator that is a whole rotation of leaders behind the quorum proposes an empty block in some turns. With a member's help, a Byzantine leader can log two unpaid blocks for each candidate, which costs that member 3 MB. The log is trimmed, and no row is stored.
 Validators that have not been upgraded still suspend honest leaders.
 
-**Review.** An independent review looked for further ways to junk, found none, and reran the tester's case. It led to one more test, and to announcements being screened again only after a block with transactions.
+**A second search** went through each variant of `Inadmissible`, and each input of `Ledger::pay_in_vain`. It found four more ways, and none of their fixes needs a vote.
+
+| What happens between the proposal and its execution | Why it was junk | Now | Test |
+|---|---|---|---|
+| A key with a share expires, while its member's account for rejections has long been empty | The first transaction used up the share. An expired key's height is not updated, so it seemed to have been barred all along. One member could do this alone | No mempool holds a transaction that outlives such a key | `no_mempool_holds_what_the_expiry` |
+| A member is dropped just after its quota was lowered | The row that dated the change was gone, and the excuse with it | The drop excuses too | `a_member_is_dropped_just_after_that` |
+| A quota is lowered while a signature is being checked | The transaction entered the mempool after the eviction | A new quota outdates earlier verdicts, as a revocation does | `a_quota_is_lowered_long_after` |
+| A transaction comes back from a void block that a faulty leader dated ahead | It could expire over an hour after the next block | The leader leaves it out | `a_leader_orders_nothing_that_expires_too_long` |
+
+These make no junk: a new scope, which starts the grace afresh; a change of the schema, since such a transaction gets a receipt; new rules, which allow every older statement at the same least work; and a lower allowance, which the leader sets itself.
+
+Under [rules 3](2027-01-09-bug-N4-a-validators-key-becomes-a-members.md) a revoked key never falls back to being a candidate's. A candidate's first announcement can still meet a grant of its key, so the excuse stays.
+
+**Review of the first fix.** An independent review looked for further ways to junk, found none, and reran the tester's case. It led to one more test, and to announcements being screened again only after a block with transactions.

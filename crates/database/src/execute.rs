@@ -19,6 +19,7 @@ pub(crate) mod partial_build;
 mod paths_ahead;
 pub(crate) mod quota;
 mod rehearsal;
+mod roles;
 pub(crate) mod rules;
 mod scope;
 pub(crate) mod search;
@@ -74,6 +75,8 @@ pub struct Executed {
     pub in_vain: InVain,
     /// The keys that the block has revoked.
     pub revoked: BTreeSet<PublicKey>,
+    /// Whether it has revoked a key or set a quota, so that what was admissible before it must be screened again.
+    pub outdates_verdicts: bool,
     /// Set if the block is the last of its epoch.
     pub next_epoch: Option<EpochConfig>,
 }
@@ -151,6 +154,7 @@ pub fn block(
     }
     let Run { spending, mut ledger, included_bytes, left_out, revoked, .. } = run;
     let in_vain = junk::charge(parent, &mut ledger, time, candidates, &left_out, &may_start)?;
+    let outdates_verdicts = !revoked.is_empty() || !ledger.new_quotas.is_empty();
     ledger.record(&mut tables)?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
@@ -171,6 +175,7 @@ pub fn block(
         included_bytes,
         in_vain,
         revoked,
+        outdates_verdicts,
         next_epoch,
     })
 }
@@ -250,7 +255,8 @@ impl Run<'_> {
         tables.begin(version, rules.transaction_work_max);
         let ran = match refusal.or_else(|| ledger.beyond_scope(transaction)) {
             Some(reason) => Err(Failure::Rejected(reason)),
-            None => statement::run(tables, signer, candidate, transaction),
+            None => statement::run(tables, signer, candidate, transaction)
+                .map_err(|failure| conflict::abort_if_reads_are_too_old(tables, transaction.reads.as_ref(), failure)),
         };
         let proposal = *ran.as_ref().unwrap_or(&None);
         let ending = match ran {

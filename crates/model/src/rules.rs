@@ -12,6 +12,14 @@
 #[non_exhaustive]
 pub struct Rules {
     pub version: u16,
+    /// Whether no key can be both a server's and a member's, or come back after it was revoked.
+    pub keeps_roles_apart: bool,
+    /// Whether a transaction is aborted, and not rejected, if others' writes have made its reads too costly to check.
+    pub aborts_for_old_reads: bool,
+    /// The share of its member's quota that a staff key is granted with.
+    pub staff_quota_percent: Option<u8>,
+    /// The candidates of one proposal share so many prepaid announcements.
+    pub announcements_per_proposal_max: u32,
     /// Whether the catalogue records its rules, and the trie numbers and the state of each index.
     pub has_catalogue_trailer: bool,
     /// Whether a schema file must quote names such as `begin` and `commit`.
@@ -65,6 +73,10 @@ impl Rules {
     /// Released with Troth 0.1.0. Never change what it does.
     pub const V1: &Self = &Self {
         version: 1,
+        keeps_roles_apart: false,
+        aborts_for_old_reads: false,
+        staff_quota_percent: None,
+        announcements_per_proposal_max: u32::MAX,
         has_catalogue_trailer: false,
         reserves_transaction_words: false,
         has_governance: false,
@@ -112,6 +124,10 @@ impl Rules {
     #[rustfmt::skip]
     pub const V3: &Self = &Self {
         version: 3,
+        keeps_roles_apart: true,
+        aborts_for_old_reads: true,
+        staff_quota_percent: Some(50),
+        announcements_per_proposal_max: 18_000,
         ..*Self::V2
     };
 

@@ -165,10 +165,11 @@ impl Executor {
         self.orderer.observe(block, &executed);
         // The mempool has heard only of the blocks that the log delivered.
         let left_out = if height > self.acknowledged { &executed.left_out[..] } else { &[] };
+        let standings = Standings::default();
         for &(place, why) in left_out.iter().filter(|(_, why)| *why != Inadmissible::AlreadyIncluded) {
             let transaction = &block.transactions()[place];
             let signer = match why {
-                Inadmissible::BlockFull => executed.state.admits(transaction, block.head().time)?.ok(),
+                Inadmissible::BlockFull => executed.state.may_hold(&standings, transaction, block.head().time)?.ok(),
                 _ => None,
             };
             self.mempool.note_left_out(height, transaction, signer);
@@ -177,7 +178,7 @@ impl Executor {
             }
         }
         self.service.states.note_executed(self.replica.header(), self.replica.state());
-        self.mempool.note_executed(height, !executed.revoked.is_empty());
+        self.mempool.note_executed(height, executed.outdates_verdicts);
         self.evict(&executed, block.head().time)?;
         self.orderer.note_executed(block.head());
         self.service.feed.push(block);
@@ -200,8 +201,9 @@ impl Executor {
 
     /// Returns the transactions of a void block to the mempool.
     fn give_back(&self, block: &Block) -> Result<(), Error> {
+        let standings = Standings::default();
         for transaction in block.transactions() {
-            let signer = self.replica.state().admits(transaction, block.head().time)?.ok();
+            let signer = self.replica.state().may_hold(&standings, transaction, block.head().time)?.ok();
             self.mempool.note_left_out(block.head().height, transaction, signer);
         }
         Ok(())
@@ -221,7 +223,7 @@ impl Executor {
             for transaction in self.mempool.held_for(signer) {
                 if revoked.contains(&transaction.signer())
                     || is_doubtful
-                        && match state.admits_knowing(&standings, &transaction, time)? {
+                        && match state.may_hold(&standings, &transaction, time)? {
                             Ok(present) => present != signer,
                             Err(why) => matches!(why, Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred),
                         }

@@ -142,7 +142,7 @@ impl Intake {
         let executed = self.states.executed();
         let (header, state) =
             executed.as_deref().map_or((&newest.header, &newest.state), |(header, state)| (header, state));
-        let admitted = state.admits_knowing(&self.standings, transaction, header.time);
+        let admitted = state.may_hold(&self.standings, transaction, header.time);
         match admitted.map_err(|failure| self.states.fail(failure))? {
             Ok(signer) if self.mempool.has_room(signer, transaction) => {
                 Ok(Some(Screened { signer, height, rules: state.rules() }))

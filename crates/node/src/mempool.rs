@@ -59,7 +59,7 @@ struct Queue {
     signed_twice: BTreeSet<Signer>,
     final_time: Timestamp,
     executed: Height,
-    /// The newest block that has left `ordered`, or has revoked a key. A verdict from before it is outdated.
+    /// The newest block that has left `ordered`, or has revoked a key or set a quota. A verdict from before it is outdated.
     outdating: Height,
     arrived: u64,
     /// What that was at each of the last few ticks.
@@ -138,7 +138,7 @@ impl Mempool {
     }
 
     /// The caller has checked its signature, and has screened it against the state at `height` or a later one. Returns `None`
-    /// if that is so long ago that this server may have forgotten its inclusion, or if a key has been revoked since.
+    /// if that is so long ago that this server may have forgotten its inclusion, or if a key or a quota has changed since.
     pub fn add_screened(&self, signer: Signer, transaction: &SignedTransaction, height: Height) -> Option<Added> {
         let queue = &mut *self.0.lock();
         // Any block may have given a server's key to a member.
@@ -323,11 +323,12 @@ impl Mempool {
 
     /// Forgets older blocks, whose receipts keep their transactions out from now on. A server that lags must remember all
     /// that it has yet to execute, or a stranger could replay those transactions to it, and have it order them again.
-    pub fn note_executed(&self, height: Height, has_revoked: bool) {
+    pub fn note_executed(&self, height: Height, outdates_verdicts: bool) {
         let queue = &mut *self.0.lock();
         let kept = queue.ordered.partition_point(|(other, _)| *other > height) + EXECUTED_BLOCKS_REMEMBERED;
         queue.executed = height;
-        let outdating = if has_revoked { Some(height) } else { queue.ordered.get(kept).map(|(newest, _)| *newest) };
+        let outdating =
+            if outdates_verdicts { Some(height) } else { queue.ordered.get(kept).map(|(newest, _)| *newest) };
         queue.outdating = queue.outdating.max(outdating.unwrap_or_default());
         queue.ordered.truncate(kept);
     }

@@ -36,7 +36,7 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use troth_database::{Allowance, Executed, GRACE_BLOCKS};
-use troth_model::{Announcement, Hash, Height, SignedTransaction, Signer, Timestamp, TransactionId};
+use troth_model::{Announcement, Hash, Height, SignedTransaction, Signer, Timestamp, Transaction, TransactionId};
 
 use crate::{
     Limits,
@@ -206,7 +206,9 @@ impl Orderer {
         let mut transactions = excluded.map(choose).unwrap_or_default();
         transactions.truncate(validity::count_affordable(self.0.terms.rules, &transactions));
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
-        transactions.retain(|transaction| transaction.id().expiry >= time);
+        // One that comes back from a void block was screened as of that block's date, which may be later than this one's.
+        let expiries = time..=time.after(Transaction::LIFE_MAX);
+        transactions.retain(|transaction| expiries.contains(&transaction.id().expiry));
         if !transactions.is_empty() {
             self.0.must_execute.fetch_max(parent.last_filled_for_child()[1].0, Ordering::Relaxed);
         }

@@ -35,7 +35,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
 pub fn of_reason(reason: &Reason) -> &'static str {
     match reason {
         Reason::Unrecognized { .. } => "23000",
-        Reason::Conflict { .. } => "40001",
+        Reason::Conflict { .. } | Reason::ReadsTooOld { .. } => "40001",
         Reason::FutureRead { .. } | Reason::WeakKey { .. } | Reason::KeyRevoked { .. } => "22023",
         Reason::TooMuchWork { .. } | Reason::RowTooLarge { .. } | Reason::IndexKeyTooLarge { .. } => "54000",
         Reason::UnknownTable { .. } => "42P01",

@@ -55,7 +55,7 @@ pub enum Inadmissible {
     #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]
     OverQuota { member: i64, room_at: i64 },
     /// And the member's account for rejections is used up.
-    #[error("the key has expired, or has used up its share of the storage quota")]
+    #[error("the key has expired or is about to, or has used up its share of the storage quota")]
     KeyBarred,
 }
 
@@ -113,6 +113,29 @@ impl State {
                 }
             }
         })
+    }
+
+    /// Whether a mempool may hold `transaction`. It must be admissible, and must not turn into junk as time passes.
+    ///
+    /// Once a key with a share has expired, only the account for rejections is sure to pay for what it has signed. So while
+    /// that account is empty, no transaction may outlive such a key.
+    pub fn may_hold(
+        &self,
+        known: &Standings,
+        transaction: &SignedTransaction,
+        time: Timestamp,
+    ) -> Result<Result<Signer, Inadmissible>, StoreError> {
+        let admitted = self.admits_knowing(known, transaction, time)?;
+        if admitted.is_ok_and(|signer| signer.is_staff)
+            && let Some((signer, Some(accounts), _)) = self.standing(known, transaction.signer(), time)?
+            && let Err(why) = accounts.payer(signer, transaction, true)
+            && let Some(key) = self.scoped_key(&transaction.signer())?
+            && key.scope.quota_percent.is_some()
+            && key.expired_at(transaction.id().expiry).is_some()
+        {
+            return Ok(Err(why));
+        }
+        Ok(admitted)
     }
 
     /// No lock is held during a look-up, which may wait for the disk.

@@ -5,11 +5,14 @@
 use super::{Failure, tables::Tables};
 use crate::choose::Sought;
 use troth_model::{
-    Cell, ColumnId, Condition, Era, Height, Reads, Reason, Receipt, TableId, Version,
+    Cell, ColumnId, Era, Height, Reads, Reason, TableId, Version,
     reason::{Columns, Name},
     row,
-    system::{headers, receipts},
+    system::headers,
 };
+
+/// Others' writes are to blame for a transaction's lack of work if they have taken over one part in so many of its limit.
+const WORK_PARTS: u64 = 16;
 
 pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<(), Failure> {
     if *height >= tables.version().height() {
@@ -17,14 +20,30 @@ pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<()
     }
     for range in ranges {
         for era in [Era::Live, Era::History] {
-            if let Some((version, row)) =
-                tables.search(range.table, era, Sought::Conflict(range))?.conflict(range, *height)?
-            {
+            let (search, mut has_met_later) = (tables.search(range.table, era, Sought::Conflict(range))?, false);
+            let before = search.work.done();
+            let found = search.conflict(range, *height, &mut has_met_later);
+            if has_met_later {
+                tables.work_for_later_writes += tables.work.done() - before;
+            }
+            if let Some((version, row)) = found? {
                 return Err(lost_to(tables, version, range.table, &row::cells(&row))?);
             }
         }
     }
     Ok(())
+}
+
+/// A transaction that others' writes have left short of work may well commit if it begins again, so it is aborted.
+pub fn abort_if_reads_are_too_old(tables: &Tables, reads: Option<&Reads>, failure: Failure) -> Failure {
+    match (reads, failure) {
+        (Some(&Reads { height, .. }), Failure::Rejected(Reason::TooMuchWork { limit }))
+            if tables.parent.rules().aborts_for_old_reads && tables.work_for_later_writes > limit / WORK_PARTS =>
+        {
+            Failure::Aborted(Reason::ReadsTooOld { height })
+        }
+        (_, failure) => failure,
+    }
 }
 
 /// A row that a reader overwrites or deletes counts as read, unless it wrote that row itself.
@@ -39,10 +58,7 @@ pub fn check_replaced(tables: &mut Tables, read_height: Height, table: TableId, 
 
 /// The abort that names the winner.
 fn lost_to(tables: &mut Tables, version: Version, table: TableId, row: &[Cell]) -> Result<Failure, Failure> {
-    let found = tables.select(receipts::TABLE, &Condition::equal(ColumnId::SINCE, version.0.into()), 1)?;
-    let receipts = tables.table(receipts::TABLE)?;
-    let receipt =
-        found.first().and_then(|bytes| Receipt::from_row(tables.network, &row::decode(receipts, bytes).ok()?));
+    let receipt = tables.receipt_at(version)?;
     // A header or a quota is given the first version of its block, but no transaction wrote it.
     let is_written = table != headers::TABLE && Some(table) != tables.schema().quotas;
     let winner = receipt.filter(|_| is_written).map(|receipt| receipt.id);

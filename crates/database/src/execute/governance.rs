@@ -34,7 +34,7 @@ pub fn run(
         Governance::Propose { title, changes } => {
             let ids = ids?;
             Proposal::check(title, changes).map_err(Failure::Rejected)?;
-            members::check(tables, ids, changes, tables.version())?;
+            members::check(tables, ids, changes, tables.version(), Some(signer.member))?;
             catalogue_after(tables, changes)?;
             changes.iter().filter_map(Change::epoch).try_for_each(|change| servers::propose(tables, change))?;
             let proposal = Proposal {
@@ -122,7 +122,7 @@ fn store_approval(
 fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Failure> {
     let (proposal, bytes) = find_open(tables, ids, id)?;
     let mut row = row::decode(tables.table(ids.proposals)?, &bytes)?;
-    members::check(tables, ids, &proposal.changes, members::since(&row)?)?;
+    members::check(tables, ids, &proposal.changes, members::since(&row)?, None)?;
     let catalogue = catalogue_after(tables, &proposal.changes)?;
 
     let mut found = 0;

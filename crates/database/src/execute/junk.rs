@@ -112,7 +112,7 @@ impl State {
         Ok(Signer::from_row(&cells).filter(|_| !is_late))
     }
 
-    /// The newest block within the grace that granted or revoked `key` although it is a server's, or set its member's quota.
+    /// The newest block within the grace that granted or revoked `key` although it is a server's, or changed its member.
     fn role_or_quota_changed_at(&self, key: &PublicKey) -> Result<Option<Height>, StoreError> {
         let (row, column) = match self.find(system::keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? {
             Some(row) => (Some(row), ColumnId::SINCE),
@@ -122,7 +122,8 @@ impl State {
         let member = self.integer(system::keys::TABLE, &row, system::keys::MEMBER)?;
         let mut version = match self.find(ids.members, &[Cell::Null, Cell::Null, Cell::Int(member)])? {
             Some(member) => self.integer(ids.members, &member, ColumnId::SINCE)?,
-            None => 0,
+            // The member has been dropped, and the row that dated its last quota has gone with it.
+            None => self.integer(system::keys::TABLE, &row, column)?,
         };
         if self.has_been_server(key)? {
             version = version.max(self.integer(system::keys::TABLE, &row, column)?);

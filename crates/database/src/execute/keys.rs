@@ -1,7 +1,12 @@
 //! The keys of a member's staff write for it, but only its own key can add or revoke them. That key is replaced only if
 //! over two thirds of the members consent.
 
-use super::{Failure, Signer, members, rules, scope, tables::Tables};
+use super::{
+    Failure, Signer, members,
+    roles::{self, Role},
+    rules, scope, servers,
+    tables::Tables,
+};
 use crate::choose::Sought;
 use std::{collections::BTreeSet, sync::Arc};
 use troth_model::{
@@ -25,23 +30,22 @@ pub fn authorise(
     let since = Cell::Int(tables.version().0);
     let row = [since, Cell::Null, Cell::Bytes(&key.0), Cell::Int(signer.member), Cell::Bytes(name.as_bytes())];
     if name.len() > NAME_BYTES_MAX {
-        Err(Failure::Rejected(Reason::KeyNameTooLong { limit: NAME_BYTES_MAX as u32 }))
+        return Err(Failure::Rejected(Reason::KeyNameTooLong { limit: NAME_BYTES_MAX as u32 }));
     } else if name.contains('\0') {
-        Err(Failure::Rejected(rules::misfit(tables.table(keys::TABLE)?, keys::STAFF, Cell::Bytes(name.as_bytes()))))
-    } else if key.is_weak() {
-        Err(Failure::Rejected(Reason::WeakKey { key: *key }))
-    } else if !key.is_possessed(tables.network, signer.member, proof) {
-        Err(Failure::Rejected(Reason::KeyNotProven { key: *key, member: signer.member }))
-    } else if tables.get(keys::TABLE, &row)?.is_some() {
-        Err(Failure::Rejected(Reason::KeyTaken { key: *key }))
-    } else if find_revoked(tables, key)?.is_some() {
-        // If a key could come back, so could all that its thief had signed, and another member could claim its past.
-        Err(Failure::Rejected(Reason::KeyRevoked { key: *key }))
-    } else if has_most_keys(tables, signer.member)? {
-        Err(Failure::Rejected(Reason::TooManyKeys { member: signer.member, limit: keys::STAFF_KEYS_MAX }))
-    } else {
-        tables.add(keys::TABLE, &row)
+        let name = Cell::Bytes(name.as_bytes());
+        return Err(Failure::Rejected(rules::misfit(tables.table(keys::TABLE)?, keys::STAFF, name)));
     }
+    check_sound(*key)?;
+    if !key.is_possessed(tables.network, signer.member, proof) {
+        return Err(Failure::Rejected(Reason::KeyNotProven { key: *key, member: signer.member }));
+    }
+    roles::check_free(tables, *key, Role::Member { asker: Some(signer.member) })?;
+    if has_most_keys(tables, signer.member)? {
+        return Err(Failure::Rejected(Reason::TooManyKeys { member: signer.member, limit: keys::STAFF_KEYS_MAX }));
+    }
+    servers::end_candidacy(tables, *key)?;
+    tables.add(keys::TABLE, &row)?;
+    scope::set_default(tables, signer.member, key)
 }
 
 /// The key stays in the history, and so in the receipts of all that it wrote.
@@ -71,7 +75,8 @@ fn find_staff(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<Ar
 pub fn replace(tables: &mut Tables, old: PublicKey, new: PublicKey, consents: &[Consent]) -> Result<(), Failure> {
     tables.work.charge(KEY_WORK)?;
     let member = owner(tables, &old)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key: old }))?;
-    check_unused(tables, new)?;
+    check_sound(new)?;
+    roles::check_free(tables, new, Role::Member { asker: None })?;
     let mut consenting = BTreeSet::new();
     for consent in consents {
         tables.work.charge(SIGNATURE_WORK)?;
@@ -89,17 +94,9 @@ pub fn replace(tables: &mut Tables, old: PublicKey, new: PublicKey, consents: &[
     add_own(tables, member, new)
 }
 
-/// Whether `key` can become a member's own. The caller charges [`KEY_WORK`].
-pub fn check_unused(tables: &mut Tables, key: PublicKey) -> Result<(), Failure> {
-    if key.is_weak() {
-        Err(Failure::Rejected(Reason::WeakKey { key }))
-    } else if find(tables, &key)?.is_some() {
-        Err(Failure::Rejected(Reason::KeyTaken { key }))
-    } else if find_revoked(tables, &key)?.is_some() {
-        Err(Failure::Rejected(Reason::KeyRevoked { key }))
-    } else {
-        Ok(())
-    }
+/// The caller charges [`KEY_WORK`].
+pub fn check_sound(key: PublicKey) -> Result<(), Failure> {
+    if key.is_weak() { Err(Failure::Rejected(Reason::WeakKey { key })) } else { Ok(()) }
 }
 
 /// Revokes the member's own key, and those of its staff.
@@ -111,6 +108,7 @@ pub fn revoke_all(tables: &mut Tables, member: i64) -> Result<(), Failure> {
 }
 
 pub fn add_own(tables: &mut Tables, member: i64, key: PublicKey) -> Result<(), Failure> {
+    servers::end_candidacy(tables, key)?;
     let since = Cell::Int(tables.version().0);
     tables.add(keys::TABLE, &[since, Cell::Null, Cell::Bytes(&key.0), Cell::Int(member), Cell::Null])
 }
@@ -118,7 +116,7 @@ pub fn add_own(tables: &mut Tables, member: i64, key: PublicKey) -> Result<(), F
 /// Whom a key speaks for, and its row.
 type Found = (Signer, Arc<[u8]>);
 
-fn find(tables: &mut Tables, key: &PublicKey) -> Result<Option<Found>, Failure> {
+pub fn find(tables: &mut Tables, key: &PublicKey) -> Result<Option<Found>, Failure> {
     let Some(bytes) = tables.get(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? else { return Ok(None) };
     let signer = Signer::from_row(&row::decode(tables.table(keys::TABLE)?, &bytes)?);
     Ok(signer.map(|signer| (signer, bytes)))
@@ -133,7 +131,10 @@ fn remove(tables: &mut Tables, bytes: &Arc<[u8]>) -> Result<(), Failure> {
     let row = row::decode(tables.table(keys::TABLE)?, bytes)?;
     let key = row::cell(&row, keys::KEY).bytes().and_then(|key| key.try_into().ok());
     tables.revoked.extend(key.map(PublicKey));
-    tables.remove(keys::TABLE, bytes)
+    match tables.parent.rules().keeps_roles_apart {
+        true => tables.remove_and_remember(keys::TABLE, bytes),
+        false => tables.remove(keys::TABLE, bytes),
+    }
 }
 
 /// The row that a revoked key has left in the history.

@@ -1,6 +1,10 @@
 //! Who the members are, and the changes to them that a proposal can make.
 
-use super::{Failure, keys, tables::Tables};
+use super::{
+    Failure, keys,
+    roles::{self, Role},
+    tables::Tables,
+};
 use crate::{State, schema::GovernanceTables};
 use std::{collections::BTreeSet, sync::Arc};
 use troth_model::{Cell, Change, ColumnId, Condition, Era, Hash, Malformed, Reason, Version, row, system};
@@ -60,8 +64,14 @@ pub fn add_founders(tables: &mut Tables) -> Result<(), Failure> {
         .try_for_each(|member| tables.add(ids.members, &[since, Cell::Null, Cell::Int(member), Cell::Null]))
 }
 
-/// Whether `changes`, which were `proposed` at that version, can all be made now.
-pub fn check(tables: &mut Tables, ids: GovernanceTables, changes: &[Change], proposed: Version) -> Result<(), Failure> {
+/// Whether `changes`, which were `proposed` at that version, can all be made now. `asker` is set while it proposes them.
+pub fn check(
+    tables: &mut Tables,
+    ids: GovernanceTables,
+    changes: &[Change],
+    proposed: Version,
+    asker: Option<i64>,
+) -> Result<(), Failure> {
     let mut members_after = count(tables)?;
     for change in changes {
         let Some(member) = change.member() else { continue };
@@ -73,7 +83,13 @@ pub fn check(tables: &mut Tables, ids: GovernanceTables, changes: &[Change], pro
                     return Err(Failure::Rejected(Reason::MemberNumberTaken { member }));
                 }
                 tables.work.charge(keys::KEY_WORK)?;
-                keys::check_unused(tables, *key)?;
+                keys::check_sound(*key)?;
+                roles::check_free(tables, *key, Role::Member { asker })?;
+                let is_added_as_server =
+                    changes.iter().filter_map(Change::epoch).any(|epoch| epoch.added.contains(key));
+                if is_added_as_server && tables.parent.rules().keeps_roles_apart {
+                    return Err(Failure::Rejected(Reason::KeyTaken { key: *key }));
+                }
                 members_after += 1;
             }
             (Change::Schema(_) | Change::Epoch(_), _) => {}

@@ -52,11 +52,16 @@ impl ScopedKey {
 
     /// Why nothing that the key signs may run at `time`, if that is so. It must have been renewed up to then.
     pub fn bar(&self, quota: Quota, time: Timestamp) -> Option<Reason> {
-        if let Some(at) = self.scope.valid_until.filter(|&at| time.int() / 1000 >= at) {
+        if let Some(at) = self.expired_at(time) {
             return Some(Reason::KeyExpired { at });
         }
         let share = self.share(quota).filter(|share| self.usage.bytes >= share.bytes)?;
         Some(Reason::KeyOverQuota { room_at: share.room_at(self.usage.bytes, self.usage.time) })
+    }
+
+    /// The second at which the key expired, if it has by `time`.
+    pub fn expired_at(&self, time: Timestamp) -> Option<i64> {
+        self.scope.valid_until.filter(|&at| time.int() / 1000 >= at)
     }
 
     fn share(&self, quota: Quota) -> Option<Quota> {
@@ -82,6 +87,19 @@ pub fn set(tables: &mut Tables, member: i64, key: &PublicKey, new: &KeyScope) ->
     let old = remove(tables, key)?.unwrap_or_default();
     let usage = Usage { height: tables.version().height(), ..old.usage };
     add(tables, member, key, &old.scope.altered(new), usage)
+}
+
+/// Gives a new staff key the share that the rules set, so that its thief cannot use up the member's quota.
+pub fn set_default(tables: &mut Tables, member: i64, key: &PublicKey) -> Result<(), Failure> {
+    let quota_percent = tables.parent.rules().staff_quota_percent;
+    if quota_percent.is_none() || tables.schema().key_scopes.is_none() {
+        return Ok(());
+    }
+    set(tables, member, key, &KeyScope { quota_percent, ..KeyScope::default() })
+}
+
+pub fn exists(tables: &mut Tables, key: &PublicKey) -> Result<bool, Failure> {
+    Ok(find(tables, key)?.is_some())
 }
 
 /// Call it after the block's transactions. It keeps whatever they have done to the key's scope.

@@ -170,12 +170,20 @@ impl Search<'_> {
     }
 
     /// Some write after `height` that conflicts with having read `range`, and the row that it wrote or replaced.
-    pub fn conflict(self, range: &Range, height: Height) -> Result<Option<(Version, Vec<Value>)>, Failure> {
+    ///
+    /// It sets `has_met_later` if there are later writes that the root's summary does not rule out.
+    pub fn conflict(
+        self,
+        range: &Range,
+        height: Height,
+        has_met_later: &mut bool,
+    ) -> Result<Option<(Version, Vec<Value>)>, Failure> {
         let (era, mut found) = (self.walk.shape().id.era, None);
         self.visit(|met| {
             Ok(match met {
                 Met::Subtree(summary) => {
                     if range.may_conflict(height, era, summary) {
+                        *has_met_later = true;
                         Next::Open
                     } else {
                         Next::Pass

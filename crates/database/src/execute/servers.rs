@@ -1,6 +1,10 @@
 //! The rows of `troth_servers`: what servers announce, and the changes to the committee that a proposal can make.
 
-use super::{Failure, epochs, keys, tables::Tables};
+use super::{
+    Failure, epochs, keys, members,
+    roles::{self, Role},
+    tables::Tables,
+};
 use crate::{State, choose::Sought, schema::EpochTables};
 use std::sync::Arc;
 use troth_model::{
@@ -80,16 +84,35 @@ pub(super) fn announce(tables: &mut Tables, key: PublicKey, announcement: &Annou
 /// Checks a change that is being proposed, and lets the servers that it adds announce themselves.
 pub(super) fn propose(tables: &mut Tables, change: &EpochChange) -> Result<(), Failure> {
     let (ids, _) = config_after(tables, change, tables.version())?;
+    let shared = i64::from(tables.parent.rules().announcements_per_proposal_max) / change.added.len().max(1) as i64;
+    let prepaid = shared.min(CANDIDATE_ANNOUNCEMENTS);
     for &key in &change.added {
         let (record, old) = find(tables, ids, key)?.unzip();
         let announcement = Announcement { url: None, peer_address: None, rules: 0, takeover: None };
         let unannounced =
             ServerRecord { key, is_validator: false, announcement, announced_at: None, announcements_left: 0 };
-        let record = ServerRecord { announcements_left: CANDIDATE_ANNOUNCEMENTS, ..record.unwrap_or(unannounced) };
-        store(tables, ids, old, &record)?;
-        tables.stored_bytes += CANDIDATE_ANNOUNCEMENTS as u64 * STORED_BYTES_PER_ANNOUNCEMENT;
+        let record = record.unwrap_or(unannounced);
+        store(
+            tables,
+            ids,
+            old,
+            &ServerRecord { announcements_left: prepaid.max(record.announcements_left), ..record },
+        )?;
+        tables.stored_bytes += prepaid as u64 * STORED_BYTES_PER_ANNOUNCEMENT;
     }
     Ok(())
+}
+
+/// The member that last named the candidate of this row, which has not announced itself.
+pub(super) fn proposer(tables: &mut Tables, ids: EpochTables, row: &[u8]) -> Result<Option<i64>, Failure> {
+    let since = members::since(&row::decode(tables.table(ids.servers)?, row)?)?;
+    Ok(tables.receipt_at(since)?.map(|receipt| receipt.member))
+}
+
+/// Removes the row of a candidate whose key becomes a member's. The key has passed [`roles::check_free`].
+pub(super) fn end_candidacy(tables: &mut Tables, key: PublicKey) -> Result<(), Failure> {
+    let Some(ids) = tables.schema().epochs.filter(|_| tables.parent.rules().keeps_roles_apart) else { return Ok(()) };
+    find(tables, ids, key)?.map_or(Ok(()), |(_, row)| tables.remove(ids.servers, &row))
 }
 
 /// The epoch that enacting `change` would begin, which was `proposed` at that version. It fails unless its servers are ready.
@@ -153,13 +176,8 @@ fn config_after(
     }
     for &key in &change.added {
         tables.work.charge(keys::KEY_WORK)?;
-        keys::check_unused(tables, key)?;
-        if validators.contains(&key) {
-            return reject(Reason::KeyTaken { key });
-        }
-        if find(tables, ids, key)?.is_none() && has_history(tables, ids, key)? {
-            return reject(Reason::KeyRevoked { key });
-        }
+        keys::check_sound(key)?;
+        roles::check_free(tables, key, Role::Server { is_validator: validators.contains(&key) })?;
     }
     let mut keys =
         Vec::from_iter(validators.iter().filter(|key| !change.dropped.contains(key)).chain(&change.added).copied());
@@ -176,14 +194,14 @@ fn config_after(
 /// A record, and its row.
 type Found = (ServerRecord, Arc<[u8]>);
 
-fn find(tables: &mut Tables, ids: EpochTables, key: PublicKey) -> Result<Option<Found>, Failure> {
+pub(super) fn find(tables: &mut Tables, ids: EpochTables, key: PublicKey) -> Result<Option<Found>, Failure> {
     let Some(bytes) = tables.get(ids.servers, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? else { return Ok(None) };
     let record =
         ServerRecord::from_row(&row::decode(tables.table(ids.servers)?, &bytes)?).ok_or(Malformed("server"))?;
     Ok(Some((record, bytes)))
 }
 
-fn has_history(tables: &mut Tables, ids: EpochTables, key: PublicKey) -> Result<bool, Failure> {
+pub(super) fn has_history(tables: &mut Tables, ids: EpochTables, key: PublicKey) -> Result<bool, Failure> {
     let named = Condition::equal(servers::KEY, Value::Bytes(key.0.to_vec()));
     Ok(!tables.search(ids.servers, Era::History, Sought::Rows(&named))?.rows(&named, 1)?.is_empty())
 }

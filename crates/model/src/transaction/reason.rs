@@ -30,7 +30,7 @@ pub enum Reason {
     #[error("the reason is {code}, which this client is too old to explain")]
     Unrecognized { code: Name },
 
-    /// The only reason to abort. `winner` is `None` if the network itself wrote the row.
+    /// This and [`Self::ReadsTooOld`] are the reasons to abort. `winner` is `None` if the network itself wrote the row.
     #[error(
         "{}, at height {height} position {position}, changed the row of {table} with {key}",
         .winner.map_or("the network".into(), |id| format!("transaction {id}"))
@@ -196,6 +196,9 @@ pub enum Reason {
     KeyOverQuota { room_at: i64 },
     #[error("{rule}: this kind of write has been revoked on {}; insert a row that corrects the old one", .rule.table)]
     WriteRevoked { rule: Constraint },
+
+    #[error("too much has been written since height {height} to check the transaction's reads; begin it again")]
+    ReadsTooOld { height: Height },
 }
 
 impl Reason {

@@ -55,7 +55,7 @@ impl Fixture {
         self.state = executed.state;
         self.database.finalize(&self.state, &self.header);
         self.service.states.note_executed(&self.header, &self.state);
-        self.service.intake.mempool.note_executed(height, !executed.revoked.is_empty());
+        self.service.intake.mempool.note_executed(height, executed.outdates_verdicts);
     }
 }
 

@@ -207,6 +207,12 @@ fn a_leader_orders_nothing_that_expires_before_its_block_is_dated() {
 }
 
 #[test]
+fn a_leader_orders_nothing_that_expires_too_long_after_its_block_is_dated() {
+    let hour = Transaction::LIFE_MAX.as_millis() as u64;
+    assert_eq!(Fixture::new().lead(&[hour + 1, hour + 2].map(transaction)), [transaction(hour + 1)]);
+}
+
+#[test]
 fn a_server_that_lags_takes_no_replay_of_what_it_has_yet_to_execute() {
     let mempool = Fixture::new().mempool;
     let replay = |height| mempool.add(member(0), &transaction(SOON + height));

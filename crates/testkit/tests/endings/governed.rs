@@ -3,8 +3,8 @@
 
 use crate::history::History;
 use troth_model::{
-    Announcement, Approval, Change, EpochChange, Governance, Hash, Quota, SchemaChange, SchemaEdit, Statement, TableId,
-    Timestamp,
+    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Height, Quota, Range, Reads, Reason, Rules,
+    SchemaChange, SchemaEdit, Statement, TableId, Timestamp, Transaction,
 };
 use troth_testkit::TestChain;
 
@@ -47,6 +47,7 @@ impl History {
         history.test_chain.commit_at(Timestamp(2 * TestChain::FOUNDED.0), &[]);
         history.sql("proposal_expired", &format!("ENACT '{first}'"));
         history.fill_the_committee();
+        history.read_long_before_writing();
         history
     }
 
@@ -58,13 +59,45 @@ impl History {
             |code, signer, sql: &str| self.send(code, &TestChain::key(signer), self.test_chain.statements(sql));
         sql("committed", 39, &format!("GRANT KEY '{key}' TO 'Ana' WITH PROOF '{proof}' FOR UPDATE"));
         sql("write_out_of_scope", 77, "DELETE FROM log");
-        sql("committed", 39, &format!("ALTER KEY '{key}' QUOTA 1 PERCENT"));
         sql("statement_out_of_scope", 77, &format!("REVOKE KEY '{key}'"));
+        sql("committed", 39, &format!("ALTER KEY '{key}' QUOTA 1 PERCENT"));
         sql("key_over_quota", 77, "DELETE FROM log");
         sql("committed", 39, &format!("ALTER KEY '{key}' VALID UNTIL '2000-01-01'"));
         sql("key_expired", 77, "DELETE FROM log");
         let scope = troth_model::KeyScope { quota_percent: Some(0), ..Default::default() };
         self.send("invalid_scope", &TestChain::key(39), vec![Statement::SetScope { key, scope }]);
+    }
+
+    fn read_long_before_writing(&mut self) {
+        for (rules, code) in [(Rules::V2, "too_much_work"), (Rules::NEWEST, "reads_too_old")] {
+            let mut schema = troth_sql::Schema::with_rules(rules);
+            schema.read("CREATE TABLE t (id BIGSERIAL PRIMARY KEY, s TEXT)").unwrap();
+            self.test_chain = TestChain::with_catalogue(schema.finish());
+            let scan = self.test_chain.statements(&format!("DELETE FROM t WHERE s LIKE '%{}b%'", "a".repeat(50)));
+            let [Statement::Delete { table, condition }] = &scan[..] else { panic!("{scan:?}") };
+            let range = Range { table: *table, condition: condition.clone(), last: None };
+            let insert = format!("INSERT INTO t (s) VALUES ('{}');", "a".repeat(4000)).repeat(25);
+            (0..10).for_each(|_| self.sql("committed", &insert));
+
+            let now = self.test_chain.header().height;
+            // Only the first is short of work because of others' writes.
+            for (code, height, ranges, statements) in [
+                (code, Height(0), 1, Vec::new()),
+                ("committed", now, 1, Vec::new()),
+                ("too_much_work", now, 1, scan.clone()),
+                ("too_much_work", now, 5000, scan.clone()),
+            ] {
+                let reads = Some(Reads { height, ranges: vec![range.clone(); ranges] });
+                let unsigned =
+                    Transaction { reads, ..self.test_chain.sign(&TestChain::key(1), statements).transaction() };
+                let signed = unsigned.sign(self.test_chain.network.id, &TestChain::key(1));
+                assert_eq!(self.test_chain.commit(std::slice::from_ref(&signed)), []);
+                let receipt = self.test_chain.receipt(signed.id()).unwrap();
+                assert_eq!(receipt.ending.reason().map_or("committed", Reason::code), code);
+                assert_eq!(matches!(receipt.ending, Ending::Aborted(_)), code == "reads_too_old");
+                self.receipts.push(receipt);
+            }
+        }
     }
 
     fn propose_badly(&mut self) {

@@ -7,6 +7,7 @@ mod junk;
 mod labels;
 mod members;
 mod replanning;
+mod roles;
 mod schema;
 mod scopes;
 mod servers;

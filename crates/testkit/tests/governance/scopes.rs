@@ -176,3 +176,16 @@ fn the_history_keeps_each_scope_of_a_block_that_also_pays_from_the_share() {
     assert_eq!(Vec::from_iter(versions.iter().map(|row| row[0].clone())), [10, 20, 30, 40].map(Datum::Integer));
     assert!(versions.windows(2).all(|pair| pair[0][2] == pair[1][1]), "{versions:?}");
 }
+
+#[test]
+fn a_key_without_a_share_of_its_own_leaves_half_of_the_quota_to_the_others() {
+    for (scope, is_shared) in [("", true), ("FOR DELETE", true), ("QUOTA 100 PERCENT", false)] {
+        let chain = &mut with_ana(scope);
+        for _ in 0..25 {
+            let transaction = sign_large(chain);
+            chain.commit(&[transaction]);
+        }
+        assert_eq!(chain.state().used_quota(MEMBER.into()).unwrap() < 5_500_000, is_shared);
+        expect(chain, MEMBER, "INSERT INTO a VALUES (1)", if is_shared { "committed" } else { "over_quota" });
+    }
+}

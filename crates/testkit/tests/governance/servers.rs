@@ -6,7 +6,7 @@ use troth_database::Inadmissible;
 use troth_model::{Announcement, Governance, Rules, SecretKey, ServerRecord, SignedTransaction, Statement};
 use troth_testkit::{TestChain, TestClient};
 
-fn at(host: &str) -> Announcement {
+pub fn at(host: &str) -> Announcement {
     let (url, peer_address) = (Some(format!("https://{host}")), Some(format!("{host}:7100")));
     Announcement { url, peer_address, rules: Rules::NEWEST.version, takeover: None }
 }
@@ -16,16 +16,16 @@ fn replacement(old: &SecretKey, new: &SecretKey) -> String {
 }
 
 impl Network {
-    fn validator(&self, number: usize) -> SecretKey {
+    pub fn validator(&self, number: usize) -> SecretKey {
         self.chain.server_keys()[number].clone()
     }
 
-    fn announcement(&mut self, server: &SecretKey, announcement: Announcement) -> SignedTransaction {
+    pub fn announcement(&mut self, server: &SecretKey, announcement: Announcement) -> SignedTransaction {
         let last_at = self.chain.state().server(&server.public()).unwrap().and_then(|record| record.announced_at);
         self.chain.sign(server, vec![Statement::Govern(Governance::Announce { announcement, last_at })])
     }
 
-    fn announce(&mut self, server: &SecretKey, announcement: Announcement) -> Result<(), Inadmissible> {
+    pub fn announce(&mut self, server: &SecretKey, announcement: Announcement) -> Result<(), Inadmissible> {
         let transaction = self.announcement(server, announcement);
         let left_out = self.chain.commit(std::slice::from_ref(&transaction)).pop();
         assert_eq!(self.chain.receipt(transaction.id()), None);
@@ -178,4 +178,17 @@ fn candidates_add_next_to_nothing_to_the_proof_of_the_validators_addresses() {
     assert_eq!((found.value.pieces[0].rows.len(), found.value.pieces[0].end.is_some()), (12, false));
     let bytes = found.to_reply(chain.network.founding.catalogue).len();
     assert!(bytes < 2000 * 32, "the proof takes {bytes} bytes, which is more than the candidates' keys do");
+}
+
+#[test]
+fn many_candidates_share_a_bounded_prepayment_and_lose_none_that_they_had() {
+    let mut network = Network::new();
+    let add = |count| String::from_iter((0..count).map(|n| format!("ADD SERVER '{}';", key(150 + n).public())));
+    network.propose(&add(1));
+    let before = network.chain.state().used_quota(0).unwrap();
+    network.propose(&add(32));
+    let used = network.chain.state().used_quota(0).unwrap();
+    assert!(before > 3_000_000 && (36_000_000..40_000_000).contains(&used), "{before}, and then {used}");
+    let left = "SELECT announcements_left, count(*) FROM troth_servers WHERE NOT is_validator GROUP BY 1 ORDER BY 1";
+    assert_eq!(network.rows(left), ["562 31", "1500 1"]);
 }

@@ -90,3 +90,20 @@ fn two_clients_meet_no_lost_update_write_skew_or_read_skew() {
     assert_eq!(reader.run("SELECT amount FROM entries")["rows"], json!([[90]]));
     assert_lost(&reader.run("COMMIT"), &winner);
 }
+
+#[test]
+fn writes_of_others_do_not_have_a_small_transaction_rejected_for_too_much_work() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE t (id BIGSERIAL PRIMARY KEY, body TEXT)");
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    let mut terminal = Terminal::open(&site, "other");
+    terminal.run("BEGIN");
+    // A costly condition needs fewer rows.
+    assert_eq!(terminal.run(&format!("SELECT id FROM t WHERE body LIKE '%{}b%'", "a".repeat(50)))["rows"], json!([]));
+    let rows = vec![format!("('{}')", "a".repeat(4000)); 25].join(", ");
+    site.write("rows.sql", format!("INSERT INTO t (body) VALUES {rows};\n").repeat(10));
+    assert_eq!(site.run(&Site::sql_args(&["-f", "rows.sql"])).code, 0);
+    terminal.run("INSERT INTO t (body) VALUES ('last')");
+    let outcome = terminal.run("COMMIT");
+    assert_eq!([&outcome["status"], &outcome["code"]], ["aborted", "reads_too_old"]);
+}

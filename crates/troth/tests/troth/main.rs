@@ -43,6 +43,7 @@ mod import_times;
 mod import_whole;
 mod isolation;
 mod jobs;
+mod keys;
 mod known_issues;
 mod labels;
 mod liars;

@@ -4,14 +4,6 @@ use crate::{
     governance::{pass, proposal, propose},
     harness::Site,
 };
-use troth_model::SecretKey;
-
-/// Makes `ana.key`, and returns its public key and a statement by which charity 1 grants it.
-fn staff_key(site: &Site) -> (String, String) {
-    let key = site.run(&["key", "new", "ana.key"]).stdout;
-    let proof = site.run(&["key", "prove", "ana.key", "--network", "net/network.json", "--member", "1"]).stdout;
-    (key.trim().into(), format!("GRANT KEY '{}' TO 'Ana' WITH PROOF '{}'", key.trim(), proof.trim()))
-}
 
 #[test]
 #[should_panic(expected = "N5:")]
@@ -31,43 +23,4 @@ fn a_superseded_proposal_is_not_listed_as_open() {
     pass(&site, "ALTER MEMBER 2 QUOTA 3 GB PLUS 1 MB PER DAY");
     let listed = proposal(&site, "list --format json").expect("verified");
     assert_ne!(listed["rows"][0][1], "open", "CC7: it can never be enacted");
-}
-
-#[test]
-#[should_panic(expected = "N4:")]
-fn a_validators_key_cannot_be_proposed_as_a_members() {
-    let site = Site::openhand(1);
-    let key = site.run(&["key", "show", "net/server-0/key"]).stdout;
-    let sql = format!("PROPOSE 'Plan' AS $$ ADD MEMBER 40 KEY '{}' QUOTA 1 GB PLUS 1 MB PER DAY $$", key.trim());
-    assert_ne!(site.sql(&sql).statuses(), ["committed"], "N4: the key would have two roles");
-}
-
-#[test]
-#[should_panic(expected = "W3:")]
-fn a_key_that_one_transaction_has_granted_and_revoked_cannot_come_back() {
-    let site = Site::openhand(1);
-    let (key, grant) = staff_key(&site);
-    assert_eq!(site.sql(&format!("BEGIN; {grant}; REVOKE KEY '{key}'; COMMIT")).code, 0);
-    assert_ne!(site.sql(&grant).statuses(), ["committed"], "W3: a revoked key has been granted again");
-}
-
-#[test]
-#[should_panic(expected = "G24:")]
-fn a_staff_key_with_the_default_scope_cannot_shut_its_member_out() {
-    let mut site = Site::new();
-    site.up(&["--servers", "1", "--quota", "1", "--quota-per-day", "1"]);
-    site.sql(&staff_key(&site).1).expect("committed");
-    let fund = |id, bytes| format!("INSERT INTO funds (id, charity, name) VALUES ({id}, 1, '{}')", "n".repeat(bytes));
-    assert!((1..100).any(|id| site.sql_with(&["--key", "ana.key"], &fund(id, 60_000)).code != 0));
-    assert_ne!(site.sql(&fund(0, 5)).lines()[0]["code"], "over_quota", "G24: the key has used up the whole quota");
-}
-
-#[test]
-#[should_panic(expected = "CC9:")]
-fn one_proposal_takes_no_more_of_a_quota_than_the_guide_allows_a_transaction() {
-    let site = Site::openhand(1);
-    let servers = (1..=32).map(|seed| format!("ADD SERVER '{}'", SecretKey::from_seed([seed; 32]).public()));
-    site.sql(&format!("PROPOSE 'Servers' AS $$ {} $$", Vec::from_iter(servers).join("; ")));
-    let used = site.rows("SELECT used_bytes FROM troth_quotas WHERE member = 1")[0][0].as_u64().unwrap();
-    assert!(used <= 41_000_000, "CC9: it took {used} bytes");
 }

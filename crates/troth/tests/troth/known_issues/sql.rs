@@ -51,21 +51,6 @@ fn returning_a_given_value_does_not_make_a_transaction_without_a_query_abort() {
 }
 
 #[test]
-#[should_panic(expected = "CB5:")]
-fn writes_of_others_do_not_have_a_small_transaction_rejected_for_too_much_work() {
-    let site = site_with("id BIGSERIAL PRIMARY KEY, body TEXT", "body\nfirst\n");
-    let mut terminal = Terminal::open(&site, "other");
-    terminal.run("BEGIN");
-    // A costly condition needs fewer rows.
-    assert_eq!(terminal.run(&format!("SELECT id FROM t WHERE body LIKE '%{}b%'", "a".repeat(50)))["rows"], json!([]));
-    let rows = vec![format!("('{}')", "a".repeat(4000)); 25].join(", ");
-    site.write("rows.sql", format!("INSERT INTO t (body) VALUES {rows};\n").repeat(10));
-    assert_eq!(site.run(&Site::sql_args(&["-f", "rows.sql"])).code, 0);
-    terminal.run("INSERT INTO t (body) VALUES ('last')");
-    assert_ne!(terminal.run("COMMIT")["code"], "too_much_work", "CB5: it writes one row");
-}
-
-#[test]
 #[should_panic(expected = "CB6:")]
 fn a_condition_that_is_too_deep_for_servers_is_not_sent_to_them() {
     let site = site_with("id BIGINT PRIMARY KEY, n BIGINT", "id,n\n1,1\n");
