@@ -84,6 +84,23 @@ fn reroute(site: &Site, caller: usize, route: impl Fn(usize, String) -> String) 
     site.write(&path, format!("{before}\npeers = [{}]{after}", routes.join(", ")));
 }
 
+/// Has stopped servers reach each other only through relays that delay each way.
+pub fn delay_links(site: &Site, servers: usize, delay: Duration) {
+    let relay = |_, peer: String| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&peer) else { continue };
+                carry(near.try_clone().unwrap(), far.try_clone().unwrap(), delay, || ());
+                carry(far, near, delay, || ());
+            }
+        });
+        address
+    };
+    (0..servers).for_each(|caller| reroute(site, caller, relay));
+}
+
 /// Server 3 is called at a port that never accepts. The kernel completes as many connections as the backlog holds, and drops
 /// the packets of the rest. Returns that port once server 3 has reached all its peers.
 fn reach_the_peers_without_being_called(site: &mut Site, backlog: i32) -> TcpListener {

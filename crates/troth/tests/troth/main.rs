@@ -33,6 +33,7 @@ mod golden;
 mod governance;
 mod halts;
 mod harness;
+mod hostile_member;
 mod import;
 mod import_ledgers;
 mod import_mappings;

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{governance::proposal, watch::Watcher};
+use std::thread;
 
 /// Makes each function a test of both releases' archives.
 macro_rules! test_both_releases {
@@ -30,6 +31,7 @@ test_both_releases! {
     saved_answers_and_fork_evidence_prove_the_same,
     home_that_has_seen_a_fork_still_refuses,
     saved_proposal_gets_the_same_approval_offline,
+    network_comes_to_rules_3_under_writes_and_keeps_every_header,
 }
 
 fn servers_that_were_stopped_keep_everything_and_go_on(archives: &str) {
@@ -113,4 +115,46 @@ fn saved_proposal_gets_the_same_approval_offline(archives: &str) {
     let id = expected["proposal"].as_str().unwrap();
     let signed = proposal(&site, &format!("sign {id} --from proposal.json --key net/keys/charity-1.key"));
     assert!(signed.stdout.trim() == expected["approval"] && signed.stderr.contains("validator"), "{}", signed.stderr);
+}
+
+fn network_comes_to_rules_3_under_writes_and_keeps_every_header(archives: &str) {
+    let (mut site, mut expected) = unpack(&format!("{archives}/killed.tar.xz"));
+    start_validators(&mut site, &expected);
+    (0..MIRROR).for_each(|server| assert_has_every_row(&site, server, &expected));
+    let key = site.run(&["key", "show", "net/server-0/key"]).stdout;
+    let two_roles = format!("PROPOSE 'A' AS $$ ADD MEMBER 77 KEY '{}' QUOTA 1 MB PLUS 1 MB PER DAY $$", key.trim());
+    site.sql(&two_roles).expect("committed");
+    let watcher =
+        Watcher::start(&site, "changes", &["--network", "net/network.json"], "SELECT budget FROM funds WHERE id = 2");
+    until("all know the rules", || {
+        site.rows("SELECT min(rules) >= 3 FROM troth_servers WHERE is_validator") == json!([[true]])
+    });
+
+    let write =
+        |n| site.sql_with(&["--home", "writer"], &format!("UPDATE funds SET budget = {} WHERE id = 2", 7000 + n));
+    let written = thread::scope(|scope| {
+        let vote = scope.spawn(|| pass(&site, "SET RULES 3"));
+        (0..).take_while(|_| !vote.is_finished()).inspect(|&n| drop(write(n).expect("committed"))).count()
+    });
+    let last = write(written).expect("committed");
+    assert_eq!(watcher.record(&site, &last["height"]).len(), written + 1);
+    assert_eq!(site.sql(&two_roles).expect("rejected")["code"], "key_taken");
+    assert_eq!(run_jobs(&site).code, 0);
+
+    // The mirror still has the release's state, so it executes the blocks of both versions. Server 3 fetches a whole state.
+    site.mirror(MIRROR, &[]);
+    let headers = format!("SELECT header FROM troth_headers WHERE height <= {} ORDER BY height", last["height"]);
+    let agreed = rows_from(&site, MIRROR, &headers);
+    assert!(!said(&site, MIRROR).contains("snapshot"), "{}", said(&site, MIRROR));
+    site.kill(0..VALIDATORS.len());
+    fs::remove_dir_all(site.path("net/server-3/data")).unwrap();
+    (0..VALIDATORS.len()).for_each(|server| site.serve_aloud(server));
+    let recorded = expected["rows"].as_object_mut().unwrap();
+    recorded.retain(|sql, _| sql.contains("troth_headers"));
+    assert!(!recorded.is_empty());
+    for server in [0, 3] {
+        assert_eq!(rows_from(&site, server, &headers), agreed);
+        assert_has_every_row(&site, server, &expected);
+    }
+    assert_outcomes_stand(&site, &expected);
 }
