@@ -433,10 +433,12 @@ impl Queue {
     }
 
     /// A lane may hold as much as is left free: half of all if it is alone, a third each for two, and so on. So
-    /// nothing that was taken ever has to be thrown out for a newcomer.
+    /// nothing that was taken ever has to be thrown out for a newcomer. A member's empty lane may take all that is free, since
+    /// another member's two lanes can leave only a quarter, which on a small server is less than twice the largest transaction.
     fn has_space(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
         let (held, bytes) = self.lanes.get(&signer).map_or((0, 0), |lane| (lane.by_arrival.len(), lane.bytes));
-        bytes + 2 * transaction.bytes().len() <= self.bytes_free && (!signer.is_server() || held < ANNOUNCEMENTS_MAX)
+        let left_free = if held == 0 && !signer.is_server() { 0 } else { bytes + transaction.bytes().len() };
+        transaction.bytes().len() + left_free <= self.bytes_free && (!signer.is_server() || held < ANNOUNCEMENTS_MAX)
     }
 
     /// Without an `arrival` of its own, it goes last.

@@ -230,6 +230,7 @@ mod tests {
         let cores = cores_max(memory);
         let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores, validators);
         assert!(limits.pending_bytes >= limits.block_bytes, "{memory}");
+        assert!(limits.pending_bytes >= 4 * troth_model::SignedTransaction::BYTES_MAX, "{memory}");
         assert!(2 * limits.unsaved_bytes as u64 + BLOCK_UNSAVED_BYTES <= budget(memory).unsaved_bytes());
         let held = limits.connection_bytes
             + limits.large_message_bytes

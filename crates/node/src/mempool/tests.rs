@@ -1,7 +1,7 @@
 use super::*;
 use crate::fixtures::transaction;
 use troth_database::work;
-use troth_model::{Condition, Hash, Rules, SecretKey, Statement, TableId, Transaction};
+use troth_model::{Condition, Hash, Rules, SecretKey, Statement, TableId, Transaction, Value};
 
 /// It is well signed, but nests deeper than any server will decode.
 pub fn malformed() -> SignedTransaction {
@@ -64,6 +64,20 @@ fn a_member_that_has_had_much_work_done_goes_last_and_only_as_far_as_its_share()
     offer(&mempool, member(1), [11, 12]);
     let allowance = Allowance { member: 10 * one, used: [(2, 8 * one)].into(), ..Allowance::WHOLE };
     assert_eq!(proposed(&mempool, usize::MAX, &allowance, &[]), [11, 12, 21, 22]);
+}
+
+#[test]
+fn a_member_that_fills_both_its_lanes_leaves_room_for_anothers_largest_transaction() {
+    let mempool = Mempool::new(4 * SignedTransaction::BYTES_MAX, usize::MAX);
+    let sized = |expiry, bytes| {
+        let statements = vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; bytes])]] }];
+        Transaction { statements, ..transaction(expiry).transaction() }
+            .sign(Hash::default(), &SecretKey::from_seed([7; 32]))
+    };
+    for expiry in 0..200 {
+        mempool.add(Signer { member: 1, is_staff: expiry >= 100 }, &sized(expiry, 20_000));
+    }
+    assert_eq!(mempool.add(member(2), &sized(200, SignedTransaction::BYTES_MAX - 200)), Added::New);
 }
 
 #[test]
