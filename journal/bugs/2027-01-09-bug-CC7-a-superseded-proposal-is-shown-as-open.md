@@ -6,6 +6,8 @@
 
 **Cause.** `Reader::entries` looks at the schema and the epoch, but not at `troth_members`.
 
-**Not fixed.** There was no time to try. It should read that table too.
+**The fix.** `Precedents` has each lasting reason for which an `ENACT` is rejected: a new schema or epoch, a later quota, a dropped member, a number that has been taken, and a key that has been given a role. Such a proposal is `outdated`, `show` says why, and `sign` refuses it.
 
-**Test.** `a_superseded_proposal_is_not_listed_as_open`, which is expected to fail.
+**Test.** `a_proposal_that_can_never_be_enacted_is_not_open` has six such proposals, and four like them that stay open.
+
+**Cost.** One more query, and up to two for each 256 keys that proposals name.

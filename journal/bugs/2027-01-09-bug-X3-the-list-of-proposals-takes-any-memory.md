@@ -6,6 +6,9 @@
 
 **Cause.** `Reader::entries` holds every row and every decoded proposal.
 
-**Not fixed.** There was no time to try. It should stream them.
+**The fix.** It reads 128 proposals at a time, all as of one height, decodes one at a time, and keeps only the line that it shows. The approvals are looked up by id, where a join used to fetch each proposal a second time.
+A default quota also pays for most of a million short proposals, so the lines go to the sheet's temporary file 20,000 at a time.
 
-**Test.** None yet.
+**Test.** `many_large_proposals_are_all_listed_in_little_memory`.
+
+**Cost.** A list of over 20,000 is sorted only in parts. The command must still download every open proposal, which the proposer's quota bounds.

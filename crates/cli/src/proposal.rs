@@ -3,6 +3,7 @@
 mod fetch;
 mod file;
 pub mod fuzzing;
+mod precedents;
 mod words;
 
 use crate::{
@@ -13,11 +14,15 @@ use anyhow::{Context, Result, ensure};
 use fetch::{Reader, Status};
 use serde_json::json;
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
 };
 use troth_model::{Approval, Catalogue, Datum, Hash};
+
+/// The list has the oldest first. To bound its memory, a longer one is sorted only in parts of this length.
+const SORTED_LINES_MAX: usize = 20_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "Proposals are made, approved and enacted in SQL, with PROPOSE, APPROVE and ENACT.")]
@@ -30,7 +35,7 @@ pub struct Args {
 enum Action {
     /// List the open proposals, with their approvals
     List {
-        /// Also list those that were enacted, have expired or are for an earlier schema
+        /// Also list those that were enacted, have expired or are outdated
         #[arg(long)]
         all: bool,
         #[command(flatten)]
@@ -82,17 +87,26 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
 fn list(connect: &connect::Args, all: bool, format: Format) -> Result<()> {
     let mut reader = Reader::connect(connect)?;
     let mut sheet = Sheet::new(format, ["id", "status", "approvals", "needed", "member", "expires_at", "title"]);
-    for entry in reader.list(all)?.into_iter().filter(|entry| all || entry.status == Status::Open) {
-        sheet.push(&[
+    let (needed, mut lines) = (reader.needed, BTreeMap::new());
+    let mut flush = |lines: BTreeMap<_, [Datum; 7]>| lines.values().try_for_each(|line| sheet.push(line));
+    reader.for_each(all, |entry| {
+        let place = (entry.proposal.expires_at, entry.id);
+        let line = [
             Datum::Text(entry.id.to_string()),
             Datum::Text(entry.status.name().into()),
             Datum::Integer(entry.counted_approvals().count() as i128),
-            if entry.status == Status::Open { Datum::Integer(reader.needed.into()) } else { Datum::Null },
+            if entry.status == Status::Open { Datum::Integer(needed.into()) } else { Datum::Null },
             Datum::Integer(entry.proposal.member.into()),
             Datum::Time(entry.proposal.expires_at),
             Datum::Text(entry.proposal.title),
-        ])?;
-    }
+        ];
+        lines.insert(place, line);
+        if lines.len() == SORTED_LINES_MAX {
+            flush(std::mem::take(&mut lines))?;
+        }
+        Ok(())
+    })?;
+    flush(lines)?;
     Ok(Report::Verified { sheet, warrant: reader.warrant, saved: None }.print(format, Style::default())?)
 }
 
@@ -102,7 +116,7 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
     if let Some(path) = save {
         file::save(path, &entry.proposal, &reader.catalogue)?;
     }
-    let is_open = entry.status == Status::Open;
+    let (is_open, later) = (entry.status == Status::Open, reader.later_edits(&entry)?);
     if format == Format::Json {
         let approval =
             |one: &fetch::Approved| json!({"member": one.member, "key": one.key, "at": one.at, "counts": one.counts});
@@ -116,7 +130,7 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
             "title": entry.proposal.title,
             "member": entry.proposal.member,
             "expires_at": entry.proposal.expires_at,
-            "changes": words::changes(&entry.proposal, &reader.catalogue),
+            "changes": words::changes(&entry.proposal, &reader.catalogue, &later),
             "needed": is_open.then_some(reader.needed),
             "approvals": Vec::from_iter(entry.approvals.iter().map(approval)),
         });
@@ -124,7 +138,7 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
     }
     let text = format!(
         "{}\n{}",
-        words::proposal(id, &entry.proposal, &reader.catalogue),
+        words::proposal(id, &entry.proposal, &reader.catalogue, &later),
         words::status(&entry, reader.needed)
     );
     if format == Format::Csv { writeln!(io::stderr(), "{text}") } else { writeln!(io::stdout(), "{text}") }?;
@@ -149,7 +163,7 @@ fn sign(connect: &connect::Args, id: Hash, key: &Path, from: Option<&Path>) -> R
         }
     };
     let approval = Approval::new(&key, id);
-    writeln!(io::stderr(), "{}", words::proposal(id, &proposal, &catalogue))?;
+    writeln!(io::stderr(), "{}", words::proposal(id, &proposal, &catalogue, &[]))?;
     show::note(&format!(
         "Nothing has been sent. Pass the approval on only if you agree. Any member can then run: APPROVE '{id}' SIGNED BY '{approval}';"
     ));

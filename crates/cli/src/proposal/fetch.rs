@@ -1,16 +1,22 @@
 //! Reads proposals and their approvals by verified queries, all as of one height.
 
+use super::precedents::{self, Precedents};
 use crate::connect;
 use anyhow::{Context, Result, bail};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::runtime::Runtime;
 use troth_client::{LightClient, Limits, Warrant};
 use troth_model::{
-    Catalogue, Change, Datum, Hash, Height, Moment, Proposal, PublicKey, Version, row, supermajority, system, wire,
+    Catalogue, Change, Datum, Hash, Height, Moment, Proposal, PublicKey, SchemaEdit, Version, row, supermajority,
+    system, time, wire,
 };
 use troth_sql::{Command, Plan};
 
 const UNKNOWN_FORMAT: &str = "the network keeps its proposals in an unknown format; update Troth";
+/// Any member can make thousands of proposals of 60 KiB, so only this many are held at a time.
+const PROPOSALS_PER_PAGE: usize = 128;
+/// How many keys or ids one query looks up.
+const LOOK_UPS_PER_QUERY: usize = 256;
 
 pub struct Reader {
     /// How many approvals an open proposal needs.
@@ -21,8 +27,7 @@ pub struct Reader {
     pub warrant: Warrant,
     /// The date of the height that is read, in seconds since 1970.
     now: i64,
-    /// The first height of the newest epoch.
-    epoch_start: Height,
+    precedents: Precedents,
     light_client: LightClient,
     runtime: Runtime,
 }
@@ -32,6 +37,8 @@ pub struct Entry {
     pub proposal: Proposal,
     pub status: Status,
     pub approvals: Vec<Approved>,
+    /// That of its enactment, or else of its proposal.
+    version: Version,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,8 +48,8 @@ pub enum Status {
         at: i64,
     },
     Expired,
-    /// It was written for an earlier schema or epoch.
-    Outdated,
+    /// It can no longer be enacted, for this reason.
+    Outdated(&'static str),
 }
 
 pub struct Approved {
@@ -68,7 +75,7 @@ impl Reader {
             runtime.block_on(light_client.select(plan(&light_client, "SELECT member FROM troth_members", &[])?))?;
         let now = members.warrant.header.header().time.int() / 1000;
         let mut reader = Self {
-            epoch_start: Height(0),
+            precedents: Precedents::default(),
             catalogue: light_client.catalogue(),
             needed: supermajority(members.rows.len() as u64),
             warrant: members.warrant,
@@ -78,23 +85,54 @@ impl Reader {
         };
         let start = reader.select("SELECT first_height FROM troth_epochs ORDER BY number DESC LIMIT 1", &[])?;
         if let Some(&Datum::Integer(height)) = start.first().and_then(|row| row.first()) {
-            reader.epoch_start = Height(height as u64);
+            reader.precedents.epoch_start = Height(height as u64);
+        }
+        let sql = "SELECT member, _since, _until FROM troth_members FOR SYSTEM_TIME ALL ORDER BY _since";
+        for row in reader.select(sql, &[])? {
+            let [Datum::Integer(member), Datum::Integer(since), until] = &row[..] else { bail!(UNKNOWN_FORMAT) };
+            reader.precedents.members.insert(*member as i64, (*until == Datum::Null).then_some(Version(*since as i64)));
         }
         Ok(reader)
     }
 
-    /// The open proposals, or `all` of them, oldest first.
-    pub fn list(&mut self, all: bool) -> Result<Vec<Entry>> {
-        if all {
-            self.entries("true", &[])
+    /// Gives `take` the open proposals, or `all` of them, in the order of their ids.
+    pub fn for_each(&mut self, all: bool, mut take: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+        let filter = if all {
+            String::new()
         } else {
-            self.entries("p.enacted_at IS NULL AND p.expires_at > $1", &[Datum::Time(self.now)])
+            format!("AND enacted_at IS NULL AND expires_at > '{}'", time::format(self.now))
+        };
+        let mut last_id = Vec::new();
+        loop {
+            let found = self.read_page(&format!("id > $1 {filter}"), last_id.clone(), |entry| {
+                last_id = entry.id.0.into();
+                if all || entry.status == Status::Open { take(entry) } else { Ok(()) }
+            })?;
+            if found < PROPOSALS_PER_PAGE {
+                return Ok(());
+            }
         }
     }
 
     pub fn one(&mut self, id: Hash) -> Result<Entry> {
-        let mut found = self.entries("p.id = $1", &[Datum::Bytes(id.0.into())])?;
-        found.pop().with_context(|| format!("there is no proposal {id} at height {}", self.warrant.as_of))
+        let mut found = None;
+        self.read_page("id = $1", id.0.into(), |entry| {
+            found = Some(entry);
+            Ok(())
+        })?;
+        found.with_context(|| format!("there is no proposal {id} at height {}", self.warrant.as_of))
+    }
+
+    /// The edits that lead from the schema for which `entry` was written to that of [`Self::catalogue`].
+    pub fn later_edits(&mut self, entry: &Entry) -> Result<Vec<SchemaEdit>> {
+        let mut edits = Vec::new();
+        if entry.status != Status::Open && entry.proposal.changes.iter().any(|change| change.schema().is_some()) {
+            let sql = "SELECT encoded FROM troth_proposals WHERE enacted_at IS NOT NULL AND _since >= $1";
+            for row in self.select(sql, &[Datum::Integer(entry.version.0.into())])? {
+                edits.extend(decode(&row)?.changes.iter().filter_map(Change::schema).flat_map(|one| one.edits.clone()));
+            }
+        }
+        Ok(edits)
     }
 
     pub fn is_own_key(&mut self, key: PublicKey) -> Result<bool> {
@@ -102,40 +140,61 @@ impl Reader {
         Ok(!self.select(sql, &[Datum::Bytes(key.0.into())])?.is_empty())
     }
 
-    /// `filter` is a condition on the proposals, which it calls `p`.
-    fn entries(&mut self, filter: &str, parameters: &[Datum]) -> Result<Vec<Entry>> {
-        let mut approvals = self.approvals(filter, parameters)?;
-        let sql =
-            format!("SELECT encoded, enacted_at, _since FROM troth_proposals p WHERE {filter} ORDER BY expires_at, id");
-        let mut entries = Vec::new();
-        for row in self.select(&sql, parameters)? {
-            let [Datum::Bytes(encoded), enacted_at, Datum::Integer(since)] = &row[..] else { bail!(UNKNOWN_FORMAT) };
-            let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal").context(UNKNOWN_FORMAT)?;
-            let base = proposal.changes.iter().find_map(Change::schema).map(|change| change.base);
-            let is_of_earlier_epoch = Version(*since as i64).height() < self.epoch_start;
-            let status = match *enacted_at {
-                Datum::Time(at) => Status::Enacted { at },
-                _ if self.now >= proposal.expires_at => Status::Expired,
-                _ if base.is_some_and(|base| base != self.catalogue.schema_hash()) => Status::Outdated,
-                _ if is_of_earlier_epoch && proposal.changes.iter().any(|change| change.epoch().is_some()) => {
-                    Status::Outdated
-                }
-                _ => Status::Open,
-            };
-            let id = proposal.id(self.light_client.network());
-            entries.push(Entry { id, proposal, status, approvals: approvals.remove(&id).unwrap_or_default() });
+    /// Gives `take` the first proposals that meet `filter`, in which `$1` stands for `id`, and counts them.
+    ///
+    /// A decoded proposal is many times larger than its row, so only one is decoded at a time.
+    fn read_page(&mut self, filter: &str, id: Vec<u8>, mut take: impl FnMut(Entry) -> Result<()>) -> Result<usize> {
+        let sql = format!(
+            "SELECT encoded, id, enacted_at, _since FROM troth_proposals WHERE {filter} ORDER BY id LIMIT {PROPOSALS_PER_PAGE}"
+        );
+        let rows = self.select(&sql, &[Datum::Bytes(id)])?;
+        let mut approvals = self.approvals(&Vec::from_iter(rows.iter().map(|row| row[1].clone())))?;
+        let mut keys = Vec::new();
+        for row in &rows {
+            keys.extend(precedents::new_keys(&decode(row)?).map(|key| Datum::Bytes(key.0.into())));
         }
-        Ok(entries)
+        self.read_roles(&keys)?;
+        let schema = self.catalogue.schema_hash();
+        for row in &rows {
+            let [_, _, enacted_at, Datum::Integer(since)] = &row[..] else { bail!(UNKNOWN_FORMAT) };
+            let (proposal, version) = (decode(row)?, Version(*since as i64));
+            let id = proposal.id(self.light_client.network());
+            let mut approvals = approvals.remove(&id).unwrap_or_default();
+            let status = match *enacted_at {
+                Datum::Time(at) => {
+                    approvals.iter_mut().for_each(|approval| approval.counts = true);
+                    Status::Enacted { at }
+                }
+                _ if self.now >= proposal.expires_at => Status::Expired,
+                _ => self.precedents.obstacle(&proposal, version, schema).map_or(Status::Open, Status::Outdated),
+            };
+            take(Entry { id, proposal, status, approvals, version })?;
+        }
+        Ok(rows.len())
     }
 
-    fn approvals(&mut self, filter: &str, parameters: &[Datum]) -> Result<BTreeMap<Hash, Vec<Approved>>> {
-        let sql = format!(
-            "SELECT p.id, a.member, a.key, a.at, p.enacted_at IS NOT NULL OR k.key IS NOT NULL FROM troth_proposals p \
-             JOIN troth_approvals a ON a.proposal = p.id LEFT JOIN troth_keys k ON k.key = a.key \
-             WHERE {filter} ORDER BY a.member"
-        );
+    fn read_roles(&mut self, keys: &[Datum]) -> Result<()> {
+        let keeps_roles_apart = self.catalogue.rules().keeps_roles_apart;
+        let mut among = |sql, keys| -> Result<_> {
+            let key_of = |row: Vec<Datum>| match &row[..] {
+                [Datum::Bytes(key)] => Ok(PublicKey(key[..].try_into()?)),
+                _ => bail!(UNKNOWN_FORMAT),
+            };
+            self.look_up(sql, keys)?.into_iter().map(key_of).collect()
+        };
+        let of_members = among("SELECT key FROM troth_keys FOR SYSTEM_TIME ALL WHERE key", keys)?;
+        let sql = "SELECT DISTINCT key FROM troth_servers FOR SYSTEM_TIME ALL \
+                   WHERE (is_validator OR announced_at IS NOT NULL) AND key";
+        let of_servers = among(sql, if keeps_roles_apart { keys } else { &[] })?;
+        (self.precedents.keys_of_members, self.precedents.keys_of_servers) = (of_members, of_servers);
+        Ok(())
+    }
+
+    fn approvals(&mut self, ids: &[Datum]) -> Result<BTreeMap<Hash, Vec<Approved>>> {
+        let sql = "SELECT a.proposal, a.member, a.key, a.at, k.key IS NOT NULL FROM troth_approvals a \
+                   LEFT JOIN troth_keys k ON k.key = a.key WHERE a.proposal";
         let mut approvals = BTreeMap::<_, Vec<_>>::new();
-        for row in self.select(&sql, parameters)? {
+        for row in self.look_up(sql, ids)? {
             let [Datum::Bytes(id), Datum::Integer(member), Datum::Bytes(key), Datum::Time(at), Datum::Boolean(counts)] =
                 &row[..]
             else {
@@ -145,7 +204,18 @@ impl Reader {
                 Approved { member: *member as i64, key: PublicKey(key[..].try_into()?), at: *at, counts: *counts };
             approvals.entry(Hash(id[..].try_into()?)).or_default().push(approved);
         }
+        approvals.values_mut().for_each(|all| all.sort_by_key(|one| one.member));
         Ok(approvals)
+    }
+
+    /// `sql` ends with the column that must have one of `values`.
+    fn look_up(&mut self, sql: &str, values: &[Datum]) -> Result<Vec<Vec<Datum>>> {
+        let mut rows = Vec::new();
+        for some in values.chunks(LOOK_UPS_PER_QUERY) {
+            let list = Vec::from_iter((1..=some.len()).map(|n| format!("${n}"))).join(", ");
+            rows.extend(self.select(&format!("{sql} IN ({list})"), some)?);
+        }
+        Ok(rows)
     }
 
     fn select(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>> {
@@ -168,9 +238,15 @@ impl Status {
             Self::Open => "open",
             Self::Enacted { .. } => "enacted",
             Self::Expired => "expired",
-            Self::Outdated => "outdated",
+            Self::Outdated(_) => "outdated",
         }
     }
+}
+
+/// The proposal in a row's first column.
+fn decode(row: &[Datum]) -> Result<Proposal> {
+    let Some(Datum::Bytes(encoded)) = row.first() else { bail!(UNKNOWN_FORMAT) };
+    wire::decode(encoded, row::BYTES_MAX, "proposal").context(UNKNOWN_FORMAT)
 }
 
 fn plan(light_client: &LightClient, sql: &str, parameters: &[Datum]) -> Result<Plan> {

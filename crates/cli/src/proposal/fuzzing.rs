@@ -9,5 +9,5 @@ pub fn show_saved_proposal(proposal: &Proposal, catalogue: &Catalogue) -> Result
     let (path, id) = (dir.path().join("proposal"), proposal.id(network));
     file::save(&path, proposal, catalogue)?;
     let (proposal, catalogue) = file::load(&path, network, id)?;
-    Ok(words::proposal(id, &proposal, &catalogue))
+    Ok(words::proposal(id, &proposal, &catalogue, &[]))
 }

@@ -11,24 +11,24 @@ use troth_model::{
 };
 use troth_sql::{quoted_name, spell};
 
-/// `catalogue` is the one that the proposal was written for, or a later one.
-pub fn proposal(id: Hash, proposal: &Proposal, catalogue: &Catalogue) -> String {
+/// `catalogue` is the one that the proposal was written for, with the `later` edits made to it.
+pub fn proposal(id: Hash, proposal: &Proposal, catalogue: &Catalogue, later: &[SchemaEdit]) -> String {
     let Proposal { member, title, .. } = proposal;
     let mut text =
         format!("Proposal {id}\nMember {member} proposed it, and calls it: {}\nIts changes are:", inert(title));
-    for (n, one) in (1..).zip(changes(proposal, catalogue)) {
+    for (n, one) in (1..).zip(changes(proposal, catalogue, later)) {
         text += &format!("\n  {n}. {}", one.replace('\n', "\n       "));
     }
     text
 }
 
-pub fn changes(proposal: &Proposal, catalogue: &Catalogue) -> Vec<String> {
-    proposal.changes.iter().flat_map(|one| change(one, catalogue)).collect()
+pub fn changes(proposal: &Proposal, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
+    proposal.changes.iter().flat_map(|one| change(one, catalogue, later)).collect()
 }
 
-fn change(change: &Change, catalogue: &Catalogue) -> Vec<String> {
+fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
     vec![match change {
-        Change::Schema(change) => return schema(change, catalogue),
+        Change::Schema(change) => return schema(change, catalogue, later),
         Change::Epoch(change) => return epoch(change),
         Change::AddMember { member, key, quota: size } => {
             format!("Admit member {member}, which gets a vote. Its own key is {key}. Its quota is {}.", quota(size))
@@ -55,9 +55,9 @@ fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
     added.iter().map(add).chain(dropped.iter().map(drop)).chain(rules.map(set)).collect()
 }
 
-fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
-    // Another proposal may have given the numbers of the new tables to other tables since.
-    let mut tables = change.tables_with_labels(catalogue).unwrap_or_else(|_| catalogue.tables().to_vec());
+fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
+    let before = tables_before(later, catalogue);
+    let mut tables = change.tables_with_labels(&before).unwrap_or(before);
     for edit in &change.edits {
         match edit {
             SchemaEdit::CreateTable { id, table } => drop(tables.splice(usize::from(id.0).., [table.clone()])),
@@ -111,6 +111,31 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue) -> Vec<String> {
     change.edits.iter().map(|edit| Vec::from_iter(lines(edit).iter().map(|line| inert(line))).join("\n")).collect()
 }
 
+/// A change names tables, columns and labels by numbers, which `later` edits may have given to others.
+fn tables_before(later: &[SchemaEdit], catalogue: &Catalogue) -> Vec<Table> {
+    let (mut tables, mut count) = (catalogue.tables().to_vec(), usize::MAX);
+    for edit in later {
+        match edit {
+            SchemaEdit::CreateTable { id, .. } => count = count.min(id.0.into()),
+            SchemaEdit::AddColumn { table, column } => {
+                tables[usize::from(table.0)].columns.retain(|other| other.name != column.name);
+            }
+            SchemaEdit::AddLabel { enumeration, label } => {
+                for column in tables.iter_mut().flat_map(|table| &mut table.columns) {
+                    if let Type::Enum { name, labels } = &mut column.kind
+                        && name == enumeration
+                    {
+                        *labels = labels.iter().filter(|other| *other != label).cloned().collect();
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    tables.truncate(count);
+    tables
+}
+
 fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
     let mut lines = vec![format!("Create the table {}.", quoted_name(&table.name))];
     lines.extend(table.declared().iter().map(|one| format!("Column {}", column(one))));
@@ -153,10 +178,7 @@ pub fn status(entry: &Entry, needed: u64) -> String {
     match entry.status {
         Status::Open => format!("It has {approvals} of the {needed} approvals that it needs, and expires at {expiry}."),
         Status::Enacted { at } => format!("It was enacted at {}.", time::format(at)),
-        Status::Outdated if entry.proposal.changes.iter().any(|change| change.epoch().is_some()) => {
-            "It can no longer be enacted, since it was written for an earlier epoch or schema.".into()
-        }
-        Status::Outdated => "It can no longer be enacted, since the schema has changed.".into(),
+        Status::Outdated(why) => format!("It can no longer be enacted, since {why}."),
         Status::Expired => format!("It expired at {expiry}, and was never enacted."),
     }
 }

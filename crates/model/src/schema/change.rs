@@ -91,7 +91,7 @@ impl SchemaChange {
         if self.base != catalogue.schema_hash() {
             return Err(Reason::SchemaHasChanged);
         }
-        let mut tables = self.tables_with_labels(catalogue)?;
+        let mut tables = self.tables_with_labels(catalogue.tables())?;
         let mut added_rules = BTreeSet::new();
         for (number, edit) in (1..).zip(&self.edits) {
             let invalid = || Reason::InvalidSchemaEdit { number };
@@ -161,21 +161,20 @@ impl SchemaChange {
         catalogue.evolve(catalogue.rules(), tables).map_err(|_| Reason::SchemaTooLarge)
     }
 
-    /// The catalogue's tables, with the added labels in every column of their enumerations.
-    pub fn tables_with_labels(&self, catalogue: &Catalogue) -> Result<Vec<Table>, Reason> {
+    /// The `tables`, with the added labels in every column of their enumerations.
+    pub fn tables_with_labels(&self, tables: &[Table]) -> Result<Vec<Table>, Reason> {
         let mut all_added = BTreeMap::<_, Vec<_>>::new();
         for (number, edit) in (1..).zip(&self.edits) {
             let SchemaEdit::AddLabel { enumeration, label } = edit else { continue };
             let added = all_added.entry(enumeration).or_default();
-            let is_new =
-                Type::enumeration_in(catalogue.tables(), enumeration).is_some_and(|old| !old.labels().contains(label));
+            let is_new = Type::enumeration_in(tables, enumeration).is_some_and(|old| !old.labels().contains(label));
             let is_system = Type::enumeration_in(&system::tables(), enumeration).is_some();
             if !is_new || is_system || added.contains(label) || label.contains('\0') {
                 return Err(Reason::InvalidSchemaEdit { number });
             }
             added.push(label.clone());
         }
-        let (mut tables, mut room) = (catalogue.tables().to_vec(), Catalogue::BYTES_MAX);
+        let (mut tables, mut room) = (tables.to_vec(), Catalogue::BYTES_MAX);
         for column in tables.iter_mut().flat_map(|table| &mut table.columns) {
             if let Type::Enum { name, labels } = &mut column.kind
                 && let Some(added) = all_added.get(name)

@@ -68,6 +68,7 @@ mod overload;
 mod parties;
 #[cfg(target_os = "linux")]
 mod passing_faults;
+mod proposals;
 mod proxy;
 mod quotas;
 mod rejoining;
