@@ -15,4 +15,8 @@ The tester's own script has a disk of 500 MB for four validators, which is far b
 
 **Cost.** An import of over about 1.4M rows needs `--quota` or a proposal. Several members together, a later and wider index, or more than a year can still outgrow the stated server.
 
+**What is left.** Dividing the stated server among 40 members would give each 25 MB, which is 35,000 imported rows, while their overruns and small accounts alone come to 33 GB in a year. A limit on all members together would let a few shut out the rest.
+Rules 3 could have lowered the old default quotas at the vote, but cannot tell them from figures that were chosen, and would shut out a member that has used more.
+`all_default_quotas_together_fit_on_the_least_servers_disk` is expected to fail.
+
 **Review.** An independent review found the scaled test as strict as the script for the disk, and checked geneses both ways between this version and the last. The test of memory only pins a formula, which `hostile_keys` checks.

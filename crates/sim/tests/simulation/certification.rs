@@ -78,6 +78,23 @@ fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
     });
 }
 
+/// No input is known that divides the executors, so two servers stand in for it by signing other roots.
+#[test]
+#[should_panic(expected = "G59:")]
+fn the_chain_gets_past_a_block_that_divides_its_executors() {
+    Simulation::run(68, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.crash(&[2, 3], 0.0).await;
+        for server in [2, 3] {
+            simulation.start_as(server, Misbehaviour::FalseRoots).await;
+        }
+        simulation.wait(10 * SECOND).await;
+        let before = height(simulation, 0);
+        simulation.wait(20 * SECOND).await;
+        assert!(height(simulation, 0) > before, "G59: no further header is certified");
+    });
+}
+
 #[test]
 fn a_transaction_that_a_leader_orders_without_allowing_for_it_is_included_by_the_next() {
     Simulation::run_unstarted(42, 4, async |simulation| {

@@ -4,6 +4,7 @@ mod approvals;
 mod job_recovery;
 mod jobs;
 mod junk;
+mod known_issues;
 mod labels;
 mod members;
 mod replanning;

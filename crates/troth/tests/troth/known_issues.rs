@@ -1,6 +1,7 @@
 //! Open bugs of `docs/known-issues.md`. Each test asserts what should hold, and is expected to fail with its bug's id.
 //! Once a bug is fixed, its test fails the check until the mark is removed.
 
+mod founding;
 mod recovery;
 mod sql;
 mod tls;

@@ -1,0 +1,20 @@
+# G25: a Byzantine leader spends a member's quota
+
+**Found by** a review of the documented limits.
+
+**How it shows.** A leader orders a member's waiting transactions behind others that use up the block's allowance. The member pays for their bytes, and gets no receipt.
+
+**Cause.** Those bytes stay in the block log, so somebody must pay. An honest leader makes the same block when transactions cost more than their size shows.
+
+**Not fixed.** Execution cannot tell the two leaders apart, so a rule can only move the cost. Each choice was worked through, and none was built:
+
+| Who would pay | Why that is worse |
+|---|---|
+| The leader, as junk | One member could have honest leaders suspended, as in [X1](2027-01-09-bug-X1-one-member-had-honest-leaders-suspended.md) |
+| Nobody | A party with a validator and a member could log 4 MiB in each turn for nothing |
+| The member whose work overran most | That party could put its own 4 MiB behind an honest import, which would pay for bytes that it never signed |
+| The member's account for rejections | It holds 4 MB, so one turn would empty it. The member would then get no receipts for its rejections |
+
+Today a member pays only for bytes that it signed, once in each faulty turn, until an honest leader includes them.
+
+**Test.** `a_leader_cannot_make_a_member_pay_for_a_transaction_that_it_gives_no_work`, which is expected to fail.
