@@ -2,7 +2,7 @@
 
 ## The problem
 
-Five bugs could be fixed only by changing what a block does: [N4](bugs/2027-01-09-bug-N4-a-validators-key-becomes-a-members.md), [W3](bugs/2027-01-09-bug-W3-a-revoked-key-comes-back.md), [G24](bugs/2027-01-09-bug-G24-a-stolen-staff-key-used-up-the-quota.md), [CC9](bugs/2027-01-09-bug-CC9-one-proposal-takes-98-mb.md) and [CB5](bugs/2027-01-09-bug-CB5-others-writes-reject-a-small-transaction.md). Rules 1 and 2 are frozen.
+These bugs could be fixed only by changing what a block does: [G26](bugs/2027-01-09-bug-G26-a-vote-could-not-be-taken-back.md), [N4](bugs/2027-01-09-bug-N4-a-validators-key-becomes-a-members.md), [W3](bugs/2027-01-09-bug-W3-a-revoked-key-comes-back.md), [G24](bugs/2027-01-09-bug-G24-a-stolen-staff-key-used-up-the-quota.md), [CC9](bugs/2027-01-09-bug-CC9-one-proposal-takes-98-mb.md) and [CB5](bugs/2027-01-09-bug-CB5-others-writes-reject-a-small-transaction.md). Rules 1 and 2 are frozen.
 
 ## Decisions
 

@@ -33,7 +33,7 @@ enum Action {
         #[arg(long, value_name = "N")]
         member: i64,
     },
-    /// With a member's own key, sign that a member's stolen or lost key be replaced. It cannot be taken back
+    /// With a member's own key, sign that a member's stolen or lost key be replaced. REVOKE CONSENT takes it back
     Consent {
         file: PathBuf,
         /// The network's network.json

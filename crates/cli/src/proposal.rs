@@ -56,7 +56,7 @@ enum Action {
         #[arg(long, value_enum, default_value_t)]
         format: Format,
     },
-    /// Print an approval that any member can relay. It cannot be taken back once you have passed it on
+    /// Print an approval that any member can relay. REVOKE APPROVAL takes it back
     Sign {
         #[arg(value_parser = proposal_id)]
         id: Hash,

@@ -26,6 +26,7 @@ pub(crate) mod search;
 mod servers;
 mod statement;
 pub(crate) mod tables;
+mod votes;
 pub mod work;
 
 pub use admit::{Inadmissible, Signer, Standings};

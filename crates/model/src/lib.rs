@@ -78,7 +78,7 @@ pub use transaction::{
     SignedTransaction, Statement, Transaction,
     claim::{Balance, Claim, Figure, Guard, Unmet},
     consent::Consent,
-    governance::{Approval, Change, Governance, Proposal, supermajority},
+    governance::{Approval, Change, Governance, Proposal, Vote, supermajority},
     id::TransactionId,
     quota::Quota,
     read_set::{Range, Reads},

@@ -16,6 +16,8 @@ pub struct Rules {
     pub keeps_roles_apart: bool,
     /// Whether a transaction is aborted, and not rejected, if others' writes have made its reads too costly to check.
     pub aborts_for_old_reads: bool,
+    /// Whether a block may hold `REVOKE APPROVAL` and `REVOKE CONSENT`.
+    pub has_revocable_votes: bool,
     /// The share of its member's quota that a staff key is granted with.
     pub staff_quota_percent: Option<u8>,
     /// The candidates of one proposal share so many prepaid announcements.
@@ -75,6 +77,7 @@ impl Rules {
         version: 1,
         keeps_roles_apart: false,
         aborts_for_old_reads: false,
+        has_revocable_votes: false,
         staff_quota_percent: None,
         announcements_per_proposal_max: u32::MAX,
         has_catalogue_trailer: false,
@@ -126,6 +129,7 @@ impl Rules {
         version: 3,
         keeps_roles_apart: true,
         aborts_for_old_reads: true,
+        has_revocable_votes: true,
         staff_quota_percent: Some(50),
         announcements_per_proposal_max: 18_000,
         ..*Self::V2
@@ -136,6 +140,11 @@ impl Rules {
 
     /// New networks are founded under these.
     pub const NEWEST: &Self = Self::ALL[Self::ALL.len() - 1];
+
+    /// Whether a block may hold any statement that this build can decode.
+    pub fn allows_every_statement(&self) -> bool {
+        self.has_governance && self.has_revocable_votes
+    }
 
     pub fn of_version(version: u16) -> Result<&'static Self, UnknownRules> {
         Self::ALL.iter().copied().find(|rules| rules.version == version).ok_or(UnknownRules(version))

@@ -142,13 +142,18 @@ impl SignedTransaction {
     /// Fails if the transaction has a statement that is newer than `rules`. A program that knows no later rules cannot decode
     /// such a transaction, so no block may include it.
     pub fn check_allowed_by(&self, rules: &Rules) -> Result<(), Malformed> {
-        let is_newer = |statement: &Statement| matches!(statement, Statement::Govern(_) | Statement::SetScope { .. });
-        if !rules.has_governance && self.try_transaction()?.statements.iter().any(is_newer) {
-            return Err(Malformed(
-                "transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules",
-            ));
+        if rules.allows_every_statement() {
+            return Ok(());
         }
-        Ok(())
+        self.try_transaction()?.statements.iter().try_for_each(|statement| match statement {
+            Statement::Govern(Governance::RevokeVote(_)) if !rules.has_revocable_votes => {
+                Err(Malformed("transaction: REVOKE APPROVAL and REVOKE CONSENT need version 3 of the rules"))
+            }
+            Statement::Govern(_) | Statement::SetScope { .. } if !rules.has_governance => {
+                Err(Malformed("transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules"))
+            }
+            _ => Ok(()),
+        })
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -59,9 +59,9 @@ pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malforme
     transaction.check_well_formed()
 }
 
-/// Whether `rules` allow all the statements of a good transaction. Rules with governance allow whatever is well formed.
+/// Whether `rules` allow all the statements of a good transaction.
 pub fn check_allowed_by(rules: &Rules, transaction: &SignedTransaction) -> Result<(), Malformed> {
-    let _turn = (!rules.has_governance).then(|| turn_to_decode(transaction));
+    let _turn = (!rules.allows_every_statement()).then(|| turn_to_decode(transaction));
     transaction.check_allowed_by(rules)
 }
 

@@ -355,7 +355,7 @@ impl<'a> Session<'a> {
             Some(Statement::Update { .. }) => "UPDATE",
             Some(Statement::Delete { .. }) => "DELETE",
             Some(Statement::Authorise { .. }) => "GRANT",
-            Some(Statement::Revoke { .. }) => "REVOKE",
+            Some(Statement::Revoke { .. } | Statement::Govern(Governance::RevokeVote(_))) => "REVOKE",
             Some(Statement::SetScope { .. }) => "ALTER KEY",
             Some(Statement::Replace { .. }) => "REPLACE",
             Some(Statement::Govern(Governance::Propose { .. })) => "PROPOSE",

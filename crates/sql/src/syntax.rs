@@ -46,6 +46,8 @@ pub enum Governance {
     Propose { title: Expr, others: Vec<Change>, schema: SchemaStatements, span: Span },
     Approve { proposal: Expr, relayed: Vec<Expr> },
     Enact { proposal: Expr },
+    RevokeApproval { proposal: Expr },
+    RevokeConsent { old: Expr, new: Expr },
 }
 
 /// What a proposal says about the schema.

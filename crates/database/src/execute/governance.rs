@@ -3,12 +3,12 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, epochs, jobs, keys, members, servers, tables::Tables};
+use super::{Failure, Signer, epochs, jobs, keys, members, servers, tables::Tables, votes};
 use crate::{price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
-    Approval, Catalogue, Cell, Change, ColumnId, Condition, Governance, Hash, Malformed, Proposal, PublicKey, Reason,
-    Signature, SignedTransaction, Value, row, supermajority,
+    Approval, Catalogue, Cell, Change, ColumnId, Condition, Consent, Governance, Hash, Proposal, PublicKey, Reason,
+    SignedTransaction, Value, Vote, row, supermajority,
     system::{approvals, proposals},
     wire,
 };
@@ -50,6 +50,7 @@ pub fn run(
             approve(tables, ids?, *proposal, transaction.signer(), relayed).map(|()| None)
         }
         Governance::Enact { proposal } => enact(tables, ids?, *proposal).map(|()| None),
+        Governance::RevokeVote(vote) => revoke_vote(tables, ids?, *vote, transaction.signer()).map(|()| None),
         Governance::AdvanceJob => jobs::advance(tables).map(|()| None),
     }
 }
@@ -80,43 +81,28 @@ fn approve(
 ) -> Result<(), Failure> {
     find_open(tables, ids, id)?;
     if relayed.is_empty() {
-        return store_approval(tables, ids, id, signer, None);
+        return votes::store(tables, ids, id, signer, None);
     }
     for approval in relayed {
         tables.work.charge(keys::SIGNATURE_WORK)?;
-        if !approval.is_for(id) {
+        if !approval.is_for(id) || votes::is_revoked(tables, id, approval.key)? {
             return Err(Failure::Rejected(Reason::InvalidApproval { key: approval.key }));
         }
-        store_approval(tables, ids, id, approval.key, Some(&approval.signature))?;
+        votes::store(tables, ids, id, approval.key, Some(&approval.signature))?;
     }
     Ok(())
 }
 
-/// A member has one row for each proposal, so no member can make an `ENACT` costly. Approving again changes nothing.
-fn store_approval(
-    tables: &mut Tables,
-    ids: GovernanceTables,
-    id: Hash,
-    key: PublicKey,
-    signature: Option<&Signature>,
-) -> Result<(), Failure> {
-    let member = keys::owner(tables, &key)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key }))?;
-    let row = [
-        Cell::Int(tables.version().0),
-        Cell::Null,
-        Cell::Bytes(&id.0),
-        Cell::Int(member),
-        Cell::Bytes(&key.0),
-        Cell::Int(tables.seconds()),
-        signature.map_or(Cell::Null, |signature| Cell::Bytes(&signature.0)),
-    ];
-    if let Some(earlier) = tables.get(ids.approvals, &row)? {
-        if approver(tables, ids, &earlier)? == key {
-            return Ok(());
+/// It fails if the vote has been decided, so that the member learns that it was too late.
+fn revoke_vote(tables: &mut Tables, ids: GovernanceTables, vote: Vote, signer: PublicKey) -> Result<(), Failure> {
+    let id = match vote {
+        Vote::Approval { proposal } => find_open(tables, ids, proposal).map(|_| proposal)?,
+        Vote::Consent { old, new } => {
+            keys::owner(tables, &old)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key: old }))?;
+            Consent::subject(tables.network, old, new)
         }
-        tables.remove(ids.approvals, &earlier)?;
-    }
-    tables.add(ids.approvals, &row)
+    };
+    votes::revoke(tables, ids, id, signer)
 }
 
 fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Failure> {
@@ -128,7 +114,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     let mut found = 0;
     let of_proposal = Condition::equal(approvals::PROPOSAL, Value::Bytes(id.0.to_vec()));
     for approval in tables.select(ids.approvals, &of_proposal, usize::MAX)? {
-        let key = approver(tables, ids, &approval)?;
+        let key = votes::voter(tables, ids, &approval)?;
         match keys::owner(tables, &key)? {
             Some(_) => found += 1,
             // The live approvals of an enacted proposal are thus exactly those that counted.
@@ -189,11 +175,4 @@ fn find_open(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Pr
     } else {
         Ok((proposal, bytes.clone()))
     }
-}
-
-/// The key in a row of the approvals.
-fn approver(tables: &Tables, ids: GovernanceTables, approval: &[u8]) -> Result<PublicKey, Failure> {
-    let row = row::decode(tables.table(ids.approvals)?, approval)?;
-    let key = row::cell(&row, approvals::KEY).bytes().and_then(|key| key.try_into().ok());
-    Ok(PublicKey(key.ok_or(Malformed("approval"))?))
 }

@@ -6,6 +6,7 @@ use super::{
     roles::{self, Role},
     rules, scope, servers,
     tables::Tables,
+    votes,
 };
 use crate::choose::Sought;
 use std::{collections::BTreeSet, sync::Arc};
@@ -77,10 +78,11 @@ pub fn replace(tables: &mut Tables, old: PublicKey, new: PublicKey, consents: &[
     let member = owner(tables, &old)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key: old }))?;
     check_sound(new)?;
     roles::check_free(tables, new, Role::Member { asker: None })?;
-    let mut consenting = BTreeSet::new();
+    let (mut consenting, subject) = (BTreeSet::new(), Consent::subject(tables.network, old, new));
     for consent in consents {
         tables.work.charge(SIGNATURE_WORK)?;
-        consenting.extend(owner(tables, &consent.key)?.filter(|_| consent.is_for(tables.network, old, new)));
+        let counts = consent.is_for(tables.network, old, new) && !votes::is_revoked(tables, subject, consent.key)?;
+        consenting.extend(owner(tables, &consent.key)?.filter(|_| counts));
     }
     // A key never replaces itself, even if there is no other member: its thief would be first.
     let (found, needed) = (consenting.len() as u64, supermajority(members::count(tables)?).max(2));

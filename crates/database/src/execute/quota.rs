@@ -15,8 +15,8 @@ use std::{
     sync::Arc,
 };
 use troth_model::{
-    Catalogue, Cell, Height, KEY_BYTES_MAX, Malformed, PublicKey, Quota, Reason, SignedTransaction, Slot, Statement,
-    Timestamp, Transaction, Version,
+    Catalogue, Cell, Governance, Height, KEY_BYTES_MAX, Malformed, PublicKey, Quota, Reason, SignedTransaction, Slot,
+    Statement, Timestamp, Transaction, Version,
     row::{self, Cells},
     seal::HASH_BYTES,
     system::{self, headers, quotas},
@@ -70,7 +70,7 @@ pub fn most_memory_for(catalogue: &Catalogue, bytes: u64) -> u64 {
 pub(super) enum Account {
     /// The quota that the founders have set.
     Writes,
-    /// For a member's own key, if the transaction only revokes keys. A thief among the staff cannot draw on it.
+    /// For a member's own key, if the transaction only revokes keys or votes. A thief among the staff cannot draw on it.
     Revocations,
     /// For the receipts that prove a transaction to have been over the quota.
     Rejections,
@@ -149,7 +149,10 @@ impl Accounts {
 
 fn is_revocation(signer: Signer, transaction: &SignedTransaction) -> bool {
     let only_revokes = |statements: &[Statement]| {
-        !statements.is_empty() && statements.iter().all(|statement| matches!(statement, Statement::Revoke { .. }))
+        !statements.is_empty()
+            && statements.iter().all(|statement| {
+                matches!(statement, Statement::Revoke { .. } | Statement::Govern(Governance::RevokeVote(_)))
+            })
     };
     !signer.is_staff
         && transaction.bytes().len() <= REVOCATION_BYTES_MAX

@@ -122,6 +122,7 @@ pub mod approvals {
     use crate::ColumnId;
     pub const NAME: &str = "troth_approvals";
     pub const PROPOSAL: ColumnId = ColumnId(2);
+    pub const MEMBER: ColumnId = ColumnId(3);
     pub const KEY: ColumnId = ColumnId(4);
 }
 

@@ -2,7 +2,7 @@
 //!
 //! It names the old key, which never comes back, so it cannot be used twice.
 
-use crate::{Hash, PublicKey, SecretKey, Signature, wire};
+use crate::{Domain, Hash, PublicKey, SecretKey, Signature, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::fmt;
 
@@ -15,6 +15,11 @@ pub struct Consent {
 impl Consent {
     pub fn new(key: &SecretKey, network: Hash, old: PublicKey, new: PublicKey) -> Self {
         Self { key: key.public(), signature: key.sign(&message(network, old, new)) }
+    }
+
+    /// Stands for the replacement in `troth_approvals`, as a proposal's id does for a proposal.
+    pub fn subject(network: Hash, old: PublicKey, new: PublicKey) -> Hash {
+        digest(Domain::Proposal, &message(network, old, new))
     }
 
     pub fn is_for(&self, network: Hash, old: PublicKey, new: PublicKey) -> bool {

@@ -24,6 +24,15 @@ pub enum Governance {
     Announce { announcement: Announcement, last_at: Option<i64> },
     /// Takes the oldest pending [`crate::Job`] one step further, if there is one.
     AdvanceJob,
+    /// Takes back a vote of the transaction's signer, even one that has only been signed so far.
+    RevokeVote(Vote),
+}
+
+/// What a member can agree to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Vote {
+    Approval { proposal: Hash },
+    Consent { old: PublicKey, new: PublicKey },
 }
 
 /// A variant's position is its tag, so new kinds of change are appended.

@@ -145,7 +145,7 @@ pub enum Reason {
     AlreadyEnacted { id: Hash },
     #[error("the quota of member {member} has changed since this was proposed; propose it again")]
     ProposalSuperseded { member: i64 },
-    #[error("the signature by {key} is not an approval of this proposal")]
+    #[error("the signature by {key} is not an approval of this proposal, or has been revoked")]
     InvalidApproval { key: PublicKey },
     #[error("the proposal has {found} of the {needed} approvals that it needs")]
     TooFewApprovals { found: u64, needed: u64 },

@@ -1,6 +1,6 @@
 //! PROPOSE, APPROVE and ENACT.
 
-use troth_model::{Approval, Catalogue, Change, Governance, Hash, Proposal, Statement, system};
+use troth_model::{Approval, Catalogue, Change, Governance, Hash, Proposal, Statement, Vote, system};
 
 use super::Binder;
 use crate::error::{Checked, ErrorKind, Span};
@@ -40,6 +40,18 @@ impl Binder<'_> {
                 Governance::Approve { proposal, relayed }
             }
             syntax::Governance::Enact { proposal } => Governance::Enact { proposal: self.proposal_id(proposal)? },
+            _ if !catalogue.rules().has_revocable_votes => {
+                let problem = "this network cannot revoke an approval or a consent";
+                return Err(Span::default()
+                    .mistake(problem, "that needs version 3 of the rules")
+                    .of(ErrorKind::Unsupported));
+            }
+            syntax::Governance::RevokeApproval { proposal } => {
+                Governance::RevokeVote(Vote::Approval { proposal: self.proposal_id(proposal)? })
+            }
+            syntax::Governance::RevokeConsent { old, new } => {
+                Governance::RevokeVote(Vote::Consent { old: self.key(old)?, new: self.key(new)? })
+            }
         };
         Ok(Command::Write(vec![Statement::Govern(statement)]))
     }
@@ -47,10 +59,11 @@ impl Binder<'_> {
     /// Every parameter of these statements is text.
     fn describe_governance(mut self, written: &syntax::Governance) -> Checked<Command> {
         let (first, others) = match written {
-            syntax::Governance::Propose { title: first, .. } | syntax::Governance::Enact { proposal: first } => {
-                (first, &[][..])
-            }
+            syntax::Governance::Propose { title: first, .. }
+            | syntax::Governance::Enact { proposal: first }
+            | syntax::Governance::RevokeApproval { proposal: first } => (first, &[][..]),
             syntax::Governance::Approve { proposal, relayed } => (proposal, &relayed[..]),
+            syntax::Governance::RevokeConsent { old, new } => (old, std::slice::from_ref(new)),
         };
         for expr in [first].into_iter().chain(others) {
             self.constant(expr, &Kind::TEXT)?;

@@ -29,6 +29,16 @@ pub fn governance(input: &mut Input) -> Parsed<Governance> {
     }
 }
 
+/// What follows `REVOKE`.
+pub fn revoked_vote(input: &mut Input) -> Parsed<Governance> {
+    if eat(input, "approval") {
+        return Ok(Governance::RevokeApproval { proposal: sum(input)? });
+    }
+    let words = ("consent", symbol("TO"), symbol("REPLACE"), symbol("KEY"));
+    let (old, (), new) = preceded(words, (sum, symbol("WITH"), sum)).parse_next(input)?;
+    Ok(Governance::RevokeConsent { old, new })
+}
+
 fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     let token = need(of_kind(Kind::DollarQuoted), "the changes, between `$$` and `$$`").parse_next(input)?;
     let (start, body) = token.between_dollar_quotes();

@@ -4,7 +4,7 @@ use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded};
 
 use super::expression::{sum, value};
-use super::governance::governance;
+use super::governance::{governance, revoked_vote};
 use super::query::{filter, item, query};
 use super::scope::{alter_key, scope};
 use super::{
@@ -121,7 +121,9 @@ fn grant(input: &mut Input) -> Parsed<Statement> {
 }
 
 fn revoke(input: &mut Input) -> Parsed<Statement> {
-    preceded(("revoke", symbol("KEY")), sum).map(|key| Statement::Revoke { key }).parse_next(input)
+    let key = preceded("key", sum).map(|key| Statement::Revoke { key });
+    preceded("revoke", need(alt((key, revoked_vote.map(Statement::Govern))), "KEY, APPROVAL or CONSENT"))
+        .parse_next(input)
 }
 
 fn replace(input: &mut Input) -> Parsed<Statement> {

@@ -8,6 +8,7 @@ mod known_issues;
 mod labels;
 mod members;
 mod replanning;
+mod revoked_votes;
 mod roles;
 mod schema;
 mod scopes;

@@ -174,6 +174,9 @@ impl<'a> Member<'a> {
                 let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
                 return vec![Statement::Govern(Governance::Announce { announcement, last_at: None })];
             }
+            11 if self.catalogue.rules().has_revocable_votes => {
+                format!("REVOKE CONSENT TO REPLACE KEY '{old}' WITH '{new}'")
+            }
             // As junk, one of these is enough for a suspension.
             _ => return vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 70_000])]] }],
         };
