@@ -13,4 +13,4 @@ Aborting after any later write would have been wrong too, since a transaction th
 
 **Tests.** `endings` has the abort beside two transactions that are too costly by themselves, under both versions of the rules. `writes_of_others_do_not_have_a_small_transaction_rejected_for_too_much_work` has the reported case.
 
-**Cost.** A transaction that needs over fifteen sixteenths of the limit by itself can still be tipped over it, and is told to split. A network under rules 2 has the bug until it votes.
+**Cost.** A transaction that needs over fifteen sixteenths of the limit by itself can still be tipped over it, and is told to split. One that is too large by itself, and whose reads are also costly to check, is aborted and so tried again. A network under rules 2 has the bug until it votes.

@@ -14,4 +14,5 @@ The account for revocations pays, so a thief among the staff cannot prevent it. 
 **Tests.** `governance: revoked_votes`.
 
 **Cost.** Each relayed approval and each consent takes two more look-ups. A validator under rules 2 decodes each transaction once more when it takes it and when it votes, as under rules 1, because earlier releases cannot decode the new statement.
+The thief of a member's own key can leave many rows under one proposal, and so make that member's revocation of that proposal costly.
 A member whose own key is offline must bring it online to revoke. A network under rules 2 has the bug until it votes.

@@ -120,16 +120,6 @@ fn servers_that_claim_to_lag_cost_no_round_and_no_write_at_the_peak() {
 }
 
 #[test]
-#[should_panic(expected = "G45:")]
-fn a_server_that_claims_to_lag_does_not_slow_imports() {
-    let (row_time, length, rows_per_second) = (Duration::from_micros(10), 5 * SECOND, 30_000.0);
-    let load = Load { row_time, rows_per_transaction: 2000, length, rows_per_second, ..Load::default() };
-    let with_liar = Load { faulty_servers: &[1], misbehaviour: Some(Misbehaviour::ClaimsToLag), ..load };
-    let [usual, slowed] = [load, with_liar].map(|load| load.run().rows_per_second);
-    assert!(slowed > 0.8 * usual, "G45: {slowed} rows a second were written, in place of {usual}");
-}
-
-#[test]
 fn a_liar_cannot_have_honest_leaders_refused_by_claiming_to_lag_to_their_voters() {
     let (faulty_servers, misbehaviour) = (&[1, 5, 9], Some(Misbehaviour::ClaimsToLag));
     let (row_time, length, rows_per_second) = (Duration::from_micros(10), 40 * SECOND, 30_000.0);

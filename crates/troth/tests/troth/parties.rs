@@ -95,6 +95,12 @@ fn a_founding_with_the_default_schema_of_the_second_release_is_accepted_unless_n
     site.write("released.sql", [SCHEMA, SAFEGUARDS, CLOSED_BOOKS].concat());
     site.write("names.sql", NAMES);
     succeed(&site, &format!("cluster init net {AGREED} --schema released.sql"));
+    let catalogue = troth_cli::cluster::catalogue(Rules::V2, &[site.path("released.sql")]).unwrap();
+    found_again(
+        &site,
+        catalogue.with_quotas_and_governance(),
+        Quota { bytes: 1_000_000_000, bytes_per_day: 10_000_000 },
+    );
     for command in [check(1, "net"), join(0, "net")] {
         run(&site, &format!("{command} --schema released.sql --schema names.sql"))
             .expect_complaint(&["Do not use it", "schema"]);
@@ -223,6 +229,19 @@ fn negated(point: [u8; 32]) -> [u8; 32] {
 }
 
 /// The text of a sound `network.json` that differs from `network` in its catalogue, and so in its id.
+/// Replaces the founding by one that an earlier release would have made.
+fn found_again(site: &Site, catalogue: Catalogue, quota: Quota) {
+    let mut genesis =
+        StateBuilder::new(std::sync::Arc::new(MemoryStore::default()), catalogue.clone(), &site.path("")).unwrap();
+    (0..2).for_each(|member| genesis.add_key(member.into(), key(10 + member).public()).unwrap());
+    genesis.add_quotas(|_| quota).unwrap();
+    let (funds, table) = catalogue.find("funds").unwrap();
+    genesis.insert(funds, [701.into(), 1.into(), "Wells".into(), table.declared()[3].default.clone()]).unwrap();
+    let mut network = site.network();
+    network.founding.tries = genesis.finish().unwrap().tries();
+    site.write("net/network.json", founded_on(network, catalogue.bytes()));
+}
+
 fn founded_on(mut network: Network, catalogue: &[u8]) -> String {
     network.catalogue = catalogue.to_vec();
     network.founding.catalogue = digest(Domain::Catalogue, catalogue);
@@ -283,16 +302,11 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
     run(&site, &(check(1, "net") + " --schema bare.sql")).expect_complaint(&["write \"begin\""]);
     let mut tables = Catalogue::decode(&site.network().catalogue).unwrap().tables().to_vec();
     tables.retain(|table| !system::governance_tables().contains(table));
-    let catalogue = Catalogue::with_rules(Rules::V1, tables);
-    let mut genesis =
-        StateBuilder::new(std::sync::Arc::new(MemoryStore::default()), catalogue.clone(), &site.path("")).unwrap();
-    (0..2).for_each(|member| genesis.add_key(member.into(), key(10 + member).public()).unwrap());
-    genesis.add_quotas(|_| Quota { bytes: 50_000_000_000, bytes_per_day: 1_000_000_000 }).unwrap();
-    let wells = [701.into(), 1.into(), troth_model::Value::Bytes(b"Wells".into()), 1.into()];
-    genesis.insert(catalogue.find("funds").unwrap().0, wells).unwrap();
-    let mut network = site.network();
-    network.founding.tries = genesis.finish().unwrap().tries();
-    site.write("net/network.json", founded_on(network, catalogue.bytes()));
+    found_again(
+        &site,
+        Catalogue::with_rules(Rules::V1, tables),
+        Quota { bytes: 50_000_000_000, bytes_per_day: 1_000_000_000 },
+    );
 
     succeed(&site, &(check(1, "net") + " --schema bare.sql"));
     for n in 0..4 {

@@ -76,3 +76,20 @@ fn a_peer_that_returns_slows_nothing_for_as_long_as_it_gains_quickly() {
     assert!(total_if(|blocks| blocks) < 45 * work::BLOCK_MAX, "it only keeps pace");
     assert!(total_if(|blocks| (20 * blocks).min(90)) < 38 * work::BLOCK_MAX, "it has stopped after a quick start");
 }
+
+#[test]
+#[should_panic(expected = "G45:")]
+fn a_server_that_claims_to_lag_does_not_slow_imports() {
+    let (back_pressure, now) = (BackPressure::new(0, 12, crate::Limits::default().work_per_s), SystemTime::UNIX_EPOCH);
+    (1..=9).for_each(|n| back_pressure.observe(Height(n), 0, Timestamp(250 * n), &[(1, work::BLOCK_MAX)].into()));
+    let allowance_if_one_claims = |height| {
+        (2..12).for_each(|peer| back_pressure.note_signed(peer, Height(9), Timestamp(2250), now));
+        back_pressure.note_signed(1, Height(height), Timestamp(250 * height), now);
+        back_pressure.review(now);
+        let mut allowance = Allowance::WHOLE;
+        back_pressure.restrict(&mut allowance, Timestamp(2500));
+        allowance
+    };
+    assert_eq!(allowance_if_one_claims(9), Allowance::WHOLE);
+    assert_eq!(allowance_if_one_claims(1), Allowance::WHOLE, "G45: the word of one peer has lowered it");
+}
