@@ -18,7 +18,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-/// The most that a socket reads at once. At most three such reads of a body wait for its caller.
+/// The most that is read at once, from a socket or from TLS. At most three such reads of a body wait for its caller.
 pub(super) const READ_BYTES_MAX: u64 = 64 << 10;
 const FRAMING_BYTES_MAX: u64 = 8 * READ_BYTES_MAX;
 /// So many bytes of a body earn one more of framing, since its chunks and TLS records each have some.
@@ -34,7 +34,7 @@ pub(super) struct TooMuchFraming;
 
 /// A body that accounts for its bytes.
 #[derive(Debug)]
-pub(super) struct CountedBody {
+pub(crate) struct CountedBody {
     body: Incoming,
     framing: Framing,
 }

@@ -89,7 +89,7 @@ impl HttpClient {
         Ok(Response::from_parts(head, body.to_bytes()))
     }
 
-    pub(super) async fn request(&self, mut request: Request<Full<Bytes>>) -> Result<Response<CountedBody>, Fault> {
+    pub(crate) async fn request(&self, mut request: Request<Full<Bytes>>) -> Result<Response<CountedBody>, Fault> {
         let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
             && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
         let permit = self.dialling.turn().await?;

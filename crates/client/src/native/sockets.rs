@@ -32,7 +32,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::AsyncReadExt,
+    io::{AsyncRead, AsyncReadExt},
     net::{TcpSocket, TcpStream},
     time::timeout,
 };
@@ -179,11 +179,16 @@ impl Connection for WatchedSocket {
 
 impl Read for WatchedSocket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<()>> {
-        let mut limited = TokioIo::new(self.tcp.inner_mut().take(READ_BYTES_MAX));
-        ready!(Pin::new(&mut limited).poll_read(context, into))?;
-        let bytes = READ_BYTES_MAX - limited.inner().limit();
+        let bytes = ready!(read_some(self.tcp.inner_mut(), context, into))?;
         Poll::Ready(self.framing.note_read(bytes))
     }
+}
+
+/// Reads at most [`READ_BYTES_MAX`], and returns how much that was.
+fn read_some(from: impl AsyncRead + Unpin, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<u64>> {
+    let mut limited = TokioIo::new(from.take(READ_BYTES_MAX));
+    ready!(Pin::new(&mut limited).poll_read(context, into))?;
+    Poll::Ready(Ok(READ_BYTES_MAX - limited.inner().limit()))
 }
 
 impl Write for WatchedSocket {
@@ -230,8 +235,9 @@ impl Connection for Abrupt {
 }
 
 impl Read for Abrupt {
+    /// TLS goes on reading its socket until `into` is full.
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, into)
+        read_some(TokioIo::new(&mut self.stream), context, into).map_ok(drop)
     }
 }
 

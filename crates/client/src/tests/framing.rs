@@ -1,12 +1,16 @@
 //! Replies whose bytes are mostly HTTP's own.
 
-use crate::{Fault, HttpClient};
+use crate::{Fault, HttpClient, tls_provider};
 use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
 use hyper::Request;
+use rustls::ServerConfig;
+use std::sync::Arc;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     net::TcpListener,
 };
+use tokio_rustls::TlsAcceptor;
 
 /// Makes so many calls on one connection, each of which gets `reply`. Returns the length of the last body.
 async fn call(times: usize, reply: String) -> Result<usize, Fault> {
@@ -56,4 +60,44 @@ async fn the_framing_of_a_long_reply_or_of_many_is_no_fault() {
     };
     assert_eq!(call(2, plain(8_000_000)).await.unwrap(), 8_000_000);
     assert_eq!(call(200, plain(0)).await.unwrap(), 0);
+}
+
+/// The server shares the client's thread, so it fills the socket each time before the client reads, as on a busy device.
+/// A piece counts as framing until its caller has it, so two large ones would pass the limit.
+#[tokio::test]
+async fn a_long_reply_that_waits_to_be_read_through_tls_comes_in_small_pieces() {
+    let pair = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let config = ServerConfig::builder_with_provider(tls_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![pair.cert.der().clone()], pair.signing_key.into())
+        .unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}/", listener.local_addr().unwrap());
+    let reply = format!("HTTP/1.1 200 OK\r\ncontent-length: 8000000\r\n\r\n{}", "a".repeat(8_000_000));
+    tokio::spawn(async move {
+        let stream = TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await?.0).await?;
+        drop(listener);
+        let mut lines = BufReader::new(stream).lines();
+        while let Some(line) = lines.next_line().await? {
+            if line.is_empty() {
+                lines.get_mut().write_all(reply.as_bytes()).await?;
+                lines.get_mut().flush().await?;
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    let client = HttpClient::new(&[pair.cert.pem()]).unwrap();
+    for _ in 0..5 {
+        let response = client.request(Request::get(&url).body(Full::default()).unwrap()).await.unwrap();
+        let (mut body, mut length) = (response.into_body(), 0);
+        while let Some(frame) = body.frame().await {
+            let piece = frame.unwrap().into_data().unwrap().len();
+            assert!(piece <= 64 << 10, "{piece}");
+            length += piece;
+        }
+        assert_eq!(length, 8_000_000);
+        tokio::task::yield_now().await;
+    }
 }
