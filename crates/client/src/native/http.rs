@@ -8,7 +8,6 @@ use super::{
     framing::{CountedBody, TooMuchFraming},
     hello::protocols_announcing,
     lingering::{self, Lingering},
-    servers::Watcher,
     sockets::{Abrupt, CALL_CONTEXT, WatchedConnector},
 };
 use crate::{Call, Fault, Question};
@@ -63,17 +62,17 @@ impl HttpClient {
             .with_no_client_auth();
         // Resumption saves no round trip in TLS 1.3, and a ticket would let a server link a client's connections.
         tls.resumption = Resumption::disabled();
-        Ok(Self::with_config(tls.into(), Watcher::default(), usize::MAX))
+        Ok(Self::with_config(tls.into(), WatchedConnector::default(), usize::MAX))
     }
 
     /// Returns a client that trusts the same roots, and has connections of its own.
-    pub(super) fn apart(&self, watcher: &Watcher, idle_max: usize) -> Self {
-        Self::with_config(self.tls.clone(), watcher.clone(), idle_max)
+    pub(super) fn apart(&self, tcp: &WatchedConnector, idle_max: usize) -> Self {
+        Self::with_config(self.tls.clone(), tcp.clone(), idle_max)
     }
 
-    fn with_config(tls: Arc<ClientConfig>, watcher: Watcher, idle_max: usize) -> Self {
+    fn with_config(tls: Arc<ClientConfig>, tcp: WatchedConnector, idle_max: usize) -> Self {
         let dialling = Arc::new(Dialling::new());
-        let connector = Connector { tcp: WatchedConnector { watcher }, tls: tls.clone(), dialling: dialling.clone() };
+        let connector = Connector { tcp, tls: tls.clone(), dialling: dialling.clone() };
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(idle_max)

@@ -4,7 +4,7 @@ use super::{
     ServerVersions, WIRE_VERSION_HEADER,
     framing::CountedBody,
     http::{HttpClient, unreachable},
-    sockets::{CALL_CONTEXT, CallContext},
+    sockets::{CALL_CONTEXT, CallContext, WatchedConnector},
 };
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
@@ -219,9 +219,12 @@ impl Servers {
         if network.servers.is_empty() {
             return Err(SetupError::NoServers);
         }
-        let http = HttpClient::new(&network.tls_roots)?;
-        let servers =
-            network.servers.iter().map(|address| Server::new(&address.url, &http)).collect::<Result<_, _>>()?;
+        let (http, tcp) = (HttpClient::new(&network.tls_roots)?, WatchedConnector::default());
+        let servers = network
+            .servers
+            .iter()
+            .map(|address| Server::new(&address.url, http.apart(&tcp, usize::MAX)))
+            .collect::<Result<_, _>>()?;
         Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: Watcher::default(), credentials: None })
     }
 
@@ -241,8 +244,8 @@ impl Servers {
     /// The same, but with connections of its own, of which it keeps at most `idle_max` to each server while they are idle.
     #[must_use]
     pub fn apart(&self, idle_max: usize) -> Self {
-        let apart =
-            |Server { url, pool }: &Server| Server { url: url.clone(), pool: pool.apart(&self.watcher, idle_max) };
+        let tcp = WatchedConnector { watcher: self.watcher.clone(), timeout: Arc::default() };
+        let apart = |Server { url, pool }: &Server| Server { url: url.clone(), pool: pool.apart(&tcp, idle_max) };
         Self { servers: self.servers.iter().map(apart).collect(), ..self.clone() }
     }
 
@@ -315,14 +318,14 @@ impl Servers {
 }
 
 impl Server {
-    fn new(url: &str, http: &HttpClient) -> Result<Self, SetupError> {
+    fn new(url: &str, pool: HttpClient) -> Result<Self, SetupError> {
         let is_sound = |uri: Uri| {
             matches!(uri.scheme_str(), Some("http" | "https")) && uri.host().is_some() && uri.query().is_none()
         };
         if !url.parse().is_ok_and(is_sound) {
             return Err(SetupError::Url(url.into()));
         }
-        Ok(Self { url: url.trim_end_matches('/').into(), pool: http.apart(&Watcher::default(), usize::MAX) })
+        Ok(Self { url: url.trim_end_matches('/').into(), pool })
     }
 
     async fn exchange(

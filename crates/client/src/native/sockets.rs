@@ -4,6 +4,7 @@
 //! have gone with the next data, and farewells. A watcher is told of each socket, so that a benchmark can count them.
 
 use super::{
+    connect_timeout::ConnectTimeout,
     framing::{Framing, READ_BYTES_MAX},
     resolver,
     servers::{Sighting, Watcher},
@@ -68,9 +69,10 @@ async fn note_if_slow<T>(handshake: impl Future<Output = T>, is_slow: &AtomicBoo
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct WatchedConnector {
     pub watcher: Watcher,
+    pub timeout: Arc<ConnectTimeout>,
 }
 
 pub(super) struct WatchedSocket {
@@ -111,13 +113,13 @@ impl Service<Uri> for WatchedConnector {
         self.watcher.tell(Sighting::SocketOpened);
         let closing = ReportClosing(self.watcher.clone());
         let is_slow = CALL_CONTEXT.try_with(|call| call.is_slow_to_connect.clone()).unwrap_or_default();
+        let timeout = self.timeout.clone();
         let connect = async move {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
             let addresses =
                 resolver::SYSTEM.resolve(host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 })).await?;
-            let connecting = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses));
-            let tcp = note_if_slow(connecting, &is_slow).await??;
+            let tcp = note_if_slow(timeout.limit(connect_to_any(addresses)), &is_slow).await?;
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket {
                 tcp: TokioIo::new(tcp),
@@ -280,7 +282,7 @@ mod tests {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             listener.set_nonblocking(true).unwrap();
             let uri = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-            let mut socket = WatchedConnector { watcher: Watcher::default() }.call(uri).await.unwrap();
+            let mut socket = WatchedConnector::default().call(uri).await.unwrap();
             let has_acknowledged_handshake = listener.accept().is_ok();
             poll_fn(|context| Pin::new(&mut socket).poll_write(context, b"request")).await.unwrap();
             if !has_acknowledged_handshake && !SockRef::from(socket.tcp.inner()).tcp_quickack().unwrap() {
@@ -295,7 +297,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         for (scheme, kept) in [("https", [false, true, false, false]), ("http", [false; 4])] {
             let uri = format!("{scheme}://{}", listener.local_addr().unwrap()).parse().unwrap();
-            let mut socket = WatchedConnector { watcher: Watcher::default() }.call(uri).await.unwrap();
+            let mut socket = WatchedConnector::default().call(uri).await.unwrap();
             for is_kept in kept {
                 poll_fn(|context| Pin::new(&mut socket).poll_write(context, b"bytes")).await.unwrap();
                 assert_eq!(SockRef::from(socket.tcp.inner()).tcp_cork().unwrap(), is_kept);
