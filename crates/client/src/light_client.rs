@@ -43,6 +43,9 @@ pub struct LightClientOn<D> {
     write_began: Option<Duration>,
 }
 
+/// An accepted reply, and when it had the age that it states. All the time from then on is added once, as it is handed over.
+type Dated<T> = (Accepted<Verified<T>>, Now);
+
 /// A whole answer.
 #[derive(Debug)]
 pub struct Selected {
@@ -145,7 +148,8 @@ impl<D: Platform> LightClientOn<D> {
         let deadline = self.now().steady.saturating_add(self.limits().timeout);
         // An earlier call was dropped in the middle of a computation.
         if reading.is_paused() {
-            return Ok(self.compute_page(reading, deadline).await?.unwrap_or_default());
+            self.compute(reading, deadline).await?;
+            return self.hand_over(reading);
         }
         let buffers = &Buffers::default();
         let mut tasks = Vec::new();
@@ -158,20 +162,26 @@ impl<D: Platform> LightClientOn<D> {
                 }));
             }
             // The server stays on record while the query is evaluated on its reply, too.
-            let (request, result, _called) = first_to_finish(&mut tasks).await;
-            let (now, replies) = (self.now(), reading.replies());
+            let (request, result, called) = first_to_finish(&mut tasks).await;
+            let (now, replies) = (result.as_ref().map_or_else(|_| self.now(), |dated| dated.1), reading.replies());
+            let result = result.map(|(accepted, _)| accepted);
             reading.end_task_until_paused(request, result, now.steady)?;
             if reading.replies() > replies {
                 reading.note_reply(now);
             }
-            if let Some(page) = self.compute_page(reading, deadline).await? {
-                return Ok(page);
+            self.compute(reading, deadline).await?;
+            // Taking a server off the record may wait for a disk, so it comes before the answer is dated.
+            drop(called);
+            if reading.is_page_due() {
+                drop(tasks);
+                return self.hand_over(reading);
             }
+            reading.age_until(self.now())?;
         }
     }
 
     /// A long computation pauses now and then, so that it can be cancelled, and other requests can go on.
-    async fn compute_page(&self, reading: &mut PagedQuery, deadline: Duration) -> Result<Option<Page>, Error> {
+    async fn compute(&self, reading: &mut PagedQuery, deadline: Duration) -> Result<(), Error> {
         while reading.is_paused() {
             self.platform.sleep_until(self.now().steady + PAUSE).await;
             if self.now().steady >= deadline {
@@ -181,8 +191,12 @@ impl<D: Platform> LightClientOn<D> {
             }
             reading.resume()?;
         }
+        Ok(())
+    }
+
+    fn hand_over(&self, reading: &mut PagedQuery) -> Result<Page, Error> {
         reading.age_until(self.now())?;
-        Ok(reading.due_page())
+        Ok(reading.take_page())
     }
 
     fn next_task(&self, reading: &mut PagedQuery) -> Result<Option<(PageRequest, RequestTask<Query>)>, Error> {
@@ -256,13 +270,11 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     pub(crate) async fn run<Q: Question>(&self, task: RequestTask<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        self.carry(
-            task,
-            &mut Called { light_client: self, servers: Vec::new() },
-            &AtomicUsize::new(0),
-            &Buffers::default(),
-        )
-        .await
+        let mut called = Called { light_client: self, servers: Vec::new() };
+        let (mut accepted, then) = self.carry(task, &mut called, &AtomicUsize::new(0), &Buffers::default()).await?;
+        drop(called);
+        accepted.warrant.age += self.now().since(then);
+        Ok(accepted)
     }
 
     async fn exchange<Q: Question>(
@@ -271,7 +283,7 @@ impl<D: Platform> LightClientOn<D> {
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
         buffers: &Buffers,
-    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+    ) -> Result<Dated<Q::Answer>, Error> {
         let mut heard_before = 0;
         let mut calls = Vec::new();
         let mut event = Event::Wake;
@@ -286,11 +298,7 @@ impl<D: Platform> LightClientOn<D> {
                 (task.step(client, now, event), now)
             };
             let (call, until) = match self.at_home(deadline, step).await? {
-                (Step::Done(mut result), then) => {
-                    // Storing the header took time, and the device may have slept in it.
-                    result.iter_mut().for_each(|accepted| accepted.warrant.age += self.now().since(then));
-                    return result;
-                }
+                (Step::Done(result), then) => return Ok((result?, then)),
                 (Step::Wait { call, until }, _) => (call, until),
             };
             if let Some(call) = call {

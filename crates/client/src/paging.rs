@@ -403,7 +403,7 @@ impl PagedQuery {
         }
     }
 
-    fn take_page(&mut self) -> Page {
+    pub(crate) fn take_page(&mut self) -> Page {
         self.page_bytes = 0;
         let page = mem::take(&mut self.page);
         if self.write.is_some() {

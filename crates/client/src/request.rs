@@ -92,6 +92,8 @@ pub struct RequestTask<Q> {
     failed_probes: usize,
     /// Whether a page of this answer has been cut off as too slow.
     is_link_slow: bool,
+    /// How long each call then has to itself.
+    pub(crate) slow_turn: Duration,
     /// What it asks of a server that has no route. See [`Request::page_halvings`].
     pub(crate) page_halvings: u8,
 }
@@ -256,6 +258,7 @@ impl<Q: Question> RequestTask<Q> {
             refusals_max: client.selector.servers(),
             failed_probes: 0,
             is_link_slow: false,
+            slow_turn: TURN,
             page_halvings: 0,
         }
     }
@@ -510,7 +513,8 @@ impl<Q: Question> RequestTask<Q> {
             None if self.has_ended => (Query::PATH, request.encode()),
             None => (Q::PATH, self.question_for(server).encode(request)),
         };
-        let least_patience = client.limits.patience.max(if self.is_link_slow { TURN } else { Duration::ZERO });
+        let least_patience =
+            client.limits.patience.max(if self.is_link_slow { self.slow_turn } else { Duration::ZERO });
         let patience = match self.schedule.expected {
             Expected::Short | Expected::Long => {
                 client.selector.patience(Some(server), least_patience, now.steady) + detour

@@ -1,10 +1,9 @@
 //! What a client does beside its requests to keep up with the network's committee.
 
-use super::Called;
-use crate::{Accepted, Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
+use super::{Called, Dated};
+use crate::{Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
 use futures_util::future::select;
 use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
-use troth_verify::Verified;
 
 /// An answer waits for the validators' addresses this long, and so many times as long as it took itself, since the link may be slow.
 const ADDRESS_WAIT: Duration = Duration::from_secs(2);
@@ -18,12 +17,11 @@ impl<D: Platform> LightClientOn<D> {
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
         buffers: &Buffers,
-    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+    ) -> Result<Dated<Q::Answer>, Error> {
         let (began, deadline) = (self.now().steady, task.deadline());
         let answer = async {
             loop {
-                let accepted = self.exchange(&mut task, called, heard, buffers).await?;
-                let then = self.now();
+                let (accepted, then) = self.exchange(&mut task, called, heard, buffers).await?;
                 if self.is_confirmed(&accepted.warrant, deadline).await? {
                     return Ok::<_, Error>((accepted, then));
                 }
@@ -31,7 +29,7 @@ impl<D: Platform> LightClientOn<D> {
             }
         };
         let (mut answer, mut reading) = (pin!(answer), Some(Box::pin(self.read_addresses(deadline))));
-        let (mut accepted, then) = poll_fn(|context| {
+        let (accepted, then) = poll_fn(|context| {
             let polled = answer.as_mut().poll(context);
             reading.take_if(|reading| reading.as_mut().poll(context).is_ready());
             polled
@@ -44,8 +42,7 @@ impl<D: Platform> LightClientOn<D> {
             let wait = ADDRESS_WAIT + ADDRESS_WAIT_IN_ANSWERS * then.steady.saturating_sub(began);
             select(reading, pin!(self.platform.sleep_until(then.steady + wait))).await;
         }
-        accepted.warrant.age += self.now().since(then);
-        Ok(accepted)
+        Ok((accepted, then))
     }
 
     /// It returns at once unless the validators' addresses may have changed.
@@ -55,7 +52,7 @@ impl<D: Platform> LightClientOn<D> {
         let timeout = deadline.saturating_sub(now.steady);
         let mut task = RequestTask::within(timeout, query, &self.client(), now);
         let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
-        let found = self.exchange(&mut task, called, heard, &Buffers::default()).await.ok()?;
+        let (found, _) = self.exchange(&mut task, called, heard, &Buffers::default()).await.ok()?;
         self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()
     }
 

@@ -60,6 +60,12 @@ const LONG_ANSWER_TURNS: u32 = 4;
 const SLOWNESS_MAX: u64 = 4;
 /// Pages that were made small for a slow link grow again until they take up to this long.
 const PAGE_TIME: Duration = Duration::from_secs(2);
+/// A page of this size takes TCP about one round trip.
+const SHORT_PAGE_BYTES: u64 = 16 << 10;
+/// That is 256 kbit/s.
+const SLOW_LINK_BYTES_PER_MILLI: u64 = 32;
+/// A small page on a new connection takes up to this many round trips.
+const LATENCIES_PER_TURN: u32 = 4;
 /// A page whose rows did not fit in memory is asked for again with this many more halvings.
 const MEMORY_HALVINGS: u8 = 3;
 
@@ -110,6 +116,8 @@ struct Share {
     sent_bytes: u64,
     sent_millis: u64,
     is_outpaced: bool,
+    /// The least that a call for a short page has taken, apart from the time of its bytes on a slow link.
+    latency: Option<Duration>,
     /// How often its pages are halved, so that their rows fit in memory. It is its own, or a liar could shrink everybody's.
     memory_halvings: u8,
     /// Whether its next page has been cut off as too slow. Other servers' pages may be quick only because they are at an
@@ -241,6 +249,14 @@ impl ByteBudget {
         self.link_halvings.is_some()
     }
 
+    /// How long a call has to itself on a slow link. If a hedge came sooner, its smallest page would win every time.
+    /// It is longer than usual only if more than f servers are distant, so liars cannot lengthen it.
+    pub fn slow_turn(&self) -> Duration {
+        let latencies = self.servers.iter().filter_map(|share| share.latency);
+        let is_known = latencies.clone().count() > self.faults.min(self.servers.len() - 1);
+        latencies.min().filter(|_| is_known).map_or(TURN, |least| TURN.max(LATENCIES_PER_TURN * least))
+    }
+
     /// See [`Request::page_halvings`].
     pub fn page_halvings(&self, server: usize) -> u8 {
         let Share { memory_halvings, is_cut_off, .. } = self.servers[server];
@@ -266,13 +282,19 @@ impl ByteBudget {
     }
 
     /// Only a page that is cut off makes pages smaller. So one quick page undoes whatever slow liars have done.
-    fn fit_pages(&mut self, &WinningCall { mut took, page_halvings, .. }: &WinningCall, server: usize) {
+    /// A short page's time is mostly round trips, which a smaller one would take too. So those do not keep it from growing.
+    fn fit_pages(&mut self, &WinningCall { mut took, page_halvings, .. }: &WinningCall, server: usize, mut bytes: u64) {
+        if bytes <= SHORT_PAGE_BYTES {
+            let latency = took.saturating_sub(Duration::from_millis(bytes / SLOW_LINK_BYTES_PER_MILLI));
+            let least = self.of(server).latency.get_or_insert(latency);
+            *least = latency.min(*least);
+        }
         if self.link_halvings.is_some() || page_halvings > self.of(server).memory_halvings {
-            let mut halvings = page_halvings;
-            while halvings > 0 && took <= PAGE_TIME / 2 {
-                (halvings, took) = (halvings - 1, 2 * took);
+            let (mut halvings, is_distant) = (page_halvings, self.slow_turn() > TURN);
+            while halvings > 0 && (took <= PAGE_TIME / 2 || is_distant && bytes <= SHORT_PAGE_BYTES) {
+                (halvings, took, bytes) = (halvings - 1, 2 * took, 2 * bytes);
             }
-            self.link_halvings = Some(halvings);
+            self.link_halvings = Some(halvings.min(SMALL_PAGE_HALVINGS));
         }
     }
 
@@ -342,7 +364,7 @@ impl ByteBudget {
     pub fn record(&mut self, reply: &Accepted<Verified<ScanResults>>, Timing { took, is_stalling }: Timing) {
         self.waste(reply.wasted_bytes, &reply.warrant.failures, took);
         (self.page_took, self.last_sender) = (took, Some(reply.warrant.server));
-        self.fit_pages(&reply.call, reply.warrant.server);
+        self.fit_pages(&reply.call, reply.warrant.server, reply.warrant.wire_bytes);
         let share = self.of(reply.warrant.server);
         share.sent_bytes += reply.warrant.wire_bytes;
         share.sent_millis += reply.call.took.as_millis() as u64;

@@ -106,6 +106,7 @@ impl PagedQuery {
         }
         if self.shares.has_met_slow_link() {
             task.expect_slow_link(client, now);
+            task.slow_turn = self.shares.slow_turn();
         }
 
         let request =
@@ -124,7 +125,7 @@ impl PagedQuery {
     ) -> Result<Option<Page>, Error> {
         self.end_task_until_paused(request, result, now)?;
         self.finish_computing()?;
-        Ok(self.due_page())
+        Ok(self.is_page_due().then(|| self.take_page()))
     }
 
     pub(crate) fn end_task_until_paused(
@@ -151,11 +152,9 @@ impl PagedQuery {
         Ok(())
     }
 
-    pub(crate) fn due_page(&mut self) -> Option<Page> {
+    pub(crate) fn is_page_due(&self) -> bool {
         // Handing over a page drops the second opinions that are on their way, so rows wait for those while they fit.
-        let is_due =
-            self.requests.is_empty() || self.is_complete() || self.page_bytes > AnswerBudget::default().memory_bytes;
-        is_due.then(|| self.take_page())
+        self.requests.is_empty() || self.is_complete() || self.page_bytes > AnswerBudget::default().memory_bytes
     }
 
     /// Says that the requests under way have been dropped. What they received still counts, or a liar could send most of a

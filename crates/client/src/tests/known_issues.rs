@@ -48,10 +48,10 @@ fn hedges_are_earned_by_answers_and_not_by_time() {
 }
 
 #[test]
-#[should_panic(expected = "overflow when")]
 fn a_query_may_have_the_longest_timeout() {
     let stage = Stage::new();
-    let limits = Limits { timeout: Duration::MAX, ..Limits::default() };
+    let limits =
+        Limits { timeout: Duration::MAX, patience: Duration::MAX, write_patience: Duration::MAX, ..Limits::default() };
     let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
     run(&mut client, query(), |_, _| stage.honest(1)).result.unwrap();
 }

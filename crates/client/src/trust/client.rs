@@ -13,6 +13,8 @@ use troth_verify::AnswerBudget;
 const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
 /// But it is long enough to outlast a few faulty leaders.
 const USUAL_LIFE_MIN: Duration = Duration::from_secs(10);
+/// A longer wait counts as this long, which is over a century, so that no sum of waits overflows.
+const WAIT_MAX: Duration = Duration::from_secs(1 << 32);
 
 /// The state of one phone. Any number of [`crate::RequestTask`]s may be under way on it.
 #[derive(Debug)]
@@ -111,7 +113,10 @@ impl Limits {
 impl Client {
     /// A client that has seen nothing, and can ask `servers` servers. `seed` must be random and secret.
     pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
-        let limits = Limits { max_age: limits.max_age.min(limits.max_answer_age.unwrap_or(Duration::MAX)), ..limits };
+        let max_age = limits.max_age.min(limits.max_answer_age.unwrap_or(Duration::MAX));
+        let [timeout, patience, write_patience] =
+            [limits.timeout, limits.patience, limits.write_patience].map(|wait| wait.min(WAIT_MAX));
+        let limits = Limits { max_age, timeout, patience, write_patience, ..limits };
         let mut clock = Clock::new(seed);
         let seed = u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0]));
         let selector = ServerSelector::new(servers, certifier.trust().committee().faults(), seed);

@@ -1,9 +1,12 @@
 //! Time passes at each step of an answer: in requests, in the client's own work, and between a transaction's queries.
 
-use crate::scripted::{Response, Stage};
+use crate::{
+    holding::Chain,
+    scripted::{Delay, Response, Stage},
+};
 use std::time::Duration;
 use troth_client::{Action, Error, Limits, Session, Warrant};
-use troth_model::Datum;
+use troth_model::{Datum, Request};
 use troth_testkit::TestChain;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -72,4 +75,49 @@ fn a_slow_time_reading_does_not_lengthen_the_life_that_a_write_was_given() {
     let phone = stage.phone(&chain, 1, Limits { life: Some(3 * SECOND), ..Limits::default() });
     let write = stage.run(phone.unsigned(TestChain::key(0).public(), Vec::new())).unwrap();
     assert_eq!(write.expiry, now.after(4 * SECOND));
+}
+
+/// Runs a script on a chain that has a block every second, and checks the age of each answer as it is handed over.
+/// Returns how many steps the client took, and whether every query was answered.
+fn check_ages(states: &Chain, limits: Limits, script: &[&str], delay: Option<Delay>) -> (u32, bool) {
+    let first = states.at(Duration::ZERO);
+    let stage = Stage::new(&first, 0, |_, request, now| {
+        let small = Request { page_halvings: Request::PAGE_HALVINGS_MAX, ..request.clone() };
+        Response::after(SECOND / 10, states.at(now).serve(&small, first.header().time.after(now)).unwrap())
+    });
+    stage.delay.set(delay);
+    let (phone, mut session) = (stage.phone(&first, 4, limits), Session::default());
+    for sql in script {
+        let (sql, is_saved) = sql.strip_prefix("save ").map_or((*sql, false), |sql| (sql, true));
+        let Action::Read(mut reading) = session.read(sql, &[], first.catalogue()).unwrap() else { continue };
+        if stage.run(phone.complete(&mut reading)).is_err()
+            || is_saved && stage.run(phone.prove_date(&mut reading)).is_err()
+        {
+            return (stage.steps.get(), false);
+        }
+        let warrant = session.finish(*reading);
+        let age = stage.true_elapsed() - SECOND * (warrant.as_of.0 - first.header().height.0) as u32;
+        assert!(warrant.age >= age, "{sql} with {delay:?} is {age:?} old, and states {:?}", warrant.age);
+        assert!(limits.max_answer_age.is_none_or(|most| age <= most), "{sql} with {delay:?} is {age:?} old");
+    }
+    (stage.steps.get(), true)
+}
+
+#[test]
+fn a_delay_at_any_step_is_in_the_stated_age_and_lets_no_answer_pass_its_limit() {
+    let states = Chain::new(chain());
+    let (one, paged) = ("SELECT * FROM t WHERE id = 7", "SELECT * FROM t WHERE id < 150");
+    for script in [&[one][..], &[one, one], &[paged], &[&format!("save {paged}")], &["BEGIN", one, one]] {
+        for max_answer_age in [None, Some(5 * SECOND)] {
+            let limits = Limits { max_answer_age, ..Limits::default() };
+            let (steps, is_answered) = check_ages(&states, limits, script, None);
+            assert!(is_answered, "{script:?}");
+            for (step, is_sleep) in (0..steps).flat_map(|step| [(step, false), (step, true)]) {
+                for length in [SECOND / 2, 7 * SECOND, 15 * SECOND] {
+                    let (_, is_answered) = check_ages(&states, limits, script, Some(Delay { step, length, is_sleep }));
+                    assert!(is_answered || length > SECOND, "{script:?} fails for a short delay at step {step}");
+                }
+            }
+        }
+    }
 }

@@ -36,18 +36,18 @@ fn an_answer_ends_once_every_server_has_been_caught_lying() {
     }
 }
 
-/// The ledger, with a block every second.
-struct Chain(Mutex<Vec<TestChain>>);
+/// A chain with a block every second.
+pub struct Chain(Mutex<Vec<TestChain>>);
 
-static CHAIN: LazyLock<Chain> = LazyLock::new(Chain::new);
+/// Other tests share the database of [`LEDGER`], and expect no new block in it.
+pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(crate::costs::ledger()));
 
 impl Chain {
-    fn new() -> Self {
-        // Other tests share the ledger's database, and expect no new block in it.
-        Self(vec![crate::costs::ledger()].into())
+    pub fn new(first: TestChain) -> Self {
+        Self(vec![first].into())
     }
 
-    fn at(&self, now: Duration) -> TestChain {
+    pub fn at(&self, now: Duration) -> TestChain {
         let (mut states, wanted) = (self.0.lock().unwrap(), now.as_secs() as usize);
         while states.len() <= wanted {
             let mut next = states.last().unwrap().clone();

@@ -3,6 +3,7 @@
 mod ages;
 mod backlogs;
 mod costs;
+mod distance;
 mod entangled;
 mod holding;
 mod honest_shapes;

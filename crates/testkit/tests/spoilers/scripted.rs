@@ -51,10 +51,26 @@ pub struct Stage<'a> {
     pub bytes: Cell<u64>,
     /// If it is set, all replies share a link of this speed, on top of the time that each takes.
     pub bytes_per_second: Cell<Option<u64>>,
+    /// Nothing of a reply arrives sooner than this after its call, unless all of it does.
+    pub first_byte: Cell<Duration>,
     /// How much has arrived of each reply that is under way.
     replies: RefCell<Vec<Weak<Cell<u64>>>>,
     /// The most that those have come to.
     pub peak_buffered_bytes: Cell<u64>,
+    /// How often the client has used its clock, its home or the network.
+    pub steps: Cell<u32>,
+    pub delay: Cell<Option<Delay>>,
+    /// How long the monotonic clock has stood still.
+    slept: Cell<Duration>,
+}
+
+/// Time that passes unannounced at one of the client's steps.
+#[derive(Clone, Copy, Debug)]
+pub struct Delay {
+    pub step: u32,
+    pub length: Duration,
+    /// Whether only the wall clock counts it.
+    pub is_sleep: bool,
 }
 
 pub struct Link<'a>(Rc<Stage<'a>>);
@@ -79,6 +95,10 @@ impl<'a> Stage<'a> {
             bytes_per_second,
             replies,
             peak_buffered_bytes,
+            first_byte: Cell::default(),
+            steps: Cell::default(),
+            delay: Cell::default(),
+            slept: Cell::default(),
         })
     }
 
@@ -98,13 +118,26 @@ impl<'a> Stage<'a> {
         self.steady.get()
     }
 
+    /// Unlike [`Self::elapsed`], this counts the device's sleep.
+    pub fn true_elapsed(&self) -> Duration {
+        self.elapsed() + self.slept.get()
+    }
+
+    fn step(&self) {
+        let step = self.steps.replace(self.steps.get() + 1);
+        if let Some(Delay { length, is_sleep, .. }) = self.delay.get().filter(|delay| delay.step == step) {
+            if is_sleep { &self.slept } else { &self.steady }.update(|time| time + length);
+        }
+    }
+
     pub fn run<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         loop {
             if let Some(done) = work.as_mut().now_or_never() {
                 return done;
             }
-            self.steady.set(self.next_timer.take().expect("the client waits for nothing, and so for ever"));
+            let timer = self.next_timer.take().expect("the client waits for nothing, and so for ever");
+            self.steady.update(|now| now.max(timer));
             self.readings.set(0);
         }
     }
@@ -125,7 +158,8 @@ impl Platform for Link<'_> {
     fn now(&self) -> Now {
         self.0.readings.update(|readings| readings + 1);
         assert!(self.0.readings.get() < READINGS_MAX, "the client is in an endless loop");
-        Now { wall: self.0.started.after(self.0.elapsed()), steady: self.0.elapsed() }
+        self.0.step();
+        Now { wall: self.0.started.after(self.0.true_elapsed()), steady: self.0.elapsed() }
     }
 
     fn random(&self) -> [u8; 32] {
@@ -141,9 +175,11 @@ impl Platform for Link<'_> {
         if call.target.starts_with("/v1/epochs") {
             return Ok(Delivery { wire_bytes: 0, body: Default::default() });
         }
+        self.0.step();
         let (stage, called) = (&self.0, self.0.elapsed());
         let request = Request::decode(&call.body).expect("it is a query");
-        let Response { takes, body, wire_bytes } = stage.serve.borrow_mut()(call.server, &request, called);
+        let Response { takes, body, wire_bytes } =
+            stage.serve.borrow_mut()(call.server, &request, stage.true_elapsed());
         let is_held = matches!(body, Err(Fault::Silent)) && wire_bytes.is_some();
         let wire_bytes =
             body.as_ref().map_or(wire_bytes.filter(|_| is_held), |body| wire_bytes.or(Some(body.len() as u64)));
@@ -157,6 +193,9 @@ impl Platform for Link<'_> {
             }
             let left = Some((called + takes).saturating_sub(stage.elapsed())).filter(|left| !left.is_zero());
             stage.sleep_until(stage.elapsed() + TICK.min(left.unwrap_or(TICK))).await;
+            if stage.elapsed() < called + stage.first_byte.get().min(takes) {
+                continue;
+            }
             let due = (u128::from(wire_bytes) * (stage.elapsed() - called).as_nanos() / takes.as_nanos()) as u64;
             let mut replies = stage.replies.borrow_mut();
             replies.retain(|reply| reply.strong_count() > 0);
@@ -172,14 +211,20 @@ impl Platform for Link<'_> {
                 return Err(Fault::Endless);
             }
         }
+        stage.step();
         body.map(|body| Delivery { wire_bytes, body: body.into() })
     }
 
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
-        Ok(act(&mut client.lock()))
+        self.0.step();
+        let done = act(&mut client.lock());
+        self.0.step();
+        Ok(done)
     }
 
-    fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {}
+    fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {
+        self.0.step();
+    }
 }
 
 pub fn plan(test_chain: &TestChain, sql: &str) -> Plan {
