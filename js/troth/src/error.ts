@@ -13,7 +13,7 @@ export interface Stall<Rows = AnyRow[]> {
 export type ErrorKind =
   /** The fault is the caller's, such as bad SQL. */
   | "invalid"
-  /** No acceptable reply came in time, or the code for writes could not be downloaded. Asking again may help. */
+  /** No acceptable reply came in time, or a part of the verifier could not be downloaded. Asking again may help. */
   | "timeout"
   /** It is proven that the network is overloaded. */
   | "busy"

@@ -1,6 +1,6 @@
 import { cause } from "./error.js";
 import { sleep } from "./sleep.js";
-import { type Change, read, type Storage } from "./storage.js";
+import { type Change, inTime, read, type Storage } from "./storage.js";
 import type { Instance } from "./trap.js";
 
 /** Something under way. Each promise that it gives must settle once it is cancelled. */
@@ -20,7 +20,7 @@ export class Host {
   readonly storage: Storage;
   /** The latest experience, until its write begins. Requests that overlap share one write. */
   #unwrittenExperience: Uint8Array | undefined;
-  /** Settles once the latest experience is written. */
+  /** Settles once the latest experience is written, or its write has hung. */
   #experienceKept: Promise<void> = Promise.resolve();
 
   constructor(
@@ -100,7 +100,7 @@ export class Host {
     const keep = () => {
       const latest = this.#unwrittenExperience;
       this.#unwrittenExperience = undefined;
-      return latest && this.storage.update(`${this.network}.servers`, () => latest, { advice: true });
+      return latest && inTime(this.storage.update(`${this.network}.servers`, () => latest, { advice: true }));
     };
     this.#unwrittenExperience = kept;
     this.#experienceKept = this.#experienceKept.then(keep).catch(() => {});

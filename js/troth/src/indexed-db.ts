@@ -5,18 +5,24 @@ const STORE = "home";
 /** Transactions on one store take turns, also between tabs. */
 export function indexedDbStorage(database = "troth"): Storage {
   let opened: Promise<IDBDatabase> | undefined;
+  const unfinished = new Set<() => void>();
+  // If the site's data is cleared, Chromium closes the database and aborts no transaction.
   const forget = () => {
     opened = undefined;
+    for (const fail of unfinished) fail();
   };
 
   async function transact(durability: IDBTransactionDurability, work: (store: IDBObjectStore) => void) {
     opened ??= open(database, forget);
     const transaction = (await opened).transaction(STORE, "readwrite", { durability });
+    let fail = () => {};
     await new Promise((resolve, reject) => {
+      fail = () => reject(transaction.error ?? new Error("IndexedDB gave up"));
+      unfinished.add(fail);
       transaction.oncomplete = resolve;
-      transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB gave up"));
+      transaction.onabort = fail;
       work(transaction.objectStore(STORE));
-    });
+    }).finally(() => unfinished.delete(fail));
   }
 
   return {

@@ -15,6 +15,8 @@ const POOL = { keepAlive: true, timeout: 60_000 };
 /** Clients share these, so that a program which makes many does not keep connections open for each. */
 const PLAIN_AGENT = new http.Agent(POOL);
 const PUBLIC_AGENT = new https.Agent(POOL);
+/** What each socket has read since its latest request, and no body has accounted for. */
+const FRAMING = new WeakMap<Socket, { bytes: number }>();
 
 /** Returns as much of `fetch` as a client uses. It trusts the public authorities and `roots`, which are in PEM. */
 export function fetchTrusting(roots: string[]): typeof fetch {
@@ -57,22 +59,30 @@ function toResponse(reply: http.IncomingMessage, noteBody: (bytes: number) => vo
   return new Response(new ReadableStream({ pull }), { status: reply.statusCode, headers });
 }
 
-/** Ends `request` once its socket has read too much apart from the body. Returns what to call with each piece of that body. */
+/** Counts afresh on the socket that `request` gets. Returns what to call with each piece of the reply's body. */
 function boundFraming(request: http.ClientRequest): (bytes: number) => void {
-  let framing = 0;
+  let framing = { bytes: 0 };
   request.on("socket", (socket) => {
-    let counted = bytesRead(socket);
-    const count = () => {
-      framing += bytesRead(socket) - counted;
-      counted = bytesRead(socket);
-      if (framing > FRAMING_BYTES_MAX) request.destroy(new Error("its reply has too many bytes apart from its body"));
-    };
-    socket.on("data", count).on("session", count);
-    request.on("close", () => socket.off("data", count).off("session", count));
+    framing = FRAMING.get(socket) ?? countFraming(socket);
+    framing.bytes = 0;
   });
   return (bytes) => {
-    framing = Math.max(0, framing - bytes - bytes / BODY_BYTES_PER_FRAMING_BYTE);
+    framing.bytes = Math.max(0, framing.bytes - bytes - bytes / BODY_BYTES_PER_FRAMING_BYTE);
   };
+}
+
+/** Closes `socket` once it has read too much apart from a body. Node goes on reading while it is idle, so that counts too. */
+function countFraming(socket: Socket): { bytes: number } {
+  const framing = { bytes: 0 };
+  let counted = bytesRead(socket);
+  const count = () => {
+    framing.bytes += bytesRead(socket) - counted;
+    counted = bytesRead(socket);
+    if (framing.bytes <= FRAMING_BYTES_MAX) return;
+    socket.destroy(new Error("its reply has too many bytes apart from its body"));
+  };
+  FRAMING.set(socket.on("data", count).on("session", count), framing);
+  return framing;
 }
 
 /** A TLS socket counts only what it has decrypted. The TCP handle under it, which is not public, also counts padding and tickets. */

@@ -26,7 +26,11 @@ export class Remote {
   }
 
   /** Gives nothing if this page cannot run a worker, as when its Content Security Policy forbids that. */
-  static async start(module: Promise<WebAssembly.Module>, restUrl: string): Promise<Remote | undefined> {
+  static async start(
+    module: Promise<WebAssembly.Module>,
+    restUrl: string,
+    signal: AbortSignal,
+  ): Promise<Remote | undefined> {
     let worker: Worker | undefined;
     try {
       // Bundlers recognise exactly this expression.
@@ -34,7 +38,7 @@ export class Remote {
       worker = started;
       await new Promise((resolve, reject) => {
         started.onmessage = resolve;
-        started.onerror = reject;
+        started.onerror = signal.onabort = reject;
         module.then((module) => started.postMessage({ module, restUrl } satisfies ToWorker)).catch(reject);
       });
       return new Remote(started);
@@ -46,8 +50,9 @@ export class Remote {
 
   newEngine(): Engine {
     const id = ++this.#lastId;
-    const get = (_: unknown, method: keyof Engine) => {
-      return (...args: unknown[]) => this.#call(id, method, args);
+    const get = (_: unknown, method: keyof Engine | "then") => {
+      // With a `then`, the engine would pass for a promise.
+      return method === "then" ? undefined : (...args: unknown[]) => this.#call(id, method, args);
     };
     const engine = new Proxy({}, { get }) as Engine;
     this.#collected.register(engine, id);

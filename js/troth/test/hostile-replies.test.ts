@@ -81,6 +81,19 @@ test("nor are the lines between its chunks", async () => {
   await expect(bodyLength(liar)).rejects.toThrow();
 });
 
+test("nor is what it sends on a connection that has become idle", async () => {
+  let connection: Socket | undefined;
+  const liar = await server((socket) => {
+    connection = socket;
+    socket.write(`${OK}content-length: 1\r\n\r\nx`);
+  });
+  expect(await bodyLength(liar)).toBe(1);
+  let sent = 0;
+  const some = Buffer.alloc(1 << 20);
+  while (sent < 100 << 20 && !(await new Promise((resolve) => connection?.write(some, resolve)))) sent += some.length;
+  expect(sent).toBeLessThan(20 << 20);
+});
+
 test("the framing of long replies is no fault", async () => {
   const chunks = `80\r\n${"a".repeat(0x80)}\r\n`.repeat(60_000);
   const url = await server((socket) => socket.write(`${INTERIM}${CHUNKED}${chunks}0\r\n\r\n`));

@@ -1,25 +1,13 @@
 // Open bugs of docs/known-issues.md. Each test asserts what should hold, and is expected to fail with its bug's id.
 
-import { chromium } from "playwright-core";
 import { sql } from "troth";
-import { expect, onTestFinished, test, vi } from "vitest";
-import { findChromium } from "../../testing/chromium.js";
-import { servePackage } from "../../testing/site.js";
-import { indexedDbStorage } from "../src/indexed-db.js";
-import { charity, NETWORK, phone } from "./phones.js";
-
-declare const troth: typeof import("../src/browser.js");
+import { expect, test } from "vitest";
+import { charity, HONEST, phone } from "./phones.js";
 
 /** Unlike `test.fails`, this accepts no other failure than the bug's. */
 function knownIssue(id: string, name: string, body: () => Promise<void>) {
   test(`${name} (expected to fail)`, () => expect(body()).rejects.toThrow(`${id}:`));
 }
-
-const hasEnded = (promise: Promise<unknown>, withinMs: number) =>
-  Promise.race([
-    Promise.allSettled([promise]).then(() => true),
-    new Promise((resolve) => setTimeout(resolve, withinMs, false)),
-  ]);
 
 knownIssue("G18", "a transaction does not commit without a statement that comes late", async () => {
   const client = await phone();
@@ -35,35 +23,25 @@ knownIssue("G18", "a transaction does not commit without a statement that comes 
   expect(rows, "G18").not.toHaveLength(1);
 });
 
+knownIssue("G53", "a client whose storage was cleared still refuses an older header", async () => {
+  const [before, key] = [await phone(), await charity()];
+  let seen: bigint | undefined;
+  // A reply that is held back stands in for a server that lags.
+  const lagging: typeof fetch = async (url, init) => {
+    const reply = await (await fetch(url, init)).arrayBuffer();
+    if (seen === undefined) {
+      const outcome = await before.write(key, sql`DELETE FROM jars WHERE id = -1`);
+      seen = outcome.status === "committed" ? outcome.height : expect.fail(outcome.status);
+    }
+    return new Response(reply);
+  };
+  const cleared = await phone({ servers: HONEST.slice(0, 1), fetch: lagging, maxAgeMs: 60_000, timeoutMs: 60_000 });
+  const { warrant } = await cleared.query(sql`SELECT id FROM lines WHERE id = 1`);
+  expect(warrant.height, "G53").toBeGreaterThanOrEqual(seen ?? 0n);
+});
+
 knownIssue("V8", "a power has the last digit that PostgreSQL and the native client give", async () => {
   const { rows } = await (await phone()).query(sql`SELECT power(1.1::float8, id)::text AS x FROM lines WHERE id = 4`);
   expect(rows).toHaveLength(1);
   expect(rows[0]?.x, "V8").toBe("1.4641000000000004");
-});
-
-knownIssue("E9", "connect ends by its timeout although a download stalls", async () => {
-  const site = await servePackage();
-  const browser = await chromium.launch({ executablePath: findChromium() });
-  onTestFinished(() => browser.close().then(() => void site.stop()));
-  const page = await site.open(browser);
-  await page.route("**/core_bg.wasm", () => {});
-  const connecting = page.evaluate(async (network) => void (await troth.connect(network, { timeoutMs: 500 })), NETWORK);
-  expect(await hasEnded(connecting, 5000), "E9").toBe(true);
-});
-
-// The stand-in fires the events that Chromium does if a site's data is cleared during a transaction.
-knownIssue("E10", "an update of the storage ends although its transaction gets an error and no abort", async () => {
-  type Target = Record<string, ((...args: unknown[]) => unknown) | undefined>;
-  const transaction: Target = { objectStore: () => ({ get: () => ({}) }) };
-  const database: Target = { transaction: vi.fn(() => transaction) };
-  const opening: { result: Target; onsuccess?: () => void } = { result: database };
-  vi.stubGlobal("indexedDB", { open: () => opening });
-  onTestFinished(() => void vi.unstubAllGlobals());
-
-  const updating = indexedDbStorage().update("name", () => undefined);
-  opening.onsuccess?.();
-  await vi.waitFor(() => expect(database.transaction).toHaveBeenCalled(), 60_000);
-  transaction.onerror?.(new Event("error"));
-  database.onclose?.(new Event("close"));
-  expect(await hasEnded(updating, 100), "E10").toBe(true);
 });
