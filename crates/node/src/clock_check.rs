@@ -6,6 +6,7 @@
 //!
 //! Peers are no help if their clocks jump too. So a jump that the monotonic clock reveals is also kept out of that time.
 
+mod belief;
 mod block_dates;
 mod counts;
 mod reporter;
@@ -17,15 +18,16 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
 use troth_model::{CLOCK_SKEW_MAX, Committee, Coverage, Stamp, Timestamp, wire};
 
 use crate::{
     PeerKey, Status,
-    runtime::{WallClock, elapsed, now},
+    runtime::{WallClock, elapsed},
     settings::millis,
 };
+pub use belief::Belief;
 use counts::{Count, before};
 use reporter::Reporter;
 use samples::{Now, Samples};
@@ -241,9 +243,13 @@ impl ClockCheck {
     /// The clocks are read under the lock, so that the samples see all readings in their order.
     fn read(&self, clock: &impl WallClock) -> (MutexGuard<'_, Samples>, Now) {
         let mut samples = self.0.lock();
-        let monotonic = Timestamp(0).after(clock.current().duration_since(UNIX_EPOCH).unwrap_or_default());
-        let now = Now { monotonic, wall: now(clock) };
+        let lasting = clock.lasting_belief().map(Mutex::lock);
+        let now = Now::new(clock.current(), clock.wall_time());
+        samples.belief = lasting.as_deref().copied().unwrap_or(samples.belief);
         samples.observe(now);
+        if let Some(mut lasting) = lasting {
+            *lasting = samples.belief;
+        }
         (samples, now)
     }
 }

@@ -32,6 +32,11 @@ impl<T: Spawner + WallClock + Processor + Storage + Metrics + CryptoRng> Runtime
 /// A monotonic clock that has a wall clock beside it.
 pub trait WallClock: Clock {
     fn wall_time(&self) -> SystemTime;
+
+    /// See [`Machine::lasting_belief`].
+    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::clock_check::Belief>> {
+        None
+    }
 }
 
 /// Simulated time is never stepped, so it serves as both clocks.

@@ -8,14 +8,14 @@ use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use std::{
     io,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use crate::vote_record::VoteRecordFolder;
 use dials::Dials;
 use port::{PeerAddresses, PeerNames};
-use troth_node::{Context, LogFailure, Machine, Step, VoteRecord};
+use troth_node::{Context, LogFailure, Machine, Step, VoteRecord, clock_check::Belief};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
 /// year, because the engine takes the epoch itself to mean "long ago".
@@ -27,10 +27,12 @@ const UPTIME: ClockId = ClockId::CLOCK_BOOTTIME;
 #[cfg(not(target_os = "linux"))]
 const UPTIME: ClockId = ClockId::CLOCK_MONOTONIC;
 
+/// It lasts as long as the process, whatever roles that takes.
+static BELIEF: Mutex<Belief> = Mutex::new(Belief::NONE);
+
 pub type RealContext = Context<engine::Context, RealMachine>;
 
 pub struct RealMachine {
-    started: Duration,
     /// See [`troth_node::Timing::clock_ahead_s`].
     ahead: Duration,
     disk: engine::Context,
@@ -50,7 +52,6 @@ pub fn context(
 ) -> RealContext {
     let takeover = voted.lock().takeover().into();
     let machine = RealMachine {
-        started: uptime(),
         ahead,
         disk: engine.child("disk"),
         voted,
@@ -66,15 +67,32 @@ fn uptime() -> Duration {
     clock_gettime(UPTIME).expect("the system has this clock").into()
 }
 
+fn monotonic_time() -> SystemTime {
+    static STARTED: LazyLock<Duration> = LazyLock::new(uptime);
+    UNIX_EPOCH + MONOTONIC_START + uptime().saturating_sub(*STARTED)
+}
+
+/// Notices a jump of the wall clock also while this process follows the chain or fetches a state.
+pub async fn watch_clock(ahead: Duration) {
+    loop {
+        BELIEF.lock().observe(monotonic_time(), SystemTime::now() + ahead);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
 impl Machine for RealMachine {
     type Disk = engine::Context;
 
     fn monotonic_time(&self) -> SystemTime {
-        UNIX_EPOCH + MONOTONIC_START + uptime().saturating_sub(self.started)
+        monotonic_time()
     }
 
     fn wall_time(&self) -> SystemTime {
         SystemTime::now() + self.ahead
+    }
+
+    fn lasting_belief(&self) -> Option<&Mutex<Belief>> {
+        Some(&BELIEF)
     }
 
     fn execution_delay(&self, _: u64) -> Duration {

@@ -2,13 +2,13 @@
 //! What the worst blocks and the validators can make it hold is reserved first, and the rest is divided into shares.
 //! `docs/storage.md` has the same division as a table.
 
-use std::thread;
+use std::{path::Path, thread};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::MemoryBudget;
 use troth_trie::ReadBudget;
 
 use super::http::{CHEAP_PAGES, COLD_THREADS};
-use crate::Error;
+use crate::{Error, folder::DATA, roster::Roster};
 use troth_node::{CacheBytes, Limits, execution::give_back_at_once};
 
 /// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
@@ -55,6 +55,21 @@ const HEADROOM_BYTES_MIN: u64 = 160_000_000;
 const AMPLE_BYTES: u64 = 2_000_000_000;
 /// With less, its slack cannot hold the memory that the allocator keeps for reuse.
 const SCARCE_BYTES: u64 = 1_200_000_000;
+
+/// The limits of the server in `dir`. One that has run before is not kept from starting because the committee has grown.
+pub(crate) fn fit_folder(dir: &Path, limits: Limits, servers: usize, roster: &Roster) -> Result<Limits, Error> {
+    let validators = roster.trust().committee().0.len();
+    let allowed = Allowed::find().filter(|_| dir.join(DATA).exists() && roster.trust().epoch() > 0);
+    let covered = allowed.map_or(validators, |allowed| allowed.validators_covered(validators));
+    if covered < validators {
+        tracing::warn!(
+            "a server among {validators} validators needs at least {} MB of memory, and this one has only enough for \
+             {covered}. Faulty validators could make it run out, so raise its limit",
+            (DIVIDED_BYTES_MIN + reserve_bytes(validators)) / 1_000_000
+        );
+    }
+    fit_to_memory(limits, servers, covered)
+}
 
 /// The limits of one of so many `servers` on this machine, in a network that has so many `validators`.
 pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Result<Limits, Error> {
@@ -204,6 +219,12 @@ impl Allowed {
         let (group_bytes, parent) = limit_and_parent(Pid::from_u32(std::process::id()))?;
         let is_group_shared = parent.and_then(limit_and_parent).is_some_and(|(bytes, _)| bytes == group_bytes);
         Some(Self { machine_bytes: system.total_memory(), group_bytes, is_group_shared })
+    }
+
+    /// The most of these `validators` whose reserve fits, or all if not even one's does.
+    fn validators_covered(&self, validators: usize) -> usize {
+        let fits = |&covered: &usize| self.for_one_of(1, DIVIDED_BYTES_MIN + reserve_bytes(covered)).is_ok();
+        (1..=validators).rev().find(fits).unwrap_or(validators)
     }
 
     fn for_one_of(&self, servers: usize, least_bytes: u64) -> Result<u64, Error> {
@@ -403,5 +424,14 @@ mod tests {
         let message = "a server needs at least 1112 MB of memory, and this one has 1111 MB; raise its limit";
         assert_eq!(megabytes(64_000, 1111, false), Err(message.into()));
         assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [1091, 1112, 1368]);
+    }
+
+    #[test]
+    fn a_server_that_its_committee_has_outgrown_reserves_for_as_many_as_fit() {
+        let covered = |megabytes: u64| {
+            Allowed { machine_bytes: megabytes * 1_000_000, group_bytes: u64::MAX, is_group_shared: false }
+                .validators_covered(7)
+        };
+        assert_eq!([1000, 1112, 1200, 1233].map(covered), [7, 4, 6, 7]);
     }
 }

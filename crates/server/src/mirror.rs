@@ -87,7 +87,7 @@ impl Mirror {
         let roster = Roster::open(dir, &self.network)?;
         upstreams(&roster, &self.follow)?; // Before anything is written.
         let (Settings { metrics_listen, tls, timing, limits }, mut stop) = (Settings::read(dir)?, pin!(stop));
-        let limits = memory::fit_to_memory(limits, servers, roster.trust().committee().0.len())?;
+        let limits = memory::fit_folder(dir, limits, servers, &roster)?;
         let following = Following { dir, roster: &roster, follow: &self.follow, operator: None, timing, limits };
         let mut acceptor = None;
         let (id, memory_bytes) = (self.network.id, limits.memory_bytes);

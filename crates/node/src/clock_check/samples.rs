@@ -4,27 +4,40 @@
 //! never makes a clock look wrong. Samples age by the monotonic clock, so a step of this server's wall clock shows at
 //! once, before it can date a block.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 use troth_model::{CLOCK_SKEW_MAX, Committee, TimeReading, Timestamp};
 
-use super::{Verdict, block_dates::BlockDates, counts::Counts, sync_times::SyncTimes};
+use super::{
+    Verdict,
+    belief::{Belief, STEP_MAX},
+    block_dates::BlockDates,
+    counts::Counts,
+    sync_times::SyncTimes,
+};
 use crate::PeerKey;
 
 /// After this long, a peer that has not replied may have had its clock set.
 const SAMPLE_LIFE: Duration = Duration::from_secs(10);
 /// Clients refuse time readings whose stamps differ by more than this.
 const ERROR_MAX: Duration = TimeReading::SPREAD_MAX;
-/// A step forward of up to this much is followed at once. If it was a mistake, the chain then waits no longer than this.
-const STEP_MAX: Duration = Duration::from_secs(60);
-/// A larger one is a jump. It may be right, as when all virtual machines were frozen, so it is believed once it has lasted
-/// for its size divided by this. That is 6 minutes for an hour, and 36 days for a year.
-const JUMP_PER_DOUBT: u32 = 10;
 
 /// What this server's two clocks say.
 #[derive(Clone, Copy)]
 pub struct Now {
     pub monotonic: Timestamp,
     pub wall: Timestamp,
+}
+
+impl Now {
+    pub fn new(monotonic: SystemTime, wall: SystemTime) -> Self {
+        let [monotonic, wall] =
+            [monotonic, wall].map(|time| Timestamp(0).after(time.duration_since(UNIX_EPOCH).unwrap_or_default()));
+        Self { monotonic, wall }
+    }
 }
 
 pub struct Samples {
@@ -34,8 +47,7 @@ pub struct Samples {
     pub blocks: BlockDates,
     pub counts: Counts,
     pub sync_times: SyncTimes,
-    /// The last reading in which the wall clock was believed.
-    believed: Option<Now>,
+    pub belief: Belief,
     /// See [`super::ClockCheck::note_rejoined_at`].
     pub rejoined_at: u64,
     /// Whether it had executed a block after that view in an earlier epoch, and has not been in doubt since.
@@ -63,7 +75,7 @@ impl Samples {
             blocks: BlockDates::default(),
             counts: Counts::new(faults),
             sync_times: SyncTimes::default(),
-            believed: None,
+            belief: Belief::NONE,
             rejoined_at: u64::MAX,
             rejoined_earlier: false,
         }
@@ -95,24 +107,14 @@ impl Samples {
             // A peer that has restarted believes any clock, so more than f are not enough.
             is_mended || peers.count() >= (2 * this.faults).max(1)
         };
-        if self.jump(now) <= STEP_MAX || self.doubt_left(now).is_zero() || is_right(self) {
-            self.believed = Some(now);
+        if !self.belief.doubts(now) || is_right(self) {
+            self.belief = Belief::of(now);
         }
     }
 
     /// What the clocks would say without a jump that is still doubted. Blocks go by this, and peers are told this.
     pub fn steady(&self, now: Now) -> Now {
-        let unjumped = self.believed.map_or(now.wall, |then| then.wall.after(now.monotonic.since(then.monotonic)));
-        Now { wall: unjumped.min(now.wall), ..now }
-    }
-
-    fn jump(&self, now: Now) -> Duration {
-        now.wall.since(self.steady(now).wall)
-    }
-
-    fn doubt_left(&self, now: Now) -> Duration {
-        let doubted_for = self.believed.map_or(Duration::ZERO, |then| now.monotonic.since(then.monotonic));
-        (self.jump(now) / JUMP_PER_DOUBT).saturating_sub(doubted_for)
+        self.belief.steady(now)
     }
 
     /// A liar may choose both `sent` and `wall_time`, which changes only what its own clock seems to say.
@@ -152,15 +154,15 @@ impl Samples {
     /// While a jump is doubted there is none. If the jump is right, the time without it would make old headers look new.
     pub fn time_to_sign(&self, now: Now) -> Option<Timestamp> {
         let shortfall = |date: Timestamp| date.since(now.wall).saturating_sub(TimeReading::LEAD_MAX);
-        let is_sound = shortfall(self.blocks.newest()) <= CLOCK_SKEW_MAX && self.jump(now).is_zero();
+        let is_sound = shortfall(self.blocks.newest()) <= CLOCK_SKEW_MAX && self.belief.jump(now).is_zero();
         (is_sound && self.error_ms(now).is_none())
             .then(|| now.wall.after(shortfall(self.blocks.time_reached(now.monotonic))))
     }
 
     pub fn verdict(&self, now: Now) -> Verdict {
-        let (by, jump) = (self.blocks.newest().since(now.wall), self.jump(now));
+        let (by, jump) = (self.blocks.newest().since(now.wall), self.belief.jump(now));
         match self.error_ms(now) {
-            _ if !jump.is_zero() => Verdict::Jumped { by: jump, doubt_left: self.doubt_left(now) },
+            _ if !jump.is_zero() => Verdict::Jumped { by: jump, doubt_left: self.belief.doubt_left(now) },
             Some(ahead_ms) => Verdict::Wrong { ahead_ms },
             None if by > ERROR_MAX => Verdict::BehindChain { by },
             None if self.agreed_time(now).is_none() => Verdict::Unknown,

@@ -37,6 +37,11 @@ pub trait Machine: Send + Sync + 'static {
 
     fn wall_time(&self) -> SystemTime;
 
+    /// A process that runs one server after another keeps this, so that a new one does not take a jump for the right time.
+    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::clock_check::Belief>> {
+        None
+    }
+
     /// How much longer a block of `work` units keeps the executor busy, once the call that executes it has returned.
     /// A real clock has run during that call, so the answer is zero. A simulated clock has stood still.
     fn execution_delay(&self, work: u64) -> Duration;
@@ -265,6 +270,10 @@ impl<E: Engine, M: Machine> governor::clock::ReasonablyRealtime for Context<E, M
 impl<E: Engine, M: Machine> WallClock for Context<E, M> {
     fn wall_time(&self) -> SystemTime {
         self.machine.wall_time()
+    }
+
+    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::clock_check::Belief>> {
+        self.machine.lasting_belief()
     }
 }
 

@@ -4,7 +4,7 @@
 use crate::{
     faulty_machine::Fault,
     harness::{Output, Site, payment, signal, until},
-    mirrors::status,
+    mirrors::{said, status},
     rejoining::{DATA, from_server_0},
     relay::relay,
 };
@@ -67,6 +67,18 @@ fn a_server_that_starts_with_a_wrong_clock_says_so_and_votes_once_it_is_correcte
 }
 
 /// It is paused until its peers have dropped its connections and forgotten its clock, and wakes with a fast one.
+#[test]
+fn a_jump_of_the_clock_is_noticed_although_the_server_was_not_serving_then() {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    fs::remove_dir_all(site.path("net/server-3/data")).unwrap();
+    site.serve_on_faulty_machine(3);
+    until("it has waited for a state", || said(&site, 3).contains("WARN"));
+    set_clock(&site, 3, 1);
+    (0..3).for_each(|server| site.serve(server));
+    until("it doubts its clock", || said(&site, 3).contains("has jumped"));
+}
+
 #[test]
 fn a_paused_server_votes_again() {
     let site = site_without_a_spare_vote();
