@@ -6,8 +6,10 @@
 
 **Cause.** The least memory grows with the committee, and is checked only at a start.
 
-**Fix.** A folder that has data, in a network whose first epoch has ended, starts with the reserve for as many validators as fit, and warns. It had been running with no more than that. A new folder is still refused.
+**Fix.** A folder that has run before, in a network whose first epoch has ended, starts with the reserve for as many validators as fit, and warns. It had been running with no more than that. A new folder is still refused.
 
 **Test.** `a_server_that_its_committee_has_outgrown_reserves_for_as_many_as_fit`. A small machine can be staged only with the rights of root, so the whole case was run by hand.
 
 **Cost.** Until its operator adds memory, faulty validators could make such a server run out. A running server learns that it is short only at its next start.
+
+**Review.** An independent review found that a folder whose `data` had been moved away was still refused, so `executed` counts too.

@@ -11,3 +11,5 @@
 **Test.** `clocks::a_jump_of_the_clock_is_noticed_although_the_server_was_not_serving_then`.
 
 **Cost.** A clock that is rightly set forward during a state sync is doubted until 2f peers agree with it.
+
+**Review.** An independent review read the change, and found no fault.

@@ -11,3 +11,5 @@
 **Test.** `spoilers: ages::a_delay_at_any_step_is_in_the_stated_age_and_lets_no_answer_pass_its_limit`. It lets 0.5, 7 or 15 s pass at each use of the clock, the home or the network, as a stall and as a sleep. It covers single, paged and saved answers, and a transaction's queries.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, and found no fault.

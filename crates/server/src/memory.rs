@@ -8,7 +8,11 @@ use troth_database::MemoryBudget;
 use troth_trie::ReadBudget;
 
 use super::http::{CHEAP_PAGES, COLD_THREADS};
-use crate::{Error, folder::DATA, roster::Roster};
+use crate::{
+    Error,
+    folder::{DATA, EXECUTED},
+    roster::Roster,
+};
 use troth_node::{CacheBytes, Limits, execution::give_back_at_once};
 
 /// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
@@ -59,7 +63,8 @@ const SCARCE_BYTES: u64 = 1_200_000_000;
 /// The limits of the server in `dir`. One that has run before is not kept from starting because the committee has grown.
 pub(crate) fn fit_folder(dir: &Path, limits: Limits, servers: usize, roster: &Roster) -> Result<Limits, Error> {
     let validators = roster.trust().committee().0.len();
-    let allowed = Allowed::find().filter(|_| dir.join(DATA).exists() && roster.trust().epoch() > 0);
+    let has_run = [DATA, EXECUTED].iter().any(|name| dir.join(name).exists());
+    let allowed = Allowed::find().filter(|_| has_run && roster.trust().epoch() > 0);
     let covered = allowed.map_or(validators, |allowed| allowed.validators_covered(validators));
     if covered < validators {
         tracing::warn!(
