@@ -6,7 +6,6 @@
 //!
 //! Peers are no help if their clocks jump too. So a jump that the monotonic clock reveals is also kept out of that time.
 
-mod belief;
 mod block_dates;
 mod counts;
 mod reporter;
@@ -24,13 +23,13 @@ use troth_model::{CLOCK_SKEW_MAX, Committee, Coverage, Stamp, Timestamp, wire};
 
 use crate::{
     PeerKey, Status,
+    clock_belief::Now,
     runtime::{WallClock, elapsed},
     settings::millis,
 };
-pub use belief::Belief;
 use counts::{Count, before};
 use reporter::Reporter;
-use samples::{Now, Samples};
+use samples::Samples;
 
 const TICK: Duration = Duration::from_millis(200);
 /// While all is well, the peers are probed on only one tick in this many.

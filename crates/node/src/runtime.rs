@@ -34,7 +34,7 @@ pub trait WallClock: Clock {
     fn wall_time(&self) -> SystemTime;
 
     /// See [`Machine::lasting_belief`].
-    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::clock_check::Belief>> {
+    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::Belief>> {
         None
     }
 }

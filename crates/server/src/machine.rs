@@ -15,7 +15,7 @@ use std::{
 use crate::vote_record::VoteRecordFolder;
 use dials::Dials;
 use port::{PeerAddresses, PeerNames};
-use troth_node::{Context, LogFailure, Machine, Step, VoteRecord, clock_check::Belief};
+use troth_node::{Belief, Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
 /// year, because the engine takes the epoch itself to mean "long ago".

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, Coverage, TimeReading, Timestamp};
 
-use super::samples::Now;
 use crate::PeerKey;
+use crate::clock_belief::Now;
 
 /// No block is dated further ahead of a right clock. A count that is has been broken by a clock that went back.
 const LEAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_add(TimeReading::SPREAD_MAX);

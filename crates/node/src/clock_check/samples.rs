@@ -4,41 +4,19 @@
 //! never makes a clock look wrong. Samples age by the monotonic clock, so a step of this server's wall clock shows at
 //! once, before it can date a block.
 
-use std::{
-    cmp::Reverse,
-    collections::BTreeMap,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, Committee, TimeReading, Timestamp};
 
-use super::{
-    Verdict,
-    belief::{Belief, STEP_MAX},
-    block_dates::BlockDates,
-    counts::Counts,
-    sync_times::SyncTimes,
+use super::{Verdict, block_dates::BlockDates, counts::Counts, sync_times::SyncTimes};
+use crate::{
+    PeerKey,
+    clock_belief::{Belief, Now, STEP_MAX},
 };
-use crate::PeerKey;
 
 /// After this long, a peer that has not replied may have had its clock set.
 const SAMPLE_LIFE: Duration = Duration::from_secs(10);
 /// Clients refuse time readings whose stamps differ by more than this.
 const ERROR_MAX: Duration = TimeReading::SPREAD_MAX;
-
-/// What this server's two clocks say.
-#[derive(Clone, Copy)]
-pub struct Now {
-    pub monotonic: Timestamp,
-    pub wall: Timestamp,
-}
-
-impl Now {
-    pub fn new(monotonic: SystemTime, wall: SystemTime) -> Self {
-        let [monotonic, wall] =
-            [monotonic, wall].map(|time| Timestamp(0).after(time.duration_since(UNIX_EPOCH).unwrap_or_default()));
-        Self { monotonic, wall }
-    }
-}
 
 pub struct Samples {
     quorum: usize,

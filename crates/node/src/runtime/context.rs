@@ -38,7 +38,7 @@ pub trait Machine: Send + Sync + 'static {
     fn wall_time(&self) -> SystemTime;
 
     /// A process that runs one server after another keeps this, so that a new one does not take a jump for the right time.
-    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::clock_check::Belief>> {
+    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::Belief>> {
         None
     }
 
@@ -272,7 +272,7 @@ impl<E: Engine, M: Machine> WallClock for Context<E, M> {
         self.machine.wall_time()
     }
 
-    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::clock_check::Belief>> {
+    fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::Belief>> {
         self.machine.lasting_belief()
     }
 }
