@@ -16,3 +16,5 @@ from its first day on, at about 50 bytes each. Past 512 of them, the page says h
 
 **What was tried.** `abs(amount)` is the plain spelling, but the same total then took 1.9 MB. Ordering by it took 5.3 MB in place of 4 KB, so "largest first" still lists reversals last, and marks their entries.
 The chart was not changed to count a reversal in its entry's month. No index has that date, so each view would read all of a fund's reversals, and a closed month's figures would change. Its caption says how it counts.
+
+**A further fix.** The chart now counts a reversal in its entry's month. Summaries count a fund's reversals, so a fund with none costs one small query, and one with over 512 waits for a button. The test is "the chart counts each reversal in its entry's month".

@@ -14,8 +14,15 @@ const GROWTH = 8;
 export interface Arrival {
   /** The version of the transaction that made it. */
   version: bigint;
+  /** It has another id if the transaction deleted it, and recorded `after`. */
   before: Entry;
   after: Entry;
+}
+
+/** A version of the entry `id` began or ended then. */
+interface Write {
+  id: bigint;
+  version: bigint;
 }
 
 interface Search {
@@ -35,22 +42,23 @@ export async function arrivals(ask: Ask, scope: Sql, rowsMax: number) {
   let search = searches.get(key) ?? { upTo: 0n, found: [] };
   if (search.upTo < last && search.exceeded !== rowsMax) {
     const { upTo } = search;
-    const ids = await candidates(ask, scope, upTo, rowsMax);
-    const found = ids && (await arrivalsAmong(ask, scope, ids)).filter(({ version }) => version > upTo);
+    const writes = await candidates(ask, scope, upTo, rowsMax);
+    const both = writes && (await Promise.all([arrivalsAmong(ask, scope, writes), replacements(ask, scope, writes)]));
+    const found = both?.flat().filter(({ version }) => version > upTo);
     search = found ? { upTo: last, found: [...search.found, ...found] } : { ...search, exceeded: rowsMax };
     searches.set(key, search);
   }
   return { found: search.found.filter(({ version }) => version <= last), isComplete: search.upTo >= last };
 }
 
-async function candidates(ask: Ask, scope: Sql, after: bigint, rowsMax: number): Promise<bigint[] | undefined> {
+async function candidates(ask: Ask, scope: Sql, after: bigint, rowsMax: number): Promise<Write[] | undefined> {
   async function idsIfFew(where: Sql, version: Sql, limit: number) {
-    const rows = await ask.history<{ id: bigint }>(
+    const rows = await ask.history<Write>(
       (last) => sql`
-      SELECT id FROM entries FOR SYSTEM_TIME ALL
+      SELECT id, ${version} AS version FROM entries FOR SYSTEM_TIME ALL
       WHERE ${where} AND ${version} <= ${last} ORDER BY ${version} DESC LIMIT ${limit + 1}`,
     );
-    return rows.length > limit ? undefined : rows.map(({ id }) => id);
+    return rows.length > limit ? undefined : rows;
   }
   const isNoneEnded = !!(await idsIfFew(sql`NOT (${scope})`, sql`_until`, 0));
   if (isNoneEnded) return [];
@@ -73,7 +81,8 @@ async function charitiesIn(ask: Ask, scope: Sql): Promise<bigint[]> {
 }
 
 /** An entry that its charity deleted, and later inserted again in the scope, has arrived too. */
-async function arrivalsAmong(ask: Ask, scope: Sql, ids: bigint[]): Promise<Arrival[]> {
+async function arrivalsAmong(ask: Ask, scope: Sql, writes: Write[]): Promise<Arrival[]> {
+  const ids = writes.map(({ id }) => id);
   const versions = (among: bigint[], where: Sql) =>
     inBatches(among, (list) =>
       ask.history<Entry & { version: bigint }>(
@@ -90,4 +99,31 @@ async function arrivalsAmong(ask: Ask, scope: Sql, ids: bigint[]): Promise<Arriv
     const before = newestFirst.find((row) => row.id === id && row.charity === charity && row.version < version);
     return before && outside.includes(before) ? [{ version, before, after }] : [];
   });
+}
+
+/** The history of an entry whose id was changed is that of a transaction that deleted one entry and recorded another. */
+export async function replacements(ask: Ask, scope: Sql, writes: Pick<Write, "version">[]): Promise<Arrival[]> {
+  const deleted = await unmatched(ask, sql`NOT (${scope})`, writes, sql`_until`, sql`_since`);
+  const recorded = await unmatched(ask, scope, deleted, sql`_since`, sql`_until`);
+  return recorded.flatMap((after) => {
+    const { version, at, amount } = after;
+    const own = deleted.filter((row) => row.version === version);
+    const sameDate = own.filter((row) => +row.at === +at);
+    const before = sameDate.find((row) => row.amount === amount) ?? sameDate[0] ?? own[0];
+    return before ? [{ version, before, after }] : [];
+  });
+}
+
+/** The versions whose `end` is at one of these writes, where no version of the same entry has its `otherEnd`. */
+async function unmatched(ask: Ask, where: Sql, writes: Pick<Write, "version">[], end: Sql, otherEnd: Sql) {
+  const select = (end: Sql, where: Sql) =>
+    ask.history<Entry & Write>(() => sql`SELECT *, ${end} AS version FROM entries FOR SYSTEM_TIME ALL WHERE ${where}`);
+  const versions = writes.map(({ version }) => version).filter((version) => version > 0n);
+  const rows = await inBatches(versions, (list) => select(end, sql`${where} AND ${end} IN (${list})`));
+  const others = await inBatches(
+    rows.map(({ id }) => id),
+    (ids) => select(otherEnd, sql`id IN (${ids})`),
+  );
+  const matched = new Set(others.map(({ id, version }) => `${id} ${version}`));
+  return rows.filter(({ id, version }) => !matched.has(`${id} ${version}`));
 }

@@ -24,11 +24,13 @@ type FindBlock = (ms: number) => Promise<{ height: bigint; ms: bigint } | undefi
 export const isBackDated = (row: { at: Date; version: bigint }, cutoffs: Cutoff[]) =>
   cutoffs.some(({ before, version }) => row.at < before && row.version >= version);
 
+export const isLate = (at: Date, written: Date) => +written >= endOf(firstOf(at)) + GRACE_MS;
+
 /** It looks up at most one block for each month of the chain's life, however many months have entries. */
 export async function cutoffsOf(lastWrites: LastWrite[], firstBlockFrom: FindBlock): Promise<Cutoff[]> {
   const late = lastWrites
     .map((write) => ({ ...write, endMs: endOf(write.month) }))
-    .filter(({ written, endMs }) => +written >= endMs + GRACE_MS)
+    .filter(({ month, written }) => isLate(month, written))
     .sort((a, b) => a.endMs - b.endMs);
   const ends = new Map<bigint, number>();
   let block: Awaited<ReturnType<FindBlock>>;
@@ -44,3 +46,5 @@ export async function cutoffsOf(lastWrites: LastWrite[], firstBlockFrom: FindBlo
 
 /** All months before 1970 count as one, since a writer may choose a time that no Date can hold. */
 const endOf = (month: Date) => Math.max(0, new Date(month).setUTCMonth(month.getUTCMonth() + 1)) || 0;
+
+const firstOf = (at: Date) => new Date(new Date(0).setUTCFullYear(at.getUTCFullYear(), at.getUTCMonth()));

@@ -19,6 +19,8 @@ export interface Followed {
   seen: bigint;
   height: bigint;
   news: typeof NO_NEWS;
+  /** The id of the last entry that the news is about. It may be dated long ago. */
+  latest?: bigint;
   /** Why there may be more news than this. */
   error?: unknown;
   /** The greatest height that a poll has proven, with or without news. */
@@ -113,6 +115,7 @@ function addNews(one: Followed, { height, added, removed }: RowChange<Entry>) {
   const removedIds = new Set(removed.map(({ id }) => id));
   const changed = added.filter(({ id }) => removedIds.has(id)).length;
   one.height = height;
+  one.latest = (added[0] ?? removed[0])?.id ?? one.latest;
   one.news = {
     added: one.news.added + added.length - changed,
     changed: one.news.changed + changed,

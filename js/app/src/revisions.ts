@@ -51,7 +51,13 @@ export async function revisions(ask: Ask, scope: Sql, limit: number, rowsMax: nu
     backDated(ask, scope, limit + 1),
   ]);
   const moves = arrived.found.map(
-    ({ version, before, after }): Revision => ({ mark: "Changed", version, entry: before, after, isArrival: true }),
+    ({ version, before, after }): Revision => ({
+      mark: before.id === after.id ? "Changed" : "Deleted",
+      version,
+      entry: before,
+      after,
+      isArrival: true,
+    }),
   );
   const rewrites = [...ended, ...moves].sort((a, b) => Number(b.version - a.version));
   // A change to an old entry is also a late write. Late writes are shown only once every change is known.

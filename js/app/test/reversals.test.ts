@@ -106,6 +106,20 @@ for (const isClosed of [true, false]) {
       await expect(page.locator(".parted b")).toHaveText("0.00 out");
     });
 
+    test("the chart counts each reversal in its entry's month", async ({ page }) => {
+      const bar = (month: string) => page.getByRole("link", { name: new RegExp(`^${month}\\w* 2025:`) });
+      await page.goto(`${net.url}#/fund/7`);
+      for (const [n, month] of ["Jan", "Feb", "Mar", "Apr", "May"].entries()) {
+        const own = originals.filter(({ fund, day }) => fund === 7 && date(day).startsWith(`2025-0${n + 1}`));
+        const standing = own.filter(({ reversedOn }) => reversedOn === undefined);
+        const figures = `: ${signed(total(standing, "donation"))} in, ${signed(total(standing, "payment"))} out`;
+        await expect(bar(month)).toHaveAttribute("aria-label", new RegExp(`${figures}$`));
+      }
+      await page.goto(`${net.url}#/fund/9`);
+      await enter(page, "Move each to its entry's month");
+      await expect(bar("Jan")).toHaveAttribute("aria-label", / 0.00 out$/);
+    });
+
     test("totals and marks are right under random filters, from the first download alone", async ({
       page,
       context,

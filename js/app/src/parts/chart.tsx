@@ -2,6 +2,7 @@ import { useState } from "preact/hooks";
 import { monthFields } from "../filter";
 import { sumOf, type Total } from "../ledger";
 import { money } from "../money";
+import type { Dated } from "../reversals";
 import { href, type Route } from "../route";
 import { monthAndYear, monthName, monthOf } from "../words";
 import { Icon } from "./icon";
@@ -9,8 +10,24 @@ import { Icon } from "./icon";
 const [MONTHS, COLUMN, GUTTER, TOP, HEIGHT] = [12, 25, 32, 8, 112];
 const [WIDTH, FLOOR] = [GUTTER + MONTHS * COLUMN, TOP + HEIGHT];
 
-/** Money in and out, a year at a time. A month is a link to its statement. `now` is the ledger's month. */
-export function Chart({ totals, now, view }: { totals: (Total & { month: Date })[]; now: number; view: Route }) {
+interface Props {
+  /** By the month in which each row is dated. */
+  booked: (Total & { month: Date })[];
+  /** Missing until it is proven. */
+  reversed?: Dated[] | "too many";
+  /** The ledger's month. */
+  now: number;
+  view: Route;
+  onSearch(): void;
+}
+
+/** Money in and out, a year at a time. A month is a link to its statement. */
+export function Chart({ booked, reversed, now, view, onSearch }: Props) {
+  const moves = (Array.isArray(reversed) ? reversed : []).flatMap(({ kind, amount, at, entryAt }) => [
+    { kind, count: -1n, sum: -amount, month: at },
+    { kind, count: 1n, sum: amount, month: entryAt },
+  ]);
+  const totals = [...booked, ...moves];
   const used = [...new Set(totals.map(({ month }) => monthOf(month)))].filter(Number.isFinite).sort((a, b) => a - b);
   // A post-dated entry must not carry the chart away from the present.
   const home = used.findLast((month) => month <= now) ?? used[0] ?? now;
@@ -91,7 +108,14 @@ export function Chart({ totals, now, view }: { totals: (Total & { month: Date })
         <span class="key out">Out {chosen && <b>{money(chosen.paid)}</b>}</span>
         {!chosen && <span class="hint">{isCut ? "A broken bar runs off the scale" : "Choose a month to list it"}</span>}
       </p>
-      <p class="quiet small">A reversal counts in its own month. Choose a month to see what was reversed later.</p>
+      <p class="quiet small">
+        {Array.isArray(reversed) ? "A reversal counts in its entry's month." : "A reversal counts in its own month. "}
+        {reversed === "too many" && (
+          <button type="button" class="link" onClick={onSearch}>
+            Move each to its entry's month
+          </button>
+        )}
+      </p>
       <details>
         <summary>These months as a table</summary>
         <table>

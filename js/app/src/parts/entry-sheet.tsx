@@ -15,7 +15,7 @@ import { FundLabel, numbered } from "./fund-label";
 import { Icon } from "./icon";
 import { Sheet } from "./sheet";
 
-/** A longer list makes typing slow. An older payee is still found by its whole name. */
+/** A longer list makes typing slow. Any other payee is still found by its whole name. */
 const SUGGESTED_PAYEES_MAX = 500;
 
 interface Props {
@@ -184,15 +184,16 @@ function FundField({ funds }: { funds: Fund[] }) {
 
 function PayeeField({ staff }: { staff: Staff }) {
   const list = useId();
+  const payees = payeesOf(staff).slice(-SUGGESTED_PAYEES_MAX);
+  const names = payees.map(({ name }) => name);
+  const isShared = (name: string) => names.indexOf(name) !== names.lastIndexOf(name);
   return (
     <>
       <Field label="Payee's name or number, if known" name="party" list={list} />
       <datalist id={list}>
-        {payeesOf(staff)
-          .slice(-SUGGESTED_PAYEES_MAX)
-          .map(({ id, name }) => (
-            <option key={`${id}`} value={name} />
-          ))}
+        {payees.map(({ id, name }) => (
+          <option key={`${id}`} value={isShared(name) ? `${id}` : name} label={isShared(name) ? name : undefined} />
+        ))}
       </datalist>
     </>
   );

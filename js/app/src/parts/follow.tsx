@@ -19,7 +19,7 @@ export function FollowButton({ fund, height }: { fund: bigint; height: bigint })
   );
 }
 
-export function FundNews({ fund, height, news: { added, changed, deleted }, error }: Followed) {
+export function FundNews({ fund, height, news: { added, changed, deleted }, latest, error }: Followed) {
   const { run, problem } = useAction();
   const news = [
     added && count(added, "new entry", "new entries"),
@@ -46,6 +46,15 @@ export function FundNews({ fund, height, news: { added, changed, deleted }, erro
         <a href={`#/fund/${fund}`} onClick={checkAgain}>
           See the fund
         </a>
+        {latest !== undefined && (
+          <>
+            {" "}
+            or{" "}
+            <a href={`#/entry/${latest}`} onClick={checkAgain}>
+              the latest entry
+            </a>
+          </>
+        )}
         {problem}
       </div>
       {news && (

@@ -37,7 +37,7 @@ export function Reverser({ entry }: { entry: Entry }) {
             <p class="figure">{money(entry.amount)}</p>
             <p>
               A new entry, dated {day(reversal.at)}, will cancel it. To correct a mistake, record the right {entry.kind}{" "}
-              afterwards.
+              too.
             </p>
             {problem}
             <button type="button" class="primary" aria-disabled={busy} onClick={() => run(() => record(reversal))}>

@@ -27,7 +27,7 @@ export function RevisionList(props: Revisions & { onMore(): void; onSearch(): vo
       </h2>
       <ul class="rows">
         {newest.map((revision) => (
-          <li key={`${revision.version} ${revision.entry.id}`}>
+          <li key={`${revision.version} ${revision.entry.id} ${revision.after?.id}`}>
             <RevisionLine {...revision} />
           </li>
         ))}
@@ -65,6 +65,7 @@ function RevisionLine({ mark, entry, after, isArrival, writer }: Revision) {
 }
 
 function differences(before: Entry, after: Entry, isArrival = false): string {
+  if (after.id !== before.id) return `The same transaction recorded entry ${after.id} here, of ${money(after.amount)}.`;
   const party = after.kind === "donation" ? "donor" : "payee";
   const news = [
     after.amount !== before.amount && money(after.amount),

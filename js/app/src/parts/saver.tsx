@@ -1,6 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import type { Sql } from "troth";
-import { saveCsv, saveProof } from "../save";
+import { type Saved, saveCsv, saveProof } from "../save";
 import { count } from "../words";
 import { useAction } from "./form";
 import { Icon } from "./icon";
@@ -10,8 +9,8 @@ interface Props {
   /** The file's name, without its block and its ending. */
   name: string;
   what: string;
-  /** Gives the statement whose answer is saved. It may have to ask the servers first. */
-  statement(signal: AbortSignal): Sql | Promise<Sql>;
+  /** Says what is saved. It may have to ask the servers first. */
+  saved(signal: AbortSignal): Saved | Promise<Saved>;
 }
 
 export function SaveButton(props: Props) {
@@ -30,7 +29,7 @@ export function SaveButton(props: Props) {
   );
 }
 
-function Saver({ name, what, statement }: Props) {
+function Saver({ name, what, saved }: Props) {
   const [{ run, busy, problem }, [said, say]] = [useAction(), useState("")];
   const stop = useRef(new AbortController()).current;
   useEffect(() => () => stop.abort(), []);
@@ -39,9 +38,9 @@ function Saver({ name, what, statement }: Props) {
   async function save(as: typeof saveCsv) {
     if (!navigator.onLine) throw new Error("this phone is offline. Try again once it is back");
     say("Fetching and checking every row. Close this to stop.");
-    const saving = async () => as(name, await statement(stop.signal), stop.signal, progress);
-    const rows = await saving().finally(() => say(""));
-    say(`Saved ${count(rows, "row")}, all checked on this phone.`);
+    const saving = async () => as(name, await saved(stop.signal), stop.signal, progress);
+    const { rows, remark = "" } = await saving().finally(() => say(""));
+    say(`Saved ${count(rows, "row")}, all checked on this phone. ${remark}`.trim());
   }
   return (
     <div class="stack">

@@ -110,7 +110,7 @@ function Status(props: { slip: Slip; now?: Entry | null; balance?: bigint; onDis
   const { run, problem } = useAction();
   const tag = tagOf(slip, now);
   const staff = useCell(kept)?.staff;
-  const { words, resend } = progress.status === "refused" ? refusalOf(progress) : {};
+  const { words, resend } = progress.status === "refused" ? refusalOf(progress, slip.entry) : {};
   return (
     <>
       <div class="status small">

@@ -8,7 +8,7 @@ import * as ledger from "../ledger";
 import { signedMoney } from "../money";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
 import { useLimit } from "../place";
-import { countReversals, everyEntry, partedBy, reversalsOf } from "../reversals";
+import { countReversals, type Dated, datedReversals, everyEntry, partedBy, reversalsOf } from "../reversals";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
 import { day } from "../words";
@@ -75,7 +75,7 @@ export function useStatement<Above>(
     const [totals, reversals, parted] = await Promise.all([
       ledger.totals(ask, where),
       of === "donor" ? countReversals(ask, where) : 0n,
-      partedBy(ask, scope, filter, rowsMax),
+      partedBy(ask, scope, of, filter, rowsMax),
     ]);
     return { totals, reversals, parted };
   }
@@ -86,6 +86,8 @@ export function useStatement<Above>(
     list?: List;
     sums?: Sums;
     past?: Revisions;
+    /** All of a fund's reversals, for its chart. */
+    reversed?: Dated[] | "too many";
     marks?: Map<bigint, Mark>;
   };
   const checked = useChecked<Value>(
@@ -105,6 +107,7 @@ export function useStatement<Above>(
         list?.then((list) => add({ list })),
         sums?.then((sums) => add({ sums })),
         past.then((past) => add({ past })),
+        of === "fund" && datedReversals(ask, scope, rowsMax).then((reversed) => add({ reversed })),
         Promise.all([list, past]).then(async ([list, past]) =>
           add({ marks: await marks(ask, list?.rows ?? [], past) }),
         ),
@@ -141,7 +144,7 @@ export function useStatement<Above>(
           <SaveButton
             name={`openhand-${name}${inName(filter)}`}
             what={what}
-            statement={(signal) => everyEntry(scope, filter, signal)}
+            saved={(signal) => everyEntry(scope, filter, signal)}
           />
         )}
       </div>
@@ -167,7 +170,7 @@ export function useStatement<Above>(
       )}
     </section>
   );
-  return { element, revised, isRead, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
+  return { element, revised, isRead, searchAll, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
 }
 
 function NoEntries({ past }: { past?: Revisions }) {

@@ -15,8 +15,9 @@ type Props = Sums & { of: "fund" | "donor" };
 const KINDS = ["donation", "payment"] as const;
 const WORDS = { fund: { donation: "in", payment: "out" }, donor: { donation: "given", payment: "out" } };
 
-export function Totals({ totals, reversals, of }: Props) {
-  const rows = countOf(totals);
+export function Totals({ totals, reversals: listed, parted, of }: Props) {
+  const unlisted = parted === "too many" ? [] : parted.unlisted;
+  const [rows, reversals] = [countOf([...totals, ...unlisted]), listed + countOf(unlisted)];
   return (
     <>
       <span>{of === "donor" ? count(rows - reversals, "gift") : count(rows, "entry", "entries")}</span>
@@ -24,7 +25,7 @@ export function Totals({ totals, reversals, of }: Props) {
       {totals.map(({ kind, sum }) => (
         <span key={kind}>
           {" "}
-          <b>{money(sum)}</b> {WORDS[of][kind]}
+          <b>{money(sum + sumOf(unlisted, kind))}</b> {WORDS[of][kind]}
         </span>
       ))}
     </>
@@ -36,14 +37,14 @@ export function PartedNotice({ totals, parted, of, onSearch }: Props & { onSearc
   if (parted === "too many") {
     return (
       <p class="quiet small">
-        These totals count each reversal on its own date.{" "}
+        These totals count each reversal on its own date{of === "donor" && ", and under its own donor"}.{" "}
         <button type="button" class="link" onClick={onSearch}>
           Count each with its entry
         </button>
       </p>
     );
   }
-  const { later, ofEarlier } = parted;
+  const { later, ofEarlier, unlisted } = parted;
   if (!later.length && !ofEarlier.length) return null;
   const negated = (rows: Total[]) => rows.map((row) => ({ ...row, sum: -row.sum }));
   const inWords = (rows: Total[]) =>
@@ -55,7 +56,8 @@ export function PartedNotice({ totals, parted, of, onSearch }: Props & { onSearc
       <span>
         {later.length > 0 && `Later reversals take back ${inWords(negated(later))}. `}
         {ofEarlier.length > 0 && `Reversals listed here take back ${inWords(negated(ofEarlier))} from earlier days. `}
-        With each reversal counted on its entry's date: <b>{inWords([...totals, ...later, ...negated(ofEarlier)])}</b>.
+        With each reversal counted on its entry's date:{" "}
+        <b>{inWords([...totals, ...unlisted, ...later, ...negated(ofEarlier)])}</b>.
       </span>
     </p>
   );

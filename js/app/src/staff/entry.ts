@@ -8,6 +8,7 @@ import { parseMoney, parseNumber } from "../money";
 import { reversalMemo } from "../reversals";
 import { count, DAY_MS, day } from "../words";
 import { type Payee, parseParty } from "./party";
+import { payeeId } from "./payee-names";
 import type { Recording, Staff } from "./store";
 
 const MEMO_CHARACTERS_MAX = 200;
@@ -17,6 +18,7 @@ const NAME_CHARACTERS_MAX = 100;
 const USUAL_DAYS_AHEAD = 1;
 /** Less than a month, so that a slip in the month is noticed. */
 const USUAL_DAYS_BEHIND = 27;
+const USUAL_DAYS_OFFLINE = 27;
 const HOUR_MS = 3_600_000;
 /** After so many hours, which is 114 years, the ids start again from the least. */
 const HOURS_IN_IDS = 1_000_000n;
@@ -49,7 +51,7 @@ export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording 
   if (typeof party === "bigint") return { entry: { ...entry, party } };
   if (typeof party !== "string") return paidTo(entry, party);
   return paidTo(entry, {
-    id: newId(charity, now),
+    id: payeeId(charity, party),
     name: limited("payee's name", party, NAME_CHARACTERS_MAX),
     isNew: true,
   });
@@ -73,12 +75,13 @@ export function reversalOf(entry: Entry): Entry {
   return entry.reverses === undefined ? reversal : { ...reversal, reverses: id, reversed_at: entry.at };
 }
 
-/** Compares with the proven time and not the estimate, since a wrong clock would agree with the date that it gave. */
+/** A wrong clock would agree with the date that it gave, so the estimate counts only for a few weeks after a proof. */
 export function dateWarning(at: Date): string | undefined {
   const proven = provenTime();
   if (!proven) return "This phone has not yet seen the ledger's date, and its own clock may be wrong.";
   const days = Math.floor(+at / DAY_MS) - Math.floor(+proven / DAY_MS);
   if (days <= USUAL_DAYS_AHEAD && days >= -USUAL_DAYS_BEHIND) return undefined;
+  if (days <= USUAL_DAYS_OFFLINE && at >= proven && at <= estimatedTime()) return undefined;
   const gap = Math.abs(days);
   const span = gap < 730 ? count(gap, "day") : `about ${count(Math.round(gap / 365.25), "year")}`;
   return `It is ${span} in the ${days > 0 ? "future" : "past"}, counted from the ledger's last proven date, ${day(proven)}.`;

@@ -8,9 +8,12 @@
 
 import { type Sql, sql, TrothError } from "troth";
 import { Cell } from "../cell";
-import { grantOf, insertion, payeeInsertion } from "../ledger";
+import type { AskAsOf } from "../checked";
+import { type Entry, grantOf, insertion, payeeInsertion } from "../ledger";
 import { witness } from "../lies";
+import { soleReversal } from "../reversals";
 import { trusted } from "../trust";
+import { spelling } from "./payee-names";
 import { kept, moveSlip, type Progress, read, type Slip } from "./store";
 
 const RETRY_MS = 5_000;
@@ -60,7 +63,8 @@ async function advance({ key, entry, newPayee, progress }: Slip): Promise<Progre
         reason: `charity ${grant.charity} has revoked this phone's key`,
         code: "key_revoked",
       };
-    const statements = [insertion(entry), ...(newPayee ? payeeInsertion(entry, newPayee) : [])];
+    const payee = newPayee ? payeeInsertion(entry, await nameInLedger(ask, entry, newPayee)) : [];
+    const statements = [insertion(entry), ...soleReversal(entry), ...payee];
     try {
       return { status: "signed", signed: await witness(phone.sign(key, statements)) };
     } catch (error) {
@@ -81,4 +85,12 @@ async function advance({ key, entry, newPayee, progress }: Slip): Promise<Progre
     case "unknown":
       throw outcome.error;
   }
+}
+
+/** Another phone may have recorded the same new payee meanwhile, with other capitals or spaces. */
+async function nameInLedger(ask: AskAsOf, { charity, party }: Entry, typed: string) {
+  const [known] = await ask<{ name: string }>(
+    () => sql`SELECT name FROM payees WHERE charity = ${charity} AND id = ${party}`,
+  );
+  return known && spelling(known.name) === spelling(typed) ? known.name : typed;
 }

@@ -5,6 +5,7 @@ import { parseNumber } from "../money";
 import type { Name } from "../names";
 import { fold } from "../search";
 import { isRefused } from "./outbox";
+import { spelling } from "./payee-names";
 import { kept, type Staff } from "./store";
 
 export const PARTY = { donation: "Donor", payment: "Payee" };
@@ -37,13 +38,12 @@ function payeeCalled(text: string, staff: Staff): Payee | undefined {
   const exact = same.filter(({ name }) => name === text);
   const [known, another] = exact.length ? exact : same;
   if (known && another) {
-    throw new Error(`payees ${known.id} and ${another.id} both have this name. Write the number instead`);
+    throw new Error(
+      `payees ${known.id} and ${another.id} both have this name. Choose one from the list, or write its number`,
+    );
   }
   return known;
 }
-
-/** Leaves out case, spacing and Unicode form. Accents and vowel signs stay, since they tell people apart. */
-const spelling = (name: string) => name.toLowerCase().normalize("NFC").trim().replace(/\s+/g, " ");
 
 /** The payees that `text` might also mean. Only the person who typed it can tell. */
 export function payeesLike(text: string, staff: Staff): Payee[] {

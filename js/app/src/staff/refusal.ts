@@ -1,5 +1,6 @@
 // Why an entry was refused, in plain words, and whether sending it again can help.
 
+import type { Entry } from "../ledger";
 import type { Progress, Slip } from "./store";
 
 export interface Refusal {
@@ -8,11 +9,13 @@ export interface Refusal {
   resend?: "same" | "today";
 }
 
+const ALREADY_REVERSED = { words: "That entry has already been reversed." };
+
 const BY_CONSTRAINT = new Map<string | undefined, Refusal>([
   ["solvent", { words: "The fund cannot pay out more than it has received.", resend: "same" }],
   ["not_in_future", { words: "An entry cannot be dated in the future.", resend: "today" }],
   ["period_is_open", { words: "The books for that month are closed.", resend: "today" }],
-  ["reversed_once", { words: "That entry has already been reversed." }],
+  ["reversed_once", ALREADY_REVERSED],
   ["reversal_names_entry", { words: "An amount must be above zero, unless it reverses an entry." }],
   ["reversal_matches_entry", { words: "This reversal does not match any entry in the ledger." }],
   ["reversal_follows_entry", { words: "A reversal cannot be dated before its entry." }],
@@ -32,8 +35,15 @@ const BY_CODE = new Map<string | undefined, string>([
 export const isUnaffordable = ({ progress }: Slip) =>
   progress.status === "refused" && progress.constraint === "solvent";
 
-export function refusalOf({ constraint, code, reason, byPhone }: Progress & { status: "refused" }): Refusal {
+export function refusalOf(
+  { constraint, code, reason, byPhone }: Progress & { status: "refused" },
+  { amount }: Entry,
+): Refusal {
   if (byPhone) return { words: "This phone could not sign it.", resend: "same" };
+  if (amount < 0n && code === "guard_failed") return ALREADY_REVERSED;
+  if (amount < 0n && constraint === "solvent") {
+    return { words: "The fund has spent some of this donation. Record the right one first.", resend: "same" };
+  }
   if (code === "write_out_of_scope" && /\bpayees\b/.test(reason)) {
     return { words: "This phone's key may not name a new payee. Ask your charity to allow that.", resend: "same" };
   }

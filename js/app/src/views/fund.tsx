@@ -1,5 +1,6 @@
 import { useCell } from "../cell";
 import { FIELDS } from "../filter";
+import { followed } from "../following";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { withCharityNames } from "../names";
@@ -15,7 +16,7 @@ import { monthOf } from "../words";
 
 export function FundView({ id }: { id: bigint }) {
   const here = useCell(route);
-  const { checked, element, revised } = useStatement(
+  const { checked, element, revised, searchAll } = useStatement(
     ledger.ofFund(id),
     `fund-${id}`,
     "fund",
@@ -26,6 +27,8 @@ export function FundView({ id }: { id: bigint }) {
   const { entrance } = useCell(place);
   const isStatementFirst = FIELDS.some((field) => entrance.query.get(field));
   const { fund, totals = [] } = checked.answer?.value.above ?? {};
+  const { past, reversed } = checked.answer?.value ?? {};
+  const isFollowed = useCell(followed).some((one) => one.fund === id);
   const warrant = checked.answer?.warrants[0];
   const time = warrant?.time;
 
@@ -37,7 +40,13 @@ export function FundView({ id }: { id: bigint }) {
       share={here}
     >
       <Stamp of={checked}>
-        {time && !fund && <p class="card empty">There is no fund with this number.</p>}
+        {time && !fund && (
+          <>
+            <p class="card empty">There is no fund with this number.</p>
+            {past?.newest.length !== 0 && revised}
+            {isFollowed && <FollowButton fund={id} height={warrant.asOf} />}
+          </>
+        )}
         {time && fund && (
           <>
             {revised}
@@ -56,7 +65,7 @@ export function FundView({ id }: { id: bigint }) {
                 <dd>{money(ledger.sumOf(totals, "payment"))}</dd>
               </div>
             </dl>
-            <Chart totals={totals} now={monthOf(time)} view={here} />
+            <Chart booked={totals} reversed={reversed} now={monthOf(time)} view={here} onSearch={searchAll} />
             <FollowButton fund={id} height={warrant.asOf} />
             {!isStatementFirst && element}
           </>

@@ -1,13 +1,16 @@
 import { type Sql, sql } from "troth";
+import { replacements } from "../arrivals";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { countryName } from "../countries";
+import { isLate } from "../cutoffs";
 import * as ledger from "../ledger";
 import { grouped, money, signedMoney } from "../money";
 import { charityNames, type EntryNames, hasNames, type Naming, withNames } from "../names";
 import { numbered } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Reverser } from "../parts/reverser";
+import { Tag } from "../parts/revisions";
 import { SaveButton } from "../parts/saver";
 import { Stamp } from "../parts/stamp";
 import { reversalsOf } from "../reversals";
@@ -45,16 +48,17 @@ export function EntryHistory({ id }: { id: bigint }) {
     const versions = (await trace<Stored>(ask, statement)).map((row) => ({ ...row, version: row.since }));
     const reversible = versions.find(({ until, amount }) => until === null && amount > 0n);
     const [fundIds, owners] = [versions.map(({ fund }) => fund), versions.map(({ charity }) => charity)];
-    const [rows, reversals, funds, charities, hasCountryCodes] = await Promise.all([
+    const [rows, reversals, funds, charities, hasCountryCodes, replaced] = await Promise.all([
       withNames(ask, versions),
       reversalsOf(ask, reversible ? [reversible] : []),
       ledger.fundsNumbered(ask, fundIds),
       charityNames(ask, owners),
       hasNames(),
+      replacements(ask, sql`id = ${id}`, versions),
     ]);
-    return { rows, reversible, reversal: reversals.get(id), funds, charities, hasCountryCodes };
+    return { rows, reversible, reversal: reversals.get(id), funds, charities, hasCountryCodes, replaced };
   }, "");
-  const { rows, reversible, reversal, funds, charities, hasCountryCodes } = history.answer?.value ?? {};
+  const { rows, reversible, reversal, funds, charities, hasCountryCodes, replaced } = history.answer?.value ?? {};
   const facts = (row: Row): Facts => ({
     Kind: row.kind === "donation" ? "Donation" : "Payment",
     Amount: money(row.amount),
@@ -73,6 +77,9 @@ export function EntryHistory({ id }: { id: bigint }) {
         : "Unknown",
   });
   const [last] = rows ?? [];
+  // A late change to an entry is listed as that.
+  const first = rows?.findLast(({ charity }) => charity === last?.charity);
+  const isBackDated = !!first?.written && !Number.isNaN(+first.at) && isLate(first.at, first.written);
   const change = last ? ledger.effect(last.kind, last.amount) : 0n;
   return (
     <Page
@@ -84,6 +91,7 @@ export function EntryHistory({ id }: { id: bigint }) {
         {last?.until === null && (
           <div class="card">
             <p class={change > 0n ? "figure in" : "figure"}>{signedMoney(change)}</p>
+            {isBackDated && <Tag mark="Back-dated" />}
             <FactList facts={{ ...facts(last), Amount: "" }} />
           </div>
         )}
@@ -97,6 +105,11 @@ export function EntryHistory({ id }: { id: bigint }) {
             <a href={`#/entry/${last.reverses}`}>This reverses entry {`${last.reverses}`}</a>
           </p>
         )}
+        {replaced?.map(({ version, before }) => (
+          <p key={`${version}`} class="notice">
+            <a href={`#/entry/${before.id}`}>The transaction that recorded this deleted entry {`${before.id}`}</a>
+          </p>
+        ))}
         {reversible && !reversal && <Reverser entry={reversible} />}
         {rows && <Versions rows={rows} facts={facts} name={`entry-${id}`} statement={statement} />}
       </Stamp>
@@ -131,7 +144,7 @@ function Versions<Row extends Traced>(props: { rows: Row[]; facts(row: Row): Fac
     <section>
       <div class="heading">
         <h2>History</h2>
-        <SaveButton name={`openhand-${name}-history`} what="Every version of this row" statement={() => statement} />
+        <SaveButton name={`openhand-${name}-history`} what="Every version of this row" saved={() => ({ statement })} />
       </div>
       <ol class="card timeline">
         {rows.flatMap((row, n) => {

@@ -74,14 +74,24 @@ export function NetworkView() {
   );
 }
 
+/** A phone that has no network yet then takes the one beside the app. */
+function startAnew() {
+  history.replaceState(null, "", "#/");
+  location.reload();
+}
+
 /** Where a link to a network that this phone does not trust leads. */
 export function Invited({ invitation, view }: { invitation: Invitation; view: string }) {
   const [{ run, busy, problem }, [network, setNetwork]] = [useAction(), useState<Network>()];
   useEffect(() => void run(() => fromInvitation(invitation).then(setNetwork)), []);
-  const decline = (
-    <a class={trusted ? "button primary" : "button"} href="#/">
-      {trusted ? "Keep my network" : "Not now"}
+  const decline = trusted ? (
+    <a class="button primary" href="#/">
+      Keep my network
     </a>
+  ) : (
+    <button type="button" onClick={startAnew}>
+      Not now
+    </button>
   );
   const title = trusted ? "This link is for another network" : "Trust this network?";
   return (
