@@ -21,6 +21,8 @@ The old mirror then executes the blocks of both versions, a validator without it
 `troth: hostile_member` has a seeded member send every kind of statement that needs no approval to four validators that are 200 ms apart, under the default schema and quotas.
 It had an honest leader of 0bbf725c suspended within 25 s, with each of three seeds. In ten minutes under each of rules 2 and 3, no leader was suspended, no server exited, and every write of the others committed.
 
+The storms that begin under rules 1 now go on to rules 3. They failed at first, because the simulator's stand-in for a state sync built every later state under rules 2. It now takes the epoch's rules, as the real one does.
+
 ## Review
 
 An independent review read all changes to execution and to the ordering of blocks, and found nothing that had to change. It ran two validators of 0bbf725c beside two new ones under rules 2, through each change of a key's role, and all four agreed.

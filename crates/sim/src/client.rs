@@ -62,6 +62,10 @@ impl Simulation {
         assert!(ending.is_some() || anchor.is_final(&epoch));
         let upgraded = first.upgraded().filter(|_| epoch.number() > 0 || ending.is_some());
         let (state, catalogue) = (Arc::new(MemoryStore::default()), upgraded.unwrap_or_else(|| (**first).clone()));
+        let catalogue = match epoch.rules().expect("the rules are known") {
+            Some(rules) => catalogue.evolve(rules, catalogue.tables().into()).expect("the rules are no older"),
+            None => catalogue,
+        };
         let mut genesis =
             StateBuilder::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
         for (table, rows) in (0..).map(TableId).zip(self.everything(peer, anchor.header.height)) {
