@@ -13,3 +13,5 @@
 **Cost, and what is left.** Putting the balance into the id was rejected, since banks reorder a day and exports differ in their columns, and either would double rows. With no sign, the files are the same as two that overlap, so no fix is possible. `an_equal_gift_is_stored_even_if_nothing_shows_that_its_day_was_split` is expected to fail.
 
 **Review.** An independent review found that the first fix refused whole days whose unstored date of export or balances had changed. A column that is the same on all lines is now no sign, and neither is any column if several different lines overlap together.
+
+**A further fix.** A changed label cannot be told from another account with equal gifts. A note, also in a dry run, now counts the new lines that equal rows under other labels.

@@ -11,3 +11,5 @@
 **Test.** `a_lone_date_without_separators_is_not_taken_for_a_unix_time_of_long_ago` in `crates/cli/src/reader/tests/values.rs`.
 
 **Cost, and what is left.** This is a partial fix. Up to a quarter of the unix times of our own days fit such a form, so to doubt them would refuse ordinary short files. `a_lone_date_without_separators_is_never_taken_for_a_unix_time` is expected to fail.
+
+**A further fix.** Two different dates that fit one form are now enough, since two unix times of different days seldom both fit. The test is `two_dates_without_separators_are_not_taken_for_unix_times`.

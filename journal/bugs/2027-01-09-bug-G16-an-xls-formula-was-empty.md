@@ -11,3 +11,5 @@
 **Test.** `an_xls_formula_that_was_never_computed_is_not_an_empty_cell` in `crates/cli/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** A sheet whose formulas all truly yield empty text must be saved as xlsx. One that mixes computed and uncomputed formulas, or has 0 for them, gives no sign. No xlsb file was tried.
+
+**A further fix.** Arithmetic cannot yield empty text, so such a formula with an empty result is refused beside computed ones too. The test is `an_xls_formula_that_was_never_computed_is_noticed_among_computed_ones`.

@@ -11,3 +11,4 @@
 **Test.** `the_zero_that_stands_for_an_uncomputed_formula_is_not_stored` in `crates/cli/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** A true 0 that such a program supplied is refused too. A spreadsheet that saves the zeros without recalculating removes the only sign.
+To tell that 0 from a result, the reader would have to compute formulas. `an_uncomputed_formula_is_noticed_without_a_mark` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost, and what is left.** The first idea was to hash tidied text and look up both ids. That cannot find a padded row of an earlier release from a trimmed file. It would also change the first state that `--load` makes, and have older clients store padded lines again. So the formula stays, and the price is one scan of the period, which needs an index in a large table. With none, one dry run of five lines against 3 million rows took 7.6 s in a debug build, where the release before took 0.04 s. Two imports of different spellings that are under way at once can still both store a line.
 
 **Review.** An independent review ran 23 sequences of imports with this and earlier builds. A line is still stored again if its row was updated and the next file also spells it differently.
+
+**A further fix.** The history holds what an updated row once was, so the import now pairs lines with those versions too, if the row still exists. That is a second scan of the period. Imports of one home and label take turns. The tests are in `import_spellings`. From two homes at once, both can still store a line. The validators see two different keys, and only an id made from the meaning could stop that, which earlier releases would not find. `imports_that_run_at_once_from_two_homes_store_each_line_once` is expected to fail.

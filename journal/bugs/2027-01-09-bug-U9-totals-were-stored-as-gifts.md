@@ -13,3 +13,5 @@
 **Cost, and what is left.** A nameless last gift of 20 after two of 10 is refused, and needs `--totals keep`. A dated total under a label in an unknown language is still stored, since a sum alone is too often chance.
 
 The test of random ledgers showed that the first rule was too eager. It refused a gift of `Total Fitness Ltd` where refunds had brought the sum back to the usual amount. In the middle of a file, a sum now counts only if no earlier line has that amount.
+
+**A further fix.** A last line that holds the sum of three or more different amounts is refused in any language, if that sum has four significant digits, or three after five lines. More languages' words count beside any sum. A round total under an unknown label has the same bytes as a gift, so `a_dated_total_is_noticed_in_any_language` is expected to fail.

@@ -3,6 +3,7 @@
 //! It reads the whole file ([`source`]), decides which lines go together and in what order ([`plan`]), and only then
 //! sends them ([`sender`]). A [`Record`] in the client's home lets a later run go on where this one stopped.
 
+mod adoption;
 mod compare;
 mod gather;
 mod groups;
@@ -10,12 +11,15 @@ mod history;
 mod ledger;
 mod migration;
 mod overlap;
+mod overtaken;
+mod pairing;
 mod plan;
 mod preview;
 mod progress;
 mod recognise;
 mod record;
 mod repeats;
+mod resume;
 mod schedule;
 mod scratch;
 mod sender;
@@ -32,7 +36,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use history::History;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use overlap::LeadingZeros;
+use pairing::LeadingZeros;
 use progress::{BadLine, Progress};
 use recognise::Recognised;
 use record::Record;
@@ -58,7 +62,7 @@ const READ_DIFFERENTLY: &str = "an earlier run read this file differently; give 
     in a new file, or mend the whole file if its ids are made. Any bad line makes the exit code 1.\n\
     Lines that a FOR EACH equation binds, such as the legs of a double entry, are stored together or not at all, \
     wherever they lie in the file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
-    A finished import sends nothing when it is run again, and fails if its rows have since been deleted or changed.\n\n\
+    A finished import sends only its rejected lines again, and fails if its rows have since been deleted or changed.\n\n\
     A mapping takes the options above as keys. With one, lines that the table already holds are passed over:\n  \
     dates = \"dmy\"\n  [columns]\n  id = { make-id = \"bank\" }\n  fund = { value = 7 }\n  at = \"Date\"\n  \
     amount = { from = \"Value\", multiply = 100 }\ndocs/importing.md has the rest."
@@ -155,27 +159,36 @@ impl Import<'_> {
         }
         // A finished import needs no plan, and the table's rules may have changed since it made one.
         let mut sent = Ok(());
-        if !had_ended || last_group == 0 {
-            if last_group > 0 && self.can_start_over(&source) {
-                let is_same = is_recognised || self.is_planned(&source, &progress).await?;
-                ensure!(is_same, other_plan(&record));
-                sender.settle_and_start_over(&mut progress).await?;
+        let starts_over = self.starts_over(&source, &progress).await?;
+        if !had_ended || last_group == 0 || starts_over {
+            let _turn = self.wait_for_turn(&source)?;
+            if starts_over {
+                ensure!(is_recognised || self.is_planned(&source, &progress).await?, other_plan(&record));
             }
-            let plan = self.plan(&source, &mut progress, &remembered).await?;
-            let groups = plan.with_context(|| other_plan(&record))?.groups()?;
+            let (plan, overtaken) = match starts_over {
+                true => {
+                    (self.start_over(&source, &mut progress, &remembered, &sender, &record).await?, Default::default())
+                }
+                false => self.go_on(&source, &mut progress, &remembered, &sender, &record).await?,
+            };
             subject.take().map(|subject| subject.store(&record)).transpose()?;
             bar.reset();
             bar.set_length(source.last_line);
             bar.set_message("sending");
-            sent = sender.send_all(groups, &mut progress, &record).await;
+            sent = sender.send_all(plan.groups()?, &overtaken, &mut progress, &record).await;
         }
         subject.map(|subject| subject.store(&record)).transpose()?;
         bar.finish_and_clear();
 
         let Progress { imported, bad, .. } = progress;
-        let is_repeat = had_ended && progress.last_group == last_group;
+        let is_repeat = had_ended && !starts_over && progress.last_group == last_group;
         let when = if is_repeat { " by an earlier run, and none by this one" } else { "" };
         show::note(&format!("{} imported{when}; {}", show::count(imported, "row"), show::count(bad, "bad line")));
+        if is_repeat && progress.rejected() > 0 {
+            show::note(
+                "The rejected lines may have been stored since, so they are not tried again. Import them from a new file.",
+            );
+        }
         sent?;
         if had_imported
             && !had_ended
@@ -194,7 +207,7 @@ impl Import<'_> {
         let source = self.read(input, mapping)?;
         let mut progress = Progress::default();
         self.check_lines(&source, &progress)?;
-        let remembered = History::read(self.home, self.destination())?.cells_beside(None);
+        let remembered = History::read(self.home, self.destination())?.cells_beside(self.home, None, None)?;
         let plan = self.plan(&source, &mut progress, &remembered).await?.expect("there is no earlier plan");
         self.bar.finish_and_clear();
         let rows = preview::print(self.table, &source.filled_places, plan.groups()?)?;

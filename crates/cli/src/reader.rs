@@ -11,6 +11,7 @@ mod csv;
 mod doubts;
 mod field;
 pub mod fuzzing;
+mod header_signs;
 mod id_formula;
 mod ids;
 mod input;
@@ -21,6 +22,7 @@ pub mod meaning;
 mod number;
 mod options;
 mod record;
+mod spellings;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -32,6 +34,7 @@ pub use id_formula::IdFormula;
 pub use ids::Origin;
 pub use mapping::Mapping;
 pub use options::Options;
+pub use spellings::Style;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use field::Field;
@@ -58,6 +61,8 @@ pub struct Rows<'a> {
     row: Vec<Value>,
     /// The places of the columns that the file or its mapping fills, but for a made id, in rising order.
     pub read_places: Vec<usize>,
+    /// The fields of text by which a line is known in the table.
+    identifying_texts: Vec<usize>,
     /// Why the current record is no row.
     flaw: Option<anyhow::Error>,
     tally: Tally<'a>,
@@ -95,6 +100,11 @@ pub fn keys(table: &Table) -> impl Iterator<Item = &[ColumnId]> {
     [&table.primary_key[..]].into_iter().chain(unique)
 }
 
+/// The columns that the table is `OWNED BY`.
+pub fn owners(table: &Table) -> impl Iterator<Item = ColumnId> {
+    table.rules.iter().filter_map(|rule| if let RuleKind::OwnedBy(column) = rule.kind { Some(column) } else { None })
+}
+
 /// Whether the column at this place names a row or a member, so that its sum means nothing.
 pub fn is_identifier(table: &Table, sought: usize) -> bool {
     let in_rules = table.rules.iter().flat_map(|rule| match &rule.kind {
@@ -120,7 +130,8 @@ impl<'a> Rows<'a> {
         let mut next = Record::default();
         let has_next = input.read(&mut next);
         Ok(Self {
-            tally: Tally::new(table, &layout.fields),
+            identifying_texts: layout.identifying_texts(table, ids.is_some()),
+            tally: Tally::new(table, &layout),
             endings: Endings::new(&layout.fields, input.width),
             input,
             layout,
@@ -141,7 +152,11 @@ impl<'a> Rows<'a> {
     /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
     pub fn advance(&mut self) -> Result<bool> {
         while self.next_record()? {
-            match self.read_row() {
+            let read = self.read_row();
+            if read.is_err() {
+                self.tally.pass_over(&self.layout.fields, &self.record);
+            }
+            match read {
                 Ok(false) => continue,
                 Ok(true) => self.accept_row()?,
                 Err(error) if error.is::<std::io::Error>() => return Err(error),
@@ -209,7 +224,8 @@ impl<'a> Rows<'a> {
         let check = |field: &Field| {
             field.check_column(self.input.is_comma_separated()).with_context(|| format!("column {}", field.column.name))
         };
-        self.layout.fields.iter().try_for_each(check)
+        self.layout.fields.iter().try_for_each(check)?;
+        if self.totals_action() == Some(Action::Keep) { Ok(()) } else { self.tally.check_ends() }
     }
 
     /// Tells what has been passed over so far.
@@ -246,6 +262,7 @@ impl<'a> Rows<'a> {
     fn read_row(&mut self) -> Result<bool> {
         let is_wanted = self.is_wanted();
         if matches!(is_wanted, Ok(false)) {
+            self.tally.pass_over(&self.layout.fields, &self.record);
             self.lines_left_out += 1;
             return Ok(false);
         }
@@ -254,14 +271,15 @@ impl<'a> Rows<'a> {
             .and_then(|()| self.ids.iter().try_for_each(|ids| ids.check(&self.record)));
         let is_last = matches!(self.next.1, Ok(false));
         let verdict = self.tally.judge(&self.layout.fields, &self.record, read.is_ok(), is_last);
-        if verdict.is_left_out(self.options.totals.or(self.options.verbatim.then_some(Action::Keep)))? {
-            self.tally.end_section();
+        if verdict.is_left_out(self.totals_action())? {
+            self.tally.skip_totals(&self.layout.fields);
             self.lines_of_totals.push(self.record.line);
             return Ok(false);
         }
         read?;
         if !self.options.verbatim {
             self.endings.check(&self.layout.fields, &self.record)?;
+            self.identifying_texts.iter().try_for_each(|&source| number::check_unrounded(self.record.bytes(source)))?;
         }
         if let Some(ids) = self.ids.as_mut().filter(|ids| ids.formula.has_reference())
             && ids.is_repeat(
@@ -270,10 +288,15 @@ impl<'a> Rows<'a> {
                 self.options.repeats,
             )?
         {
+            self.tally.pass_over(&self.layout.fields, &self.record);
             self.repeated_lines.push(self.record.line);
             return Ok(false);
         }
         Ok(true)
+    }
+
+    fn totals_action(&self) -> Option<Action> {
+        self.options.totals.or(self.options.verbatim.then_some(Action::Keep))
     }
 
     /// Whether the mapping's filters admit the record.

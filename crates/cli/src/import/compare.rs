@@ -2,7 +2,9 @@
 
 use super::{
     Import,
-    overlap::{Adopted, LeadingZeros, Overlap},
+    adoption::adopt,
+    overlap::{Overlap, Search},
+    pairing::{LeadingZeros, Matcher},
     plan::Plan,
     progress::Progress,
     repeats,
@@ -13,7 +15,6 @@ use super::{
 };
 use crate::show;
 use anyhow::{Context, Result};
-use troth_model::ColumnId;
 
 impl Import<'_> {
     /// If the import has ended, returns the first line whose row is not in the table.
@@ -28,13 +29,15 @@ impl Import<'_> {
             return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
         }
         let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
-        let overlap = Overlap::find(snapshot, source, &source.compared_places, after, self.home).await?;
+        let places = &source.compared_places;
+        let search = Search { meaningful: places.clone(), bounded: places.clone(), after, key: None };
+        let overlap = Overlap::find(snapshot, &source.lines, search, self.home).await?;
         Ok(overlap.first_missing_line()?.filter(|&line| line <= last_line))
     }
 
-    /// Whether a run that resumes can make a new plan. Others may have imported some of its lines since the first was made.
-    pub fn can_start_over(&self, source: &Source) -> bool {
-        repeats::are_all_recognised(self.table, source) && self.args.split_day != Some(SplitDay::New)
+    /// Only an import with a mapping looks for its lines under other keys.
+    pub fn matcher<'a>(&'a self, source: &'a Source, zeros: Option<LeadingZeros>) -> Option<Matcher<'a>> {
+        Matcher::new(self.table, source, zeros).filter(|_| self.args.mapping.is_some())
     }
 
     /// Makes the plan, or makes again that of an earlier run. Returns `None` if that comes out differently.
@@ -48,8 +51,14 @@ impl Import<'_> {
         let split_day = self.args.split_day.or(progress.has_begun().then_some(SplitDay::Same));
         let lines =
             self.as_stored(source, snapshot, remembered, split_day, self.args.leading_zeros).await.context(refusal)?;
-        let plan = self.plan_of(source, lines, snapshot).await.context(refusal)?;
-        let hash = plan.hash(&source.filled_places)?;
+        // Without a mapping, stored lines are passed over only by a plan that tries rejected ones again.
+        let is_retry = !is_resumed && progress.imported > 0 && progress.settled_by_v1.up_to == 0;
+        let mut plan = self.plan_of(source, lines.clone(), snapshot, is_retry).await.context(refusal)?;
+        let mut hash = plan.hash(&source.filled_places)?;
+        if is_resumed && progress.plan_hash != hash && self.args.mapping.is_none() {
+            plan = self.plan_of(source, lines, snapshot, true).await.context(refusal)?;
+            hash = plan.hash(&source.filled_places)?;
+        }
         if is_resumed && progress.plan_hash != hash {
             return Ok(None);
         }
@@ -63,12 +72,12 @@ impl Import<'_> {
 
     /// Whether a version that looked lines up by their ids alone made the record's plan of these lines.
     pub async fn is_planned(&self, source: &Source, progress: &Progress) -> Result<bool> {
-        let plan = self.plan_of(source, source.lines.clone(), self.snapshot_of(progress)).await?;
+        let plan = self.plan_of(source, source.lines.clone(), self.snapshot_of(progress), false).await?;
         Ok(plan.hash(&source.filled_places)? == progress.plan_hash)
     }
 
-    async fn plan_of(&self, source: &Source, lines: Run<Line>, snapshot: Snapshot<'_>) -> Result<Plan> {
-        Plan::make(source, lines, self.id, snapshot, self.args.mapping.is_some(), self.home).await
+    async fn plan_of(&self, source: &Source, lines: Run<Line>, snapshot: Snapshot<'_>, is_retry: bool) -> Result<Plan> {
+        Plan::make(source, lines, self.id, snapshot, is_retry || self.args.mapping.is_some(), self.home).await
     }
 
     fn snapshot_of(&self, progress: &Progress) -> Snapshot<'_> {
@@ -84,31 +93,25 @@ impl Import<'_> {
         split_day: Option<SplitDay>,
         zeros: Option<LeadingZeros>,
     ) -> Result<Run<Line>> {
-        let noted = |Adopted { lines, respelt }| {
-            respelt.check(zeros)?;
-            respelt.note().inspect(|note| self.note(note));
-            anyhow::Ok(lines)
-        };
-        let has_text = |key: &&[ColumnId]| key.iter().any(|column| self.table.columns[column.index()].kind.is_text());
-        let text_key = repeats::lookup_key(self.table, &source.filled_places).filter(has_text);
-        let formula = match (&source.formula, text_key) {
-            (Some(formula), _) if !snapshot.is_empty().await? => formula,
-            (None, Some(key)) if self.args.mapping.is_some() && !snapshot.is_empty().await? => {
-                let overlap = Overlap::find(snapshot, source, &source.compared_places, None, self.home).await?;
-                return noted(overlap.respell(source, key, zeros, self.home)?);
-            }
+        let mut matcher = match self.matcher(source, zeros) {
+            Some(matcher) if !snapshot.is_empty().await? => matcher,
             _ => return Ok(source.lines.clone()),
         };
-        let edges = Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same));
-        let bounded = edges.as_ref().map_or_else(|| source.compared_places.clone(), Edges::bounded_places);
-        let overlap = Overlap::find(snapshot, source, &bounded, None, self.home).await?;
-        let Some(edges) = edges else {
-            let lines = noted(overlap.adopt(source, formula, |_, pairing| pairing.heed(zeros), self.home)?)?;
-            return repeats::without_guessed_ids(snapshot, source, formula.place, lines, self.home).await;
+        let overlap = Overlap::find(snapshot, &source.lines, matcher.search(None), self.home).await?;
+        let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same)) {
+            None => adopt(&overlap, &mut matcher, |_, _| {}, self.home)?,
+            Some(edges) => {
+                let ruling = edges.rule(&overlap, &mut matcher, remembered, split_day)?;
+                ruling.notes.iter().for_each(|note| self.note(note));
+                let revise = |meaning, pairing: &mut _| edges.revise(&ruling, remembered, meaning, pairing);
+                adopt(&overlap, &mut matcher, revise, self.home)?
+            }
         };
-        let ruling = edges.rule(&overlap, remembered, split_day)?;
-        ruling.notes.iter().for_each(|note| self.note(note));
-        let revise = |meaning, pairing: &mut _| edges.revise(&ruling, remembered, meaning, pairing);
-        Ok(overlap.adopt(source, formula, revise, self.home)?.lines)
+        findings.check(zeros)?;
+        findings.notes().for_each(|note| self.note(&note));
+        match &source.formula {
+            Some(formula) => repeats::without_guessed_ids(snapshot, source, formula.place, lines, self.home).await,
+            None => Ok(lines),
+        }
     }
 }

@@ -12,6 +12,7 @@ use crate::reader::meaning::Fingerprint;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fs, path::Path};
+use troth_model::Height;
 
 const EXTENSION: &str = "subject";
 const VERSION_1: &[u8] = b"troth import subject 1\n";
@@ -84,12 +85,15 @@ impl History {
         self.known.iter().map(|(name, _)| name).chain(&self.unknown).any(|other| other == name)
     }
 
-    /// Those that the other records remember.
-    pub fn cells_beside(&self, own: Option<&str>) -> Cells {
-        self.known
-            .iter()
-            .filter(|(name, _)| Some(name.as_str()) != own)
-            .flat_map(|(_, subject)| subject.cells.iter().copied())
-            .collect()
+    /// Those that the other records remember. A plan that is made again heeds only the imports planned `before` it.
+    pub fn cells_beside(&self, home: &Path, own: Option<&str>, before: Option<Height>) -> Result<Cells> {
+        let mut cells = Cells::new();
+        for (name, subject) in self.known.iter().filter(|(name, _)| Some(name.as_str()) != own) {
+            match before.filter(|_| !subject.cells.is_empty()) {
+                Some(height) if Stored::read(home, name)?.into_progress().0.planned_at >= height => {}
+                _ => cells.extend(&subject.cells),
+            }
+        }
+        Ok(cells)
     }
 }

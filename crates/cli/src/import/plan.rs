@@ -21,7 +21,7 @@ use troth_database::Rehearsal;
 use troth_model::TableId;
 
 pub struct Plan {
-    lines: Run<Line>,
+    pub lines: Run<Line>,
     /// Whether a group can depend on those of earlier stages.
     pub keeps_order: bool,
     /// How many lines are left out because the table holds them.

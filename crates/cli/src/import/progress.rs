@@ -101,6 +101,31 @@ impl Progress {
         }
     }
 
+    /// How many sound lines were not stored.
+    pub fn rejected(&self) -> u64 {
+        self.bad.saturating_sub(self.unreadable_lines)
+    }
+
+    /// The lines of the groups that are taken and not yet settled.
+    pub fn waiting_lines(&self) -> impl Iterator<Item = u64> {
+        self.batches.iter().flat_map(|batch| &batch.groups).flat_map(|group| group.lines.iter().copied())
+    }
+
+    /// The batches that an earlier run signed.
+    pub fn signed(&mut self) -> &mut [Batch] {
+        let count = self.signed_batches();
+        &mut self.batches[..count]
+    }
+
+    /// Lets `revise` change the groups that are taken but not signed. It may empty them.
+    pub fn revise_unsigned(&mut self, revise: impl Fn(&mut Group)) {
+        for batch in self.batches.iter_mut().filter(|batch| batch.signed.is_none()) {
+            batch.groups.iter_mut().for_each(&revise);
+            batch.groups.retain(|group| !group.lines.is_empty());
+        }
+        self.batches.retain(|batch| !batch.groups.is_empty());
+    }
+
     /// Drops the plan and the bad lines, and returns the batches that were signed. Their fates are yet to be counted.
     pub fn abandon_plan(&mut self) -> Vec<Batch> {
         (self.last_group, self.bad, self.last_commit) = (0, 0, None);
@@ -120,6 +145,9 @@ impl Progress {
         if unreadable_lines > 0 {
             self.bad += unreadable_lines;
             return self.give_up(&group, "another line of its group cannot be read");
+        }
+        if group.lines.is_empty() {
+            return Vec::new();
         }
         let size = group.size();
         if let Some(Batch { groups, signed: None, open_size: Some(so_far), stage: shared_stage }) =

@@ -94,16 +94,9 @@ impl Import<'_> {
         let cells = Edges::of(self.table, &source)?.map(|edges| edges.cells()).transpose()?.unwrap_or_default();
         let subject = same_file.is_none().then_some(Subject { destination, member, file, sheet, rows, cells });
         let is_recognised = same_file.is_some();
-        Ok(Recognised {
-            source,
-            record,
-            progress,
-            old_batches,
-            subject,
-            is_recognised,
-            remembered: history.cells_beside(Some(&name)),
-            _lock,
-        })
+        let planned_at = (progress.last_group > 0).then_some(progress.planned_at);
+        let remembered = history.cells_beside(self.home, Some(&name), planned_at)?;
+        Ok(Recognised { source, record, progress, old_batches, subject, is_recognised, remembered, _lock })
     }
 
     pub fn destination(&self) -> Fingerprint {

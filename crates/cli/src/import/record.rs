@@ -63,11 +63,25 @@ pub fn names(home: &Path) -> Result<Vec<String>> {
 
 /// No other import can take this name until the file is dropped.
 pub fn lock(home: &Path, name: &str) -> Result<File> {
-    let lock = File::create(home.join(name).with_extension("lock")).with_context(|| unusable(home))?;
+    let lock = lock_file(home, name)?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another `troth import` is sending this file; let it finish"),
         locked => locked.map(|()| lock).with_context(|| unusable(home)),
     }
+}
+
+/// The same, but if another import has the name, this calls `announce` and waits.
+pub fn wait_for_lock(home: &Path, name: &str, announce: impl FnOnce()) -> Result<File> {
+    let lock = lock_file(home, name)?;
+    if lock.try_lock().is_err() {
+        announce();
+        lock.lock().with_context(|| unusable(home))?;
+    }
+    Ok(lock)
+}
+
+fn lock_file(home: &Path, name: &str) -> Result<File> {
+    File::create(home.join(name).with_extension("lock")).with_context(|| unusable(home))
 }
 
 impl Record {

@@ -12,6 +12,7 @@ use crate::reader::{
 };
 use anyhow::{Result, bail};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use std::{collections::HashMap, io, path::Path, pin::pin};
 use troth_model::{ColumnId, Table, Value};
 
@@ -22,15 +23,26 @@ pub fn lookup_key<'a>(table: &'a Table, filled_places: &[usize]) -> Option<&'a [
     reader::keys(table).find(|key| key.iter().all(is_known) && key.iter().any(is_filled))
 }
 
-/// Whether the table alone tells which of the lines are stored, as it does if every line is looked up by its made id.
-pub fn are_all_recognised(table: &Table, source: &Source) -> bool {
-    let Some((formula, key)) = source.formula.as_ref().zip(lookup_key(table, &source.filled_places)) else {
-        return false;
-    };
-    let is_made = |column: &ColumnId| place(*column) == formula.place;
-    let is_sure =
-        |id: &ColumnId| !table.columns[id.index()].nullable && !table.columns[id.index()].has_generated_default();
-    key.iter().any(is_made) && key.iter().all(|column| is_made(column) || is_sure(column))
+/// The key that tells of every sound line whether the table holds it, if there is one.
+pub fn key_of_all<'a>(table: &'a Table, source: &Source) -> io::Result<Option<&'a [ColumnId]>> {
+    let Some(key) = lookup_key(table, &source.filled_places) else { return Ok(None) };
+    let has_key = |line: Line| line.row.is_err() || row_with_key(table, key, &line).is_some();
+    source.lines.items().process_results(|mut lines| lines.all(has_key).then_some(key))
+}
+
+/// Visits those of the `rows` whose keys the table holds.
+pub async fn for_each_with_stored_key(
+    snapshot: Snapshot<'_>,
+    key: &[ColumnId],
+    rows: Items<Vec<Value>>,
+    mut visit: impl FnMut(Vec<Value>) -> io::Result<()>,
+) -> Result<()> {
+    let lines = rows.map_ok(|row| Line { group: 0, number: 0, stage: 0, row: Ok(row), origin: None });
+    let mut looked_up = pin!(look_up(snapshot, key, lines));
+    while let Some((line, held)) = looked_up.try_next().await? {
+        line.row.into_iter().filter(|_| held.is_some_and(|held| held != Held::Nothing)).try_for_each(&mut visit)?;
+    }
+    Ok(())
 }
 
 /// Returns the first line up to `last_line` whose row is not in the table, or differs there.
@@ -53,6 +65,16 @@ pub async fn first_missing_line(
         }
     }
     Ok(None)
+}
+
+/// The numbers of the lines that the table holds.
+pub async fn stored(
+    snapshot: Snapshot<'_>,
+    key: &[ColumnId],
+    lines: impl Iterator<Item = io::Result<Line>>,
+) -> Result<Vec<u64>> {
+    let number = async |(line, held): (Line, _)| Ok((held == Some(Held::ItsRow)).then_some(line.number));
+    look_up(snapshot, key, lines).try_filter_map(number).try_collect().await
 }
 
 /// Returns the lines that the table does not hold, and the number of the others.

@@ -6,6 +6,7 @@
 
 use super::{
     groups::Groups,
+    overtaken::Overtaken,
     progress::{BadLine, Batch, Fate, Progress},
     record::Record,
     window::Window,
@@ -37,14 +38,22 @@ pub struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    pub async fn send_all(&self, mut groups: Groups, progress: &mut Progress, record: &Record) -> Result<()> {
+    pub async fn send_all(
+        &self,
+        mut groups: Groups,
+        overtaken: &Overtaken,
+        progress: &mut Progress,
+        record: &Record,
+    ) -> Result<()> {
+        progress.revise_unsigned(|group| overtaken.remove_from(group));
         let mut idle_rounds = 0;
         let mut on_their_way = FuturesOrdered::new();
         loop {
             while on_their_way.len() < ROUNDS_AT_ONCE {
                 while progress.wants_more()
-                    && let Some(group) = groups.read()?
+                    && let Some(mut group) = groups.read()?
                 {
+                    overtaken.remove_from(&mut group.readable);
                     progress.take(group).into_iter().try_for_each(|line| print(self.bar, line))?;
                 }
                 let next = if on_their_way.is_empty() { Progress::round } else { Progress::further_round };
@@ -54,7 +63,7 @@ impl Sender<'_> {
                 if round.is_empty() {
                     break;
                 }
-                on_their_way.push_back(async move { self.send(&round).await });
+                on_their_way.push_back(async move { self.send(&round, &Overtaken::default()).await });
             }
             let Some((mut fates, mut over_quota)) = on_their_way.try_next().await? else { return Ok(()) };
             // A batch that did not commit is sent again, and nothing after it may be on its way then.
@@ -78,17 +87,26 @@ impl Sender<'_> {
     }
 
     /// Learns how the transactions of an earlier run ended, so that the table shows all that this run need not send.
-    pub async fn settle_and_start_over(&self, progress: &mut Progress) -> Result<()> {
+    pub async fn settle_and_start_over(&self, progress: &mut Progress, overtaken: &Overtaken) -> Result<()> {
         let mut batches = progress.abandon_plan();
-        let (fates, _) = self.send(&self.sign(&mut batches).await?).await?;
+        let (fates, _) = self.send(&self.sign(&mut batches).await?, overtaken).await?;
         let committed = batches.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Committed(_)));
         progress.imported +=
             committed.flat_map(|(batch, _)| &batch.groups).map(|group| group.rows.len() as u64).sum::<u64>();
         Ok(())
     }
 
+    /// The same for a run that keeps its plan.
+    pub async fn settle(&self, progress: &mut Progress, overtaken: &Overtaken) -> Result<()> {
+        let (fates, _) = self.send(&self.sign(progress.signed()).await?, overtaken).await?;
+        Ok(progress.settle(fates).into_iter().try_for_each(|line| print(self.bar, line))?)
+    }
+
     /// Servers refuse what a revoked key has signed. It may have committed before that, or else it will expire.
-    async fn submit(&self, transaction: &SignedTransaction) -> Outcome {
+    async fn submit(&self, transaction: &SignedTransaction, overtaken: &Overtaken) -> Outcome {
+        if overtaken.count() > 0 {
+            return self.light_client.outcome(transaction.id()).await;
+        }
         match self.light_client.submit(transaction).await {
             Outcome::Unknown(Error::UnknownKey { .. }) if transaction.signer() != self.key.public() => {
                 self.light_client.outcome(transaction.id()).await
@@ -114,9 +132,15 @@ impl Sender<'_> {
     }
 
     /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.
-    pub async fn send(&self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
+    ///
+    /// If lines were `overtaken` after the round was signed, it is not sent again, but left to commit or to expire.
+    pub async fn send(
+        &self,
+        round: &[SignedTransaction],
+        overtaken: &Overtaken,
+    ) -> Result<(Vec<Fate>, Option<Reason>)> {
         let over_quota = Cell::new(None);
-        let fate = async |transaction: &SignedTransaction| match self.submit(transaction).await {
+        let fate = async |transaction: &SignedTransaction| match self.submit(transaction, overtaken).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
                 Ending::Rejected(

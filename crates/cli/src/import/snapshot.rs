@@ -4,7 +4,7 @@ use crate::reader::place;
 use anyhow::{Context, Result, anyhow, bail};
 use std::io;
 use troth_client::{LightClient, PagedQuery, Selected};
-use troth_model::{ColumnId, Condition, Datum, Figure, Height, Measure, Scan, Table, Type, Value};
+use troth_model::{ColumnId, Comparison, Condition, Datum, Figure, Height, Measure, Scan, Table, Type, Value, Version};
 use troth_sql::{Command, Plan};
 
 pub const QUERIES_AT_ONCE: usize = 8;
@@ -55,16 +55,36 @@ impl<'a> Snapshot<'a> {
 
     /// The answer to `SELECT list FROM table WHERE condition clauses`.
     pub async fn select(&self, list: &str, condition: Condition, clauses: &str) -> Result<Vec<Vec<Datum>>> {
-        Ok(self.light_client.select(self.plan(list, condition, clauses)?).await.context(CANNOT_LOOK_UP)?.rows)
+        Ok(self
+            .light_client
+            .select(self.plan(list, &self.moment(), condition, clauses)?)
+            .await
+            .context(CANNOT_LOOK_UP)?
+            .rows)
     }
 
     /// Visits the rows that meet the condition, and holds only one page of them at a time.
     pub async fn for_each_row(
         &self,
         condition: Condition,
-        mut visit: impl FnMut(Vec<Value>) -> io::Result<()>,
+        visit: impl FnMut(Vec<Value>) -> io::Result<()>,
     ) -> Result<()> {
-        let mut query = PagedQuery::new(self.plan("*", condition, "")?);
+        self.visit(self.plan("*", &self.moment(), condition, "")?, visit).await
+    }
+
+    /// The same for the versions of rows that had been replaced or deleted by then.
+    pub async fn for_each_ended_row(
+        &self,
+        condition: Condition,
+        visit: impl FnMut(Vec<Value>) -> io::Result<()>,
+    ) -> Result<()> {
+        let has_ended =
+            Condition::Compare(ColumnId::UNTIL, Comparison::LessOrEqual, Version::end_of(self.height).0.into());
+        self.visit(self.plan("*", "ALL", Condition::And(vec![condition, has_ended]), "")?, visit).await
+    }
+
+    async fn visit(&self, plan: Plan, mut visit: impl FnMut(Vec<Value>) -> io::Result<()>) -> Result<()> {
+        let mut query = PagedQuery::new(plan);
         while !query.is_complete() {
             for row in self.light_client.next_page(&mut query).await.context(CANNOT_LOOK_UP)?.rows {
                 visit(self.values(&row)?)?;
@@ -78,9 +98,13 @@ impl<'a> Snapshot<'a> {
         self.table.declared().iter().zip(row).map(|(column, datum)| value_of(&column.kind, datum)).collect()
     }
 
-    fn plan(&self, list: &str, condition: Condition, clauses: &str) -> Result<Plan> {
+    fn moment(&self) -> String {
+        format!("AS OF HEIGHT {}", self.height.0)
+    }
+
+    fn plan(&self, list: &str, moment: &str, condition: Condition, clauses: &str) -> Result<Plan> {
         let table = quoted(&self.table.name);
-        let sql = format!("SELECT {list} FROM {table} FOR SYSTEM_TIME AS OF HEIGHT {} {clauses}", self.height.0);
+        let sql = format!("SELECT {list} FROM {table} FOR SYSTEM_TIME {moment} {clauses}");
         let Command::Select(mut plan) = troth_sql::parse(&sql, &[], &self.light_client.catalogue())? else {
             bail!("{sql} is not a query");
         };
@@ -132,4 +156,8 @@ pub fn holding_any(columns: &[ColumnId], keys: impl IntoIterator<Item = Vec<Valu
         value => Condition::equal(column, value),
     };
     Condition::Or(keys.into_iter().map(|key| Condition::And(columns.iter().zip(key).map(holds).collect())).collect())
+}
+
+pub fn written_after(height: Height) -> Condition {
+    Condition::Compare(ColumnId::SINCE, Comparison::Greater, Version::end_of(height).0.into())
 }

@@ -78,6 +78,11 @@ pub struct Unreadable {
 }
 
 impl Line {
+    /// The row of a line that could be read.
+    pub fn sound(&self) -> &[Value] {
+        self.row.as_deref().ok().expect("the line is sound")
+    }
+
     /// For a sound line whose id was made from it.
     pub fn made(&self) -> (&[Value], &Origin) {
         self.row.as_deref().ok().zip(self.origin.as_ref()).expect("the line is sound, and its id is made")

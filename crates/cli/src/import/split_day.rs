@@ -6,11 +6,12 @@
 //! balance, may differ from the one that this home remembers for the line.
 
 use super::{
-    overlap::{Overlap, Pairing},
+    overlap::{self, Overlap},
+    pairing::{Matcher, Pairing},
     source::{Line, Source},
 };
 use crate::reader::{
-    IdFormula, is_identifier,
+    IdFormula,
     meaning::{self, Fingerprint, fingerprint},
 };
 use anyhow::{Result, bail};
@@ -85,7 +86,7 @@ impl<'a> Edges<'a> {
     /// `None` unless ids are made from the lines' values.
     pub fn of(table: &'a Table, source: &'a Source) -> io::Result<Option<Self>> {
         let Some(formula) = source.formula.as_ref().filter(|formula| !formula.has_reference()) else { return Ok(None) };
-        let time_place = source.compared_places.iter().copied().find(|&place| table.declared()[place].kind.is_time());
+        let time_place = overlap::time_place(table, source);
         let mut this = Self {
             table,
             source,
@@ -112,19 +113,6 @@ impl<'a> Edges<'a> {
         Ok(Some(this))
     }
 
-    /// The places by which the stored rows can be narrowed down, if all those of the file's days are to remain.
-    pub fn bounded_places(&self) -> Vec<usize> {
-        let is_bounded = |place: &usize| {
-            self.time_place.is_none_or(|time| time == *place) || self.source.constant_places.contains(place)
-        };
-        self.source
-            .compared_places
-            .iter()
-            .copied()
-            .filter(|place| is_bounded(place) || is_identifier(self.table, *place))
-            .collect()
-    }
-
     /// What the import's record is to remember.
     pub fn cells(&self) -> io::Result<Cells> {
         let mut cells = BTreeMap::from_iter(self.edges.keys().map(|&day| (day, Cells::new())));
@@ -140,8 +128,14 @@ impl<'a> Edges<'a> {
     }
 
     /// Fails if there is a sign that a day is split, and the user has not said what its lines are.
-    pub fn rule(&self, overlap: &Overlap, remembered: &Cells, stated: Option<SplitDay>) -> Result<Ruling> {
-        let tallies = self.tally(overlap, remembered)?;
+    pub fn rule(
+        &self,
+        overlap: &Overlap,
+        matcher: &mut Matcher,
+        remembered: &Cells,
+        stated: Option<SplitDay>,
+    ) -> Result<Ruling> {
+        let tallies = self.tally(overlap, matcher, remembered)?;
         let (mut ruling, mut possible_days) = (Ruling::default(), BTreeSet::new());
         for (day, next) in &self.edges {
             let (tally, goes_on) = (&tallies[day], next.is_some_and(|next| tallies[&next].held.is_some()));
@@ -187,7 +181,7 @@ impl<'a> Edges<'a> {
         }
     }
 
-    fn tally(&self, overlap: &Overlap, remembered: &Cells) -> io::Result<BTreeMap<Day, Tally>> {
+    fn tally(&self, overlap: &Overlap, matcher: &mut Matcher, remembered: &Cells) -> io::Result<BTreeMap<Day, Tally>> {
         let days = self.edges.iter().flat_map(|(&day, &next)| [Some(day), next]).flatten();
         let mut tallies = BTreeMap::from_iter(days.map(|day| (day, Tally::default())));
         let is_text = |&place: &usize| self.table.declared()[place].kind.is_text();
@@ -195,7 +189,7 @@ impl<'a> Edges<'a> {
         overlap.for_each(|meaning, equals| {
             let Some(tally) = tallies.get_mut(&self.day(equals.row())) else { return Ok(()) };
             let texts = meaning::of_row(self.table, &text_places, equals.row());
-            let Pairing { pairs, has_spare_rows, .. } = equals.pair(self.formula, self.source);
+            let Pairing { pairs, has_spare_rows, .. } = matcher.pair(equals);
             tally.has_spare_rows |= has_spare_rows;
             for (Line { number, .. }, twin) in &pairs {
                 let span = if twin.is_some() { &mut tally.held } else { &mut tally.new };

@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, ops::Range};
 use troth_model::time::WrittenTime;
 
 const FORMS: [&str; 5] = ["YYMMDDhhmm", "DDMMYYhhmm", "MMDDYYhhmm", "DDMMYYYYhh", "MMDDYYYYhh"];
-/// At most a quarter of the unix times of any day fit a form, so a column with this many dates does not fit by chance.
-const TELLING_DATES: usize = 6;
+/// About one unix time in a hundred fits a form, so a column with this many dates seldom fits by chance.
+const TELLING_DATES: usize = 2;
 /// The unix times from September 2020 to May 2033. Outside these, a number that fits a form is as likely to be a date.
 const OUR_YEARS: Range<&str> = "1600000000".."2000000000";
 

@@ -34,6 +34,10 @@ impl Counters {
         self.add(key, 1)
     }
 
+    pub fn get(&mut self, key: Key) -> io::Result<u64> {
+        self.add(key, 0)
+    }
+
     fn add(&mut self, key: Key, more: u64) -> io::Result<u64> {
         let mut slot = u128::from_le_bytes(key) as u64 % self.slots;
         loop {
@@ -43,7 +47,7 @@ impl Counters {
             if count == 0 || found == key {
                 borsh::to_writer(&mut bytes[..], &(key, count + more))?;
                 self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)?;
-                self.used += u64::from(count == 0);
+                self.used += u64::from(count == 0 && more > 0);
                 return Ok(count);
             }
             slot = (slot + 1) % self.slots;

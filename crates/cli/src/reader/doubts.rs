@@ -2,7 +2,7 @@
 
 use super::{
     Options,
-    number::{Amount, Point, Sign},
+    number::{Amount, Point, Sign, code_of},
 };
 use anyhow::{Result, bail};
 use std::fmt;
@@ -17,6 +17,12 @@ pub struct Doubts {
     with_currency: Option<(Example, String)>,
     doubtful_point: Option<Example>,
     has_decimal_point: bool,
+    /// The first two currencies that the formats of cells show.
+    shown_currencies: Vec<(Example, String)>,
+    /// How many more of the cells show none than show one.
+    surplus_of_plain_cells: i64,
+    /// A time of day with no zone, and one with an offset from UTC.
+    local_times: [Option<Example>; 2],
     /// With what else it could be.
     odd_year: Option<(Example, &'static str)>,
 }
@@ -47,6 +53,19 @@ impl Doubts {
             Some(currency) => _ = self.with_currency.get_or_insert_with(|| (example(), currency.clone())),
             None => _ = self.without_currency.get_or_insert_with(example),
         }
+    }
+
+    /// For a sheet's number, with the currency that its format shows.
+    pub fn see_format(&mut self, line: u64, text: &str, currency: Option<&str>) {
+        self.surplus_of_plain_cells += if currency.is_some() { -1 } else { 1 };
+        let is_new = |currency: &&str| self.shown_currencies.iter().all(|(_, seen)| code_of(seen) != code_of(currency));
+        if let Some(currency) = currency.filter(is_new).filter(|_| self.shown_currencies.len() < 2) {
+            self.shown_currencies.push((Example { line, text: text.into() }, currency.into()));
+        }
+    }
+
+    pub fn see_local_time(&mut self, line: u64, text: &str, has_offset: bool) {
+        self.local_times[usize::from(has_offset)].get_or_insert_with(|| Example { line, text: text.into() });
     }
 
     pub fn see_time(&mut self, line: u64, text: &str, value: &Datum) {
@@ -84,6 +103,26 @@ impl Doubts {
             bail!(
                 "{named} names a currency and {plain} does not, so they may differ; convert it, or give --currency \
                  '{currency}' if all the amounts are in that"
+            );
+        }
+        match (&self.shown_currencies[..], &options.currency) {
+            ([(one, its), (other, others)], _) => bail!(
+                "{one} is shown in {its} and {other} in {others}; convert one, or give the currency a column of its own"
+            ),
+            ([(cell, shown)], Some(stated)) if code_of(shown) != code_of(stated) => {
+                bail!("{cell} is shown in {shown}, but --currency is {stated}; convert it")
+            }
+            // A few cells that lack the format of the others are ordinary.
+            ([(cell, shown)], None) if self.surplus_of_plain_cells > 0 => bail!(
+                "{cell} is shown in {shown} and most amounts in no currency, so they may differ; convert it, or give \
+                 --currency '{shown}' if all the amounts are in that"
+            ),
+            _ => {}
+        }
+        if let ([Some(bare), Some(with_offset)], false) = (&self.local_times, options.verbatim) {
+            bail!(
+                "{bare} has no offset, so it may be in UTC or in the zone of {with_offset}; give --time-zone, even if \
+                 it is UTC"
             );
         }
         if let Some(example) = &self.doubtful_point

@@ -5,7 +5,7 @@ use super::{
     compact_times::CompactTimes,
     doubts::Doubts,
     mapping::{Rule, Text},
-    number::{Amount, Numbers, Sign, absolute},
+    number::{self, Amount, Numbers, Sign, absolute},
     options::CreditSign,
     record::{Form, Record, find_name},
     time,
@@ -78,14 +78,37 @@ impl<'a> Field<'a> {
         self.sources.iter().any(|&source| record.is_filled(source))
     }
 
+    /// Whether it stores whole numbers, and the mapping does not say of what.
+    pub fn lacks_unit(&self) -> bool {
+        self.numbers.lacks_unit() && self.translations.is_empty() && self.positive.is_none() && self.negative.is_none()
+    }
+
+    /// Whether it takes a time of day in the record for UTC, only because nothing says otherwise.
+    pub fn has_clock_without_zone(&self, record: &Record) -> bool {
+        time::is_instant(&self.column.kind)
+            && self.options.time_zone.is_none()
+            && matches!(self.text(record), Ok(Some(text)) if text.contains(':') && !time::has_offset(&text))
+    }
+
     /// Takes note that the record, from which this has just read `value`, is a row.
     pub fn accept(&mut self, record: &Record, value: &Value) {
         let text = |source| record.str(source).unwrap_or_default().trim();
         for (&source, amount) in self.sources.iter().zip(&self.amounts) {
             self.doubts.see_amount(record.line, text(source), amount, self.rule.minus.is_none());
+            if record.form(source) == Form::Number && amount.number.digits != 0 && !self.options.verbatim {
+                // Where each line names its currency, the formats only repeat that.
+                let is_currency = |n| record.str(n).is_ok_and(|text| number::currency_in(text) == Some(text));
+                let shown = record.currency(source).filter(|_| !record.filled_fields().any(is_currency));
+                self.doubts.see_format(record.line, text(source), shown);
+            }
         }
         if let Some(&source) = self.sources.first().filter(|_| self.column.kind.is_time() && self.is_filled(record)) {
             self.doubts.see_time(record.line, text(source), &Datum::new(&self.column.kind, value.cell()));
+            if self.has_clock_without_zone(record) {
+                self.doubts.see_local_time(record.line, text(source), false);
+            } else if self.sources.iter().any(|&source| time::is_away_from_utc(text(source))) {
+                self.doubts.see_local_time(record.line, text(source), true);
+            }
         }
     }
 
@@ -97,6 +120,19 @@ impl<'a> Field<'a> {
 
     /// The money that the last record had coming in, and that under `minus`. A column without `minus` has only the first.
     pub fn sides(&self) -> [Decimal; 2] {
+        self.sides_of(&self.amounts)
+    }
+
+    /// The same for a record that is no row, and so must leave no trace. What cannot be read counts as 0.
+    pub fn peek_sides(&self, record: &Record) -> [Decimal; 2] {
+        let read = |&source: &usize| match record.form(source) {
+            Form::Number => self.numbers.parse_cell(record.str(source)?),
+            _ => self.numbers.clone().parse(record.str(source)?.trim()),
+        };
+        self.sides_of(&Vec::from_iter(self.sources.iter().map(|n| read(n).unwrap_or_else(|_| Decimal::from(0).into()))))
+    }
+
+    fn sides_of(&self, amounts: &[Amount]) -> [Decimal; 2] {
         // In either of two columns, CR with --cr negative is money coming in.
         let has_turned_marks = self.rule.minus.is_some() && self.options.cr == Some(CreditSign::Negative);
         let coming_in = |credit: &Amount| match credit.sign {
@@ -106,7 +142,7 @@ impl<'a> Field<'a> {
             _ => credit.number,
         };
         let out = |debit: &Amount| if debit.sign == Sign::Credit { debit.number } else { absolute(debit.number) };
-        [self.amounts.first().map(coming_in), self.amounts.get(1).map(out)].map(|side| side.unwrap_or(0.into()))
+        [amounts.first().map(coming_in), amounts.get(1).map(out)].map(|side| side.unwrap_or(0.into()))
     }
 
     pub fn read(&mut self, record: &Record) -> Result<Value> {
@@ -136,7 +172,12 @@ impl<'a> Field<'a> {
                 .clone()
         } else if kind.is_number() {
             let amount = self.amount(record)?;
-            self.sources.iter().try_for_each(|&source| self.numbers.check_unit(record.str(source)?))?;
+            for &source in self.sources.iter().filter(|_| self.lacks_unit()) {
+                match record.currency(source).filter(|_| !self.options.verbatim && amount.digits != 0) {
+                    Some(currency) => self.numbers.check_unit(&format!("{currency} {}", record.str(source)?))?,
+                    None => self.numbers.check_unit(record.str(source)?)?,
+                }
+            }
             self.numbers.fit(if self.rule.absolute { absolute(amount) } else { amount }, &text)?
         } else {
             if kind.is_time() && !self.options.unix_seconds {

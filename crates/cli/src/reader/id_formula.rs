@@ -4,25 +4,17 @@
 //! it in the file. Tables and first states hold these ids, and earlier versions still make them, so the formula must not
 //! change. An import finds a line whose spelling or owner has changed by trying the other ids that it could have got.
 
-use super::{
-    Mapping, Origin, keys,
-    layout::Layout,
-    meaning::{self, Likeness},
-    place,
-};
+use super::{Mapping, is_identifier, keys, layout::Layout, owners, place, spellings::Speller};
 use anyhow::{Result, ensure};
-use std::collections::BTreeSet;
-use troth_model::{Hash, RuleKind, Table, Type, Uuid, Value, wire};
-use unicode_normalization::UnicodeNormalization;
+use troth_model::{Hash, Table, Type, Uuid, Value, wire};
 
 const OWNER_DIGITS_MAX: u8 = 4;
-/// A reference of digits is tried with zeros in front, up to this length.
-const PADDED_DIGITS_MAX: usize = 20;
 
 #[derive(Clone)]
 pub struct IdFormula {
     pub place: usize,
     pub label: String,
+    pub speller: Speller,
     kind: Type,
     /// The place of the column that the table is `OWNED BY`.
     owner: Option<usize>,
@@ -57,14 +49,17 @@ impl IdFormula {
             keys(table).any(|key| key.contains(&id)),
             "the column {name} is in no primary key or UNIQUE, so made ids would not keep a line from being stored twice"
         );
-        let owner = table.rules.iter().find_map(|rule| match rule.kind {
-            RuleKind::OwnedBy(column) if column != id => Some(place(column)),
-            _ => None,
-        });
+        let owner = owners(table).find(|&column| column != id).map(place);
         let digits = rule.owner_digits.unwrap_or(2);
         ensure!(digits <= OWNER_DIGITS_MAX, "owner-digits may be at most {OWNER_DIGITS_MAX}");
         let columns = table.declared();
+        let is_amount = |source| {
+            let mut fields = layout.fields.iter().filter(|field| field.sources.contains(source));
+            fields.any(|field| field.reads_amounts() && !is_identifier(table, field.place))
+        };
+        let are_amounts = layout.id_sources.iter().map(is_amount).collect();
         Ok(Some(Self {
+            speller: Speller { options: mapping.options.clone(), are_amounts },
             place: place(id),
             label: label.clone(),
             kind: kind.clone(),
@@ -106,27 +101,6 @@ impl IdFormula {
             Type::Uuid => Value::Bytes(Uuid::from_random(Hash(hash)).0.into()),
             _ => hex::encode(&hash[..16]).as_str().into(),
         }
-    }
-
-    /// The ids that a line may have got from a reference with this `likeness` to its own, each with its occurrence.
-    pub fn ids_by_reference(
-        &self,
-        origin: &Origin,
-        row: &[Value],
-        occurrences: u64,
-        likeness: Likeness,
-    ) -> impl Iterator<Item = (Value, u64)> {
-        let spelt = |spell: &dyn Fn(&str) -> String| Vec::from_iter(origin.reference.iter().map(|text| spell(text)));
-        let decomposed = spelt(&|text| meaning::tidy(text).nfd().collect());
-        let spellings = BTreeSet::from([origin.reference.clone(), spelt(&meaning::tidy), decomposed]);
-        let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit()) && !text.is_empty();
-        let padded = (1..=PADDED_DIGITS_MAX).map(|width| {
-            spelt(&|text| if is_digits(text) { format!("{:0>width$}", meaning::of_text(text)) } else { text.into() })
-        });
-        let mut spellings = BTreeSet::from_iter(spellings.into_iter().chain(padded));
-        spellings.retain(|spelling| Likeness::of(spelling.iter().zip(&origin.reference)) == likeness);
-        let all = Vec::from_iter(spellings.iter().flat_map(|reference| self.series(reference, row)));
-        (0..occurrences).flat_map(move |n| Vec::from_iter(all.iter().map(|series| (self.nth(series, n), n))))
     }
 
     fn series_under(&self, owner: Option<usize>, reference: &[String], row: &[Value]) -> Series {

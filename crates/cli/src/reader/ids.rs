@@ -62,18 +62,36 @@ impl Ids {
             return Ok(false);
         }
         let text = |field| String::from_utf8_lossy(record.bytes(field));
-        let line = fingerprint(&(Vec::from_iter(self.sources.iter().map(|&n| meaning::tidy(&text(n)))), values));
+        let reference = Vec::from_iter(self.sources.iter().map(|&n| meaning::tidy(&text(n))));
+        let line = fingerprint(&(&reference, values));
         let cells = Vec::from_iter(self.unstored.iter().map(|&(n, _)| meaning::of_cell(&text(n))));
         let is_repeat = self.occurrences.increment(line)? > 0;
         let is_exact = self.occurrences.increment(fingerprint(&(line, cells)))? > 0;
         // Within one export, such lines may be two equal items of an order.
         let is_first_of_part = self.occurrences.increment(fingerprint(&(record.part, line)))? == 0;
+        let is_repeat = self.is_respelt_in_earlier_part(&reference, values, record.part)? || is_repeat;
         ensure!(
             is_exact && is_first_of_part || !is_repeat || action.is_some(),
             "an earlier line has the same reference and values; give --repeats skip if the two are one entry, \
              or --repeats keep if they are two"
         );
         Ok(is_repeat)
+    }
+
+    /// One export that has both 007 and 7 means two references. Of two exports, a spreadsheet may have saved one.
+    fn is_respelt_in_earlier_part(&mut self, reference: &[String], values: Fingerprint, part: u64) -> io::Result<bool> {
+        let meanings = self.formula.speller.meanings(reference);
+        let [all, bare] = ["all", "bare"].map(|kind| fingerprint(&(kind, &meanings, values)));
+        let in_part = |key| fingerprint(&(part, key));
+        let counts = &mut self.occurrences;
+        let has_any = counts.increment(all)? > counts.increment(in_part(all))?;
+        // It never makes 01 of 001.
+        if reference.iter().any(|cell| meaning::of_text(cell) != *cell) {
+            return Ok(has_any && counts.get(bare)? > counts.get(in_part(bare))?);
+        }
+        counts.increment(bare)?;
+        counts.increment(in_part(bare))?;
+        Ok(has_any)
     }
 
     pub fn make(&mut self, record: &Record, row: &[Value]) -> io::Result<Value> {

@@ -1,8 +1,11 @@
 //! Which fields of a file fill which columns of the table.
 
 use super::{
+    column_at,
     field::{self, Field},
+    header_signs,
     input::Input,
+    keys,
     mapping::{Choices, Mapping, Rule, column_names},
     record::{Form, NOT_UTF_8, Record, find_name, is_alike},
 };
@@ -89,12 +92,22 @@ impl<'a> Layout<'a> {
             }
             layout.unused_names.push(name.clone());
         }
+        header_signs::check(&names.0, &input.first_rows, &layout, table, mapping)?;
         match unfilled.iter().find(|column| !column.nullable && column.default == Value::Null) {
             None => Ok(layout),
             Some(Column { name, .. }) => {
                 bail!("the column {name} is NOT NULL and has no default; add it to the file, or fill it by a --mapping")
             }
         }
+    }
+
+    /// The fields that a key of text or a made id is taken from as they are written.
+    pub fn identifying_texts(&self, table: &Table, makes_ids: bool) -> Vec<usize> {
+        let is_identifying = |field: &&Field| {
+            makes_ids && self.id_sources.is_empty() || keys(table).any(|key| key.contains(&column_at(field.place)))
+        };
+        let texts = self.fields.iter().filter(|field| field.column.kind.is_text()).filter(is_identifying);
+        texts.flat_map(|field| &field.sources).chain(&self.id_sources).copied().collect()
     }
 
     /// It fails if that depends on a field that cannot be read.

@@ -34,11 +34,8 @@ pub enum Likeness {
 }
 
 impl Likeness {
-    /// Those that can pair a line with a row, in the order in which they are tried.
-    pub const PAIRING: [Self; 2] = [Self::Same, Self::ButForZeros];
-
     /// That of the least alike of these pairs.
-    pub fn of<T: AsRef<str>>(pairs: impl Iterator<Item = (T, T)>) -> Self {
+    fn of<T: AsRef<str>>(pairs: impl Iterator<Item = (T, T)>) -> Self {
         let all = pairs.map(|(one, other)| match (tidy(one.as_ref()), tidy(other.as_ref())) {
             (one, other) if one == other => Self::Same,
             (one, other) if of_text(&one) == other || of_text(&other) == one => Self::ButForZeros,

@@ -28,6 +28,7 @@ static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// Reads the numbers of one column.
+#[derive(Clone)]
 pub struct Numbers {
     kind: Type,
     /// How many of the column's units make one of the file's, if the mapping says.
@@ -137,9 +138,14 @@ impl Numbers {
         Ok(if is_noise { rounded } else { number }.into())
     }
 
+    /// Whether the column holds whole numbers, and the mapping does not say of what.
+    pub fn lacks_unit(&self) -> bool {
+        self.kind.is_integer() && self.factor.is_none()
+    }
+
     /// Refuses money in a column of whole numbers, unless the mapping states the unit.
     pub fn check_unit(&self, text: &str) -> Result<()> {
-        if !self.kind.is_integer() || self.factor.is_some() || text.parse::<i64>().is_ok() {
+        if !self.lacks_unit() || text.parse::<i64>().is_ok() {
             return Ok(());
         }
         let Some(parts) = AMOUNT.captures(text.trim()) else { return Ok(()) };
@@ -204,6 +210,38 @@ impl Numbers {
             anyhow!("{text:?} is not a number")
         }
     }
+}
+
+/// The first sign or code of a currency in a text.
+pub fn currency_in(text: &str) -> Option<&str> {
+    static CURRENCY: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(&format!(r"({CURRENCY_SIGNS})|(?:^|\PL)({CURRENCY_CODES})(?:$|\PL)")).expect("the pattern is sound")
+    });
+    CURRENCY.captures(text).map(|found| found.extract::<1>().1[0])
+}
+
+/// The code for which the sign of a currency usually stands.
+pub fn code_of(currency: &str) -> &str {
+    match currency {
+        "£" | "GB£" => "GBP",
+        "€" => "EUR",
+        "$" | "US$" => "USD",
+        "₹" => "INR",
+        other => other,
+    }
+}
+
+/// Refuses what a spreadsheet leaves of a long reference when it saves a CSV file.
+pub fn check_unrounded(text: &[u8]) -> Result<()> {
+    static ROUNDED: LazyLock<regex::bytes::Regex> =
+        LazyLock::new(|| regex::bytes::Regex::new(r"^[1-9]([.,][0-9]+)?E\+[0-9]{2,3}$").expect("the pattern is sound"));
+    ensure!(
+        !ROUNDED.is_match(text),
+        "{:?} has an exponent, so a spreadsheet may have rounded it, and the line could not be told from others; write \
+         all its digits, or give --verbatim if it is meant",
+        String::from_utf8_lossy(text)
+    );
+    Ok(())
 }
 
 pub fn absolute(number: Decimal) -> Decimal {

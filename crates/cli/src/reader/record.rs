@@ -1,7 +1,7 @@
 //! One record of a CSV file, or one row of a sheet.
 
 use anyhow::{Result, bail};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 use unicode_normalization::UnicodeNormalization;
 
 pub const NOT_UTF_8: &str = "this is not UTF-8; name the file's encoding, as in --encoding windows-1252";
@@ -10,6 +10,8 @@ pub const NOT_UTF_8: &str = "this is not UTF-8; name the file's encoding, as in 
 pub struct Record {
     pub text: Vec<u8>,
     pub fields: Vec<(Range<usize>, Form)>,
+    /// The fields of a sheet whose formats show a currency.
+    pub currencies: Vec<(usize, Arc<str>)>,
     /// Why its fields cannot be told apart.
     pub flaw: Option<&'static str>,
     /// Where it starts, counted from 1.
@@ -48,6 +50,10 @@ impl Record {
 
     pub fn form(&self, field: usize) -> Form {
         self.fields.get(field).map_or(Form::Nothing, |(_, form)| *form)
+    }
+
+    pub fn currency(&self, field: usize) -> Option<&str> {
+        self.currencies.iter().find(|(other, _)| *other == field).map(|(_, currency)| &**currency)
     }
 
     pub fn str(&self, field: usize) -> Result<&str> {

@@ -351,8 +351,8 @@ fn an_ods_workbook_is_measured_before_it_is_expanded() {
 
     let far_away = |rows, columns| ods_rows(rows, &[(1, "")]) + &ods_rows(1, &[(columns, ""), (1, "a")]);
     for (rows, complaint) in [
-        (ods_rows(1_000_000, &[(90, "a")]), "!over 10 million cells"),
-        (far_away(1_000_000, 89), "!over 10 million cells"),
+        (ods_rows(1_000_000, &[(90, "a")]), "!over 2 million cells"),
+        (far_away(1_000_000, 89), "!over 2 million cells"),
         (far_away(1_048_575, 1), "!over 1048576 rows"),
         (far_away(1, 16_384), "!16384 columns"),
         (ods_rows(1_000_000, &[(1, &"a".repeat(300))]), "!over 256 MiB"),
@@ -361,7 +361,7 @@ fn an_ods_workbook_is_measured_before_it_is_expanded() {
     ] {
         expect(read(&[header.clone() + &rows]), &[complaint]);
     }
-    expect(read(&vec![ods_rows(1_000_000, &[(4, "a")]); 3]), &["!over 10 million cells"]);
+    expect(read(&vec![ods_rows(1_000_000, &[(1, "a")]); 3]), &["!over 2 million cells"]);
 }
 
 #[test]

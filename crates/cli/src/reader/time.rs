@@ -62,11 +62,24 @@ pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
     value.with_context(|| format!("{text:?} names a day or a time of day that does not exist{hint}"))
 }
 
+/// Whether the type's values depend on a time zone.
+pub fn is_instant(kind: &Type) -> bool {
+    matches!(kind, Type::Time | Type::PreciseTime { has_zone: true, .. })
+}
+
+pub fn has_offset(text: &str) -> bool {
+    text.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-', 'z', 'Z', 'u', 'U', 'g', 'G']))
+}
+
+/// Whether the time has an offset other than 0.
+pub fn is_away_from_utc(text: &str) -> bool {
+    let offset = text.split_once(':').and_then(|(_, rest)| rest.split_once(['+', '-']));
+    offset.is_some_and(|(_, offset)| offset.contains(|digit| matches!(digit, '1'..='9')))
+}
+
 /// Returns `None` if the text is no such time.
 fn read_iso(text: &str, kind: &Type, options: &Options) -> Result<Option<Value>> {
-    let is_instant = matches!(kind, Type::Time | Type::PreciseTime { has_zone: true, .. });
-    let has_offset = || text.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-', 'z', 'Z', 'u', 'U']));
-    let Some(zone) = options.time_zone.as_ref().filter(|_| is_instant && !has_offset()) else {
+    let Some(zone) = options.time_zone.as_ref().filter(|_| is_instant(kind) && !has_offset(text)) else {
         return Ok(kind.parse_literal(text));
     };
     let Some(local) = WrittenTime::parse(text).map(|written| written.without_zone()) else { return Ok(None) };

@@ -4,52 +4,22 @@
 //! may follow two of 10. A row of totals has two signs of these three: such a word, a sum, and a gap where the rows above
 //! have a value. A row that could be stored as it is, with its date, is left out only if a whole field is a label.
 
-use super::{field::Field, is_identifier, options::Action, place, record::Record};
+mod sums;
+mod words;
+
+use super::{field::Field, is_identifier, keys, layout::Layout, options::Action, place, record::Record};
 use anyhow::{Result, bail};
 use regex::bytes::Regex;
-use std::{collections::HashSet, sync::LazyLock};
-use troth_model::{Decimal, Operator, Table};
+use std::collections::HashSet;
+use sums::{Figures, Sums, figures, figures_of, net_amount};
+use troth_model::Table;
+use words::{ACCOUNTS_BALANCE, BALANCE, BALANCE_OR_PAYMENT, LABEL, NO_PAYMENT, PAYEE, REMARK, WEAK_WORD, WORD};
 
-const WORDS: &str = r"(sub-?\ ?)? total(s|e|es)? | totaal | totaux | razem | (gesamt|zwischen|end)? summe | gesamt
-    | kontostand";
-/// These are also common in the descriptions of payments, such as "Lump sum".
-const WEAK_WORDS: &str = "sum | summa | somme | saldo | solde";
-/// What may follow a label: a period or a date.
-const PERIOD: &str = r"( [\W\d] | \b ( for|of|as|at|on|to|the|this|date|day|week|month|quarter|year|period|page
-    | (jan|febr?)(uary)? | mar(ch)? | apr(il)? | may | june? | july? | aug(ust)? | (sept?|nov|dec)(ember)? | oct(ober)?
-    ) \b | \d(st|nd|rd|th) | q[1-4] )*";
-
-static WORD: LazyLock<Regex> = LazyLock::new(|| regex(&format!(r"\b( {WORDS} )\b")));
-static WEAK_WORD: LazyLock<Regex> = LazyLock::new(|| regex(&format!(r"\b( {WEAK_WORDS} | balance )\b")));
-/// A whole field that names a total.
-static LABEL: LazyLock<Regex> = LazyLock::new(|| {
-    let kinds = "grand|overall|net|running|page|day|daily|week|weekly|month|monthly|quarterly|year|yearly|annual";
-    regex(&format!(r"^\W* ( (({kinds})\ )? ({WORDS} | {WEAK_WORDS}) | totaa?l\ \w+ ) {PERIOD} $"))
-});
-/// Those of the labels that could be a payee's name.
-static PAYEE: LazyLock<Regex> =
-    LazyLock::new(|| regex(&format!(r"^\W* (totale? | totaal | razem | {WEAK_WORDS}) (\b|\d)")));
-/// A whole field that names a balance, as no payee is named.
-static BALANCE: LazyLock<Regex> = LazyLock::new(|| {
-    regex(&format!(
-        r"^\W* ( (opening|closing|beginning|starting|ending|previous|available)\ balance | balance\ (as\ (at|of) | in\ hand)
-            | (bal(ance|\.)?\ )? ( (brought|carried)\ (forward|fwd|down) | [bc]/(f|d|fwd) )
-            | (anfangs|end|schluss)saldo | (alter|neuer)\ kontostand ) {PERIOD} $"
-    ))
-});
-/// Those of them that could be a remark on a payment, or the code of its type.
-static REMARK: LazyLock<Regex> = LazyLock::new(|| regex(r"^\W* (brought | carried | [bc]/)"));
-/// A whole field that names either a balance or the payment of one.
-static BALANCE_OR_PAYMENT: LazyLock<Regex> =
-    LazyLock::new(|| regex(&format!(r"^\W* ((current|account|final)\ )? balance {PERIOD} $")));
-
+const EITHER: &str = "may be data or a row of totals; give --totals keep, and leave out any rows of totals by [except] \
+    in a --mapping";
 /// A row in the middle of a file seldom holds the sum of so many rows by chance.
 const TELLING_ROWS: u64 = 5;
 const USUAL_AMOUNTS_MAX: usize = 1000;
-
-fn regex(pattern: &str) -> Regex {
-    Regex::new(&format!("(?ix){pattern}")).expect("the pattern is sound")
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Verdict {
@@ -66,62 +36,127 @@ pub struct Tally<'a> {
     amounts: Vec<usize>,
     /// The places of the other fields that every row has filled.
     always_filled: Vec<usize>,
-    whole: Sums,
-    /// Since the last row of totals.
-    section: Sums,
+    /// For each reference or `UNIQUE` that the file gives, the fields that hold it.
+    references: Vec<Vec<usize>>,
+    /// Of the rows, and of all the lines. A file's totals may count the lines that the mapping leaves out.
+    whole: [Sums; 2],
+    /// The same since the last row of totals or repeated header.
+    section: [Sums; 2],
+    /// That of the last row. See [`Record::part`].
+    part: Option<u64>,
+    /// The last row's line, if it would have been in doubt as the last of its file.
+    doubtful_end: Option<u64>,
+    /// The first such line that ended an earlier part.
+    earlier_doubtful_end: Option<u64>,
     /// The first distinct amounts. Where gifts and refunds of one size recur, the sum often is that size too.
     usual_amounts: HashSet<(i128, u8)>,
 }
 
-#[derive(Clone)]
-struct Sums {
-    rows: u64,
-    /// For each field that holds amounts.
-    sums: Vec<Figures>,
-}
-
-/// The ways in which an amount is added up: net, without its sign, the money coming in, and the money going out.
-type Figures = [Decimal; 4];
-
 impl<'a> Tally<'a> {
-    pub fn new(table: &'a Table, fields: &[Field]) -> Self {
+    pub fn new(table: &'a Table, Layout { fields, id_sources, .. }: &Layout) -> Self {
         let (amounts, always_filled): (Vec<_>, _) = (0..fields.len())
             .filter(|&n| !fields[n].is_constant())
             .partition(|&n| fields[n].reads_amounts() && !is_identifier(table, fields[n].place));
-        let sums = Sums::new(amounts.len());
-        Self { table, amounts, always_filled, whole: sums.clone(), section: sums, usual_amounts: HashSet::new() }
+        let unique = keys(table).skip(1).map(|key| {
+            let in_key = fields.iter().filter(|field| key.iter().any(|&column| place(column) == field.place));
+            in_key.flat_map(|field| field.sources.clone()).collect()
+        });
+        let sums = [(); 2].map(|()| Sums::new(amounts.len()));
+        Self {
+            table,
+            amounts,
+            always_filled,
+            references: unique.chain([id_sources.clone()]).collect(),
+            whole: sums.clone(),
+            section: sums,
+            part: None,
+            doubtful_end: None,
+            earlier_doubtful_end: None,
+            usual_amounts: HashSet::new(),
+        }
     }
 
     /// Counts the record, which the fields have just read, as data.
     pub fn add(&mut self, fields: &[Field], record: &Record) {
+        if self.part.replace(record.part).is_some_and(|part| part != record.part) {
+            self.earlier_doubtful_end = self.earlier_doubtful_end.or(self.doubtful_end);
+            self.end_section();
+        }
+        // Whether only footers follow it is not known yet.
+        self.doubtful_end = (self.judge(fields, record, true, true) != Verdict::Data).then_some(record.line);
         self.always_filled.retain(|&n| fields[n].is_filled(record));
         if self.usual_amounts.len() < USUAL_AMOUNTS_MAX {
             self.usual_amounts.extend(self.amounts.iter().map(|&n| net_amount(&fields[n])));
         }
-        for sums in [&mut self.whole, &mut self.section] {
+        for sums in self.whole.iter_mut().chain(&mut self.section) {
             sums.add(self.amounts.iter().map(|&n| figures(&fields[n])));
         }
     }
 
-    pub fn end_section(&mut self) {
-        self.section = Sums::new(self.amounts.len());
+    /// Counts a record that the mapping leaves out, or that repeats another or cannot be read.
+    pub fn pass_over(&mut self, fields: &[Field], record: &Record) {
+        let row = Vec::from_iter(self.amounts.iter().map(|&n| figures_of(fields[n].peek_sides(record))));
+        let has = |words: &Regex| record.filled_fields().any(|field| words.is_match(record.bytes(field)));
+        if has(&WORD) && self.is_a_sum(&row) {
+            self.close(&row);
+        } else if !has(&BALANCE) && row.iter().flatten().any(|figure| figure.digits != 0) {
+            for sums in [&mut self.whole[1], &mut self.section[1]] {
+                sums.add(row.iter().copied());
+            }
+        }
+    }
+
+    /// Takes note that the record which the fields have just read is a row of totals.
+    pub fn skip_totals(&mut self, fields: &[Field]) {
+        self.close(&Vec::from_iter(self.amounts.iter().map(|&n| figures(&fields[n]))));
+    }
+
+    /// Call it after the last record. It fails if the last row of the file, or of one of its parts, may be no data.
+    pub fn check_ends(&self) -> Result<()> {
+        let Some(line) = self.earlier_doubtful_end.or(self.doubtful_end) else { return Ok(()) };
+        bail!("line {line} {EITHER}")
     }
 
     /// Judges the record that the fields have just read.
     pub fn judge(&self, fields: &[Field], record: &Record, is_readable: bool, is_last: bool) -> Verdict {
         let mut worded = record.worded_fields();
         let label = worded.next().filter(|&field| worded.next().is_none() && LABEL.is_match(record.bytes(field)));
-        let balance = record.filled_fields().find(|&field| BALANCE.is_match(record.bytes(field)));
-        if is_readable && self.has_own_key(fields, record, label.or(balance)) {
-            return Verdict::Data;
-        }
+        let find = |words: &Regex| record.filled_fields().find(|&field| words.is_match(record.bytes(field)));
+        let has = |words: &Regex| find(words).is_some();
+        let balance = find(&BALANCE);
         let usual = || self.always_filled.iter().map(|&n| &fields[n]);
         let gaps = || usual().filter(|field| !field.is_filled(record));
         let lacks_date = gaps().any(|field| field.column.kind.is_time());
         let is_incomplete = lacks_date || !is_readable && gaps().next().is_some();
         let is_bare = usual().all(|field| !field.is_filled(record));
         let is_sound = is_readable && !lacks_date && !is_bare;
-        let has = |words: &Regex| record.filled_fields().any(|field| words.is_match(record.bytes(field)));
+        // What pays off the charges above is their sum without its sign.
+        let may_be_settlement = || is_sound && label.is_none() && !has(&WORD);
+        let row = || self.amounts.iter().map(|&n| figures(&fields[n]));
+        let is_held =
+            |sums: &&Sums| sums.are_held_by(row()) || sums.are_held_unsigned_by(row()) && !may_be_settlement();
+        let summed_rows = self.all_sums().filter(is_held).map(|sums| sums.rows).max().unwrap_or(0);
+        let is_unusual = || self.amounts.iter().any(|&n| !self.usual_amounts.contains(&net_amount(&fields[n])));
+
+        let name = label.or(balance);
+        let own_key = self.own_key(fields, record, name);
+        if let Some(key) = own_key.or_else(|| self.reference(fields, record, name)).filter(|_| is_readable) {
+            // A row of totals may have the number of rows in the column of their keys.
+            let is_count = || record.str(key).is_ok_and(|text| text.parse() == Ok(summed_rows));
+            let has_plain_label = || label.is_some_and(|label| !PAYEE.is_match(record.bytes(label)));
+            return match summed_rows {
+                2.. if lacks_date && label.is_some() => Verdict::Totals,
+                2.. if has_plain_label() && is_unusual() || is_count() && (has(&WORD) || lacks_date) => Verdict::Either,
+                _ if lacks_date && name.is_some() && own_key.is_none() => Verdict::Either,
+                _ if lacks_date && (has_plain_label() || balance.is_some() || summed_rows > 0 && has(&WORD)) => {
+                    Verdict::Either
+                }
+                _ if own_key.is_none() && name.is_some_and(|name| NO_PAYMENT.is_match(record.bytes(name))) => {
+                    Verdict::Either
+                }
+                _ => Verdict::Data,
+            };
+        }
         if let Some(balance) = balance {
             return match judge_balance(fields, record, balance) {
                 _ if !is_sound => Verdict::Totals,
@@ -132,24 +167,25 @@ impl<'a> Tally<'a> {
         if label.is_some_and(|label| is_incomplete || !PAYEE.is_match(record.bytes(label))) {
             return Verdict::Totals;
         }
-        if (is_incomplete || is_last && is_readable) && has(&BALANCE_OR_PAYMENT) {
-            return if is_incomplete { Verdict::Totals } else { Verdict::Either };
+        match find(&BALANCE_OR_PAYMENT) {
+            Some(_) if is_incomplete => return Verdict::Totals,
+            Some(field) if is_readable => {
+                let is_placed = self.part != Some(record.part) || ACCOUNTS_BALANCE.is_match(record.bytes(field));
+                if is_last || is_placed && judge_balance(fields, record, field) == Verdict::Totals {
+                    return Verdict::Either;
+                }
+            }
+            _ => {}
         }
-        // What pays off the charges above is their sum without its sign.
-        let may_be_settlement = || is_sound && label.is_none() && !has(&WORD);
-        let row = || self.amounts.iter().map(|&n| figures(&fields[n]));
-        let summed = [&self.whole, &self.section]
-            .into_iter()
-            .find(|sums| sums.are_held_by(row()) || sums.are_held_unsigned_by(row()) && !may_be_settlement());
-        let is_totals = match summed.map_or(0, |sums| sums.rows) {
+        let is_totals = match summed_rows {
             0 => false,
             1 => is_last && label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total")),
             rows => {
                 let has_word = label.is_some() || has(&WORD) || (is_last || !is_sound) && has(&WEAK_WORD);
-                let is_unusual = self.amounts.iter().any(|&n| !self.usual_amounts.contains(&net_amount(&fields[n])));
-                has_word && (is_last || is_unusual)
+                has_word && (is_last || is_unusual())
                     || gaps().next().is_some()
-                        && (lacks_date || is_bare || is_last || is_unusual && rows >= TELLING_ROWS)
+                        && (lacks_date || is_bare || is_last || is_unusual() && rows >= TELLING_ROWS)
+                    || is_last && is_unusual() && self.is_no_coincidence(fields, record, rows)
             }
         };
         match label {
@@ -164,11 +200,62 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Whether the record gives a key in other fields than its `label`.
-    fn has_own_key(&self, fields: &[Field], record: &Record, label: Option<usize>) -> bool {
+    /// Whether a sum of so many `rows` tells by itself, in whatever language its label is.
+    ///
+    /// A round amount does not, nor a multiple of one price. Nor does a line with a second text, which may say that it
+    /// pays the sum out.
+    fn is_no_coincidence(&self, fields: &[Field], record: &Record, rows: u64) -> bool {
+        let digits = |&n: &usize| net_amount(&fields[n]).0.unsigned_abs().to_string().trim_end_matches('0').len();
+        let texts = record.filled_fields().filter(|&field| !record.is_figure(field));
+        rows >= 3
+            && self.usual_amounts.len() >= 3
+            && texts.count() <= 1
+            && self.amounts.iter().all(|n| digits(n) >= if rows >= TELLING_ROWS { 3 } else { 4 })
+    }
+
+    fn all_sums(&self) -> impl Iterator<Item = &Sums> {
+        self.whole.iter().chain(&self.section)
+    }
+
+    fn is_a_sum(&self, row: &[Figures]) -> bool {
+        let row = || row.iter().copied();
+        self.all_sums().any(|sums| sums.are_held_by(row()) || sums.are_held_unsigned_by(row()))
+    }
+
+    /// A total that counts the row above it shows that to be data.
+    fn close(&mut self, totals: &[Figures]) {
+        self.doubtful_end = self.doubtful_end.filter(|_| !self.is_a_sum(totals));
+        self.end_section();
+    }
+
+    fn end_section(&mut self) {
+        self.section.fill(Sums::new(self.amounts.len()));
+    }
+
+    /// A field other than the record's `label` in which it gives a part of the primary key.
+    fn own_key(&self, fields: &[Field], record: &Record, label: Option<usize>) -> Option<usize> {
         let is_key = |field: &&Field| self.table.primary_key.iter().any(|&column| place(column) == field.place);
         let is_given = |&source: &usize| Some(source) != label && !record.bytes(source).is_empty();
-        fields.iter().filter(is_key).any(|field| !field.is_constant() && field.sources.iter().all(is_given))
+        let mut given = fields.iter().filter(is_key).filter(|field| field.sources.iter().all(is_given));
+        given.find_map(|field| field.sources.first().copied())
+    }
+
+    /// The same for a reference. A row of totals has a date and amounts too, so they alone make none.
+    fn reference(&self, fields: &[Field], record: &Record, label: Option<usize>) -> Option<usize> {
+        let is_given = |&source: &usize| Some(source) != label && record.is_filled(source);
+        self.references.iter().filter(|sources| sources.iter().all(is_given)).find_map(|sources| {
+            sources.iter().copied().find(|source| {
+                let (text, is_alone) = (record.bytes(*source), sources.len() == 1);
+                let is_value = |field: &Field| field.column.kind.is_time() || field.reads_amounts() && !is_alone;
+                let is_code = text.iter().any(u8::is_ascii_digit) && !text.contains(&b'.') && !text.contains(&b',');
+                (is_alone || is_code)
+                    && !fields.iter().any(|field| field.sources.contains(source) && is_value(field))
+                    && !WORD.is_match(text)
+                    && !WEAK_WORD.is_match(text)
+                    && text.iter().any(|byte| byte.is_ascii_alphanumeric() && *byte != b'0')
+                    && !text.eq_ignore_ascii_case(b"n/a")
+            })
+        })
     }
 }
 
@@ -196,50 +283,7 @@ impl Verdict {
                 "this looks like a row of totals; give --totals skip to leave such rows out, or --totals keep if it is \
                  data"
             ),
-            (Self::Either, _) => bail!(
-                "this may be data or a row of totals; give --totals keep, and leave out any rows of totals by [except] \
-                 in a --mapping"
-            ),
+            (Self::Either, _) => bail!("this {EITHER}"),
         }
     }
-}
-
-impl Sums {
-    fn new(fields: usize) -> Self {
-        Self { rows: 0, sums: vec![[0.into(); 4]; fields] }
-    }
-
-    fn add(&mut self, row: impl Iterator<Item = Figures>) {
-        self.rows += 1;
-        for (sum, figure) in self.sums.iter_mut().flatten().zip(row.flatten()) {
-            // No field can hold a sum that overflows, so it does not matter what is kept in its place.
-            *sum = sum.apply(Operator::Add, figure).unwrap_or(*sum);
-        }
-    }
-
-    fn are_held_by(&self, row: impl Iterator<Item = Figures>) -> bool {
-        // A payment of 20 is not the total of two gifts of 10, so the row's own amount keeps its sign.
-        self.sums.iter().zip(row).any(|(&[nets, _, credits, debits], [net, _, credit, debit])| {
-            holds(net, nets) || holds(credit, credits) || holds(debit, debits)
-        })
-    }
-
-    fn are_held_unsigned_by(&self, row: impl Iterator<Item = Figures>) -> bool {
-        self.sums.iter().zip(row).any(|(&[_, unsigned, ..], [net, ..])| holds(net, unsigned))
-    }
-}
-
-fn holds(figure: Decimal, sum: Decimal) -> bool {
-    figure.digits != 0 && figure.compare(sum).is_eq()
-}
-
-fn net_amount(field: &Field) -> (i128, u8) {
-    let Decimal { digits, scale } = figures(field)[0].trimmed();
-    (digits, scale)
-}
-
-fn figures(field: &Field) -> Figures {
-    let [credit, debit] = field.sides();
-    let net = credit.apply(Operator::Subtract, debit).unwrap_or(0.into());
-    [net, super::number::absolute(net), credit, debit]
 }

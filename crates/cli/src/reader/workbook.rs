@@ -2,6 +2,7 @@
 //!
 //! A cell is read by its value and not as it is shown, so its numbers and dates are never ambiguous.
 
+mod currencies;
 mod ods_drawings;
 mod ods_size;
 
@@ -10,17 +11,22 @@ use super::{
     record::{Form, Record},
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use calamine::{Data, ExcelDateTime, ExcelDateTimeType, Range, Reader, SheetType, SheetVisible, Sheets};
+use calamine::{
+    Data, ExcelDateTime, ExcelDateTimeType, Reader, SheetType, SheetVisible, Sheets, Xls, XlsError, XlsOptions,
+};
+use currencies::Currencies;
 use jiff::SignedDuration;
 use quick_xml::events::Event;
+use regex::Regex;
 use std::{
+    collections::{BTreeMap, HashMap},
     fs::File,
     io::{self, Read, Seek},
     mem,
     ops::ControlFlow,
     os::unix::fs::FileExt,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, LazyLock, mpsc},
     thread,
 };
 
@@ -28,13 +34,25 @@ use std::{
 const DIGITS: usize = 15;
 const COLUMNS_MAX: usize = 1 << 14;
 const UNPACKED_BYTES_MAX: u64 = 1 << 30;
+/// The library holds each cell of an xls or ods sheet in memory, empty or not. A file may span so many, and one more for
+/// each of its bytes.
+const FREE_CELLS: u64 = 2_000_000;
 const ZIP_START: [u8; 4] = *b"PK\x03\x04";
 const COMPOUND_FILE_START: [u8; 4] = *b"\xd0\xcf\x11\xe0";
 
 struct Workbook {
     sheets: Sheets<Arc<File>>,
+    survey: Survey,
+}
+
+/// What is learnt of a workbook before the library opens it.
+#[derive(Default)]
+struct Survey {
+    is_xls: bool,
     /// The program that wrote it asks for its formulas to be computed when it is opened.
     awaits_computing: bool,
+    /// Those of an ods file, by the names of its sheets.
+    currencies: HashMap<String, Currencies>,
 }
 
 /// The library's stream of cells borrows its workbook, so a thread owns both.
@@ -56,14 +74,14 @@ impl Sheet {
         // An archive is read from its end, which a pipe does not allow.
         let mut copy = tempfile::tempfile_in(dir)?;
         io::copy(&mut bytes, &mut copy)?;
-        let (mut copy, awaits_computing) = prepare(copy, dir).context("the workbook cannot be read")?;
+        let (mut copy, survey) = prepare(copy, dir).context("the workbook cannot be read")?;
         copy.rewind()?;
         let (sender, rows) = mpsc::sync_channel(256);
         let (chosen, names) = mpsc::channel();
         let options = options.clone();
         thread::spawn(move || {
             let send = |record| sender.send(Ok(Some(record))).map_or(ControlFlow::Break(()), ControlFlow::Continue);
-            drop(sender.send(read_sheet(copy, awaits_computing, &options, chosen, send).map(|()| None)));
+            drop(sender.send(read_sheet(copy, survey, &options, chosen, send).map(|()| None)));
         });
         // If no sheet could be chosen, the first read says why.
         Ok(Self { names: names.recv().unwrap_or_default(), rows, has_ended: false })
@@ -86,14 +104,14 @@ pub fn pad(record: &mut Record, width: usize) {
     record.fields.resize(width.max(record.filled_len()), (0..0, Form::Nothing));
 }
 
-/// Returns the file for the library to read, and whether it awaits computing. It refuses an archive that is damaged or too large.
+/// Returns the file for the library to read. It refuses an archive that is damaged or too large.
 ///
 /// The library stops reading each part before its checksum, so it could take damaged digits for sound ones.
-fn prepare(file: File, dir: &Path) -> Result<(File, bool)> {
+fn prepare(file: File, dir: &Path) -> Result<(File, Survey)> {
     let mut start = [0; 4];
     file.read_exact_at(&mut start, 0)?;
     if start != ZIP_START {
-        return Ok((file, false));
+        return Ok((file, Survey { is_xls: true, ..Survey::default() }));
     }
     let mut archive = zip::ZipArchive::new(&file)?;
     let mut room = UNPACKED_BYTES_MAX;
@@ -102,14 +120,15 @@ fn prepare(file: File, dir: &Path) -> Result<(File, bool)> {
         ensure!(room > 0, "it unpacks to over {} GiB; save the sheet as CSV", UNPACKED_BYTES_MAX >> 30);
     }
     if let Some(part) = archive.index_for_name(ods_drawings::CONTENT) {
-        ods_size::check(io::BufReader::new(archive.by_index(part)?))?;
-        return Ok((ods_drawings::remove(&mut archive, dir)?, false));
+        let cells_max = FREE_CELLS + (UNPACKED_BYTES_MAX - room);
+        let currencies = ods_size::check(io::BufReader::new(archive.by_index(part)?), cells_max)?;
+        return Ok((ods_drawings::remove(&mut archive, dir)?, Survey { currencies, ..Survey::default() }));
     }
     let awaits_computing = match archive.index_for_name("xl/workbook.xml") {
         Some(part) => asks_to_be_computed(io::BufReader::new(archive.by_index(part)?))?,
         None => false,
     };
-    Ok((file, awaits_computing))
+    Ok((file, Survey { awaits_computing, ..Survey::default() }))
 }
 
 fn asks_to_be_computed(workbook_xml: impl io::BufRead) -> Result<bool> {
@@ -127,20 +146,40 @@ fn asks_to_be_computed(workbook_xml: impl io::BufRead) -> Result<bool> {
     }
 }
 
+fn open(file: File, is_xls: bool) -> Result<Sheets<Arc<File>>> {
+    let unreadable = || anyhow!("this is no workbook that can be read; is it damaged, or protected by a password?");
+    if !is_xls {
+        return calamine::open_workbook_auto_from_rs(Arc::new(file)).map_err(|_| unreadable());
+    }
+    let mut options = XlsOptions::default();
+    options.max_cells = options.max_cells.min((FREE_CELLS + file.metadata()?.len()) as usize);
+    match Xls::new_with_options(Arc::new(file), options) {
+        Err(XlsError::CellLimitExceeded { max, .. }) => Err(too_many_cells(max as u64)),
+        opened => opened.map(Sheets::Xls).map_err(|_| unreadable()),
+    }
+}
+
+fn too_many_cells(max: u64) -> anyhow::Error {
+    anyhow!("its sheets span over {} million cells; save the sheet as CSV or xlsx", max / 1_000_000)
+}
+
 fn read_sheet(
     file: File,
-    awaits_computing: bool,
+    survey: Survey,
     options: &Options,
     chosen: mpsc::Sender<Vec<String>>,
     mut send: impl FnMut(Record) -> ControlFlow<()>,
 ) -> Result<()> {
-    let sheets = calamine::open_workbook_auto_from_rs(Arc::new(file))
-        .map_err(|_| anyhow!("this is no workbook that can be read; is it damaged, or protected by a password?"))?;
-    let mut workbook = Workbook { sheets, awaits_computing };
+    let mut workbook = Workbook { sheets: open(file, survey.is_xls)?, survey };
     let name = choose_sheet(&mut workbook, options.sheet.as_deref())?;
     let mut names = workbook.sheets.sheet_names();
     names.sort_by_key(|other| *other != name);
     drop(chosen.send(names));
+    let currencies = match &mut workbook.sheets {
+        // The same damage stops the reading of the values, which names its line.
+        Sheets::Xlsx(xlsx) => Currencies::of_xlsx(xlsx, &name).unwrap_or_default(),
+        _ => workbook.survey.currencies.remove(&name).unwrap_or_default(),
+    };
     let mut record = Record::default();
     let mut is_in_order = true;
     let read = visit_cells(&mut workbook, &name, |row, column, cell| {
@@ -159,6 +198,7 @@ fn read_sheet(
         let text = if options.verbatim { &text } else { text.trim() };
         let start = record.text.len();
         record.text.extend(text.bytes());
+        record.currencies.extend(currencies.at(row as u64, column as u64).map(|currency| (column, currency)));
         record.fields.resize(column, (0..0, Form::Nothing));
         record.fields.push((start..record.text.len(), if text.is_empty() { Form::Nothing } else { form }));
         ControlFlow::Continue(())
@@ -193,7 +233,7 @@ fn choose_sheet(workbook: &mut Workbook, wanted: Option<&str>) -> Result<String>
     }
 }
 
-/// Visits the cells that are not empty, row by row. Only xlsx is streamed; a sheet in another format is held in memory.
+/// Visits the cells that are not empty, row by row. An xls or ods sheet is held in memory.
 fn visit_cells(
     workbook: &mut Workbook,
     sheet: &str,
@@ -201,16 +241,46 @@ fn visit_cells(
 ) -> Result<()> {
     let flaw = |what: &str| Data::Error(calamine::CellErrorType::Other(what.into()));
     let uncomputed = flaw("a formula that was never computed");
+    if let Sheets::Xlsb(xlsb) = &mut workbook.sheets {
+        let formulas = xlsb.worksheet_cells_reader(sheet)?.formulas()?;
+        let formulas = BTreeMap::from_iter(formulas.iter().map(|cell| (cell.get_position(), &**cell.get_value())));
+        let (mut cells, mut is_any_computed) = (xlsb.worksheet_cells_reader(sheet)?, false);
+        while !formulas.is_empty()
+            && !is_any_computed
+            && let Some(cell) = cells.next_cell()?
+        {
+            is_any_computed =
+                formulas.contains_key(&cell.get_position()) && !is_blank(&cell.get_value().clone().into());
+        }
+        drop(cells);
+        let mut cells = xlsb.worksheet_cells_reader(sheet)?;
+        while let Some(cell) = cells.next_cell()? {
+            let (at, value) = (cell.get_position(), Data::from(cell.get_value().clone()));
+            let lacks_result = formulas.get(&at).is_some_and(|formula| lacks_result(formula, &value, is_any_computed));
+            let value = if lacks_result { &uncomputed } else { &value };
+            if *value != Data::Empty && visit(at.0 as usize, at.1 as usize, value).is_break() {
+                break;
+            }
+        }
+        return Ok(());
+    }
     let Sheets::Xlsx(xlsx) = &mut workbook.sheets else {
         let mut range = workbook.sheets.worksheet_range(sheet)?;
-        if !matches!(workbook.sheets, Sheets::Ods(_)) {
-            for position in uncomputed_formulas(&workbook.sheets.worksheet_formula(sheet)?, &range) {
-                range.set_value(position, uncomputed.clone());
+        let is_xls = workbook.survey.is_xls;
+        if is_xls {
+            let formulas = workbook.sheets.worksheet_formula(sheet)?;
+            let (top, left) = formulas.start().unwrap_or_default();
+            let all =
+                || formulas.used_cells().map(|(row, column, text)| ((top + row as u32, left + column as u32), text));
+            let is_any_computed = all().any(|(at, _)| !range.get_value(at).is_some_and(is_blank));
+            for (at, formula) in all() {
+                if range.get_value(at).is_some_and(|value| lacks_result(formula, value, is_any_computed)) {
+                    range.set_value(at, uncomputed.clone());
+                }
             }
         }
         // The library decodes each 8 KB of an xls file's texts by itself, and so loses an emoji that lies on a boundary.
         let garbled = flaw("a character that can be read only from xlsx or ods");
-        let is_xls = matches!(workbook.sheets, Sheets::Xls(_));
         let (top, left) = range.start().map_or((0, 0), |(row, column)| (row as usize, column as usize));
         let _ = range.used_cells().try_for_each(|(row, column, cell)| {
             let is_garbled = is_xls && matches!(cell, Data::String(text) if text.contains(char::REPLACEMENT_CHARACTER));
@@ -223,7 +293,7 @@ fn visit_cells(
         let value = match Data::from(cell.value) {
             Data::Empty if cell.formula.is_none() => continue,
             Data::Empty => uncomputed.clone(),
-            value if cell.formula.is_some() && workbook.awaits_computing && is_placeholder(&value) => {
+            value if cell.formula.is_some() && workbook.survey.awaits_computing && is_placeholder(&value) => {
                 uncomputed.clone()
             }
             value => value,
@@ -243,12 +313,20 @@ fn is_placeholder(result: &Data) -> bool {
     }
 }
 
-/// An xls file has empty text in place of a missing result. A formula can also yield that, so it tells only if all do.
-fn uncomputed_formulas(formulas: &Range<String>, values: &Range<Data>) -> Vec<(u32, u32)> {
-    let (top, left) = formulas.start().unwrap_or_default();
-    let positions = formulas.used_cells().map(|(row, column, _)| (top + row as u32, left + column as u32));
-    let without_result = |at| values.get_value(at).filter(|value| value.to_string().is_empty()).map(|_| at);
-    positions.map(without_result).collect::<Option<_>>().unwrap_or_default()
+/// An xls or xlsb file has empty text in place of a missing result. Some formulas can also yield that, so for those it tells
+/// only if no formula of the sheet has a result.
+fn lacks_result(formula: &str, saved: &Data, is_any_computed: bool) -> bool {
+    static ARITHMETIC: LazyLock<Regex> = LazyLock::new(|| {
+        let part = r"(?: [-+*/^%(),:;.\ 0-9] | \$?[A-Z]{1,3}\$?[0-9] | (SUM|ROUND|AVERAGE|COUNT)[A-Z]*\( | (ABS|MIN|MAX|INT)\( )";
+        Regex::new(&format!(r"(?x) ^ {part}+ $")).expect("the pattern is sound")
+    });
+    let yields_number =
+        || formula.contains(['-', '+', '*', '/', '(']) && ARITHMETIC.is_match(formula) && !formula.starts_with('+');
+    is_blank(saved) && (!is_any_computed || yields_number())
+}
+
+fn is_blank(value: &Data) -> bool {
+    value.to_string().is_empty()
 }
 
 fn text_of(cell: &Data) -> (String, Form) {

@@ -18,6 +18,10 @@ fn the_zero_that_stands_for_an_uncomputed_formula_is_not_stored() {
     expect(read(COLUMNS, "", &bytes), &["!never computed", "!never computed", "!never computed", "4|0.00|"]);
 
     // A spreadsheet that has computed the formulas does not ask for that again, and then a 0 is a result.
+    expect(read(COLUMNS, "", without_request_to_compute(bytes)), &["1|0.00|", "2||0", "3||00:00:00", "4|0.00|"]);
+}
+
+fn without_request_to_compute(bytes: Vec<u8>) -> Vec<u8> {
     let (mut archive, mut saved) =
         (zip::ZipArchive::new(Cursor::new(bytes)).unwrap(), zip::ZipWriter::new(Cursor::new(Vec::new())));
     for part in 0..archive.len() {
@@ -26,7 +30,17 @@ fn the_zero_that_stands_for_an_uncomputed_formula_is_not_stored() {
         saved.start_file(part.name().unwrap(), zip::write::SimpleFileOptions::default()).unwrap();
         saved.write_all(xml.replace(r#" fullCalcOnLoad="1""#, "").as_bytes()).unwrap();
     }
-    expect(read(COLUMNS, "", saved.finish().unwrap().into_inner()), &["1|0.00|", "2||0", "3||00:00:00", "4|0.00|"]);
+    saved.finish().unwrap().into_inner()
+}
+
+#[test]
+#[should_panic(expected = "a 0 with no mark passes for a result")]
+fn an_uncomputed_formula_is_noticed_without_a_mark() {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["id", "amount"]).unwrap();
+    sheet.write(1, 0, 1).unwrap().write(1, 1, Formula::new("=120-1.5")).unwrap();
+    let rows = read(COLUMNS, "", without_request_to_compute(workbook.save_to_buffer().unwrap()));
+    assert_ne!(rows, ["1|0.00|"], "a 0 with no mark passes for a result");
 }
 
 #[test]
@@ -70,4 +84,48 @@ fn an_xls_text_is_read_whole_or_refused() {
     for row in rows {
         assert!(row.ends_with(&"🙏".repeat(1000)) || row.contains("only from xlsx"), "{row}");
     }
+}
+
+/// xlwt wrote this too, with the amounts `=120-1.5`, `=2+3` and `=SUM(B2:B3)`, and beside the second the memo
+/// `=IF(B3>9;"big";"")`. The result 5 was then written into the record of the second.
+#[test]
+fn an_xls_formula_that_was_never_computed_is_noticed_among_computed_ones() {
+    let rows = read(COLUMNS, "", include_bytes!("partly-computed.xls"));
+    expect(rows, &["!never computed", "2|5.00|", "!never computed"]);
+}
+
+/// It has a header, and one cell in the last row and column of its sheet.
+#[test]
+fn a_small_xls_file_is_not_expanded_to_millions_of_cells() {
+    expect(read(COLUMNS, "", include_bytes!("far-away.xls")), &["!over 2 million cells"]);
+}
+
+#[test]
+fn a_currency_that_only_the_format_of_a_cell_shows_is_heeded() {
+    let book = |formats: &[&str], memo: &str| {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet().write_row(0, 0, ["amount", "memo"]).unwrap();
+        for (row, format) in (1..).zip(formats) {
+            sheet.write_with_format(row, 0, 25, &Format::new().set_num_format(*format)).unwrap();
+            sheet.write(row, 1, memo).unwrap();
+        }
+        workbook.save_to_buffer().unwrap()
+    };
+    let last =
+        |mapping, book: Vec<u8>| read("amount NUMERIC(9, 2) PRIMARY KEY, memo TEXT", mapping, book).pop().unwrap();
+    let (pounds, plain) = (r##""£"#,##0.00;[Red]\-"£"#,##0.00"##, r"[$-809]#,##0.00\ _€");
+    for foreign in [r"[$KES]\ #,##0.00", r#"0.00" KES""#] {
+        assert!(last("", book(&[pounds, foreign], "")).contains("line 3 in KES"));
+        assert!(last("", book(&[plain, plain, foreign], "")).contains("--currency 'KES'"));
+        assert!(last("currency = '£'", book(&[foreign], "")).contains("shown in KES"));
+        assert_eq!(last("", book(&[pounds, foreign], "KES")), "25.00|KES");
+    }
+    assert_eq!(last("", book(&[plain, pounds, "[$£-809]0", "[$GBP] 0"], "")), "25.00|");
+    expect(read("amount BIGINT PRIMARY KEY, memo TEXT", "", book(&[pounds], "")), &["!multiply = 100"]);
+
+    let row = |currency| {
+        let cell = format!(r#"office:value-type="currency" office:currency="{currency}" office:value="25""#);
+        format!("<table:table-row><table:table-cell {cell}/></table:table-row>")
+    };
+    assert!(last("", ods(&[ods_rows(1, &[(1, "amount")]) + &row("GBP") + &row("KES")])).contains("line 3 in KES"));
 }

@@ -174,3 +174,89 @@ fn a_repeated_reference_is_taken_for_one_entry_only_where_exports_were_joined() 
     // Tables hold these ids.
     assert_eq!(rows("repeats = 'keep'", "a,5,Mug"), ["1709999754503742548||||5", "6952442793675105554||||5"]);
 }
+
+#[test]
+fn a_reference_that_a_spreadsheet_has_changed_is_not_taken_for_a_new_one() {
+    let mapping = "columns = { id = { make-id = '', from = 'ref' }, n = 'n' }";
+    assert!(read(BOOK, mapping, "ref,n\n007,5\nref,n\n7,5\n")[1].contains("--repeats"));
+    assert_eq!(stored(read(BOOK, mapping, "ref,n\n007,5\n7,5\n1E11,5\n")), Ok(3));
+    assert_eq!(stored(read(BOOK, mapping, "ref,n\n01,5\nref,n\n001,5\n")), Ok(2));
+    expect(read(BOOK, mapping, "ref,n\n1.23457E+11,5\n"), &["!rounded"]);
+    expect(read("id TEXT PRIMARY KEY, memo TEXT", "", "id,memo\n1E+11,\na,1E+11\n"), &["!rounded", "a|1E+11"]);
+}
+
+/// The number of rows, or else the first complaint.
+fn stored(rows: Vec<String>) -> Result<usize, String> {
+    rows.iter().find(|row| row.starts_with('!')).cloned().map_or(Ok(rows.len()), Err)
+}
+
+const STATEMENT: &str = "2026-03-01,Ann,10\n2026-03-02,Bob,15\n2026-03-03,Own transfer,7\n2026-03-04,Di,40\n";
+
+#[test]
+fn a_total_is_noticed_although_it_counts_lines_that_are_left_out() {
+    for filter in ["except.memo = 'Own transfer'", "only.memo = ['Ann', 'Bob', 'Di', 'Total paid in', '']"] {
+        for total in ["2026-03-31,Total paid in,72", ",,72", ",,65"] {
+            let rows = read(BOOK, &format!("{MAPPING}{filter}"), format!("day,memo,n\n{STATEMENT}{total}\n"));
+            assert!(rows.len() == 4 && rows[3].contains("row of totals"), "{rows:?}");
+        }
+    }
+}
+
+#[test]
+fn a_balance_is_noticed_at_either_end_of_each_export() {
+    let mapping = format!("{MAPPING}totals = 'skip'\nexcept.day = 'End of statement'");
+    let balance = "2026-03-31,Balance,572\n";
+    for body in [
+        format!("{STATEMENT}{balance}End of statement\n"),
+        format!("{STATEMENT}{balance}2026-03-31,Available balance,572\n"),
+        format!("{balance}{STATEMENT}"),
+        format!("{STATEMENT}{balance}day,memo,n\n{STATEMENT}"),
+        format!("{STATEMENT}day,memo,n\n{balance}{STATEMENT}"),
+        format!("{STATEMENT}2026-03-04,Account balance,572\n{STATEMENT}"),
+    ] {
+        let outcome = stored(read(BOOK, &mapping, format!("day,memo,n\n{body}")));
+        assert!(outcome.is_err_and(|why| why.contains("may be data")), "{body}");
+    }
+    // It is a payment if it stands among the others, or if the total counts it.
+    for (rest, rows) in [(STATEMENT, 9), (",Total,644\n", 5)] {
+        assert_eq!(stored(read(BOOK, &mapping, format!("day,memo,n\n{STATEMENT}{balance}{rest}"))), Ok(rows));
+    }
+}
+
+#[test]
+fn a_key_or_a_reference_shows_a_line_to_be_data_unless_it_holds_a_sum() {
+    let columns = "id BIGINT PRIMARY KEY DEFAULT 0, code TEXT UNIQUE, day DATE, memo TEXT, n INT";
+    let payments =
+        "ref,day,memo,n\n501,2026-03-01,Ann,10\n502,2026-03-02,Previous balance,55\n503,2026-03-03,Weekly total,31\n";
+    for key in [
+        "id = 'ref'",
+        "code = 'ref'",
+        "id = { make-id = '', from = 'ref' }",
+        "id = { make-id = '', from = ['day', 'ref'] }",
+    ] {
+        let mapping = format!("totals = 'skip'\ncolumns = {{ {key}, day = 'day', memo = 'memo', n = 'n' }}");
+        let outcome = |footer: &str| stored(read(columns, &mapping, format!("{payments}{footer}\n")));
+        for footer in [",,Total,96", "3,,Total,96", ",2026-03-31,Closing balance,7"] {
+            assert_eq!(outcome(footer), Ok(3), "{key}: {footer}");
+        }
+        assert!(outcome("3,2026-03-31,Total,96").is_err() && outcome("504,2026-03-31,Monthly total,96").is_err());
+        assert_eq!(outcome("504,2026-03-31,Total Fitness,96"), Ok(4));
+    }
+}
+
+#[test]
+fn a_last_line_that_holds_an_odd_sum_is_doubted_in_any_language() {
+    let outcome =
+        |lines: &str| stored(read(BOOK, MAPPING, format!("day,memo,n\n{}\n", lines.replace('#', "2026-03-04,"))));
+    assert!(outcome("#A,1015\n#B,550\n#C,720\n#Samtals,2285").is_err());
+    assert!(outcome("#A,10\n#B,10\n#Итого,20").is_err());
+    assert_eq!(outcome("#A,10\n#B,15\n#C,25\n#D,50"), Ok(4));
+    assert_eq!(outcome("#A,1225\n#B,1225\n#C,1225\n#D,3675"), Ok(4));
+}
+
+#[test]
+#[should_panic(expected = "a round total in an unknown language passes for a gift")]
+fn a_dated_total_is_noticed_in_any_language() {
+    let rows = read(BOOK, MAPPING, after_gifts(2, "2026-03-31,Samtals,10"));
+    assert!(stored(rows).is_err(), "a round total in an unknown language passes for a gift");
+}

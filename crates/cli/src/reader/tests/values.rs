@@ -96,3 +96,33 @@ fn whole_pounds_are_not_stored_as_pence() {
         "whole pounds pass for pence"
     );
 }
+
+#[test]
+fn whole_amounts_under_the_name_of_a_currency_need_their_unit() {
+    for name in ["Value (£)", "Amount GBP"] {
+        let (file, rule) = (format!("{name}\n25\n"), format!("columns.v.from = '{name}'"));
+        expect(read("id INT PRIMARY KEY DEFAULT 0, v BIGINT", &rule, &file), &["!multiply = 100"]);
+        expect(
+            read("id INT PRIMARY KEY DEFAULT 0, v BIGINT", &format!("{rule}\ncolumns.v.multiply = 100"), &file),
+            &["0|2500"],
+        );
+    }
+    expect(read("id INT PRIMARY KEY DEFAULT 0, v BIGINT", "columns.v = 'GBP pence'", "GBP pence\n25\n"), &["0|25"]);
+    expect(read("id INT PRIMARY KEY DEFAULT 0, amount_gbp BIGINT", "", "Amount GBP\n25\n"), &["0|25"]);
+}
+
+#[test]
+fn a_time_is_not_taken_for_utc_if_its_file_names_another_zone() {
+    let (columns, noon) = ("v TIMESTAMPTZ PRIMARY KEY", "2026-07-01T12:00:00Z");
+    let mixed = "v\n2026-07-01 13:00+01:00\n2026-07-01 12:00\n";
+    expect(read(columns, "", mixed), &[noon, noon, "!--time-zone"]);
+    expect(read(columns, "time-zone = 'UTC'", mixed), &[noon, noon]);
+    expect(read(columns, "", "v\n2026-07-01 12:00+00:00\n2026-07-01 12:00\n"), &[noon, noon]);
+    expect(read(columns, "", "v,TimeZone\n2026-07-01 12:00,PDT\n"), &["!--time-zone"]);
+    expect(read(columns, "", "v,TimeZone\n2026-07-01 12:00,GMT\n"), &[noon]);
+}
+
+#[test]
+fn two_dates_without_separators_are_not_taken_for_unix_times() {
+    assert!(read("v TIMESTAMPTZ PRIMARY KEY", "", "v\n1801011200\n1801020930\n")[2].contains("YYMMDDhhmm"));
+}

@@ -2,13 +2,13 @@
 //!
 //! A few bytes of ods can repeat a row or a cell millions of times, and the library expands every sheet in memory.
 
-use super::COLUMNS_MAX;
+use super::{COLUMNS_MAX, currencies::Currencies, too_many_cells};
 use anyhow::{Context, Result, bail, ensure};
 use quick_xml::{
     Reader,
     events::{BytesStart, Event},
 };
-use std::io::BufRead;
+use std::{collections::HashMap, io::BufRead, sync::Arc};
 
 /// The library drops any further rows without an error, as it does columns beyond [`COLUMNS_MAX`].
 const ROWS_MAX: u64 = 1 << 20;
@@ -16,7 +16,11 @@ const CELLS_MAX: u64 = 10_000_000;
 const TEXT_BYTES_MAX: u64 = 256 << 20;
 
 /// `content` is the archive's content.xml. Each sheet counts as the rectangle from A1 to its last row and column with a value.
-pub fn check(content: impl BufRead) -> Result<()> {
+///
+/// It returns each sheet's currencies, since the library passes over them.
+pub fn check(content: impl BufRead, cells_max: u64) -> Result<HashMap<String, Currencies>> {
+    let cells_max = cells_max.min(CELLS_MAX);
+    let (mut currencies, mut sheet) = (HashMap::<_, Currencies>::new(), String::new());
     let mut xml = Reader::from_reader(content);
     xml.config_mut().expand_empty_elements = true;
     let (mut buffer, mut cell_buffer) = (Vec::new(), Vec::new());
@@ -26,6 +30,10 @@ pub fn check(content: impl BufRead) -> Result<()> {
     loop {
         buffer.clear();
         match xml.read_event_into(&mut buffer)? {
+            Event::Start(tag) if tag.name().0 == "table:table" => {
+                let name = tag.try_get_attribute("table:name")?.map(|name| name.value).unwrap_or_default();
+                sheet = quick_xml::escape::unescape(&name)?.into();
+            }
             Event::Start(tag) if tag.name().0 == "table:table-row" => {
                 row_repeats = count(&tag, "table:number-rows-repeated")?;
                 (row, column) = (row + row_repeats, 0);
@@ -39,11 +47,13 @@ pub fn check(content: impl BufRead) -> Result<()> {
                     height <= ROWS_MAX && width <= COLUMNS_MAX as u64,
                     "a sheet has over {ROWS_MAX} rows or {COLUMNS_MAX} columns; save the sheet as CSV"
                 );
-                ensure!(
-                    earlier_cells + height * width <= CELLS_MAX,
-                    "its sheets span over {} million cells; save the sheet as CSV or xlsx",
-                    CELLS_MAX / 1_000_000
-                );
+                ensure!(earlier_cells + height * width <= cells_max, too_many_cells(cells_max));
+                if let Some(currency) = tag.try_get_attribute("office:currency")? {
+                    let (currency, of_sheet) =
+                        (Arc::from(&*currency.value), currencies.entry(sheet.clone()).or_default());
+                    (column - repeats..column)
+                        .for_each(|n| of_sheet.add(row.saturating_sub(row_repeats)..row, n, &currency));
+                }
                 text_bytes = text_bytes.saturating_add(bytes.saturating_mul(repeats * row_repeats));
                 ensure!(
                     text_bytes <= TEXT_BYTES_MAX,
@@ -55,7 +65,7 @@ pub fn check(content: impl BufRead) -> Result<()> {
                 earlier_cells += height * width;
                 (height, width, row) = (0, 0, 0);
             }
-            Event::Eof => return Ok(()),
+            Event::Eof => return Ok(currencies),
             _ => {}
         }
     }

@@ -22,6 +22,7 @@ macro_rules! test_both_releases {
 }
 
 test_both_releases! {
+    imports_are_resumed_and_repeated_with_no_row_doubled,
     servers_that_were_stopped_keep_everything_and_go_on,
     servers_that_were_killed_keep_their_votes_and_clients_and_jobs_resume,
     state_sync_that_was_interrupted_keeps_what_it_had_fetched,
@@ -157,4 +158,25 @@ fn network_comes_to_rules_3_under_writes_and_keeps_every_header(archives: &str) 
         assert_has_every_row(&site, server, &expected);
     }
     assert_outcomes_stand(&site, &expected);
+}
+
+/// Each table has another kind of key. The release has imported 100 padded lines into it, and some of 2,400 more.
+fn imports_are_resumed_and_repeated_with_no_row_doubled(release: &str) {
+    let (mut site, expected) = unpack(&format!("{release}/imports.tar.xz"));
+    start_validators(&mut site, &expected);
+    let lines = (0..2000).map(|n| format!("2026-03-{:02},FP {n},Gift,{}\n", n / 100 + 1, n % 10 + 1));
+    site.write("respelt.csv", format!("Date,Ref,Details,Value\n{}", String::from_iter(lines)));
+    for table in ["generated", "by_values", "by_reference", "by_text"] {
+        let files = ["finished.csv", "respelt.csv", "unfinished.csv", "unfinished.csv"];
+        for file in files.into_iter().filter(|&file| table != "generated" || file != "respelt.csv") {
+            let options = format!("--mapping {table}.toml --home importer --key net/keys/charity-1.key");
+            succeed(
+                &site,
+                &Vec::from_iter(["import", table, file].into_iter().chain(options.split(' ')).chain(CLIENT_OPTIONS)),
+            );
+        }
+        let totals = format!("SELECT count(*), sum(amount)::BIGINT FROM {table}");
+        let found = site.sql_with(&["--home", "importer"], &totals).expect("verified");
+        assert_eq!(found["rows"], json!([[2500, 13_750]]), "{table}");
+    }
 }

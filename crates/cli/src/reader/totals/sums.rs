@@ -1,0 +1,57 @@
+//! The sums of a file's amounts, which a row of totals may hold.
+
+use crate::reader::{field::Field, number};
+use troth_model::{Decimal, Operator};
+
+#[derive(Clone)]
+pub struct Sums {
+    pub rows: u64,
+    /// For each field that holds amounts.
+    sums: Vec<Figures>,
+}
+
+/// The ways in which an amount is added up: net, without its sign, the money coming in, and the money going out.
+pub type Figures = [Decimal; 4];
+
+impl Sums {
+    pub fn new(fields: usize) -> Self {
+        Self { rows: 0, sums: vec![[0.into(); 4]; fields] }
+    }
+
+    pub fn add(&mut self, row: impl Iterator<Item = Figures>) {
+        self.rows += 1;
+        for (sum, figure) in self.sums.iter_mut().flatten().zip(row.flatten()) {
+            // No field can hold a sum that overflows, so it does not matter what is kept in its place.
+            *sum = sum.apply(Operator::Add, figure).unwrap_or(*sum);
+        }
+    }
+
+    pub fn are_held_by(&self, row: impl Iterator<Item = Figures>) -> bool {
+        // A payment of 20 is not the total of two gifts of 10, so the row's own amount keeps its sign.
+        self.sums.iter().zip(row).any(|(&[nets, _, credits, debits], [net, _, credit, debit])| {
+            holds(net, nets) || holds(credit, credits) || holds(debit, debits)
+        })
+    }
+
+    pub fn are_held_unsigned_by(&self, row: impl Iterator<Item = Figures>) -> bool {
+        self.sums.iter().zip(row).any(|(&[_, unsigned, ..], [net, ..])| holds(net, unsigned))
+    }
+}
+
+fn holds(figure: Decimal, sum: Decimal) -> bool {
+    figure.digits != 0 && figure.compare(sum).is_eq()
+}
+
+pub fn net_amount(field: &Field) -> (i128, u8) {
+    let Decimal { digits, scale } = figures(field)[0].trimmed();
+    (digits, scale)
+}
+
+pub fn figures(field: &Field) -> Figures {
+    figures_of(field.sides())
+}
+
+pub fn figures_of([credit, debit]: [Decimal; 2]) -> Figures {
+    let net = credit.apply(Operator::Subtract, debit).unwrap_or(0.into());
+    [net, number::absolute(net), credit, debit]
+}

@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Has a released `troth` finish some imports and leave others unfinished, and archives the files. See README.md."""
+
+import argparse
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+from record_folders import KEY, NETWORK, VALIDATORS, Cluster, archive, set_aside, set_back_clocks, wait_until
+
+# Each table's key, and the rule of its mapping that fills it.
+KEYS = {
+    "generated": ("BIGSERIAL", ""),
+    "by_values": ("BIGINT", 'id = { make-id = "bank" }'),
+    "by_reference": ("BIGINT", 'id = { make-id = "card", from = ["Date", "Ref"] }'),
+    "by_text": ("TEXT", 'id = "Ref"'),
+}
+COLUMNS = 'charity = { value = 1 }\nday = "Date"\nmemo = "Details"\namount = "Value"\n'
+
+
+def write_export(name: str, numbers: range) -> None:
+    lines = (f'{n // 100 + 1:02}/03/2026,"FP  {n}  ","Gift  ",{n % 10 + 1}.00\n' for n in numbers)
+    Path(name).write_text("Date,Ref,Details,Value\n" + "".join(lines))
+
+
+def found(cluster: Cluster) -> None:
+    others = "charity BIGINT NOT NULL, day DATE, memo TEXT, amount NUMERIC(9, 2), OWNED BY (charity)"
+    tables = (f"CREATE TABLE {table} (id {kind} PRIMARY KEY, {others});" for table, (kind, _) in KEYS.items())
+    Path("schema.sql").write_text("\n".join(tables))
+    options = ["--servers=4", f"--port={cluster.port}", "--schema=schema.sql"]
+    with subprocess.Popen([cluster.binary, "cluster", "up", "net", *options], stdout=subprocess.PIPE) as up:
+        assert up.stdout and up.stdout.readline().startswith(b"ready")
+        up.terminate()
+    for log in Path("net").glob("*/log"):
+        log.unlink()
+
+
+def record(cluster: Cluster, output: Path) -> None:
+    def import_file(table: str, file: str, *options: str) -> None:
+        usual = [f"--mapping={table}.toml", *NETWORK, "--key", KEY, "--home=importer"]
+        cluster.run("import", table, file, *usual, *options, check=not options)
+
+    def count(table: str) -> int:
+        return int(cluster.sql("verified", f"SELECT count(*) FROM {table}")["rows"][0][0])
+
+    def interrupt(table: str) -> None:
+        cluster.send(signal.SIGSTOP, [2, 3])
+        import_file(table, "unfinished.csv", "--timeout=4", f"--server=http://127.0.0.1:{cluster.port}")
+        cluster.send(signal.SIGCONT, [2, 3])
+        wait_until(lambda: count(table) > 100)
+
+    found(cluster)
+    cluster.start(VALIDATORS)
+    write_export("finished.csv", range(100))
+    write_export("unfinished.csv", range(100, 2500))
+    for table, (_, rule) in KEYS.items():
+        Path(f"{table}.toml").write_text(f'dates = "dmy"\n[columns]\n{COLUMNS}{rule}\n')
+        import_file(table, "finished.csv")
+    for table in KEYS:
+        interrupt(table)
+    assert all(count(table) < 2500 for table in KEYS)
+    cluster.stop(signal.SIGTERM, VALIDATORS)
+    files = ["net", "importer", "finished.csv", "unfinished.csv", *(f"{table}.toml" for table in KEYS)]
+    archive(set_aside("imports", *files), {"port": cluster.port}, output)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the released troth")
+    parser.add_argument("output", type=Path, help="the folder of that release's archives")
+    parser.add_argument("--port", type=int, default=7700, help="the first of 100 free ports")
+    args = parser.parse_args()
+    cluster, output = Cluster(args.binary.resolve(), args.port), args.output.resolve()
+    set_back_clocks()
+    with tempfile.TemporaryDirectory() as scratch:
+        os.chdir(scratch)
+        os.environ["XDG_STATE_HOME"] = f"{scratch}/operator"
+        try:
+            record(cluster, output)
+        finally:
+            cluster.stop(signal.SIGKILL, cluster.processes)
+
+
+if __name__ == "__main__":
+    main()
