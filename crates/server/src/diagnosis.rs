@@ -31,31 +31,12 @@ pub fn catch(engine: impl FnOnce()) -> Result<(), Error> {
 /// Prepares the log for the next start if its disk has failed, and finds the cause if the engine's runtime dropped it.
 pub fn follow_up(failure: Error) -> Error {
     let Error::Node(NodeError::Disk { path, cause }) = failure else { return failure };
-    #[cfg(target_os = "linux")]
-    if let Err(problem) = drop_cached_pages(&path) {
-        tracing::warn!("the log's cached pages cannot be dropped ({problem}); reboot before the next start");
-    }
+    crate::page_cache::drop_pages_of(&path);
     let cause = match cause {
         DiskError::Unexplained(_) => try_disk(&path).err().map_or(cause, |found| DiskError::of(found.into())),
         _ => cause,
     };
     Error::Node(NodeError::Disk { path, cause })
-}
-
-/// Linux marks the pages of a failed sync as clean. The next start would read them from the cache, and rely on votes and
-/// blocks that are not on the disk.
-#[cfg(target_os = "linux")]
-fn drop_cached_pages(folder: &Path) -> io::Result<()> {
-    use rustix::fs::{Advice, fadvise};
-    for entry in std::fs::read_dir(folder)? {
-        let path = entry?.path();
-        if path.is_dir() {
-            drop_cached_pages(&path)?;
-        } else {
-            fadvise(std::fs::File::open(path)?, 0, None, Advice::DontNeed)?;
-        }
-    }
-    Ok(())
 }
 
 fn try_disk(folder: &Path) -> io::Result<()> {

@@ -19,6 +19,7 @@ mod memory;
 mod mirror;
 mod monitoring;
 mod old_logs;
+mod page_cache;
 mod peers;
 mod retired_key;
 mod roles;
