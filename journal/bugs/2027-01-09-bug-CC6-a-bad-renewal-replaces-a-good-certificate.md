@@ -6,6 +6,11 @@
 
 **Cause.** `CurrentCertificate::reload` checks only the key and the first certificate's dates.
 
-**Not fixed.** There was no time to try. If the present chain verifies for the server's URL, the new one should have to. The guide then needs a way to renew a self-signed one.
+**Fix.** A renewal is checked with the clients' own verifier and roots (`tls/clients.rs`). If the present chain passes for the server's URL, the new one must too.
+A mirror does not know its URL, so some name must pass with both. If the present chain passes for no name, clients trust an authority that the server does not know, and the renewal is taken as before.
 
-**Test.** `a_certificate_for_another_host_does_not_replace_a_good_one`, which is expected to fail.
+**Tests.** `tls::a_certificate_for_another_host_does_not_replace_a_good_one`. The older test of a renewal installed an unknown self-signed certificate, which is this bug. It now checks that this is refused, then adds the root, and checks all that it did before. Two tests of clients used the bug to set up a bad server, and now restart it or add the root.
+
+**Cost.** A change of authority needs the new root in the folder's `network.json`, or a restart.
+
+**What is left.** A start has no good certificate to keep, and loads what it finds.

@@ -36,6 +36,7 @@ pub use light_client::{LightClientOn, Selected};
 pub use native::{
     Arriving, HTTP_PROTOCOL, HttpClient, LightClient, MOVED_HEADER, Native, Restore, ServerStatus, ServerVersions,
     Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce, tls_provider,
+    tls_roots,
 };
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};

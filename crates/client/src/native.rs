@@ -18,7 +18,7 @@ mod transaction;
 mod versions;
 
 pub use hello::{HTTP_PROTOCOL, announced_nonce};
-pub use http::{HttpClient, tls_provider};
+pub use http::{HttpClient, tls_provider, tls_roots};
 pub use light_client::{LightClient, Native};
 pub use servers::{Arriving, MOVED_HEADER, Restore, ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};

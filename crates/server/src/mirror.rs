@@ -92,7 +92,8 @@ impl Mirror {
         let mut acceptor = None;
         let (id, memory_bytes) = (self.network.id, limits.memory_bytes);
         keep_running(dir, id, memory_bytes, servers, metrics_listen, |phones, threads, trouble, attempts| {
-            let acceptor = tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), phones.handle())?;
+            let acceptor =
+                tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), (&self.network, None), phones.handle())?;
             let listener = phones.block_on(async { http::Listener::bind(self.listen) });
             let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
             following.serve((listener.with_acceptor(acceptor), attempts), phones, threads, trouble, stop.as_mut())

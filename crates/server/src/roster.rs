@@ -192,6 +192,13 @@ impl Roster {
         self.known.borrow().trust.clone()
     }
 
+    /// Where clients call this server, if it has a key.
+    pub fn own_url(&self) -> Option<String> {
+        let known = self.known.borrow();
+        let (key, addresses) = known.own.as_ref()?;
+        addresses.url.as_ref().or_else(|| known.url(key.public())).cloned()
+    }
+
     /// Whether `key` is in the newest committee.
     pub fn has_validator(&self, key: PublicKey) -> bool {
         self.trust().committee().0.contains(&key)

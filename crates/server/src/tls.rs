@@ -1,11 +1,13 @@
 //! TLS 1.3 on the port that clients use. Validators reach each other on another port, which the engine encrypts.
 
 mod authority;
+mod clients;
 mod files;
 mod reload;
 mod session;
 
 pub(super) use authority::enable_tls;
+pub use clients::Clients;
 pub use files::Files;
 pub(crate) use session::Session;
 
@@ -13,10 +15,11 @@ use rustls::{ServerConfig, server::NoServerSessionStorage};
 use std::{path::Path, sync::Arc};
 use tokio::runtime::Handle;
 use troth_client::{HTTP_PROTOCOL, tls_provider};
+use troth_model::Network;
 
 use reload::CurrentCertificate;
 
-use crate::Error;
+use crate::{Error, folder::NETWORK};
 
 /// Says whether clients must use TLS, and with which certificate.
 #[derive(Clone)]
@@ -27,11 +30,11 @@ pub enum Acceptor {
 
 impl Acceptor {
     /// Loads the certificate, if `files` names one, and reloads it whenever it changes for as long as `runtime` runs.
-    pub fn start(dir: &Path, files: Option<&Files>, runtime: &Handle) -> Result<Self, Error> {
+    pub fn start(dir: &Path, files: Option<&Files>, clients: Clients, runtime: &Handle) -> Result<Self, Error> {
         let Some(files) = files else {
             return Ok(Self::Plain);
         };
-        let certificate = CurrentCertificate::watch(files.relative_to(dir), runtime)?;
+        let certificate = CurrentCertificate::watch(files.relative_to(dir), clients, runtime)?;
         let mut config = ServerConfig::builder_with_provider(tls_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
@@ -50,12 +53,14 @@ impl Acceptor {
         earlier: &mut Option<Self>,
         dir: &Path,
         files: Option<&Files>,
+        (network, url): (&Network, Option<String>),
         runtime: &Handle,
     ) -> Result<Self, Error> {
         if let Some(Self::Tls(_, certificate)) = earlier {
             certificate.watch_on(runtime);
         }
-        let acceptor = earlier.take().map_or_else(|| Self::start(dir, files, runtime), Ok)?;
+        let clients = Clients { roots: network.tls_roots.clone(), network_file: dir.join(NETWORK), url };
+        let acceptor = earlier.take().map_or_else(|| Self::start(dir, files, clients, runtime), Ok)?;
         Ok(earlier.insert(acceptor).clone())
     }
 

@@ -39,6 +39,16 @@ use tokio::time::timeout;
 use tower_service::Service;
 use troth_model::{Reply, SignedTransaction};
 
+/// The public certificate authorities, and `extra_roots`.
+pub fn tls_roots(extra_roots: &[String]) -> Result<RootCertStore, SetupError> {
+    let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
+    for (index, pem) in extra_roots.iter().enumerate() {
+        let root = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+        root.and_then(|root| roots.add(root).ok()).ok_or(SetupError::TlsRoot(index))?;
+    }
+    Ok(roots)
+}
+
 /// Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct HttpClient {
@@ -50,15 +60,10 @@ pub struct HttpClient {
 impl HttpClient {
     /// Trusts the public certificate authorities, and also `extra_roots`, each of which is one certificate in PEM.
     pub fn new(extra_roots: &[String]) -> Result<Self, SetupError> {
-        let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
-        for (index, pem) in extra_roots.iter().enumerate() {
-            let root = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
-            root.and_then(|root| roots.add(root).ok()).ok_or(SetupError::TlsRoot(index))?;
-        }
         let mut tls = ClientConfig::builder_with_provider(tls_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_root_certificates(roots)
+            .with_root_certificates(tls_roots(extra_roots)?)
             .with_no_client_auth();
         // Resumption saves no round trip in TLS 1.3, and a ticket would let a server link a client's connections.
         tls.resumption = Resumption::disabled();

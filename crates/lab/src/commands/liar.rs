@@ -46,7 +46,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     troth_server::make_room_for_sockets()?;
     let runtime = Runtime::new()?;
     let tls = args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Files { certificate, key });
-    let acceptor = Acceptor::start(Path::new(""), tls.as_ref(), runtime.handle())?;
+    let acceptor = Acceptor::start(Path::new(""), tls.as_ref(), Default::default(), runtime.handle())?;
     let from = Instant::now() + Duration::from_secs(args.from.into()).saturating_sub(UNIX_EPOCH.elapsed()?);
     let _context = runtime.enter();
     let liar = Liar::in_front_of(&network, args.role, from, args.listen, acceptor)?;

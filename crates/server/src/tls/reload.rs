@@ -14,19 +14,22 @@ use std::{
 use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
 use troth_client::ServerStatus;
 
-use super::files::{Certificate, Files};
+use super::{
+    Clients,
+    files::{Certificate, Files},
+};
 use crate::{Error, folder::bad_file};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
 #[derive(Debug)]
-pub struct CurrentCertificate(ArcSwap<Certificate>, Files);
+pub struct CurrentCertificate(ArcSwap<Certificate>, Files, Clients);
 
 impl CurrentCertificate {
     /// An expired certificate is no reason not to start, because a validator is still needed for its votes.
-    pub fn watch(files: Files, runtime: &Handle) -> Result<Arc<Self>, Error> {
-        let current = Arc::new(Self(ArcSwap::from_pointee(files.load()?), files));
+    pub fn watch(files: Files, clients: Clients, runtime: &Handle) -> Result<Arc<Self>, Error> {
+        let current = Arc::new(Self(ArcSwap::from_pointee(files.load()?), files, clients));
         current.watch_on(runtime);
         Ok(current)
     }
@@ -74,6 +77,9 @@ impl CurrentCertificate {
         if !loaded.validity.contains(&SystemTime::now()) {
             return Err(bad_file(&files.certificate)("it has expired, or is not valid yet"));
         }
+        let advice = "If they do trust it, add its authority to `tls_roots` in this folder's network.json, or restart";
+        let refused = |why| bad_file(&files.certificate)(format!("clients would refuse it: {why}. {advice}"));
+        self.2.check_renewal(&self.0.load(), &loaded).map_err(refused)?;
         self.0.store(loaded.into());
         tracing::info!(days_left = self.days_left(), "loaded a new TLS certificate");
         Ok(())

@@ -4,4 +4,3 @@
 mod founding;
 mod recovery;
 mod sql;
-mod tls;

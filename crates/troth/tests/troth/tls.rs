@@ -89,6 +89,27 @@ fn a_server_that_lost_its_data_and_a_new_mirror_sync_state_over_tls() {
     }
 }
 
+fn add_root(site: &Site, folder: &str, pair: &Pair) {
+    let mut network = site.network();
+    network.tls_roots.push(pair.certificate.clone());
+    site.write(&format!("net/{folder}/network.json"), serde_json::to_vec(&network).unwrap());
+}
+
+#[test]
+fn a_certificate_for_another_host_does_not_replace_a_good_one() {
+    let site = site_with_tls(&["--servers", "1", "--mirrors", "1"]);
+    let other = Pair::new("www.example", &PKCS_ECDSA_P256_SHA256, SystemTime::now() + HOUR);
+    for (server, folder) in ["server-0", "mirror-1"].into_iter().enumerate() {
+        let (runtime, root) = (Runtime::new().unwrap(), &site.network().tls_roots[0]);
+        let is_served = || runtime.block_on(client(&site, server, root).status(0)).is_ok();
+        until("the old certificate is served", is_served);
+        add_root(&site, folder, &other);
+        other.install(&site, folder);
+        until_logged(&site, folder, "not valid for name");
+        until("the old certificate is still served", is_served);
+    }
+}
+
 #[test]
 fn a_renewed_certificate_is_served_without_a_restart_and_open_connections_stay() {
     let site = site_with_tls(&["--servers", "1", "--mirrors", "1"]);
@@ -100,6 +121,9 @@ fn a_renewed_certificate_is_served_without_a_restart_and_open_connections_stay()
         let is_served = |client: &Servers| runtime.block_on(client.status(0)).is_ok();
         until("the old certificate is served", || is_served(&connected));
         renewed.install(&site, folder);
+        until_logged(&site, folder, "clients would refuse it");
+        assert!(is_served(&client(&site, server, old_root)));
+        add_root(&site, folder, &renewed);
         until_logged(&site, folder, "loaded a new TLS certificate");
         assert!(is_served(&connected), "its connection was opened before the renewal");
         assert!(!is_served(&client(&site, server, old_root)));
@@ -126,6 +150,7 @@ fn a_bad_pair_is_logged_and_the_old_certificate_stays_until_a_good_one_comes() {
         assert_eq!(site.rows("SELECT name FROM funds"), json!([["Wells"]]));
     }
 
+    add_root(&site, "server-0", &good);
     good.install(&site, "server-0");
     let warning = "the TLS certificate expires within 3 days";
     until_logged(&site, "server-0", warning);
@@ -202,7 +227,9 @@ fn a_client_says_what_is_wrong_with_a_certificate_and_calls_nobody_a_liar() {
     let elsewhere = Pair::new("elsewhere.example", &PKCS_ECDSA_P256_SHA256, SystemTime::now() + HOUR);
     expect_fault(&client(&site, 0, &elsewhere.certificate), "neither a public authority nor one in");
 
+    site.kill([0]);
     elsewhere.install(&site, "server-0");
+    site.serve(0);
     expect_fault(&client(&site, 0, &elsewhere.certificate), "its certificate is for another host name");
 
     let expired = Pair::expired();
@@ -221,7 +248,9 @@ fn a_client_says_what_is_wrong_with_a_certificate_and_calls_nobody_a_liar() {
 #[test]
 fn a_client_passes_over_servers_whose_handshakes_fail_or_never_end() {
     let site = site_with_tls(&["--servers", "1", "--mirrors", "1"]);
-    Pair::valid_for(HOUR).install(&site, "mirror-1");
+    let unknown = Pair::valid_for(HOUR);
+    add_root(&site, "mirror-1", &unknown);
+    unknown.install(&site, "mirror-1");
     until_logged(&site, "mirror-1", "loaded a new TLS certificate");
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut network = site.network();

@@ -18,7 +18,7 @@ async fn connection(record_bytes: Option<usize>) -> ((TcpStream, TlsConnector), 
     fs::write(dir.path().join("certificate"), certificate.pem()).unwrap();
     fs::write(dir.path().join("key"), key.serialize_pem()).unwrap();
     let files = Files { certificate: "certificate".into(), key: "key".into() };
-    let acceptor = Acceptor::start(dir.path(), Some(&files), &Handle::current()).unwrap();
+    let acceptor = Acceptor::start(dir.path(), Some(&files), Default::default(), &Handle::current()).unwrap();
 
     let mut roots = RootCertStore::empty();
     roots.add(certificate.der().clone()).unwrap();
