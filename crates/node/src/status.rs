@@ -28,6 +28,7 @@ pub struct Status {
     is_yet_to_vote: AtomicBool,
     restore: ArcSwapOption<Restore>,
     is_stuck: AtomicBool,
+    is_outdated: AtomicBool,
     far_behind: ArcSwapOption<Position>,
     clock_error_ms: ArcSwapOption<i64>,
     cannot_stamp: AtomicBool,
@@ -146,6 +147,15 @@ impl Status {
 
     pub(crate) fn note_restore(&self, restore: Option<Restore>) {
         self.restore.store(restore.map(Arc::new));
+    }
+
+    /// Whether the validators' clocks fail to show that this mirror's newest header is recent.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated.load(Ordering::Relaxed)
+    }
+
+    pub fn note_outdated(&self, is_outdated: bool) {
+        self.is_outdated.store(is_outdated, Ordering::Relaxed);
     }
 
     pub fn note_stuck(&self, is_stuck: bool) {

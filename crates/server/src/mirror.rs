@@ -181,6 +181,7 @@ impl Following<'_> {
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
         phones.spawn(lag::watch(upstreams.clone(), service.clone()));
+        phones.spawn(lag::watch_age(service.clone()));
         let sockets_max = memory::write_sockets_max(roster.trust().committee().0.len());
         phones.spawn(writes::relay(upstreams.clone(), service.clone(), mempool, news, sockets_max));
         phones.spawn(roster.clone().keep_up_with(service.clone()));

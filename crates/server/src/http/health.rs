@@ -52,6 +52,7 @@ pub(super) fn readiness(Service { states, status, .. }: &Service) -> Result<(), 
         (status.clock_error_ms().is_some(), "its clock is wrong"),
         (states.is_behind(), "it is over a second behind the chain"),
         (newest.published.elapsed() > STALL_MAX, "it has had no new header for over five seconds"),
+        (status.is_outdated(), "its upstreams do not show that its newest header is recent"),
         (status.is_sitting_out(), "it does not vote yet"),
         (status.cannot_stamp(), "it does not sign the time yet"),
     ];

@@ -1,13 +1,13 @@
 //! Finds out how far a mirror is behind.
 //!
 //! The certificate that comes with a run of blocks does not show that. The run may have taken long to arrive, or a liar may
-//! have kept it back.
+//! have kept it back. If all its upstreams are behind, only the validators' signed time shows that.
 
 use futures::future::join_all;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use troth_client::{Call, Question};
-use troth_model::{Catalogue, Header, Height, Query, Reply, Request};
+use troth_model::{Catalogue, Header, Height, Nonce, Query, Reply, Request};
 
 use super::Upstreams;
 use troth_node::Service;
@@ -15,6 +15,27 @@ use troth_node::Service;
 const ASK_EVERY: Duration = Duration::from_secs(5);
 /// The proof of one header, a signature for each of several hundred validators, and a newer catalogue.
 const REPLY_BYTES_MAX: usize = (64 << 10) + Catalogue::BYTES_MAX;
+
+/// Clients refuse an older header, unless they are told otherwise.
+const AGE_MAX: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_secs(1);
+/// A mirror that gets no time reading so often in a row can answer no query about the present.
+const FAILURES_MAX: u32 = 3;
+
+/// Notes whether the mirror's newest header is too old for clients, by the validators' clocks.
+pub async fn watch_age(service: Service) {
+    let mut failures = 0;
+    loop {
+        service.states.reached(Height(0)).await;
+        sleep(if failures == 0 { ASK_EVERY } else { RETRY }).await;
+        let reading = timeout(AGE_MAX, service.readings.read_time(Nonce(rand::random()))).await;
+        // One of the stamps is honest, so liars cannot make the earliest too late.
+        let now = reading.ok().and_then(|reading| reading.ok()?.stamps.iter().map(|stamp| stamp.time).min());
+        let age = now.zip(service.states.newest().ok()).map(|(now, newest)| now.since(newest.header.time));
+        failures = if age.is_some_and(|age| age <= AGE_MAX) { 0 } else { FAILURES_MAX.min(failures + 1) };
+        service.status.note_outdated(failures == FAILURES_MAX);
+    }
+}
 
 /// Asks a few upstreams at a time for their newest certificates, in turn. They are one more than may lie.
 pub async fn watch(upstreams: Upstreams, service: Service) {

@@ -424,3 +424,39 @@ fn a_mirror_leaves_alone_what_is_not_its_own() {
         assert_eq!(site.read(&file), "mine\n");
     }
 }
+
+/// Its only upstream hands it one old block each second, and knows of no later certificate.
+#[test]
+fn a_mirror_whose_upstreams_are_all_behind_is_not_ready() {
+    let mut site = Site::openhand(1);
+    wait_for_blocks(&site, 1);
+    let (voter, first) = (url(&site, 0), status(&site, 0)["height"].as_u64().unwrap());
+    let (runs, is_behind) = (Arc::new(Mutex::new(BTreeMap::new())), Arc::new(AtomicBool::new(false)));
+    let (recorded, source, behind) = (runs.clone(), voter.clone(), is_behind.clone());
+    thread::spawn(move || {
+        (first..).map(|from| format!("{BLOCKS}?from={from}")).try_for_each(|target| {
+            let run = Exchange::get(&target).pass_to(&source)?;
+            recorded.lock().unwrap().insert(target, run);
+            Some(())
+        })
+    });
+    let upstream = relay(move |request| {
+        if !behind.load(Relaxed) || request.target.starts_with("/v1/time") {
+            return request.pass_to(&voter);
+        }
+        thread::sleep(Duration::from_secs(1));
+        runs.lock().unwrap().get(request.target.split('&').next()?).cloned()
+    });
+    std::fs::create_dir(site.path("net/mirror-4")).unwrap();
+    site.write("net/mirror-4/settings.toml", "timing.catch_up_timeout_ms = 600000");
+    site.mirror(4, &[upstream]);
+    until("the mirror has caught up", || status(&site, 4)["ready"] == true);
+    is_behind.store(true, Relaxed);
+    until("the mirror is not ready, although blocks come", || {
+        let status = status(&site, 4);
+        let is_short = |time: &str| status[time].as_u64().is_some_and(|ms| ms < 500);
+        status["ready"] == false && is_short("stalled_ms") && is_short("lag_ms")
+    });
+    is_behind.store(false, Relaxed);
+    until("the mirror is ready again", || status(&site, 4)["ready"] == true);
+}
