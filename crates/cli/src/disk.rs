@@ -1,5 +1,7 @@
 //! `troth disk`: what only an operator can know about the disk of a stopped server.
 
+mod read;
+
 use anyhow::Result;
 use std::{
     io::{self, Write},
@@ -53,12 +55,15 @@ enum Command {
         #[arg(long, value_name = "DATA")]
         from: PathBuf,
     },
+    /// Answer a query from one stopped validator's or mirror's data, or from a backup, with no server running
+    Read(read::Args),
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         Command::Restored { dirs } => dirs.iter().try_for_each(|dir| troth_server::declare_restored(dir))?,
         Command::Recover { dirs, liars } => dirs.iter().try_for_each(|dir| troth_server::bound_liars(dir, liars))?,
+        Command::Read(args) => read::run(args)?,
         Command::Rebuild { dirs, from } => dirs.iter().try_for_each(|dir| rebuild(dir, &from))?,
         Command::Vouch { dirs, despite_lost_votes } => {
             dirs.iter().try_for_each(|dir| troth_server::vouch(dir, despite_lost_votes))?;

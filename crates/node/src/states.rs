@@ -33,7 +33,7 @@ pub struct States {
     /// A proof is added before the header that it holds, or any later one, is published.
     pub epochs: Epochs,
     newest: ArcSwapOption<Newest>,
-    /// Until there is a `newest`, the newest certified state, however old. Only validators are served from it.
+    /// Until there is a `newest`, the newest certified state, however old. It serves validators, and callers that ask for it.
     stale: ArcSwapOption<Newest>,
     /// A validator's newest state, which may have no certificate. A mirror keeps none.
     executed: ArcSwapOption<(Header, State)>,
@@ -125,12 +125,12 @@ impl States {
         self.answer_from(&Newest::uncertified(header, state), request)
     }
 
-    /// A chunk of a snapshot, from the newest certified state. Only a validator is served before this server has caught up,
-    /// and then also from the first state, which needs no certificate.
-    pub fn chunk(&self, asked: &ChunkRequest, is_for_validator: bool) -> Result<Vec<u8>, Refusal> {
+    /// A chunk of a snapshot, from the newest certified state. Only a caller that `accepts_stale` is served before this server has
+    /// caught up, and then also from the first state, which needs no certificate.
+    pub fn chunk(&self, asked: &ChunkRequest, accepts_stale: bool) -> Result<Vec<u8>, Refusal> {
         let newest = match self.first.load().as_deref() {
-            Some((first, state)) if is_for_validator => Arc::new(Newest::uncertified(&first.header, state)),
-            _ if is_for_validator => self.certified()?,
+            Some((first, state)) if accepts_stale => Arc::new(Newest::uncertified(&first.header, state)),
+            _ if accepts_stale => self.certified()?,
             _ => self.newest()?,
         };
         let mut reply = Vec::new();

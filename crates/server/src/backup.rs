@@ -15,6 +15,7 @@ mod restore;
 mod take;
 
 pub use read::check;
+pub(crate) use read::proves;
 pub use restore::restore;
 pub use take::{Sources, take};
 

@@ -539,7 +539,8 @@ impl Api {
     async fn prove(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
         let states = self.service.states.clone();
         let pages = request.cheap_pages;
-        let answer = if admission.validator.is_some() { States::answer_validator } else { States::answer };
+        let is_any_age = admission.validator.is_some() || admission.accepts_stale;
+        let answer = if is_any_age { States::answer_validator } else { States::answer };
         let work = move || answer(&states, &request.decode()?);
         match admission.validator {
             Some(validator) => self.state_sync.run(Source::numbered(validator), Class::Query, work).await?,

@@ -29,7 +29,7 @@ use std::{
     thread,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
-use troth_database::{Database, State, StoreError};
+use troth_database::StoreError;
 use troth_model::{Height, Network, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
@@ -37,6 +37,7 @@ use super::{
     address::{Address, servers_here},
     folder::{DATA, LOG, STATE, cannot},
     http, memory,
+    position::saved_replica,
     roles::{self, Operator},
     roster::Roster,
     state_sync::{self, ownership},
@@ -52,7 +53,7 @@ use puller::Puller;
 use spool::Spool;
 use troth_node::{
     Error as NodeError, Limits, Service, Timing, execution::Replica, feed::Feed, history::FinalBlock, mempool::Mempool,
-    server::check_network, service::Inbox, settings::millis, states::proof_cache::ProofCache,
+    service::Inbox, settings::millis, states::proof_cache::ProofCache,
 };
 use upstreams::Upstreams;
 
@@ -166,13 +167,8 @@ impl Following<'_> {
             let Some(fetched) = until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
             fetched?;
         }
-        let (database, saved) = self.open(phones, &service, &upstreams)?;
-        let (trust, header) = (roster.trust(), database.header());
-        let header = header.unwrap_or_else(|| trust.founding().header());
-        if header.state != saved.root() {
-            return Err(Error::Foreign(header.height));
-        }
-        let mut replica = Replica::new(trust.founding(), database.clone(), header, saved)?;
+        let mut replica = self.open(phones, &service, &upstreams)?;
+        let database = replica.database().clone();
         let Some(unreached) = self.replay_own_log(&mut replica, &service, stop.as_mut())? else { return Ok(()) };
         let Some(start) = until_stopped(phones, self.start(&replica, &upstreams), &mut stop) else { return Ok(()) };
         let (header, started) = (replica.header().clone(), start?);
@@ -238,17 +234,17 @@ impl Following<'_> {
     }
 
     /// Opens the saved state, and tells all who need them of the epochs that it has reached.
-    fn open(&self, phones: &Runtime, service: &Service, upstreams: &Upstreams) -> Result<(Database, State), Error> {
+    fn open(&self, phones: &Runtime, service: &Service, upstreams: &Upstreams) -> Result<Replica, Error> {
         let Self { dir, roster, limits, .. } = *self;
         let (trust, epochs) = (roster.trust(), &service.states.epochs);
         phones.block_on(state_sync::wait_until_released(&dir.join(STATE)));
         let store = DiskStore::open(&dir.join(STATE))?.cached_within(limits.memory_bytes);
         let (database, saved) = troth_node::execution::open_database(Arc::new(store), &limits)?;
-        check_network(trust.founding(), &database, &saved)?;
+        let replica = saved_replica(trust.founding(), database, saved, epochs)?;
+        let (database, saved) = (replica.database(), replica.state());
         ownership::label(dir, trust.founding(), &[DATA])?;
-        super::capacity::warn(dir, &database, &saved, &limits)?;
+        super::capacity::warn(dir, database, saved, &limits)?;
         if let Some(header) = database.header() {
-            epochs.recall(trust.founding(), &header, &saved, database.certificate())?;
             // A mirror keeps such proofs, since retired keys may have led it astray. A validator is one of those keys.
             let committee = &trust.committee_of(header.epoch).0;
             let has_seat = self.operator.is_some_and(|operator| committee.contains(&operator.key.public()));
@@ -256,7 +252,7 @@ impl Following<'_> {
                 return Err(Error::NewRole);
             }
         }
-        roster.learn(epochs, &saved);
+        roster.learn(epochs, saved);
         // A validator without a folder for its log fetches a state, which a candidate must not have to do on its admission.
         if self.operator.is_some_and(|operator| roster.last_epoch_of(operator.key.public()).is_none()) {
             ownership::label(dir, trust.founding(), &[LOG])?;
@@ -265,7 +261,7 @@ impl Following<'_> {
         certifier.follow(roster.trust().proofs()).map_err(|why| Error::Failed(why.to_string()))?;
         roster.follow(certifier.trust().proofs());
         epochs.catch_up_with(&certifier.trust());
-        Ok((database, saved))
+        Ok(replica)
     }
 
     /// Returns the blocks of [`OwnLog::replay`], or `None` if the server is to stop.

@@ -9,7 +9,12 @@ use super::{
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{Method, Request, StatusCode, Uri, body::Body, header::AUTHORIZATION, http::response::Parts};
+use hyper::{
+    Method, Request, StatusCode, Uri,
+    body::Body,
+    header::{AUTHORIZATION, CACHE_CONTROL},
+    http::response::Parts,
+};
 use serde::Deserialize;
 use std::{
     fmt, mem,
@@ -37,6 +42,7 @@ pub struct Servers {
     servers: Arc<[Server]>,
     watcher: Watcher,
     credentials: Option<Credentials>,
+    accepts_stale: bool,
 }
 
 /// What whoever watches is told of each call.
@@ -225,7 +231,13 @@ impl Servers {
             .iter()
             .map(|address| Server::new(&address.url, http.apart(&tcp, usize::MAX)))
             .collect::<Result<_, _>>()?;
-        Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: Watcher::default(), credentials: None })
+        Ok(Self {
+            certifier: Certifier::new(network)?.into(),
+            servers,
+            watcher: Watcher::default(),
+            credentials: None,
+            accepts_stale: false,
+        })
     }
 
     /// The same connections, but `watcher` is told of every call that is made through the result.
@@ -239,6 +251,12 @@ impl Servers {
     #[must_use]
     pub fn authorised(&self, credential: impl Fn(usize) -> Option<String> + Send + Sync + 'static) -> Self {
         Self { credentials: Some(Credentials(Arc::new(credential))), ..self.clone() }
+    }
+
+    /// The same connections, but a server that has not caught up since its start answers from its newest certified state.
+    #[must_use]
+    pub fn accepting_stale(&self) -> Self {
+        Self { accepts_stale: true, ..self.clone() }
     }
 
     /// The same, but with connections of its own, of which it keeps at most `idle_max` to each server while they are idle.
@@ -312,6 +330,9 @@ impl Servers {
         let credentials = self.credentials.as_ref().filter(|_| url == listed);
         if let Some(credential) = credentials.and_then(|credentials| credentials.0(call.server)) {
             request = request.header(AUTHORIZATION, credential);
+        }
+        if self.accepts_stale {
+            request = request.header(CACHE_CONTROL, "max-stale");
         }
         request.body(call.body.into())
     }

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use std::{collections::VecDeque, io::ErrorKind, path::Path, sync::Arc};
 use troth_database::{Chunk, Database, IndexRange, MemoryBudget, State};
-use troth_model::Network;
+use troth_model::{Header, Network};
 use troth_trie::DiskStore;
 
 use super::{
@@ -31,6 +31,12 @@ pub fn check(dir: &Path, network: &Network, report: Report) -> Result<Contents, 
     backup.read(IndexRange::all_to_copy(backup.state.catalogue()), report, |_| Ok(()))?;
     folder::check_network(dir, network)?;
     backup.contents()
+}
+
+/// Whether `dir` is a backup whose proof holds for `header`.
+pub fn proves(dir: &Path, network: &Network, header: &Header) -> bool {
+    Proof::path(dir, header.height).exists()
+        && Backup::open(dir, network).is_ok_and(|backup| backup.anchor.header == *header)
 }
 
 impl Backup {

@@ -72,6 +72,7 @@ pub async fn take(
     checked: Report<'_>,
 ) -> Result<(Contents, u64), Error> {
     let servers = Servers::new(&Network { servers, ..network.clone() })?;
+    let servers = if allows_stale { servers.accepting_stale() } else { servers };
     let taking = Taking { dir, network, servers, allows_stale, report: copied, progress: Progress::default() };
     let _claim = folder::claim(dir)?;
     let old = taking.earlier_backup()?;

@@ -42,7 +42,11 @@ pub async fn chunk(
     // Both pools give way to queries and to consensus.
     let Some(validator) = admission.validator else {
         api.refuse_if_behind(None)?;
-        return Ok(api.worker_pools.run_costly(&admission.caller, move || states.chunk(&request, false)).await?);
+        let accepts_stale = admission.accepts_stale;
+        return Ok(api
+            .worker_pools
+            .run_costly(&admission.caller, move || states.chunk(&request, accepts_stale))
+            .await?);
     };
     let work = move || {
         let began = Instant::now();

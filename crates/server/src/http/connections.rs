@@ -256,7 +256,9 @@ impl Connection {
         if validator.is_some() || head.target.path() != "/v1/submit" {
             caller.set_exempt(validator.is_some());
         }
-        Admission { validator, caller: caller.clone(), slot: slot.clone(), early_reading }
+        // A cache may give the reply to a GET of a query to other clients.
+        let accepts_stale = head.accepts_stale && (head.method == Method::POST || head.target.path() == "/v1/anchor");
+        Admission { validator, accepts_stale, caller: caller.clone(), slot: slot.clone(), early_reading }
     }
 
     async fn receive_body(&self, stream: &mut Stream, head: &Head) -> io::Result<Bytes> {

@@ -153,7 +153,7 @@ pub async fn anchor(
     State(api): State<Arc<Api>>,
     admission: Extension<Admission>,
 ) -> Result<impl IntoResponse, Refused> {
-    let anchor = if admission.validator.is_some() {
+    let anchor = if admission.validator.is_some() || admission.accepts_stale {
         api.service.states.anchor_for_validator()
     } else {
         api.service.states.anchor()

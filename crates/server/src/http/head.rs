@@ -21,6 +21,7 @@ pub struct Head {
     pub framing: Framing,
     pub persistence: Persistence,
     pub expects_continue: bool,
+    pub accepts_stale: bool,
     /// How long the head was.
     pub bytes: usize,
 }
@@ -96,6 +97,7 @@ impl Head {
             framing,
             persistence,
             expects_continue: !is_http_1_0 && has_token("expect", "100-continue"),
+            accepts_stale: has_token("cache-control", "max-stale"),
             bytes,
         })
     }

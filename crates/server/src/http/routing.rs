@@ -36,6 +36,8 @@ pub struct Request {
 pub struct Admission {
     /// The validator that sent the request, if one did.
     pub validator: Option<usize>,
+    /// Whether a certified state of any age will do, from a server that has not caught up since its start.
+    pub accepts_stale: bool,
     pub caller: Arc<Caller>,
     pub slot: Arc<Slot>,
     /// Only a connection's first request can have one.

@@ -58,6 +58,7 @@ fn admission() -> Extension<Admission> {
     let turns = Scheduler::start(&tokio::runtime::Handle::current());
     Extension(Admission {
         validator: None,
+        accepts_stale: false,
         caller: Caller::new(&turns, Source::numbered(0)),
         slot: table().admit(),
         early_reading: None,

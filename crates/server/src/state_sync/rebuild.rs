@@ -1,40 +1,33 @@
 //! Rebuilds a server's data from a backup that no server can start from, because its state and its log do not meet.
 //!
 //! The engine begins only at a block that it holds, with its finalization. So this finds the last such block that the backup's
-//! state can reach: forwards by [replaying](BlockLog::replay) the log, or else backwards, since a state holds every past
+//! state can reach: forwards by [replaying](Position::of_copy) the log, or else backwards, since a state holds every past
 //! one. The result is what a state sync to that height would leave, with that one block in a new log.
 //!
 //! It keeps no certificate and no later block, since those may be of heights that a second history will fill anew. The
 //! server counts as restored, until its operator says more.
 
 use std::{fs, path::Path, sync::Arc};
-use troth_database::{Database, ProveError, StateBuilder, StoreError};
+use troth_database::{ProveError, StateBuilder, StoreError};
 use troth_model::{
-    Catalogue, Condition, Founding, Header, HeaderId, Height, Moment, Network, Order, Query, Reply, Request, Rows,
-    Scan, TableId, Versions, row, wire::Reader,
+    Catalogue, Condition, Header, Height, Moment, Network, Order, Query, Reply, Request, Rows, Scan, TableId, Versions,
+    row,
 };
 use troth_trie::DiskStore;
 use troth_verify::{Piece, TrustAnchor};
 
 use super::{exists, past_catalogue::PastCatalogue, remove, sync, volumes};
 use crate::{
-    Error,
-    block_log::{self, Archives, BlockLog},
-    fit_to_memory,
+    Error, block_log, fit_to_memory,
     folder::{DATA, EXECUTED, LOG, REBUILDING, STATE, cannot},
-    genesis::{copy_tree, sync_tree},
+    genesis::sync_tree,
+    position::Position,
     roster::Roster,
     settings::Folder,
     state_sync::ownership,
     vote_record::{self, Claim},
 };
-use troth_node::{
-    Anchor, Epoch, Epochs, Error as NodeError, Limits,
-    block::Block,
-    consensus::{ConsensusContext, LogLayout},
-    execution::Replica,
-    server::check_network,
-};
+use troth_node::{Anchor, Epoch, Epochs, Error as NodeError, Limits, consensus::ConsensusContext, execution::Replica};
 
 /// The server's place in an epoch.
 type SeatIn<'a> = &'a dyn Fn(&Epoch) -> Result<ConsensusContext, NodeError>;
@@ -103,44 +96,21 @@ fn rebuild(
     seat_in: SeatIn,
     limits: &Limits,
 ) -> Result<(Header, Rebuilt), Error> {
-    // Opening a state or a log can change it, so both are copied.
-    let (old_state, old_log) = (work.join("old-state"), work.join("old-log"));
-    fs::create_dir_all(&old_state).map_err(cannot("create", &old_state))?;
-    fs::copy(backup.join("state").join(DiskStore::FILE_NAME), old_state.join(DiskStore::FILE_NAME))
-        .map_err(cannot("copy the state in", backup))?;
-    let (database, state) = Database::open(Arc::new(DiskStore::open(&old_state)?), limits.memory_budget())?;
-    check_network(founding, &database, &state)?;
-    let (header, backup_height) = (database.header().unwrap_or_else(|| founding.header()), state.height());
-    if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
-        return Err(Error::Foreign(backup_height));
-    }
-    let (epochs, mut has_earlier_log) = (Epochs::default(), false);
-    epochs.recall(founding, &header, &state, database.certificate())?;
-    for folder in fs::read_dir(backup.join("log")).map_err(cannot("read the log in", backup))? {
-        let folder = folder.map_err(cannot("read the log in", backup))?;
-        match LogLayout::folder_for(0, &folder.file_name().to_string_lossy()) {
-            Some((epoch, name)) if epoch >= epochs.newest_number() => {
-                copy_tree(&folder.path(), &old_log.join(name), true).map_err(cannot("copy", &folder.path()))?;
-            }
-            earlier => has_earlier_log |= earlier.is_some(),
-        }
-    }
-
-    let (log, mut replica) =
-        (BlockLog::find(&old_log, limits)?, Replica::new(founding, database.clone(), header, state)?);
-    log.replay(&mut replica, founding, &epochs, |_| true)?;
+    let mut position = Position::of_copy(backup, work, founding, limits)?;
+    position.failure.take().map_or(Ok(()), Err)?;
+    let is_proven = position.is_saved_state_proven(founding)?;
+    let Position {
+        replica,
+        epochs,
+        saved_height: backup_height,
+        anchor: last,
+        has_unread_blocks,
+        has_earlier_log,
+        state_copy,
+        ..
+    } = position;
     let epoch = epochs.newest(founding);
     let (seat, base) = (seat_in(&epoch)?, epoch.base());
-    let mut has_unread_blocks = log.epochs().last() > Some(&epoch.number());
-    let last = log.read(epoch.chain()?, async |log| {
-        // The blocks after the last of an epoch are void.
-        let reached = replica.header();
-        has_unread_blocks |= !epoch.is_ended_by(reached) && log.heights().next() > Some(reached.height);
-        last_anchor(&log, &replica, &epoch).await
-    })?;
-    // The backup's header has a root over all earlier ones, and a later header follows from it by execution.
-    let certified = certified_height(&replica, backup_height, database.certificate(), &epochs, founding)?;
-    let is_proven = certified.max(base.height) >= backup_height;
     // An epoch's engine needs no block to begin at its base. That is later than any block of a log that ends before the epoch.
     let (anchor, block) = match last {
         Some((anchor, block)) => (anchor, Some(block)),
@@ -165,8 +135,8 @@ fn rebuild(
         let table = scan.table;
         read_pages(&replica, height, scan, |page| restore(&mut genesis, table, page))?;
     }
-    drop((replica, database));
-    remove(&old_state)?;
+    drop(replica);
+    remove(&state_copy)?;
     // Without the certificate of an epoch's last header, the server would not know that the next has begun.
     let certificate =
         epoch.proof().filter(|proof| proof.header == anchor.header).map_or(&[][..], |proof| &proof.certificate);
@@ -176,47 +146,6 @@ fn rebuild(
         block_log::begin(&new_log, &seat.log_layout(), &block)?;
     }
     Ok((anchor.header.clone(), Rebuilt { header: anchor.header, backup_height, is_proven, has_unread_blocks }))
-}
-
-/// The highest block of `epoch` that is in the history of `replica`, and has a finalization.
-async fn last_anchor(log: &Archives, replica: &Replica, epoch: &Epoch) -> Result<Option<(Anchor, Block)>, Error> {
-    let saved = replica.database().anchor();
-    for height in log.heights().filter(|&height| epoch.base().height < height && height <= replica.header().height) {
-        let saved = saved.clone().filter(|(header, _)| header.height == height).map(|(_, finalization)| finalization);
-        let (Some(header), Some(finalization), Some(block)) =
-            (replica.header_at(height)?, log.finalization(height).await.or(saved), log.block(height).await)
-        else {
-            continue;
-        };
-        let anchor = Anchor { header, finalization };
-        if block.head().hash() == anchor.header.block && anchor.is_final(epoch) {
-            return Ok(Some((anchor, block)));
-        }
-    }
-    Ok(None)
-}
-
-/// The height of the backup's `certificate`, if that has been reached, and otherwise 0. It fails if that is of another header,
-/// unless it is plainly of another history.
-fn certified_height(
-    replica: &Replica,
-    backup_height: Height,
-    certificate: &[u8],
-    epochs: &Epochs,
-    founding: &Founding,
-) -> Result<Height, Error> {
-    let Ok(id) = Reader(certificate).get::<HeaderId>("certificate") else { return Ok(Height(0)) };
-    let is_genuine = epochs
-        .get(founding, id.epoch)
-        .is_some_and(|epoch| epoch.validators().check_certificate(&id, certificate).is_ok());
-    match replica.header_at(id.height)? {
-        Some(own) if own.id() == id && is_genuine => Ok(id.height),
-        // A server that replays saves its state with the newest certificate, which after a fork is of the other history.
-        // A header takes its date from its block, so neither a wrong state nor a wrong execution can change that.
-        Some(own) if is_genuine && id.height > backup_height && own.time != id.time => Ok(Height(0)),
-        Some(_) => Err(Error::Foreign(id.height)),
-        None => Ok(Height(0)),
-    }
 }
 
 fn catalogue_at(
