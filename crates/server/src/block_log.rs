@@ -1,7 +1,8 @@
 //! Reads and executes the final blocks of a log that no engine has open.
 //!
 //! A folder stands where its state and its whole log lead. The saved state is some blocks behind the log, and each epoch has a
-//! log of its own. Whatever needs that position without voting, as following and rebuilding do, finds it by [`BlockLog::replay`].
+//! log of its own. [`BlockLog::replay`] finds that [position](crate::position), and [`BlockLog::compare`] says whether another
+//! state covers it.
 
 use commonware_runtime::{Runner, tokio as engine};
 use std::{
@@ -24,6 +25,20 @@ use troth_node::{
 use crate::{Error, diagnosis, folder::cannot};
 
 pub type Archives = troth_node::consensus::Archives<engine::Context>;
+
+/// A comparison reads each block, so a longer log is not compared. Far fewer are ever unsaved.
+const COMPARED_BLOCKS_MAX: usize = 4096;
+
+/// How a log stands to a history.
+#[derive(PartialEq)]
+pub enum Comparison {
+    /// The history has each of the blocks that were compared, and the log's newest is at this height.
+    Contained(Height),
+    /// The history has another block in the place of this one.
+    Forked(FinalBlock),
+    /// The log cannot be read, is too long, or goes beyond the history.
+    Unknown,
+}
 
 /// Its methods must not be called from an async task.
 pub struct BlockLog<'a> {
@@ -72,10 +87,28 @@ impl<'a> BlockLog<'a> {
     pub fn newest_block(&self, chain: Chain, heights: RangeInclusive<Height>) -> Result<Option<FinalBlock>, Error> {
         self.read(chain, async |log| {
             let Some(height) = log.heights().find(|height| heights.contains(height)) else { return Ok(None) };
-            let unreadable = || NodeError::DamagedLog(format!("block {height} cannot be read"));
-            let block = log.block(height).await.ok_or_else(unreadable)?;
-            Ok(Some(FinalBlock { height, hash: block.head().hash(), time: block.head().time }))
+            final_block(&log, height).await.map(Some)
         })
+    }
+
+    /// Compares its blocks above `floor` with the history that ends in `replica`, whose proofs `epochs` has.
+    pub fn compare(&self, floor: Height, replica: &Replica, founding: &Founding, epochs: &Epochs) -> Comparison {
+        let (mut newest, mut is_unknown) = (Height(0), false);
+        for &number in self.epochs.iter().rev() {
+            let Some(epoch) = epochs.get(founding, number) else {
+                is_unknown = true;
+                continue;
+            };
+            let end = epochs.proof_ending(number).map_or(Height(u64::MAX), |proof| proof.header.height);
+            let compare =
+                async |log| compare_epoch(&log, floor, epoch.base().height.next()..=end, replica).await.map(Some);
+            match epoch.chain().map_err(Error::from).and_then(|chain| self.read(chain, compare)) {
+                Ok(Some(Comparison::Contained(height))) => newest = newest.max(height),
+                Ok(Some(fork @ Comparison::Forked(_))) => return fork,
+                _ => is_unknown = true,
+            }
+        }
+        if is_unknown { Comparison::Unknown } else { Comparison::Contained(newest) }
     }
 
     /// Executes the blocks that follow `replica`, through the ends of epochs, up to the first gap or until `goes_on` refuses one.
@@ -110,6 +143,37 @@ impl<'a> BlockLog<'a> {
 /// Makes a log in `folder` that holds only `block`.
 pub fn begin(folder: &Path, layout: &LogLayout, block: &Block) -> Result<(), Error> {
     with_archives(folder, layout, async |log| Ok(log.add(block).await?))
+}
+
+async fn final_block(log: &Archives, height: Height) -> Result<FinalBlock, Error> {
+    let block =
+        log.block(height).await.ok_or_else(|| NodeError::DamagedLog(format!("block {height} cannot be read")))?;
+    Ok(FinalBlock { height, hash: block.head().hash(), time: block.head().time })
+}
+
+/// `epoch` has the heights of the log's epoch in that history. Its newest block is compared even if that is not above `floor`.
+///
+/// The newest alone would not do, since a server that stopped at a fork may first have stored blocks of the other history.
+async fn compare_epoch(
+    log: &Archives,
+    floor: Height,
+    epoch: RangeInclusive<Height>,
+    replica: &Replica,
+) -> Result<Comparison, Error> {
+    let mut heights = log.heights().filter(|height| epoch.contains(height)).peekable();
+    let (newest, reached) = (heights.peek().copied().unwrap_or_default(), replica.header().height);
+    for (count, height) in heights.take_while(|&height| height > floor || height == newest).enumerate() {
+        let own = final_block(log, height).await?;
+        let Some(nearest) = replica.header_at(height.min(reached))? else { return Ok(Comparison::Unknown) };
+        if own.conflicts_with(&nearest) {
+            return Ok(Comparison::Forked(own));
+        } else if height > reached || count == COMPARED_BLOCKS_MAX {
+            return Ok(Comparison::Unknown);
+        }
+    }
+    // The blocks after the last of an epoch are void. But without that block, they may be of a history whose epoch was longer.
+    let has_stray_blocks = log.heights().next() > Some(*epoch.end()) && newest.max(floor) < *epoch.end();
+    Ok(if has_stray_blocks { Comparison::Unknown } else { Comparison::Contained(newest) })
 }
 
 /// The chain of the block that `replica` is to execute next.

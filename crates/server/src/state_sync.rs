@@ -137,14 +137,14 @@ pub async fn fetch(
         };
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
-            let history = OwnHistory::new(dir, &OwnState { is_unreadable: now.is_unreadable, ..own }, attempts)?;
+            let mut history = OwnHistory::new(dir, &OwnState { is_unreadable: now.is_unreadable, ..own }, attempts)?;
             attempts.has_joined_other_history |= match history.check_built(&work, limits).await {
                 Err(fork @ Error::Node(NodeError::Fork { .. })) => return discard_work(dir).and(Err(fork)),
                 checked => checked?,
             };
             // The engine would deliver that log's blocks after the new state.
             if let Some(founding) = founding.filter(|_| !history.is_covered_by(height))
-                && history::is_log_of_other_history(dir, &work, founding, limits).await?
+                && history.compare_log(dir, &work, founding, limits).await?
             {
                 KeptData::begin(dir)?.keep_log()?;
                 volumes::set_log_aside(dir)?;

@@ -219,11 +219,17 @@ impl Fingerprints {
 /// Names this boot of the machine, and this mounting of the volume of `dir`.
 #[cfg(target_os = "linux")]
 fn cache_identity(dir: &Path) -> Option<(String, u64)> {
-    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-    // Before Linux 6.8 this flag is ignored, and a volume that is mounted again may get its old id.
-    const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
-    let mount = statx(CWD, dir, AtFlags::empty(), StatxFlags::MNT_ID | MNT_ID_UNIQUE).ok()?.stx_mnt_id;
-    Some((fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?, mount))
+    Some((fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?, unique_mount_id(dir, MNT_ID_UNIQUE)?))
+}
+
+#[cfg(target_os = "linux")]
+const MNT_ID_UNIQUE: rustix::fs::StatxFlags = rustix::fs::StatxFlags::from_bits_retain(0x4000);
+
+/// Linux before 6.8 ignores [`MNT_ID_UNIQUE`], and gives an id that the volume may get again when it is next mounted.
+#[cfg(target_os = "linux")]
+fn unique_mount_id(dir: &Path, asked: rustix::fs::StatxFlags) -> Option<u64> {
+    let found = rustix::fs::statx(rustix::fs::CWD, dir, rustix::fs::AtFlags::empty(), asked).ok()?;
+    (found.stx_mask & MNT_ID_UNIQUE.bits() != 0).then_some(found.stx_mnt_id)
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -9,7 +9,12 @@ use troth_model::{Founding, Height};
 use troth_trie::DiskStore;
 
 use super::{Attempts, OwnState, blocking, executed_record::warn_of_lost_history, repair, volumes};
-use crate::{Error, block_log::BlockLog, folder::LOG};
+use crate::{
+    Error,
+    block_log::{BlockLog, Comparison},
+    folder::LOG,
+    position::saved_replica,
+};
 use troth_node::{
     Epochs, Error as NodeError, Limits,
     history::{ExecutedBlocks, FinalBlock},
@@ -118,37 +123,36 @@ impl OwnHistory {
     pub fn has_data(&self) -> bool {
         self.has_data
     }
-}
 
-/// Whether the log in `dir` has a final block of another history than the state that has been built in `work`. A log that cannot be
-/// read shows nothing, and is for the engine to report.
-pub async fn is_log_of_other_history(
-    dir: &Path,
-    work: &Path,
-    founding: &Founding,
-    limits: &Limits,
-) -> Result<bool, Error> {
-    let (log, folder, founding, limits) = (dir.join(LOG), work.join("state"), founding.clone(), *limits);
-    repair::wait_until_released(&folder).await;
-    let compare = move || {
-        let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), limits.memory_budget())?;
-        let (Some(header), epochs) = (database.header(), Epochs::default()) else { return Ok(false) };
-        epochs.recall(&founding, &header, &state, &[])?;
-        let log = BlockLog::find(&log, &limits)?;
-        let Some(epoch) = log.epochs().iter().rev().find_map(|&epoch| epochs.get(&founding, epoch)) else {
-            return Ok(false);
+    /// Reads the log in `dir`, for when the record cannot show that the state in `work` covers it. Returns whether that log is of
+    /// another history. One that cannot be read shows nothing, and is for the engine to report.
+    pub async fn compare_log(
+        &mut self,
+        dir: &Path,
+        work: &Path,
+        founding: &Founding,
+        limits: &Limits,
+    ) -> Result<bool, Error> {
+        let (log, folder, founding, limits) = (dir.join(LOG), work.join("state"), founding.clone(), *limits);
+        let [saved, recorded] = [self.saved, self.recorded].map(|block| block.map_or(Height(0), |it| it.height));
+        repair::wait_until_released(&folder).await;
+        let compare = move || {
+            let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), limits.memory_budget())?;
+            let epochs = Epochs::default();
+            let fetched = saved_replica(&founding, database, state, &epochs)?;
+            Ok(BlockLog::find(&log, &limits)?.compare(saved, &fetched, &founding, &epochs))
         };
-        // The blocks after the last of an epoch are void.
-        let last = epochs.proof_ending(epoch.number()).map_or(Height(u64::MAX), |proof| proof.header.height);
-        let Ok(Some(logged)) = log.newest_block(epoch.chain()?, epoch.base().height.next()..=last) else {
-            return Ok(false);
-        };
-        let nearest = if logged.height < header.height { state.past_header(logged.height)? } else { Some(header) };
-        let is_other = nearest.is_some_and(|nearest| logged.conflicts_with(&nearest));
-        if is_other {
-            warn_of_lost_history(logged);
+        match blocking(compare).await? {
+            Comparison::Forked(block) => {
+                warn_of_lost_history(block);
+                return Ok(true);
+            }
+            // A log that ends before a block which was executed has lost files, and what is left of them may matter.
+            Comparison::Contained(newest) if newest >= saved.max(recorded).max(Height(1)) && volumes::has_log(dir)? => {
+                self.covered_from = Some(newest).filter(|_| !self.is_state_unreadable);
+            }
+            _ => {}
         }
-        Ok(is_other)
-    };
-    blocking(compare).await
+        Ok(false)
+    }
 }

@@ -355,6 +355,38 @@ fn a_state_sync_within_one_history_keeps_nothing() {
     }
 }
 
+/// A new label makes the record incomplete, as a reboot does.
+#[test]
+fn nor_does_one_after_a_power_cut_if_the_log_can_be_read() {
+    let mut site = Site::openhand(4);
+    for harm in ["mkdir snapshot", "rm -r state"] {
+        wait_for_blocks(&site, 8);
+        site.kill([3]);
+        // A power cut also takes the last blocks from the record.
+        shell(&site, &format!("cd net/server-3/data; touch label; mv label network-*; rm ../executed; {harm}"));
+        site.serve_aloud(3);
+        until_ready(&site, 3);
+        assert!(said(&site, 3).contains("installed the snapshot") && !site.path("net/server-3/data/kept-1").exists());
+        pass(&site, &same_rules());
+    }
+}
+
+/// The mirror starts from a state of before the fork, and so asks for heights that the validator's old log has filled.
+#[test]
+fn a_server_that_has_joined_the_second_history_serves_no_block_of_the_first() {
+    let (mut site, _) = with_an_absent_log();
+    shell(&site, "rm -r net/server-3/executed net/server-3/data/state");
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    shell(&site, "mkdir -p net/mirror-4/data; cp -a backup-3/data/state net/mirror-4/data");
+    site.write("net/mirror-4/settings.toml", "timing.catch_up_timeout_ms = 3000");
+    site.mirror(4, &[url(&site, 3)]);
+    until("the mirror is ready", || {
+        assert!(!said(&site, 4).contains("they are not final"), "it was given blocks of the first history");
+        status(&site, 4)["ready"] == true
+    });
+}
+
 /// A server that replays saves its state with the newest certificate that it has heard of.
 #[test]
 fn a_certificate_of_another_history_does_not_stop_a_rebuild_but_one_of_another_state_does() {

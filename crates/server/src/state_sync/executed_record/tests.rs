@@ -75,3 +75,10 @@ fn a_record_that_is_damaged_or_of_another_network_names_no_block() {
         }
     }
 }
+
+/// Without the flag for a unique id, any kernel answers as those before 6.8 do.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_mount_id_that_can_be_reused_does_not_vouch_for_the_cache() {
+    assert_eq!(super::unique_mount_id(&std::env::temp_dir(), rustix::fs::StatxFlags::MNT_ID), None);
+}
