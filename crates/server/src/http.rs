@@ -78,6 +78,7 @@ use worker_pools::{WorkerPool, WorkerPools};
 pub use admission::policy::{IDLE_BYTES, REQUEST_BYTES};
 pub use admission::{listener::Listener, policy::CHEAP_PAGES};
 pub use forwarding::Forwarder;
+pub use peers::serve_gossip_alone;
 pub use threads::{COLD_THREADS, Threads};
 pub use validators::Validators;
 

@@ -75,6 +75,9 @@ struct Known {
     interruptions: BTreeMap<PublicKey, u32>,
     /// How often the wait for other servers has been doubled, because too many were too slow for it.
     doublings: u32,
+    /// The numbers of the validators to which this one has no link.
+    unlinked: Vec<u16>,
+    challenge_key: [u8; 32],
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -170,6 +173,8 @@ impl Roster {
             run: None,
             interruptions: BTreeMap::new(),
             doublings: 0,
+            unlinked: Vec::new(),
+            challenge_key: rand::random(),
         };
         Ok(Self { path: None, known: watch::Sender::new(known), moved_at: Arc::default() })
     }
@@ -359,7 +364,10 @@ impl Roster {
         loop {
             let epoch = states.epochs.newest_number();
             if let Ok(newest) = states.newest() {
-                self.known.send_if_modified(|known| known.note_header(newest.published));
+                self.known.send_if_modified(|known| {
+                    known.unlinked = service.status.missing_links();
+                    known.note_header(newest.published)
+                });
             }
             let executed = states.executed().map(|executed| executed.1.clone());
             if let (Some(_), Ok(certified)) = (&executed, states.certified()) {

@@ -1,16 +1,18 @@
 //! Where validators gossip about each other's addresses and about epochs.
 
 use axum::{Extension, body::Body, extract::State};
-use std::sync::Arc;
+use futures::FutureExt;
+use std::{io, sync::Arc};
 use troth_model::wire;
 
 use super::{
-    Admission, Api, Refused,
+    Admission, Api, BeginReading, ConnectionTable, EarlyReading, Handler, Listener, Refused, Response, Threads,
+    connections,
     openapi::{BINARY, Binary},
     read,
 };
-use crate::roster::Gossip;
-use troth_node::Refusal;
+use crate::{roster::{Gossip, Roster}, sockets, tls::Acceptor};
+use troth_node::{Limits, Refusal};
 
 /// Exchange signed addresses and the proofs of epochs
 ///
@@ -32,4 +34,32 @@ pub async fn peers(
     let (body, roster) = (read(body, Gossip::BYTES_MAX).await?, api.roster.clone());
     let answer = move || Ok::<_, Refusal>(wire::encode(&roster.answer(&Gossip::decode(&body)?)));
     Ok(api.worker_pools.run_costly(&admission.caller, answer).await?)
+}
+
+/// Takes part in gossip at `address`, and refuses all else, until the result is dropped outside any async task.
+///
+/// A validator that has lost its disk may know of no peer that still runs. It must hear from them before it can fetch a state.
+pub fn serve_gossip_alone(
+    address: std::net::SocketAddr,
+    acceptor: Acceptor,
+    roster: Roster,
+    limits: &Limits,
+) -> io::Result<Threads> {
+    let threads = Threads::start(1, 1)?;
+    let desks = threads.handles().desks;
+    let listener = {
+        let _runtime = desks[0].enter();
+        Listener::bind(address)?.with_acceptor(acceptor)
+    };
+    let handler: Handler = Arc::new(move |request| {
+        let reply = match request.target.path() {
+            "/v1/peers" => Gossip::decode(&request.body).map(|theirs| roster.answer(&theirs)).map_err(Refusal::from),
+            _ => Err(Refusal::CatchingUp),
+        };
+        Response::binary(reply.map(|ours| wire::encode(&ours)).map_err(Refused::from)).boxed()
+    });
+    let no_reading: BeginReading = Arc::new(|nonce| EarlyReading::new(nonce, async { Err(Refusal::CatchingUp) }));
+    let table = ConnectionTable::new(limits, sockets::available(), 1, 0);
+    connections::serve(listener, desks, &table, &handler, &no_reading, None);
+    Ok(threads)
 }

@@ -1,7 +1,8 @@
 //! How validators find each other while the chain cannot tell them: push-pull gossip of signed addresses and epochs' proofs.
 //!
 //! Asking is not enough. A validator with an old folder knows neither of a newcomer nor where it is, so the newcomer must call.
-//! Only a server that gets no headers gossips, or takes in what it is told. One whose chain runs answers, and learns from the chain.
+//! Only a server that gets no headers takes in what it is told. One whose chain runs learns from the chain, and calls only the
+//! validators to which it has no link.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{
@@ -22,12 +23,14 @@ use troth_verify::Rejection;
 
 use super::{
     Known, Roster,
-    hints::{Addresses, Hint},
+    hints::{self, Addresses, Hint},
     recent_validators,
 };
 use crate::settings::Settings;
 
 const GOSSIP_EVERY: Duration = Duration::from_secs(1);
+/// A server whose chain runs calls at one in so many of those times.
+const TICKS_WHILE_RUNNING: u32 = 5;
 const EXCHANGE_TIME_MAX: Duration = Duration::from_secs(30);
 /// For a round that somebody waits for.
 const ROUND_TIME_MAX: Duration = Duration::from_secs(3);
@@ -43,13 +46,25 @@ pub struct Gossip {
     epoch: u64,
     /// The encoded proofs that the recipient is known to lack.
     pub(super) proofs: Vec<u8>,
-    /// The sender's own hint, and its signature on `proofs`. A mirror or a command has none.
+    /// The sender's own hint, and its signature on that, `proofs` and `answered`. A mirror or a command has none.
     sender: Option<(Hint, Signature)>,
     others: Vec<Hint>,
+    pub(super) challenge: Challenge,
+    /// The recipient's challenge, if the sender has heard one.
+    answered: Option<Challenge>,
+}
+
+/// Whoever signs this shows its maker that it is running, however far apart their clocks are.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Challenge {
+    /// By its maker's clock.
+    time: Timestamp,
+    /// Nobody else can make this, so no answer can be had ahead of its time.
+    tag: [u8; 32],
 }
 
 impl Gossip {
-    pub const BYTES_MAX: usize = Reply::EPOCHS_BYTES_MAX + (EpochConfig::SERVERS_MAX + 2) * Hint::BYTES_MAX;
+    pub const BYTES_MAX: usize = Reply::EPOCHS_BYTES_MAX + (EpochConfig::SERVERS_MAX + 3) * Hint::BYTES_MAX;
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         wire::decode(bytes, Self::BYTES_MAX, "gossip")
@@ -84,16 +99,21 @@ impl Roster {
             let (mut busy, mut exchanges, mut ticks) =
                 (BTreeSet::new(), FuturesUnordered::new(), interval(GOSSIP_EVERY));
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            let mut tick = 0;
             loop {
                 tokio::select! {
                     Some(url) = exchanges.next() => { busy.remove(&url); continue }
                     _ = ticks.tick() => {}
                 }
-                let Some(Ok(servers)) = is_lost().then(|| self.everyone()) else { continue };
+                tick = (tick + 1) % TICKS_WHILE_RUNNING;
+                let (is_lost, unlinked) = (is_lost(), self.known.borrow().unlinked.clone());
+                let is_due = is_lost || tick == 0 && !unlinked.is_empty();
+                let Some(Ok(servers)) = is_due.then(|| self.everyone()) else { continue };
                 let own = self.known.borrow().own.as_ref().map(|(key, _)| key.public());
                 let own = servers.certifier().listed().committee().0.iter().position(|&key| Some(key) == own);
                 for (server, url) in servers.urls().map(String::from).enumerate() {
-                    if Some(server) != own && busy.insert(url.clone()) {
+                    let is_wanted = is_lost || unlinked.contains(&(server as u16));
+                    if is_wanted && Some(server) != own && busy.insert(url.clone()) {
                         exchanges.push(timeout(EXCHANGE_TIME_MAX, self.exchange(servers.clone(), server)).map(|_| url));
                     }
                 }
@@ -130,28 +150,29 @@ impl Roster {
         }
     }
 
-    /// The first reply says which proofs `server` lacks, and a second call brings them.
+    /// The first reply says which proofs `server` lacks, and a second call brings them. A server whose clock is far
+    /// from this one's believes only the second call.
     async fn bring_up_to_date(&self, servers: &Servers, server: usize) -> Result<(), Fault> {
-        let their_epoch = self.tell(servers, server, u64::MAX).await?;
-        if their_epoch < self.trust().epoch() {
-            self.tell(servers, server, their_epoch).await?;
+        let theirs = self.tell(servers, server, u64::MAX, None).await?;
+        if theirs.epoch < self.trust().epoch() || !hints::is_fresh(theirs.challenge.time, now()) {
+            self.tell(servers, server, theirs.epoch, Some(theirs.challenge)).await?;
         }
         Ok(())
     }
 
-    /// Sends the proofs from `epoch` on, and returns the newest epoch that `server` says it knows.
-    async fn tell(&self, servers: &Servers, server: usize, epoch: u64) -> Result<u64, Fault> {
-        let ours = wire::encode(&self.known.borrow().gossip(epoch, now()));
+    /// Sends the proofs from `epoch` on, and returns the reply.
+    async fn tell(&self, servers: &Servers, server: usize, epoch: u64, answered: Option<Challenge>) -> Result<Gossip, Fault> {
+        let ours = wire::encode(&self.known.borrow().gossip(epoch, answered, now()));
         let call = Call { bytes_max: Gossip::BYTES_MAX, ..Call::new(server, "/v1/peers".into(), ours) };
         let theirs = Gossip::decode(&servers.send(call).await?.body).map_err(Rejection::from)?;
         self.hear(&theirs, now());
-        Ok(theirs.epoch)
+        Ok(theirs)
     }
 
     /// Takes in what a caller says, and returns the reply.
     pub fn answer(&self, theirs: &Gossip) -> Gossip {
         let is_validator = self.hear(theirs, now());
-        let mut ours = self.known.borrow().gossip(theirs.epoch, now());
+        let mut ours = self.known.borrow().gossip(theirs.epoch, Some(theirs.challenge), now());
         if !is_validator {
             // A stranger gets no signature with which it could pass for this server.
             ours.others.splice(..0, ours.sender.take().map(|(hint, _)| hint));
@@ -165,22 +186,27 @@ impl Roster {
     ///
     /// Proofs count only from such a one. They are public, so anyone else could push those of a history that the operators have
     /// given up, and so keep a network from starting again.
-    fn hear(&self, Gossip { proofs: encoded, sender, others, .. }: &Gossip, now: Timestamp) -> bool {
+    fn hear(&self, Gossip { proofs: encoded, sender, others, answered, .. }: &Gossip, now: Timestamp) -> bool {
         let (trust, is_still) = (self.trust(), self.known.borrow().is_still());
         let proofs = if is_still { EpochProof::decode_all(encoded).unwrap_or_default() } else { Vec::new() };
         let followed = (!proofs.is_empty()).then(|| trust.follow(&proofs).ok()).flatten();
         let mut unheard = recent_validators(followed.as_ref().unwrap_or(&trust));
         // Each validator's key is tried once, which bounds the work.
-        let mut is_valid =
-            |hint: &&Hint| unheard.extract_if(.., |key| *key == hint.key).count() > 0 && hint.is_valid(trust.id(), now);
+        let mut is_valid = |hint: &Hint, now| {
+            unheard.extract_if(.., |key| *key == hint.key).count() > 0 && hint.is_valid(trust.id(), now)
+        };
+        let is_answer = answered.is_some_and(|Challenge { time, tag }| {
+            hints::is_fresh(time, now) && self.known.borrow().challenge(time).tag == tag
+        });
         let sender = sender.as_ref().filter(|(hint, signature)| {
-            is_valid(&hint) && hint.key.signed(&vouching(trust.id(), hint, encoded), signature)
+            is_valid(hint, if is_answer { hint.time } else { now })
+                && hint.key.signed(&vouching(trust.id(), hint, encoded, *answered), signature)
         });
         let sender = sender.map(|(hint, _)| hint);
         if is_still {
-            let hints = Vec::from_iter(sender.into_iter().chain(others.iter().filter(is_valid)));
+            let hints = Vec::from_iter(sender.into_iter().chain(others.iter().filter(|hint| is_valid(hint, now))));
             // The addresses come first, so that a newcomer is never seen without one.
-            self.known.send_if_modified(|known| hints.into_iter().filter(|hint| known.take_hint(hint)).count() > 0);
+            self.known.send_if_modified(|known| hints.into_iter().filter(|hint| known.take_hint(hint, now)).count() > 0);
             if sender.is_some() {
                 self.follow(&proofs);
             }
@@ -190,12 +216,12 @@ impl Roster {
 }
 
 impl Known {
-    pub(super) fn gossip(&self, their_epoch: u64, now: Timestamp) -> Gossip {
+    pub(super) fn gossip(&self, their_epoch: u64, answered: Option<Challenge>, now: Timestamp) -> Gossip {
         let lacking = self.trust.proofs().iter().skip_while(|proof| proof.header.epoch < their_epoch);
         let (network, proofs) = (self.trust.id(), Reply::fit_epochs(lacking));
         let sender = self.own.as_ref().map(|(key, own)| {
             let hint = Hint::sign(network, key, own.clone(), now);
-            let signature = key.sign(&vouching(network, &hint, &proofs));
+            let signature = key.sign(&vouching(network, &hint, &proofs, answered));
             (hint, signature)
         });
         Gossip {
@@ -203,19 +229,26 @@ impl Known {
             proofs,
             sender,
             others: self.hints.fresh(now).take(EpochConfig::SERVERS_MAX).cloned().collect(),
+            challenge: self.challenge(now),
+            answered,
         }
     }
 
-    fn take_hint(&mut self, hint: &Hint) -> bool {
+    fn challenge(&self, time: Timestamp) -> Challenge {
+        Challenge { time, tag: blake3::keyed_hash(&self.challenge_key, &time.0.to_le_bytes()).into() }
+    }
+
+    fn take_hint(&mut self, hint: &Hint, now: Timestamp) -> bool {
         let Addresses { url, peer, are_advertised } = &hint.addresses;
         let is_on_chain =
             *are_advertised && self.announced(hint.key).is_some_and(|one| (&one.url, &one.peer) == (url, peer));
+        self.hints.discount_future_time(hint.key, now);
         self.hints.insert(hint.clone(), is_on_chain)
     }
 }
 
-fn vouching(network: Hash, sender: &Hint, proofs: &[u8]) -> Vec<u8> {
-    wire::encode(&(*b"troth gossip ", network, sender, proofs))
+fn vouching(network: Hash, sender: &Hint, proofs: &[u8], answered: Option<Challenge>) -> Vec<u8> {
+    wire::encode(&(*b"troth gossip ", network, sender, proofs, answered))
 }
 
 pub(super) fn now() -> Timestamp {

@@ -24,7 +24,7 @@ pub struct Addresses {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hint {
     pub key: PublicKey,
-    time: Timestamp,
+    pub time: Timestamp,
     pub addresses: Addresses,
     signature: Signature,
 }
@@ -42,14 +42,14 @@ impl Hint {
 
     pub fn is_valid(&self, network: Hash, now: Timestamp) -> bool {
         let Addresses { url, peer, .. } = self.addresses.clone();
-        self.is_fresh(now)
+        is_fresh(self.time, now)
             && Announcement { url, peer_address: peer, rules: 0, takeover: None }.is_sound()
             && self.key.signed(&message(network, self.time, &self.addresses), &self.signature)
     }
+}
 
-    fn is_fresh(&self, now: Timestamp) -> bool {
-        now.since(self.time).max(self.time.since(now)) <= AGE_MAX
-    }
+pub fn is_fresh(time: Timestamp, now: Timestamp) -> bool {
+    now.since(time).max(time.since(now)) <= AGE_MAX
 }
 
 fn message(network: Hash, time: Timestamp, addresses: &Addresses) -> Vec<u8> {
@@ -62,7 +62,7 @@ impl Hints {
     }
 
     pub fn fresh(&self, now: Timestamp) -> impl Iterator<Item = &Hint> {
-        self.0.values().filter(move |hint| hint.is_fresh(now))
+        self.0.values().filter(move |hint| is_fresh(hint.time, now))
     }
 
     /// Takes a valid hint, and says whether an address has changed. One that `is_on_chain` wins over another copy's.
@@ -75,6 +75,13 @@ impl Hints {
         }
         self.0.insert(new.key, new);
         is_moved
+    }
+
+    /// A hint that was signed by a fast clock must not outrank those that come once that clock has been corrected.
+    pub fn discount_future_time(&mut self, key: PublicKey, now: Timestamp) {
+        if let Some(hint) = self.0.get_mut(&key).filter(|hint| hint.time.since(now) > AGE_MAX) {
+            hint.time = Timestamp(0);
+        }
     }
 
     /// Forgets the hints that overrule the chain, and says whether there were any.

@@ -182,3 +182,20 @@ fn the_status_finds_a_validator_that_has_moved_and_counts_no_server_of_another_n
     let shown = status("other.json");
     assert!(shown.code != 0 && shown.stdout.contains("belongs to network"), "{}", shown.stdout);
 }
+
+#[test]
+fn a_founder_that_loses_its_disk_returns_although_the_other_founders_have_left() {
+    let mut site = Site::openhand(2);
+    let leaver = site.run(&["key", "show", "net/server-1/key"]).stdout;
+    let newcomers = [10, 11, 12].map(|server| format!("ADD SERVER '{}'", crate::following::join(&mut site, server)));
+    crate::following::enact_when_ready(&site, &newcomers.join("; "));
+    crate::following::enact_when_ready(&site, &format!("DROP SERVER '{}'", leaver.trim()));
+    until("the leaver deletes its key", || !site.path("net/server-1/key").exists());
+    site.kill(0..2);
+    crate::restores::shell(
+        &site,
+        "mv net/server-0 lost; mkdir net/server-0; cd lost; cp key settings.toml network.json ../net/server-0",
+    );
+    site.serve_aloud(0);
+    crate::following::until_voting(&site, 0);
+}

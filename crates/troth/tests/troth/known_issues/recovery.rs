@@ -1,7 +1,6 @@
 //! Old, copied and lost disks.
 
 use crate::{
-    following::{enact_when_ready, join},
     harness::{Site, payment, until},
     mirrors::{said, status, url},
     relay::relay,
@@ -110,24 +109,4 @@ fn containers_that_run_chmod_and_keep_no_home_go_on_after_a_power_cut() {
     let is_ready = || status(&site, 0)["ready"] == true;
     until("it is ready or asks for its operator", || is_ready() || said(&site, 0).contains("troth disk vouch"));
     assert!(is_ready(), "G33: it waits to be vouched for");
-}
-
-#[test]
-#[should_panic(expected = "CC10:")]
-fn a_founder_that_loses_its_disk_returns_although_the_other_founders_have_left() {
-    let mut site = Site::openhand(2);
-    let leaver = site.run(&["key", "show", "net/server-1/key"]).stdout;
-    let newcomers = [10, 11, 12].map(|server| format!("ADD SERVER '{}'", join(&mut site, server)));
-    enact_when_ready(&site, &newcomers.join("; "));
-    enact_when_ready(&site, &format!("DROP SERVER '{}'", leaver.trim()));
-    until("the leaver deletes its key", || !site.path("net/server-1/key").exists());
-    site.kill(0..2);
-    shell(
-        &site,
-        "mv net/server-0 lost; mkdir net/server-0; cd lost; cp key settings.toml network.json ../net/server-0",
-    );
-    site.serve_aloud(0);
-    let is_ready = || status(&site, 0)["ready"] == true;
-    until("it is ready or asks for its peers", || is_ready() || said(&site, 0).contains("Start those that are down"));
-    assert!(is_ready(), "CC10: it calls only the founder that has left");
 }
