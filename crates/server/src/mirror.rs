@@ -162,6 +162,7 @@ impl Following<'_> {
                 tokio::select! {
                     fetched = fetch => fetched,
                     () = self.becomes_validator() => Err(Error::NewRole),
+                    () = roster.finds_later_history() => Err(Error::NewRole),
                 }
             };
             let Some(fetched) = until_stopped(phones, fetch, &mut stop) else { return Ok(()) };

@@ -6,6 +6,7 @@
 //! A validator's address is the first that is known of these: what it has lately advertised by [gossip], what it has announced on
 //! the chain, what this server's files list for it, and the port for peers that its own settings list.
 
+mod given_up;
 mod gossip;
 mod hints;
 mod lookup;
@@ -34,6 +35,7 @@ use troth_node::{Epochs, Service};
 use troth_verify::TrustAnchor;
 
 use crate::{Error, address::Address, folder::ROSTER};
+use given_up::{continues, is_given_up};
 use hints::{Addresses, Hints};
 
 /// Keeps the place of a validator whose URL is unknown. Nothing can listen there.
@@ -190,7 +192,10 @@ impl Roster {
     pub fn replace_file(&self, file: &Network) {
         let Ok(trust) = TrustAnchor::new(file) else { return };
         self.follow(trust.proofs());
-        self.known.send_modify(|known| (known.file, known.file_epoch) = (file.clone(), trust.epoch()));
+        // Its epochs may have been given up, and its URLs are then in the order of another committee.
+        if continues(&self.trust(), &trust) {
+            self.known.send_modify(|known| (known.file, known.file_epoch) = (file.clone(), trust.epoch()));
+        }
     }
 
     pub fn trust(&self) -> Arc<TrustAnchor> {
@@ -311,25 +316,6 @@ impl Roster {
         });
     }
 
-    /// Takes a header that this validator has executed, and that a certificate covers. Proofs of a history that was given up for
-    /// that header's are forgotten, and ignored from now on. Returns whether it held any.
-    pub fn note_own_header(&self, own: &Header) -> bool {
-        let mut has_forgotten = false;
-        self.update(|known| {
-            known.own_header = Some(own.clone());
-            has_forgotten = own.epoch >= known.file_epoch && is_given_up(known.trust.proofs(), own);
-            if has_forgotten {
-                tracing::warn!(
-                    "this server forgets an end of epoch {} that belongs to a history which was given up",
-                    own.epoch
-                );
-                known.trust = known.trust.as_of(own.epoch).into();
-            }
-            has_forgotten
-        });
-        has_forgotten
-    }
-
     /// Takes in what this server's own chain has reached. A state that cannot be read is for execution to report.
     pub fn learn(&self, epochs: &Epochs, state: &State) {
         // The addresses come first, so that a newcomer is never seen without one.
@@ -434,11 +420,6 @@ impl Roster {
             has_changed
         });
     }
-}
-
-/// Whether `proofs` end the epoch of `own` before that header's date. Its validators then went on from a backup of before that end.
-fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
-    proofs.iter().any(|proof| proof.header.epoch == own.epoch && proof.header.time < own.time)
 }
 
 /// Those of the newest epoch and of the one before, in order.

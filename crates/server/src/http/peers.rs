@@ -11,7 +11,11 @@ use super::{
     openapi::{BINARY, Binary},
     read,
 };
-use crate::{roster::{Gossip, Roster}, sockets, tls::Acceptor};
+use crate::{
+    roster::{Gossip, Roster},
+    sockets,
+    tls::Acceptor,
+};
 use troth_node::{Limits, Refusal};
 
 /// Exchange signed addresses and the proofs of epochs

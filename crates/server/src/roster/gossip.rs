@@ -161,7 +161,13 @@ impl Roster {
     }
 
     /// Sends the proofs from `epoch` on, and returns the reply.
-    async fn tell(&self, servers: &Servers, server: usize, epoch: u64, answered: Option<Challenge>) -> Result<Gossip, Fault> {
+    async fn tell(
+        &self,
+        servers: &Servers,
+        server: usize,
+        epoch: u64,
+        answered: Option<Challenge>,
+    ) -> Result<Gossip, Fault> {
         let ours = wire::encode(&self.known.borrow().gossip(epoch, answered, now()));
         let call = Call { bytes_max: Gossip::BYTES_MAX, ..Call::new(server, "/v1/peers".into(), ours) };
         let theirs = Gossip::decode(&servers.send(call).await?.body).map_err(Rejection::from)?;
@@ -206,7 +212,8 @@ impl Roster {
         if is_still {
             let hints = Vec::from_iter(sender.into_iter().chain(others.iter().filter(|hint| is_valid(hint, now))));
             // The addresses come first, so that a newcomer is never seen without one.
-            self.known.send_if_modified(|known| hints.into_iter().filter(|hint| known.take_hint(hint, now)).count() > 0);
+            self.known
+                .send_if_modified(|known| hints.into_iter().filter(|hint| known.take_hint(hint, now)).count() > 0);
             if sender.is_some() {
                 self.follow(&proofs);
             }

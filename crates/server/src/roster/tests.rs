@@ -128,3 +128,19 @@ async fn gossip_reaches_a_folder_from_before_tls() {
     }
     assert_eq!(roster.trust().epoch(), 1);
 }
+
+#[test]
+fn only_a_recent_header_that_todays_validators_have_signed_overrules_an_epoch() {
+    for (replaced, is_believed) in [(1, true), (9, false)] {
+        let mut chain = TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
+        let (founders, founding) = (chain.server_keys().to_vec(), chain.network.founding.clone());
+        chain.end_epoch(replaced);
+        let (end, first) = (chain.trust.proofs()[0].header.clone(), chain.trust.as_of(0));
+        let later = Header { time: end.time.after(LOOK_EVERY), next_committee: founding.committee.hash(), ..end };
+        let message = troth_model::HeaderDomain::new(&founding).message(&later.id());
+        let signatures = founders.iter().map(|key| key.sign(&message)).enumerate().collect();
+        let certified = first.certify(later.clone(), &later.id().certificate(12, &signatures)).unwrap();
+        assert_eq!(given_up::overrules(&certified, &first, &chain.trust, later.time), is_believed);
+        assert!(!given_up::overrules(&certified, &first, &chain.trust, later.time.after(ANNOUNCING_TIME)));
+    }
+}

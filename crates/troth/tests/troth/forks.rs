@@ -695,3 +695,23 @@ fn a_late_server_that_is_restored_forgets_the_epochs_of_the_first_history() {
     until_ready(&site, 3);
     site.sql_with(&["--home", "new"], &payment(1, 1, 7, 500)).expect("committed");
 }
+
+/// Server 3 and a mirror have no data, and have the first history's proofs in both of their files.
+#[test]
+fn late_servers_whose_files_prove_epochs_of_the_first_history_join_the_second() {
+    let mut site = with_backups();
+    pass(&site, &same_rules());
+    crate::missed_epochs::until_it_has_a_proof(&site, 3);
+    site.write("net/server-3/network.json", site.run(&["cluster", "export", "--network", "net/network.json"]).stdout);
+    site.kill(0..4);
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    shell(&site, "rm -r net/server-3/data; mkdir net/mirror-4; cp net/server-3/servers.json net/mirror-4");
+    site.serve_aloud(3);
+    site.mirror(4, &[]);
+    (3..5).for_each(|server| until_ready(&site, server));
+    site.kill([0, 3]);
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    site.sql_with(&["--home", "new"], &payment(1, 1, 7, 500)).expect("committed");
+}

@@ -1,0 +1,106 @@
+//! Forgets the epochs of a history that the operators have given up.
+//!
+//! After a network has started again from a backup, a late server's files may still prove epochs that ended after that backup.
+//! Those proofs are genuine, so only a later header of the same epoch can show that they no longer count.
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+use troth_client::{LightClient, Limits, Servers};
+use troth_model::{EpochProof, Header, Height, Network, ServerAddress, Timestamp};
+use troth_verify::{CertifiedHeader, TrustAnchor};
+
+use super::{Known, NO_URL, Roster, gossip::now};
+
+const ASK_EVERY: Duration = Duration::from_secs(10);
+/// An older header may be a replay, of a second history that was given up in its turn.
+const HEADER_AGE_MAX: Duration = Duration::from_secs(30);
+
+impl Roster {
+    /// Takes a header that this validator has executed, and that a certificate covers. Proofs of a history that was given up for
+    /// that header's are forgotten, and ignored from now on. Returns whether it held any.
+    pub fn note_own_header(&self, own: &Header) -> bool {
+        let mut has_forgotten = false;
+        self.update(|known| {
+            known.own_header = Some(own.clone());
+            has_forgotten = is_given_up(known.trust.proofs(), own);
+            if has_forgotten {
+                known.change_history(known.trust.as_of(own.epoch).into());
+            }
+            has_forgotten
+        });
+        has_forgotten
+    }
+
+    /// For a server that waits for a state. Returns once it has forgotten its epochs for those of the history that now runs.
+    pub async fn finds_later_history(&self) {
+        loop {
+            sleep(ASK_EVERY).await;
+            let Some(Ok(everyone)) = (self.trust().epoch() > 0).then(|| self.everyone()) else { continue };
+            let mut replies = FuturesUnordered::from_iter(everyone.urls().map(|url| self.newest_header_at(url)));
+            while let Some(reply) = replies.next().await {
+                if let Some((header, theirs)) = reply
+                    && overrules(&header, &theirs, &self.trust(), now())
+                {
+                    return self.update(|known| {
+                        known.own_header = Some(header.header().clone());
+                        known.change_history(theirs);
+                        true
+                    });
+                }
+            }
+        }
+    }
+
+    /// Each server is asked by itself and from the founding on, so that no proof of another history makes its header look false.
+    async fn newest_header_at(&self, url: &str) -> Option<(CertifiedHeader, Arc<TrustAnchor>)> {
+        let alone = Network { servers: vec![ServerAddress { url: url.into() }], epochs: Vec::new(), ..self.network() };
+        let server = Servers::new(&alone).ok()?;
+        let limits = Limits { timeout: ASK_EVERY, learns_addresses: false, ..Limits::default() };
+        let accepted = LightClient::new(&server, limits).header(Height(0)).await.ok()?;
+        Some((accepted.warrant.header, server.certifier().trust()))
+    }
+}
+
+impl Known {
+    fn change_history(&mut self, trust: Arc<TrustAnchor>) {
+        tracing::warn!(
+            "this server forgets its epoch {}, which belongs to a history that was given up",
+            self.trust.epoch()
+        );
+        // The file lists its URLs in the order of a committee that the new history may never have had.
+        if !continues(&trust, &self.trust.as_of(self.file_epoch)) {
+            let address = |&key| ServerAddress { url: self.url(key).map_or(NO_URL, String::as_str).into() };
+            let mut servers = Vec::from_iter(trust.committee().0.iter().map(address));
+            let others = Vec::from_iter(self.file.servers.iter().filter(|server| !servers.contains(server)).cloned());
+            servers.extend(others);
+            self.file = Network { servers, epochs: EpochProof::encode_all(trust.proofs()), ..self.file.clone() };
+            self.file_epoch = trust.epoch();
+        }
+        self.trust = trust;
+    }
+}
+
+/// Whether `later` has every epoch of `earlier`.
+pub fn continues(later: &TrustAnchor, earlier: &TrustAnchor) -> bool {
+    earlier.proofs().iter().all(|proof| later.proof(proof.header.epoch).is_some_and(|own| own.header == proof.header))
+}
+
+/// Whether `proofs` end the epoch of `own` before that header's date. Its validators then went on from a backup of before that end.
+pub fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
+    proofs.iter().any(|proof| proof.header.epoch == own.epoch && proof.header.time < own.time)
+}
+
+/// Whether `header`, which holds under the epochs of `theirs`, shows that those of `ours` were given up.
+///
+/// Retired keys could make up any such history. So over f validators of our newest committee must have just signed the header,
+/// since one of those is honest, and has gone back on its operator's word.
+pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor, now: Timestamp) -> bool {
+    let Header { epoch, time, .. } = *header.header();
+    let signers = header.signers().iter().map(|&signer| theirs.committee_of(epoch).0[signer]);
+    let mut history = header.epoch_proofs().iter().map(|proof| &proof.header).chain([header.header()]);
+    history.any(|header| is_given_up(ours.proofs(), header))
+        && signers.filter(|key| ours.committee().0.contains(key)).count() > ours.committee().faults()
+        && ours.proofs().iter().all(|proof| proof.header.time < time)
+        && now.since(time) <= HEADER_AGE_MAX
+}
