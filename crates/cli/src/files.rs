@@ -36,6 +36,32 @@ pub fn open_or_stdin(path: &Path) -> Result<File> {
     if path == "-" { Ok(io::stdin().as_fd().try_clone_to_owned()?.into()) } else { open(path) }
 }
 
+/// Writes `contents` to `path`, and returns the open file. A regular file that is there stays whole until the new one is durable.
+pub fn replace(path: &Path, contents: &mut impl Read) -> io::Result<File> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let old = file.metadata()?;
+    if !old.is_file() || old.len() == 0 {
+        return io::copy(contents, &mut file).map(|_| file);
+    }
+    let path = path.canonicalize()?;
+    let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    io::copy(contents, &mut draft)?;
+    draft.as_file().set_permissions(old.permissions())?;
+    draft.as_file().sync_all()?;
+    Ok(draft.persist(path)?)
+}
+
 fn cannot_read(path: &Path) -> String {
     format!("cannot read {}", path.display())
+}
+
+#[test]
+fn a_file_whose_replacement_fails_half_way_stays_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("answer");
+    replace(&path, &mut &b"old"[..]).unwrap();
+    assert!(replace(&path, &mut b"half".chain(File::open(dir.path()).unwrap())).is_err());
+    assert_eq!(text(&path).unwrap(), "old");
+    replace(&path, &mut &b"n"[..]).unwrap();
+    assert_eq!(text(&path).unwrap(), "n");
 }

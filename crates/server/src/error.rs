@@ -31,6 +31,8 @@ pub enum Error {
     HasData(PathBuf),
     #[error("{} exists; move it away first, with the rest of the state and the log, and keep them until the chain has gone on", .0.display())]
     DataInTheWay(PathBuf),
+    #[error("{} holds data that Troth did not put there, and Troth empties that folder for its work; rename it", .0.display())]
+    ScratchInUse(PathBuf),
     #[error(
         "the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state, \
          or read its rows with `troth disk read`"

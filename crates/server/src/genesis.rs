@@ -129,7 +129,8 @@ pub fn rebuild_genesis<E: From<Error>>(
 ) -> Result<(), E> {
     let network = Folder::read(dir)?.network;
     let data = dir.join(folder::DATA);
-    if data.exists() {
+    // A link that leads nowhere is a volume that is not mounted.
+    if !data.symlink_metadata().is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound) {
         return Err(Error::HasData(data).into());
     }
     let catalogue = Catalogue::decode(&network.catalogue).map_err(folder::bad_file(&dir.join(folder::NETWORK)))?;

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -34,7 +35,11 @@ use troth_model::{EpochProof, Header, Height, Network, PublicKey, SecretKey, Ser
 use troth_node::{Epochs, Service};
 use troth_verify::TrustAnchor;
 
-use crate::{Error, address::Address, folder::ROSTER};
+use crate::{
+    Error,
+    address::Address,
+    folder::{ROSTER, cannot},
+};
 use given_up::{continues, is_given_up};
 use hints::{Addresses, Hints};
 
@@ -151,10 +156,14 @@ impl Known {
 }
 
 impl Roster {
-    /// A file that is damaged, or is another network's, is ignored. All that it held can be learnt again.
+    /// A file that is damaged, or is another network's, is ignored. One that cannot be read may be sound, and is not replaced.
     pub fn open(dir: &Path, file: &Network) -> Result<Self, Error> {
         let (roster, path) = (Self::in_memory(file)?, dir.join(ROSTER));
-        if let Some(stored) = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice::<Stored>(&bytes).ok()) {
+        let bytes = match fs::read(&path) {
+            Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Vec::new(),
+            read => read.map_err(cannot("read", &path))?,
+        };
+        if let Ok(stored) = serde_json::from_slice::<Stored>(&bytes) {
             roster.follow(&EpochProof::decode_all(&stored.epochs).unwrap_or_default());
             roster.note(stored.announced);
         }
@@ -413,7 +422,8 @@ impl Roster {
                     Stored { epochs: EpochProof::encode_all(known.trust.proofs()), announced: known.announced.clone() };
                 let (text, draft) =
                     (serde_json::to_string_pretty(&stored).expect("it is plain data"), path.with_extension("draft"));
-                if let Err(cause) = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path)) {
+                let written = fs::write(&draft, text).and_then(|()| fs::File::open(&draft)?.sync_data());
+                if let Err(cause) = written.and_then(|()| fs::rename(&draft, path)) {
                     tracing::warn!("cannot write {}: {cause}", path.display());
                 }
             }

@@ -180,14 +180,13 @@ impl Archive {
 
     pub fn keep(&mut self, mut draft: TransactionBuilder) -> Result<()> {
         let mut keep = || {
-            let file = match &mut self.file {
-                Some(file) => file,
-                none => none.insert(File::create(&self.path)?),
-            };
             draft.spool.rewind()?;
-            io::copy(&mut draft.spool, file)
+            match &mut self.file {
+                Some(file) => io::copy(&mut draft.spool, file).map(drop),
+                none => crate::files::replace(&self.path, &mut draft.spool).map(|file| *none = Some(file)),
+            }
         };
-        keep().map(drop).with_context(|| format!("cannot save the answer in {}", self.path.display()))
+        keep().with_context(|| format!("cannot save the answer in {}", self.path.display()))
     }
 }
 

@@ -19,7 +19,7 @@ use troth_node::{Anchor, Error as NodeError, Limits};
 /// The validator then votes only once its peers have shown that it cannot vote twice. With `loses_later_writes` it takes part in a
 /// second history from the backup's height instead.
 pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report) -> Result<Contents, Error> {
-    let contents = rebuild::make_data(dir, |work, network, seat_in, limits| {
+    let contents = rebuild::make_data(dir, from, |work, network, seat_in, limits| {
         let backup = Backup::open(from, network)?;
         let Start { epoch, block } = &backup.start;
         let roster = Roster::open(dir, network)?;

@@ -42,7 +42,7 @@ impl Settings {
     /// Makes the folder if there is none.
     pub fn read(dir: &Path) -> Result<Self, Error> {
         // A mirror would take the state on without the log, and the voter would then have to fetch it all again.
-        if dir.join(KEY).exists() {
+        if dir.join(KEY).symlink_metadata().is_ok() {
             return Err(Error::VotersFolder(dir.into()));
         }
         if let Some(path) = foreign_entry(dir) {

@@ -14,7 +14,7 @@ use troth_trie::DiskStore;
 
 use crate::{
     Error,
-    folder::{DATA, LOG, STATE, cannot},
+    folder::{DATA, LOG, SHORTCUT, SNAPSHOT, STATE, cannot},
 };
 use troth_node::{Error as NodeError, Limits, server::check_network};
 
@@ -24,6 +24,7 @@ pub const LABEL: &str = "network-";
 ///
 /// A state is read only if `is_fetching`, when it would otherwise be replaced unread.
 pub fn check(dir: &Path, founding: &Founding, limits: &Limits, is_fetching: bool) -> Result<(), Error> {
+    [SNAPSHOT, SHORTCUT].iter().try_for_each(|scratch| check_scratch(&dir.join(scratch), None))?;
     let own = label_of(founding);
     let entries = [DATA, LOG].into_iter().flat_map(|folder| fs::read_dir(dir.join(folder))).flatten().flatten();
     let mut names = entries.filter_map(|entry| entry.file_name().into_string().ok());
@@ -40,6 +41,17 @@ pub fn check(dir: &Path, founding: &Founding, limits: &Limits, is_fetching: bool
         check_network(founding, &database, &state)?;
     }
     Ok(())
+}
+
+/// Fails if the folder `scratch`, which is deleted without notice, holds `source` or has the form of an operator's copy of a
+/// state, of `data` or of a whole folder.
+pub fn check_scratch(scratch: &Path, source: Option<&Path>) -> Result<(), Error> {
+    let is_inside = |source| Some(fs::canonicalize(source).ok()?.starts_with(fs::canonicalize(scratch).ok()?));
+    let mut is_in_use = source.and_then(is_inside).unwrap_or(false);
+    for name in [DiskStore::FILE_NAME, "log", crate::folder::NETWORK] {
+        is_in_use |= super::exists(&scratch.join(name))?;
+    }
+    if is_in_use { Err(Error::ScratchInUse(scratch.into())) } else { Ok(()) }
 }
 
 /// Labels these folders of `dir`, once its state has been checked.

@@ -46,15 +46,16 @@ pub struct Rebuilt {
 /// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
 /// it is. Folders that exist are filled where they are, since they may be mount points.
 pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
-    make_data(dir, |work, network, seat_in, limits| {
+    make_data(dir, backup, |work, network, seat_in, limits| {
         rebuild(backup, work, network, &Roster::open(dir, network)?.trust(), seat_in, limits)
     })
 }
 
-/// Has `make` fill the `data` of a scratch folder, and then gives that to the stopped server in `dir`, which must have none.
-/// `make` also returns the header of the new state.
+/// Has `make` fill the `data` of a scratch folder from `source`, and then gives that to the stopped server in `dir`, which must
+/// have none. `make` also returns the header of the new state.
 pub fn make_data<T>(
     dir: &Path,
+    source: &Path,
     make: impl FnOnce(&Path, &Network, SeatIn, &Limits) -> Result<(Header, T), Error>,
 ) -> Result<T, Error> {
     let Folder { settings, key, network } = Folder::read(dir)?;
@@ -69,6 +70,7 @@ pub fn make_data<T>(
     // Only the volume for the data may have the room.
     let work = if has_folder { &data } else { dir }.join(REBUILDING);
     let seat_in = |epoch: &Epoch| ConsensusContext::new(epoch, &key, settings.timing, limits);
+    ownership::check_scratch(&work, Some(source))?;
     remove(&work)?;
     let made = make(&work, &network, &seat_in, &limits).and_then(|(header, made)| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;

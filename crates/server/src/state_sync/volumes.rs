@@ -31,12 +31,15 @@ const UNCOMPARED: &str = "damaged-uncompared";
 pub fn replace_state(new: &Path, state: &Path) -> Result<(), Error> {
     let (from, to) = (new.join(DiskStore::FILE_NAME), state.join(DiskStore::FILE_NAME));
     if state.is_file() {
-        remove(state)?;
+        // An operator may have copied a state's file to that name.
+        let aside = unused_name(&state.with_file_name("state-uncompared"))?;
+        tracing::warn!("{} was a file, and is now {}", state.display(), aside.display());
+        fs::rename(state, aside).map_err(cannot("rename", state))?;
     }
     fs::create_dir_all(state).map_err(cannot("create", state))?;
     match fs::rename(&from, &to) {
         Err(cause) if cause.kind() == ErrorKind::CrossesDevices => {
-            let copy = to.with_extension("copy");
+            let copy = state.join(DiskStore::DRAFT_NAME);
             let copied = fs::copy(&from, &copy).map_err(cannot("copy the new state to", &copy));
             copied.and_then(|_| sync(&copy)).inspect_err(|_| drop(remove(&copy)))?;
             fs::rename(&copy, &to)
@@ -78,15 +81,29 @@ pub fn set_log_aside(dir: &Path) -> Result<(), Error> {
 
 /// Makes room for another damaged log at `aside`.
 fn clear_earlier_log(aside: &Path) -> Result<(), Error> {
-    let uncompared = aside.with_file_name(UNCOMPARED);
-    if !exists(aside)? || exists(&aside.join(DISPOSABLE))? || exists(&uncompared)? {
+    if !exists(aside)? || exists(&aside.join(DISPOSABLE))? {
         return remove(aside);
     }
+    let uncompared = unused_name(&aside.with_file_name(UNCOMPARED))?;
     tracing::warn!(
         "an earlier damaged log is now in {}. Delete it, unless the network has ever been started again from backups",
         uncompared.display()
     );
     fs::rename(aside, &uncompared).map_err(cannot("rename", aside))
+}
+
+/// Returns `path`, with a number after it if it exists.
+fn unused_name(path: &Path) -> Result<PathBuf, Error> {
+    let (mut name, mut number) = (path.to_owned(), 1);
+    while exists(&name)? {
+        number += 1;
+        name = path.with_extension(number.to_string());
+    }
+    Ok(name)
+}
+
+fn is_uncompared(name: &OsString) -> bool {
+    name.to_string_lossy().starts_with(UNCOMPARED)
 }
 
 /// Empties a log that could not be renamed. Call it once the new state is in place, and before the snapshot's folder is removed.
@@ -97,7 +114,7 @@ pub fn finish_setting_log_aside(dir: &Path) -> Result<(), Error> {
         return Ok(());
     }
     clear_earlier_log(&aside)?;
-    for name in entries_of_log(&log)?.iter().filter(|&name| name != SETTING_ASIDE && name != UNCOMPARED) {
+    for name in entries_of_log(&log)?.iter().filter(|&name| name != SETTING_ASIDE && !is_uncompared(name)) {
         fs::rename(log.join(name), work.join(name)).map_err(cannot("set aside", &log.join(name)))?;
     }
     sync(&work)?;
@@ -118,7 +135,7 @@ fn entries_of_log(log: &Path) -> Result<Vec<OsString>, Error> {
 pub fn log_contents(dir: &Path) -> Result<Vec<OsString>, Error> {
     let log = dir.join(LOG);
     let mut names = if exists(&log)? && log.is_dir() { entries_of_log(&log)? } else { Vec::new() };
-    names.retain(|name| name != SET_ASIDE && name != UNCOMPARED && !name.to_string_lossy().starts_with(LABEL));
+    names.retain(|name| name != SET_ASIDE && !is_uncompared(name) && !name.to_string_lossy().starts_with(LABEL));
     Ok(names)
 }
 
@@ -185,4 +202,20 @@ fn a_linked_log_is_missing_from_the_first_step_of_setting_it_aside_until_it_is_e
     finish_setting_log_aside(dir).unwrap();
     assert_eq!(names(&volume.join(SET_ASIDE)), [DISPOSABLE.into()].into());
     assert_eq!(names(&volume.join(UNCOMPARED)), ["older".into()].into());
+}
+
+#[test]
+fn what_nobody_has_compared_is_renamed_and_never_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    for text in ["first", "second"] {
+        [DAMAGED_LOG, "new"].iter().for_each(|folder| fs::create_dir_all(dir.join(folder)).unwrap());
+        remove(&dir.join(STATE)).unwrap();
+        ["data/damaged/blocks", STATE, "new/segments"].iter().for_each(|file| fs::write(dir.join(file), text).unwrap());
+        clear_earlier_log(&dir.join(DAMAGED_LOG)).unwrap();
+        replace_state(&dir.join("new"), &dir.join(STATE)).unwrap();
+    }
+    let kept = ["damaged-uncompared/blocks", "state-uncompared", "damaged-uncompared.2/blocks", "state-uncompared.2"];
+    let texts = kept.map(|file| fs::read_to_string(dir.join("data").join(file)).unwrap());
+    assert_eq!(texts, ["first", "first", "second", "second"]);
 }

@@ -27,6 +27,8 @@ pub struct DiskStore {
 
 impl DiskStore {
     pub const FILE_NAME: &str = "segments";
+    /// A copy of the file has this name until it is whole. An operator is unlikely to give it to a copy of their own.
+    pub const DRAFT_NAME: &str = ".segments-troth-draft";
 
     /// Creates the folder and the file if they are missing.
     pub fn open(folder: &Path) -> Result<Self, StoreError> {
@@ -88,7 +90,7 @@ impl DiskStore {
 /// genesis state by hard links until they are moved to their own machines.
 fn unshare(path: &Path) -> io::Result<()> {
     if fs::metadata(path).is_ok_and(|metadata| metadata.nlink() > 1) {
-        let copy = path.with_extension("copy");
+        let copy = path.with_file_name(DiskStore::DRAFT_NAME);
         fs::copy(path, &copy)?;
         File::open(&copy)?.sync_all()?;
         fs::rename(copy, path)?;

@@ -63,6 +63,7 @@ mod old_catalogues;
 mod online_backups;
 #[cfg(target_os = "linux")]
 mod open_files;
+mod operators_files;
 mod origins;
 mod other_network;
 mod overload;
