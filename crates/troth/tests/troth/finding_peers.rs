@@ -11,7 +11,7 @@ use serde_json::json;
 use std::{fs, net::TcpListener};
 
 /// Gives a stopped server the ports that server number `to` would have.
-fn relocate(site: &Site, server: u16, to: u16) {
+pub fn relocate(site: &Site, server: u16, to: u16) {
     let (file, port) = (format!("net/server-{server}/settings.toml"), site.ports.first() + to);
     let (http, peer) = (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 50));
     let old = site.read(&file);
@@ -23,7 +23,7 @@ fn relocate(site: &Site, server: u16, to: u16) {
     site.write(&file, format!("http_listen = \"{http}\"\npeer_listen = \"{peer}\"\n{kept}\n{advertise}\n"));
 }
 
-fn until_announced(site: &Site, server: u16) {
+pub fn until_announced(site: &Site, server: u16) {
     until("the move is announced", || {
         rows_from(site, server, "SELECT url FROM troth_servers").to_string().contains(&url(site, server))
     });

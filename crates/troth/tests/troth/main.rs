@@ -14,6 +14,7 @@ mod candidates;
 mod chaos;
 #[cfg(target_os = "linux")]
 mod clocks;
+mod committee_storms;
 mod current;
 mod damaged_scripts;
 mod demo;
@@ -21,6 +22,8 @@ mod distance;
 mod divergence;
 mod endings;
 mod epochs;
+#[cfg(target_os = "linux")]
+mod failing_calls;
 mod faults;
 #[cfg(target_os = "linux")]
 mod faulty_machine;
@@ -73,10 +76,12 @@ mod passing_faults;
 mod proposals;
 mod proxy;
 mod quotas;
+mod recipes;
 mod rejoining;
 mod relay;
 mod restores;
 mod retired_keys;
+mod salvage;
 mod sandbox;
 mod saved_answers;
 mod schema_changes;

@@ -58,18 +58,6 @@ fn old_folders_that_are_put_back_under_a_chmod_do_not_pass_for_current() {
 }
 
 #[test]
-#[should_panic(expected = "O10:")]
-fn a_halted_chain_can_be_backed_up_after_its_validators_have_restarted() {
-    let mut site = Site::openhand(4);
-    site.sql(&payment(1, 1, 7, 5)).expect("committed");
-    site.kill(0..4);
-    (0..2).for_each(|server| site.serve(server));
-    (0..2).for_each(|server| until("it runs", || !status(&site, server).is_null()));
-    let taken = site.run(&["backup", "take", "backup", "--network", "net/network.json", "--allow-stale"]);
-    assert_eq!(taken.code, 0, "O10: {}", taken.stderr);
-}
-
-#[test]
 #[should_panic(expected = "G2:")]
 fn a_transaction_for_a_copy_of_a_network_does_not_commit_on_the_original() {
     let mut site = Site::openhand(1);
