@@ -131,6 +131,11 @@ pub enum BackupError {
          Keep it, and take a new one in another folder"
     )]
     OtherHistory(Height),
+    #[error(
+        "the network has started again from before the backup's block {0}, as this server's file `executed` shows. Use a backup \
+         of the present history, or none. Keep this one, since it may hold the last copy of confirmed writes"
+    )]
+    GivenUp(Height),
     #[error("the servers have not supplied {0} in time; see `troth status`, and run this again")]
     Stalled(&'static str),
     #[error(

@@ -18,7 +18,7 @@ use tokio::{
 use troth_client::{LightClient, Limits};
 use troth_model::{Height, PublicKey, SecretKey};
 use troth_node::{
-    Error as NodeError, Service,
+    Error as NodeError, Server, Service,
     announcer::{self, Advertised},
 };
 
@@ -89,6 +89,14 @@ async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, 
         }
         height = Height(newest.header.height.0 + BLOCKS_BETWEEN_TRIES);
     }
+}
+
+/// Fails if the network has started again from before the state that `server` is to start from.
+pub async fn check_history(roster: &Roster, server: &Server) -> Result<(), Error> {
+    let (database, state) = server.saved();
+    let Some(header) = database.header().filter(|header| header.height > Height(0)) else { return Ok(()) };
+    let proofs = Vec::from_iter(server.service().states.epochs.proofs_after(0).into_iter().map(Arc::unwrap_or_clone));
+    Ok(roster.check_for_fork(&header, state.catalogue().hash(), &proofs).await?)
 }
 
 /// Returns once a later epoch than the validator's own is proven.

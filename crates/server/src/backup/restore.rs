@@ -9,7 +9,7 @@ use crate::{
     Error, block_log,
     folder::{LOG, STATE, cannot},
     roster::Roster,
-    state_sync::{download::SAVE_EVERY, rebuild},
+    state_sync::{ExecutedRecord, download::SAVE_EVERY, rebuild},
     vote_record,
 };
 use troth_node::{Anchor, Error as NodeError, Limits};
@@ -26,6 +26,10 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
         let known = roster.trust().epoch();
         if loses_later_writes && known > epoch.number() {
             return Err(BackupError::EarlierEpoch { backup: epoch.number(), known }.into());
+        }
+        let (header, executed) = (&backup.anchor.header, ExecutedRecord::read(dir, network.id)?.newest());
+        if !loses_later_writes && executed.is_some_and(|own| own.height <= header.height && own.time > header.time) {
+            return Err(BackupError::GivenUp(header.height).into());
         }
         let log = work.join(LOG);
         fs::create_dir_all(&log).map_err(cannot("create", &log))?;

@@ -1,13 +1,16 @@
-//! Forgets the epochs of a history that the operators have given up.
+//! Finds out that the operators have given up the history that a server's files or its state belong to.
 //!
 //! After a network has started again from a backup, a late server's files may still prove epochs that ended after that backup.
 //! Those proofs are genuine, so only a later header of the same epoch can show that they no longer count.
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
-use troth_client::{LightClient, Limits, Servers};
-use troth_model::{EpochProof, Header, Height, Network, ServerAddress, Timestamp};
+use tokio::time::{sleep, timeout};
+use troth_client::{Call, LightClient, Limits, Question, Servers};
+use troth_model::{
+    Catalogue, EpochProof, Hash, Header, Height, Network, Query, Reply, Request, ServerAddress, Timestamp,
+};
+use troth_node::Error as NodeError;
 use troth_verify::{CertifiedHeader, TrustAnchor};
 
 use super::{Known, NO_URL, Roster, gossip::now};
@@ -15,8 +18,51 @@ use super::{Known, NO_URL, Roster, gossip::now};
 const ASK_EVERY: Duration = Duration::from_secs(10);
 /// An older header may be a replay, of a second history that was given up in its turn.
 const HEADER_AGE_MAX: Duration = Duration::from_secs(30);
+/// How long a start waits for silent peers, while they are enough to show a fork.
+const FORK_CHECK_WAIT: Duration = Duration::from_secs(2);
+/// A header with its certificate and proof, a catalogue, and the proofs of epochs.
+const REPLY_BYTES_MAX: usize = (64 << 10) + Catalogue::BYTES_MAX + Reply::EPOCHS_BYTES_MAX;
 
 impl Roster {
+    /// Fails if over f validators are in a later history than the saved state, which has this `header`, `catalogue` and `proofs`.
+    ///
+    /// A validator must ask before its engine starts. Both histories have the same keys, so its peers would take its finalization
+    /// of a higher view for one of theirs, and all wait for blocks that nobody has.
+    pub async fn check_for_fork(
+        &self,
+        header: &Header,
+        catalogue: Hash,
+        proofs: &[EpochProof],
+    ) -> Result<(), NodeError> {
+        let (trust, network) = (self.trust(), self.network());
+        let ask = async |address: &ServerAddress| {
+            let (server, request) =
+                (self.alone(&address.url)?, Request::new(Height(0), catalogue, Header::query(Height(0))));
+            let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(0, Query::PATH.into(), request.encode()) };
+            let reply = timeout(FORK_CHECK_WAIT, server.accepting_stale().send(call)).await.ok()?.ok()?;
+            server.certifier().certify_reply(&Reply::decode(&reply.body).ok()?).ok()
+        };
+        let is_later_history = |theirs: &CertifiedHeader| {
+            // Dates never go back within one history.
+            let is_lower_and_later = |theirs: &Header| theirs.height <= header.height && theirs.time > header.time;
+            headers_in(theirs).any(|theirs| is_lower_and_later(theirs) || is_given_up(proofs, theirs))
+        };
+        let mut replies = FuturesUnordered::from_iter(network.servers.iter().take(trust.committee().0.len()).map(ask));
+        let mut lacking = trust.committee().faults() + 1;
+        while replies.len() >= lacking {
+            let Some(theirs) = replies.next().await.flatten().filter(is_later_history) else { continue };
+            lacking -= 1;
+            if lacking == 0 {
+                return Err(NodeError::Fork {
+                    height: header.height,
+                    own: header.block,
+                    certified: theirs.header().block,
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Takes a header that this validator has executed, and that a certificate covers. Proofs of a history that was given up for
     /// that header's are forgotten, and ignored from now on. Returns whether it held any.
     pub fn note_own_header(&self, own: &Header) -> bool {
@@ -53,9 +99,17 @@ impl Roster {
     }
 
     /// Each server is asked by itself and from the founding on, so that no proof of another history makes its header look false.
+    fn alone(&self, url: &str) -> Option<Servers> {
+        Servers::new(&Network {
+            servers: vec![ServerAddress { url: url.into() }],
+            epochs: Vec::new(),
+            ..self.network()
+        })
+        .ok()
+    }
+
     async fn newest_header_at(&self, url: &str) -> Option<(CertifiedHeader, Arc<TrustAnchor>)> {
-        let alone = Network { servers: vec![ServerAddress { url: url.into() }], epochs: Vec::new(), ..self.network() };
-        let server = Servers::new(&alone).ok()?;
+        let server = self.alone(url)?;
         let limits = Limits { timeout: ASK_EVERY, learns_addresses: false, ..Limits::default() };
         let accepted = LightClient::new(&server, limits).header(Height(0)).await.ok()?;
         Some((accepted.warrant.header, server.certifier().trust()))
@@ -98,9 +152,13 @@ pub fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
 pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor, now: Timestamp) -> bool {
     let Header { epoch, time, .. } = *header.header();
     let signers = header.signers().iter().map(|&signer| theirs.committee_of(epoch).0[signer]);
-    let mut history = header.epoch_proofs().iter().map(|proof| &proof.header).chain([header.header()]);
-    history.any(|header| is_given_up(ours.proofs(), header))
+    headers_in(header).any(|header| is_given_up(ours.proofs(), header))
         && signers.filter(|key| ours.committee().0.contains(key)).count() > ours.committee().faults()
         && ours.proofs().iter().all(|proof| proof.header.time < time)
         && now.since(time) <= HEADER_AGE_MAX
+}
+
+/// The ends of the epochs before `header`, and then that header.
+fn headers_in(header: &CertifiedHeader) -> impl Iterator<Item = &Header> {
+    header.epoch_proofs().iter().map(|proof| &proof.header).chain([header.header()])
 }

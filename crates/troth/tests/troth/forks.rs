@@ -634,6 +634,52 @@ fn with_a_short_second_history() -> Site {
 }
 
 #[test]
+fn a_server_whose_state_is_ahead_of_the_second_history_stops_and_does_not_halt_that() {
+    let mut site = with_a_short_second_history();
+    (1..3).for_each(|server| until_ready(&site, server));
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+    site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
+}
+
+/// Four servers without data. An epoch has ended between the backups `older` and `newer`.
+fn with_two_backups() -> Site {
+    let site = Site::openhand(4);
+    assert_eq!(site.run(&["backup", "take", "older", "--network", "net/network.json"]).code, 0);
+    pass(&site, &same_rules());
+    wait_for_blocks(&site, 40);
+    assert_eq!(site.run(&["backup", "take", "newer", "--network", "net/network.json"]).code, 0);
+    site.kill(0..4);
+    shell(&site, "rm -rf net/server-*/data net/server-*/servers.json");
+    site
+}
+
+fn start_from_older_backup(site: &mut Site, server: usize) {
+    let folder = format!("net/server-{server}");
+    assert_eq!(site.run(&["backup", "restore", "--lose-later-writes", "older", &folder]).code, 0);
+    site.serve(server);
+}
+
+#[test]
+fn a_plain_restore_from_the_first_history_does_not_disturb_the_second() {
+    let mut site = with_two_backups();
+    (0..4).for_each(|server| start_from_older_backup(&mut site, server));
+    (0..4).for_each(|server| until_ready(&site, server));
+    site.kill([3]);
+    shell(&site, "rm -r net/server-3/data");
+    let restore = ["backup", "restore", "newer", "net/server-3"];
+    let newer = crate::salvage::read(&site, "newer", "SELECT id FROM funds")["height"].as_u64();
+    if status(&site, 0)["height"].as_u64().is_some_and(|height| Some(height + 4) < newer) {
+        site.run(&restore).expect_complaint(&["started again from before"]);
+    }
+    shell(&site, "rm net/server-3/executed");
+    assert_eq!(site.run(&restore).code, 0);
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+    site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
+}
+
+#[test]
 fn a_server_that_joins_without_data_does_not_sit_out_the_views_of_the_first_history() {
     let mut site = with_a_short_second_history();
     shell(&site, "rm -r net/server-3/data");
