@@ -99,6 +99,29 @@ pub async fn check_history(roster: &Roster, server: &Server) -> Result<(), Error
     Ok(roster.check_for_fork(&header, state.catalogue().hash(), &proofs).await?)
 }
 
+/// Returns if a validator that still abstains, and has no operator's word, executes a block of another history than it once did.
+///
+/// It would otherwise abstain from all the views of the first history. Its log holds that decision, and so must be set aside.
+pub fn enters_other_history(
+    record: ExecutedRecord,
+    service: Service,
+    voted: Arc<Mutex<VoteRecordFolder>>,
+) -> impl Future<Output = Error> {
+    let (changes, has_word) = (record.changes_of_history(), voted.lock().allows_second_history());
+    async move {
+        while record.changes_of_history() == changes {
+            sleep(LOOK_EVERY).await;
+        }
+        if has_word || !service.status.is_sitting_out() {
+            return std::future::pending().await;
+        }
+        match voted.lock().note_other_history() {
+            Ok(()) => NodeError::DamagedLog("it abstains from the views of another history".into()).into(),
+            Err(cause) => Error::Failed(format!("the vote record cannot be written: {cause}")),
+        }
+    }
+}
+
 /// Returns once a later epoch than the validator's own is proven.
 ///
 /// Liars can complete the last certificate of an epoch for only some servers. Without this, neither epoch might have a quorum.

@@ -138,10 +138,11 @@ pub async fn fetch(
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
             let mut history = OwnHistory::new(dir, &OwnState { is_unreadable: now.is_unreadable, ..own }, attempts)?;
-            attempts.has_joined_other_history |= match history.check_built(&work, limits).await {
+            let is_other = match history.check_built(&work, limits).await {
                 Err(fork @ Error::Node(NodeError::Fork { .. })) => return discard_work(dir).and(Err(fork)),
                 checked => checked?,
             };
+            attempts.has_joined_other_history |= is_other;
             // The engine would deliver that log's blocks after the new state.
             if let Some(founding) = founding.filter(|_| !history.is_covered_by(height))
                 && history.compare_log(dir, &work, founding, limits).await?
@@ -150,7 +151,8 @@ pub async fn fetch(
                 volumes::set_log_aside(dir)?;
                 attempts.has_joined_other_history = true;
             }
-            if !history.has_data() {
+            // A later block than the new state's may yet show that the chain goes on in another history.
+            if !history.has_data() && (is_other || attempts.record.newest().is_none_or(|own| own.height <= height)) {
                 attempts.record.forget()?;
             }
             return install(dir, height, &history, began).await;

@@ -689,6 +689,20 @@ fn a_server_that_joins_without_data_does_not_sit_out_the_views_of_the_first_hist
     site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
 }
 
+/// It fetches the backup's own state, which both histories have.
+#[test]
+fn nor_does_one_that_fetches_its_state_before_the_second_history_begins() {
+    let mut site = with_two_backups();
+    (0..2).for_each(|server| start_from_older_backup(&mut site, server));
+    site.serve_aloud(3);
+    until("it has waited for a new block", || said(&site, 3).contains("needs a state from its peers"));
+    start_from_older_backup(&mut site, 2);
+    until("it has a state", || said(&site, 3).contains("installed the snapshot"));
+    (0..4).for_each(|server| until_ready(&site, server));
+    site.kill([0]);
+    site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
+}
+
 #[test]
 fn a_server_with_only_a_log_of_the_first_history_keeps_that_once_and_joins() {
     let mut site = with_a_short_second_history();
