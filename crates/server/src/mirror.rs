@@ -162,6 +162,7 @@ impl Following<'_> {
                 tokio::select! {
                     fetched = fetch => fetched,
                     () = self.becomes_validator() => Err(Error::NewRole),
+                    () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Err(Error::NewRole),
                     () = roster.finds_later_history() => Err(Error::NewRole),
                 }
             };
@@ -218,7 +219,7 @@ impl Following<'_> {
                 tokio::select! {
                     Some(failure) = failures.recv() => Some(Err(failure.into())),
                     ended = pull => Some(ended),
-                    () = roster.outdates(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
+                    () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
                     ended = roles::retire(dir, self.operator.as_ref(), roster, &service) => Some(ended),
                     () = stop => None,
                 }
@@ -317,6 +318,9 @@ impl Following<'_> {
                 (own.clone(), Timestamp(u64::MAX))
             }
             proven = upstreams.header(own.height) => proven?,
+            () = self.roster.finds_other_upstreams(&upstreams.servers), if self.follow.is_empty() => {
+                return Err(Error::NewRole);
+            }
         };
         NodeError::unless_same_block(own, header.block)?;
         if header == *own { Ok(started) } else { Err(Error::Foreign(header.height)) }

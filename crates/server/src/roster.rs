@@ -267,7 +267,7 @@ impl Roster {
     }
 
     /// Returns once more validators are missing from `upstreams` than may be faulty.
-    pub async fn outdates(&self, upstreams: &Servers) {
+    async fn outdates(&self, upstreams: &Servers) {
         let mut changes = self.known.subscribe();
         loop {
             let (network, trust) = (self.network(), self.trust());

@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::atomic::Ordering, time::Duration};
 use tokio::time::{sleep, timeout};
-use troth_client::{Call, LightClient, Limits};
+use troth_client::{Call, LightClient, Limits, Servers};
 use troth_model::{EpochProof, Height, Network, Reply, ServerAddress, ServerRecord, row};
 
 use super::{NO_URL, Roster};
@@ -13,6 +13,7 @@ use crate::Error;
 const PROOFS_WAIT: Duration = Duration::from_secs(2);
 const ADDRESSES_WAIT: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_secs(2);
+const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_secs(10);
 /// Both waits double whenever over f validators are too slow for the first, since this server's own link is then the likely cause.
 const DOUBLINGS_MAX: u32 = 3;
 
@@ -37,6 +38,15 @@ impl Roster {
         // Servers that have restarted answer no query until the chain moves.
         if has_changed && self.read_addresses_of_any_age().await.is_err() {
             self.gossip().await;
+        }
+    }
+
+    /// Returns once `upstreams` are [outdated](Self::outdates). Whenever no headers come, it looks for the validators elsewhere.
+    pub async fn finds_other_upstreams(&self, upstreams: &Servers) {
+        while timeout(LOOK_ELSEWHERE_EVERY, self.outdates(upstreams)).await.is_err() {
+            if self.known.borrow().is_still() {
+                self.refresh().await;
+            }
         }
     }
 

@@ -199,3 +199,26 @@ fn a_founder_that_loses_its_disk_returns_although_the_other_founders_have_left()
     site.serve_aloud(0);
     crate::following::until_voting(&site, 0);
 }
+
+/// Its `servers.json` has an announced address that is out of date, and its `network.json` has today's.
+#[test]
+fn a_mirror_that_starts_before_its_moved_validators_finds_them() {
+    let mut site = Site::openhand(1);
+    for port in [20, 21] {
+        site.kill([0]);
+        shell(&site, "mkdir -p net/mirror-4; cp net/server-0/servers.json net/mirror-4 || true");
+        relocate(&site, 0, port);
+        site.serve(0);
+        until_announced(&site, port);
+        let has_stored = |text: String| text.contains(&url(&site, port));
+        until("it has stored that", || {
+            fs::read_to_string(site.path("net/server-0/servers.json")).is_ok_and(has_stored)
+        });
+    }
+    site.write("net/network.json", site.read("net/network.json").replace(&url(&site, 0), &url(&site, 21)));
+    site.kill([0]);
+    site.mirror(4, &[]);
+    until("it has looked in vain", || said(&site, 4).contains("waits for"));
+    site.serve(0);
+    until_ready(&site, 4);
+}
