@@ -183,11 +183,24 @@ impl Archive {
             draft.spool.rewind()?;
             match &mut self.file {
                 Some(file) => io::copy(&mut draft.spool, file).map(drop),
+                None if holds_other_data(&self.path)? => {
+                    Err(io::Error::other("it holds something else; name a new file"))
+                }
                 none => crate::files::replace(&self.path, &mut draft.spool).map(|file| *none = Some(file)),
             }
         };
         keep().with_context(|| format!("cannot save the answer in {}", self.path.display()))
     }
+}
+
+/// A slip of the hand must not cost a key or a `network.json`. Only an earlier saved answer may be replaced.
+fn holds_other_data(path: &std::path::Path) -> io::Result<bool> {
+    const START: &[u8] = br#"{"query":"#;
+    let mut start = Vec::new();
+    if path.is_file() {
+        io::copy(&mut io::Read::take(File::open(path)?, START.len() as u64), &mut start)?;
+    }
+    Ok(!START.starts_with(&start))
 }
 
 impl TransactionBuilder {

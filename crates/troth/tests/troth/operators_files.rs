@@ -40,3 +40,15 @@ fn an_unreadable_file_does_not_pass_for_a_missing_one() {
     site.run(&["mirror", "net/server-0", "--network", "net/network.json", "--listen", "127.0.0.1:0"])
         .expect_complaint(&["is a voter's folder"]);
 }
+
+#[test]
+fn a_saved_answer_replaces_only_a_saved_answer() {
+    let site = Site::openhand(1);
+    for file in ["net/keys/charity-1.key", "net/network.json"] {
+        let (before, output) = (site.read(file), site.sql_with(&["--save", file], "SELECT id FROM funds"));
+        assert!(output.code != 0 && site.read(file) == before, "{file} was replaced");
+    }
+    for _ in 0..2 {
+        site.sql_with(&["--save", "answer"], "SELECT id FROM funds").expect("verified");
+    }
+}
