@@ -6,6 +6,9 @@
 
 **Cause.** `servers.json` went with the disk, and a validator listens only once it has a state.
 
-**Not fixed.** There was no time to try. It should take the proofs and addresses that its peers push while it waits for one.
+**Fix.** While a validator fetches a state, its port for clients answers gossip and refuses all else.
+That alone was the first plan, but peers gossiped only during a halt. A validator whose chain runs now calls those to which it has no link.
 
-**Test.** `a_founder_that_loses_its_disk_returns_although_the_other_founders_have_left`, which is expected to fail.
+**Test.** `finding_peers::a_founder_that_loses_its_disk_returns_although_the_other_founders_have_left`.
+
+**Cost.** Each validator calls each absent one every 5 s. A validator that is fetching a state refuses requests, where it used to refuse connections.

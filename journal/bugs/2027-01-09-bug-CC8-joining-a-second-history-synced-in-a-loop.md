@@ -16,3 +16,5 @@ Setting every uncompared log aside would have been simpler, but after an ordinar
 **Cost.** Such a state sync reads the index of the log once more.
 
 **Review.** An independent review approved the fix.
+
+CC11 has its own test, `forks::a_server_that_has_joined_the_second_history_serves_no_block_of_the_first`.

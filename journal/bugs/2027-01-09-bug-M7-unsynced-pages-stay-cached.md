@@ -6,6 +6,8 @@
 
 **Cause.** `drop_cached_pages` ends at its first error, which is that it cannot read root's folder.
 
-**Not fixed.** There was no time to try. It should go on after an error, or drop the pages at every start.
+**Fix.** The walk goes on after an error, and skips `lost+found` (`page_cache.rs`). It also runs at every start, since a process may be killed before it can act on a failure.
 
-**Test.** None yet.
+**Test.** `page_cache::a_file_that_cannot_be_opened_spares_no_other`.
+
+**Cost.** After a restart, the log is read from the disk. The state's pages stay, since a cold cache is slow, and whatever the disk lacks of a state is noticed by its checksums and fetched again.

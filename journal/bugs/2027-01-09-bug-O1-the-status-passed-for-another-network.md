@@ -11,3 +11,5 @@
 **Test.** `finding_peers::the_status_finds_a_validator_that_has_moved_and_counts_no_server_of_another_network`.
 
 **What is left.** Servers of earlier releases name no network, and a copy of the same network has the same id.
+A copy has the same keys too, so nothing in `network.json` or in a reply can tell the two apart. Only a header that was seen after they parted could, and `troth status` keeps none. Any query with a home does notice.
+`the_status_tells_a_copy_of_a_network_from_the_original` is expected to fail.

@@ -6,6 +6,9 @@
 
 **Cause.** `States::anchor` and queries need a validator that has caught up since its start.
 
-**Not fixed.** There was no time to try. Servers could offer the certified state to anyone, as they do to validators.
+**Fix.** With `--allow-stale` the command sends `Cache-Control: max-stale`. A server then answers it from its newest certified state, as it does a validator, but in the strangers' queue. Other callers are refused as before.
+A flag in the URL was the first idea, but earlier releases refuse unknown ones on some paths.
 
-**Test.** `a_halted_chain_can_be_backed_up_after`, which is expected to fail.
+**Test.** `salvage::a_halted_chain_can_be_backed_up_after_its_validators_have_restarted`.
+
+**What is left.** A validator that has crashed has no certificate for its last few seconds, so the backup lacks those, as its mark says. `troth disk read` and `troth disk rebuild` reach them.

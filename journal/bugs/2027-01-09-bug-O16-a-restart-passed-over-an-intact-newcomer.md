@@ -16,5 +16,9 @@ At first that signature covered only the addresses. An independent review replay
 
 **Cost.** A second history begins 10 s later. A halted validator makes one small call a second to each address.
 
-**What is left.** The intact validator must run first, as the guide says, must know the others' URLs, and needs a clock within five minutes of theirs.
-A validator that is fetching a state does not listen. If all the others have no data they wait, losing nothing, until they are given its `servers.json`, as the guide now says.
+**Wrong clocks.** A signature counted as fresh by its date, so clocks that were five minutes apart lost the same rows. Each message now carries a challenge, and a sender that signs the recipient's is believed whatever its date.
+Signing with the recipient's time would have been simpler, but a liar could then collect signatures for later. A validator that is fetching a state now listens too.
+The tests are `roster::tests::a_validator_whose_clock_is_an_hour_off` and `recipes::starting_again_from_copies_of_folders`.
+
+**What is left.** The intact validator must run, and one side must know a URL of the other. No fix is possible without that: the old copies then see exactly what they would see if that disk were lost too, and must start in that case.
+Its rows stay on its disk, and `troth disk read` gets them out. `a_restart_from_copies_keeps_the_writes_of_a_newcomer_that_is_down` is expected to fail.

@@ -15,6 +15,10 @@ That kept the chain going, but a new client asks every address for proofs, and t
 
 **Cost.** A restored validator trusts the backup's committee again until a peer tells it more, so a quorum of retired keys that reached it first could keep it in that epoch.
 
-**What is left.** A late validator that is not restored, or whose `network.json` has those proofs, joins only once its files are prepared as the guide says. Until then it can mislead a client, a mirror, or a validator that has no state.
+**Servers without a state.** A late validator or mirror whose `servers.json` or `network.json` had those proofs never joined. While it waits for a state, it now asks each address by itself for a recent header (`roster/given_up.rs`).
+It forgets its epochs if that header's history goes on after one of their ends, and over f of its own newest committee have signed it within 30 s. Retired keys cannot make such a header, and an old one cannot be replayed.
+The tests are `late_servers_whose_files_prove_epochs_of_the_first_history_join_the_second` and `only_a_recent_header_that_todays_validators_have_signed`.
+
+**What is left.** If f or fewer of that committee take part, the second history looks just like an attack by retired keys, so the files must be prepared as the guide says.
 
 **Review.** An independent review approved the fix.

@@ -23,8 +23,8 @@ use crate::{
 /// It is written last, so a folder without it belongs to a state sync that has not ended.
 const NOTE: &str = "README";
 const ADVICE: &str = "Delete it once writes commit again, unless the network has been started again from backups since \
-    this server last ran. It may then hold the last copy of confirmed writes, which `troth disk rebuild --from` that \
-    folder recovers. See \"Data that a state sync has kept\" in docs/restoring.md";
+    this server last ran. It may then hold the last copy of confirmed writes, which `troth disk read` recovers from \
+    that folder. See \"Data that a state sync has kept\" in docs/restoring.md";
 
 /// The folder that the present state sync fills. Each step can be repeated after a crash.
 pub struct KeptData {

@@ -615,7 +615,7 @@ fn an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork() {
 }
 
 /// Three servers have begun a second history, which is far shorter than the first. Server 3 is down, and its folder is of the first.
-fn with_a_short_second_history() -> Site {
+pub fn with_a_short_second_history() -> Site {
     let mut site = with_backups();
     site.kill(0..4);
     for server in 0..4 {

@@ -3,4 +3,5 @@
 
 mod founding;
 mod recovery;
+mod restarts;
 mod sql;

@@ -1,0 +1,16 @@
+# DC1: one validator's plain restore halted a second history
+
+**Found by** an independent test of the guides' recipes.
+
+**How it showed.** After a restart from a backup, one validator was restored from a later backup of the first history. The three intact ones stopped for good.
+
+**Cause.** Both histories have the same keys. The others took that validator's finalization of a higher view for their own, and waited for its blocks.
+
+**Fix.** Before its engine starts, every validator asks its peers for their newest certified headers. If over f show one that is no higher than its state but later, or that goes on after the end of one of its epochs, it stops at the fork.
+Liars are too few to stop it by replays. This also covers an absent validator that returns with its own later data. `backup restore` refuses such a backup at once if `executed` shows the conflict.
+
+**Tests.** `a_plain_restore_from_the_first_history_does_not_disturb_the_second` and `a_server_whose_state_is_ahead_of_the_second_history_stops`.
+
+**Cost.** A start takes one more round trip, or 2 s if over f peers are silent.
+
+**What is left.** A start cannot wait for peers that may be waiting for it, so it goes on if too few answer. Only a number for each history, in every signature, would close that.
