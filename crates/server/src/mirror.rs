@@ -163,7 +163,7 @@ impl Following<'_> {
                     fetched = fetch => fetched,
                     () = self.becomes_validator() => Err(Error::NewRole),
                     () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Err(Error::NewRole),
-                    () = roster.finds_later_history() => Err(Error::NewRole),
+                    () = roster.finds_later_history(&upstreams.servers) => Err(Error::NewRole),
                 }
             };
             let Some(fetched) = until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
@@ -318,6 +318,7 @@ impl Following<'_> {
                 (own.clone(), Timestamp(u64::MAX))
             }
             proven = upstreams.header(own.height) => proven?,
+            () = self.roster.finds_later_history(&upstreams.servers) => return Err(Error::NewRole),
             () = self.roster.finds_other_upstreams(&upstreams.servers), if self.follow.is_empty() => {
                 return Err(Error::NewRole);
             }

@@ -78,21 +78,26 @@ impl Roster {
         has_forgotten
     }
 
-    /// For a server that waits for a state. Returns once it has forgotten its epochs for those of the history that now runs.
-    pub async fn finds_later_history(&self) {
+    /// For a server that waits for `peers`. Returns once it has forgotten its epochs for those of the history that now runs.
+    /// It must then drop `peers`, which hold proofs of their own, and may have taken some from another late server.
+    pub async fn finds_later_history(&self, peers: &Servers) {
         loop {
             sleep(ASK_EVERY).await;
-            let Some(Ok(everyone)) = (self.trust().epoch() > 0).then(|| self.everyone()) else { continue };
+            let ours = [self.trust(), peers.certifier().trust()];
+            let Some(Ok(everyone)) = ours.iter().any(|ours| ours.epoch() > 0).then(|| self.everyone()) else {
+                continue;
+            };
             let mut replies = FuturesUnordered::from_iter(everyone.urls().map(|url| self.newest_header_at(url)));
             while let Some(reply) = replies.next().await {
-                if let Some((header, theirs)) = reply
-                    && overrules(&header, &theirs, &self.trust(), now())
-                {
+                let Some((header, theirs)) = reply else { continue };
+                if overrules(&header, &theirs, &self.trust(), now()) {
                     return self.update(|known| {
                         known.own_header = Some(header.header().clone());
                         known.change_history(theirs);
                         true
                     });
+                } else if overrules(&header, &theirs, &peers.certifier().trust(), now()) {
+                    return;
                 }
             }
         }
