@@ -12,3 +12,5 @@ That alone was the first plan, but peers gossiped only during a halt. A validato
 **Test.** `finding_peers::a_founder_that_loses_its_disk_returns_although_the_other_founders_have_left`.
 
 **Cost.** Each validator calls each absent one every 5 s. A validator that is fetching a state refuses requests, where it used to refuse connections.
+
+**Review.** An independent review approved the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Both histories have the same keys. The others took that validator's finalization of a higher view for their own, and waited for its blocks.
 
-**Fix.** Before its engine starts, every validator asks its peers for their newest certified headers. If over f show one that is no higher than its state but later, or that goes on after the end of one of its epochs, it stops at the fork.
+**Fix.** Before its engine starts, every validator asks its peers for their newest certified headers. It stops at the fork if over f show that their history lacks the block of its state, or the newest executed block in its log.
 Liars are too few to stop it by replays. This also covers an absent validator that returns with its own later data. `backup restore` refuses such a backup at once if `executed` shows the conflict.
 
 **Tests.** `a_plain_restore_from_the_first_history_does_not_disturb_the_second` and `a_server_whose_state_is_ahead_of_the_second_history_stops`.
@@ -14,3 +14,6 @@ Liars are too few to stop it by replays. This also covers an absent validator th
 **Cost.** A start takes one more round trip, or 2 s if over f peers are silent.
 
 **What is left.** A start cannot wait for peers that may be waiting for it, so it goes on if too few answer. Only a number for each history, in every signature, would close that.
+
+**Review.** The first fix compared only the saved state, and only looked for a lower header with a later date. An independent review still halted the chain (DG1), since a second history can pass a copy's height long before its view.
+`a_server_whose_log_the_second_history_has_passed_starts_no_engine` tests both.

@@ -12,3 +12,5 @@ Its log holds the decision to abstain, so it sets that aside, and fetches a stat
 **Tests.** `nor_does_one_that_fetches_its_state_before_the_second_history_begins`.
 
 **Wrong guess.** To doubt the record whenever the fetched state is older would need no second state sync. But a validator sees the same when too many peers were rolled back, and its record must hold then.
+
+**Review.** An independent review approved the fix.

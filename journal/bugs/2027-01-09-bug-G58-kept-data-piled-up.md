@@ -12,3 +12,5 @@ Comparing only the newest was the first idea. But a log can hold blocks of a sec
 **Tests.** `forks::nor_does_one_after_a_power_cut_if_the_log_can_be_read`.
 
 **What is left.** Data that cannot be read is still kept, since nothing can show that it is covered. So is a log with over 4,096 blocks to compare. A full disk ends a state sync, as it does any server, and the next start goes on with it.
+
+**Review.** An independent review approved the fix.

@@ -20,10 +20,12 @@ use troth_model::{Height, PublicKey, SecretKey};
 use troth_node::{
     Error as NodeError, Server, Service,
     announcer::{self, Advertised},
+    history::FinalBlock,
 };
 
 use crate::{
-    Error, retired_key, roster::Roster, settings::Advertise, state_sync::ExecutedRecord, vote_record::VoteRecordFolder,
+    Error, block_log::BlockLog, folder::LOG, retired_key, roster::Roster, settings::Advertise,
+    state_sync::ExecutedRecord, vote_record::VoteRecordFolder,
 };
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
@@ -91,12 +93,29 @@ async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, 
     }
 }
 
-/// Fails if the network has started again from before the state that `server` is to start from.
-pub async fn check_history(roster: &Roster, server: &Server) -> Result<(), Error> {
-    let (database, state) = server.saved();
-    let Some(header) = database.header().filter(|header| header.height > Height(0)) else { return Ok(()) };
-    let proofs = Vec::from_iter(server.service().states.epochs.proofs_after(0).into_iter().map(Arc::unwrap_or_clone));
-    Ok(roster.check_for_fork(&header, state.catalogue().hash(), &proofs).await?)
+/// Fails if the network has started again from before the saved state of `server`, or before a block that its log holds.
+pub fn check_history(
+    dir: &Path,
+    (roster, record): (&Roster, &ExecutedRecord),
+    server: &Server,
+    limits: &troth_node::Limits,
+    runtime: &Runtime,
+) -> Result<(), Error> {
+    let ((database, state), epochs) = (server.saved(), server.service().states.epochs.clone());
+    let proofs = Vec::from_iter(epochs.proofs_after(0).into_iter().map(Arc::unwrap_or_clone));
+    let catalogue = Arc::new(state.catalogue().clone());
+    let check = async |own: Option<FinalBlock>| roster.check_for_fork(own?, &catalogue, &proofs).await.err();
+    let saved = database.header().as_ref().and_then(FinalBlock::of);
+    let executed = record.newest().filter(|own| own.height > state.height());
+    let (at_saved, at_executed) = runtime.block_on(futures::future::join(check(saved), check(executed)));
+    // The record outlasts the data that it was made from.
+    let is_logged = |own: FinalBlock| {
+        let chain = epochs.newest(roster.trust().founding()).chain().ok()?;
+        let log = BlockLog::find(&dir.join(LOG), limits).ok()?;
+        log.newest_block(chain, own.height..=own.height).ok()?.filter(|logged| *logged == own)
+    };
+    let fork = at_executed.filter(|_| executed.and_then(is_logged).is_some()).or(at_saved);
+    fork.map_or(Ok(()), |fork| Err(fork.into()))
 }
 
 /// Returns if a validator that still abstains, and has no operator's word, executes a block of another history than it once did.

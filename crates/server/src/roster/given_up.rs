@@ -7,10 +7,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use troth_client::{Call, LightClient, Limits, Question, Servers};
-use troth_model::{
-    Catalogue, EpochProof, Hash, Header, Height, Network, Query, Reply, Request, ServerAddress, Timestamp,
-};
-use troth_node::Error as NodeError;
+use troth_model::{Catalogue, EpochProof, Header, Height, Network, Query, Reply, Request, ServerAddress, Timestamp};
+use troth_node::{Error as NodeError, history::FinalBlock};
 use troth_verify::{CertifiedHeader, TrustAnchor};
 
 use super::{Known, NO_URL, Roster, gossip::now};
@@ -24,40 +22,39 @@ const FORK_CHECK_WAIT: Duration = Duration::from_secs(2);
 const REPLY_BYTES_MAX: usize = (64 << 10) + Catalogue::BYTES_MAX + Reply::EPOCHS_BYTES_MAX;
 
 impl Roster {
-    /// Fails if over f validators are in a later history than the saved state, which has this `header`, `catalogue` and `proofs`.
+    /// Fails if over f validators are in another history than the block `own`, which follows `proofs`. `known` is any catalogue.
     ///
     /// A validator must ask before its engine starts. Both histories have the same keys, so its peers would take its finalization
     /// of a higher view for one of theirs, and all wait for blocks that nobody has.
     pub async fn check_for_fork(
         &self,
-        header: &Header,
-        catalogue: Hash,
+        own: FinalBlock,
+        known: &Arc<Catalogue>,
         proofs: &[EpochProof],
     ) -> Result<(), NodeError> {
         let (trust, network) = (self.trust(), self.network());
-        let ask = async |address: &ServerAddress| {
-            let (server, request) =
-                (self.alone(&address.url)?, Request::new(Height(0), catalogue, Header::query(Height(0))));
-            let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(0, Query::PATH.into(), request.encode()) };
-            let reply = timeout(FORK_CHECK_WAIT, server.accepting_stale().send(call)).await.ok()?.ok()?;
-            server.certifier().certify_reply(&Reply::decode(&reply.body).ok()?).ok()
+        let request = Request::new(Height(0), known.hash(), Header::query(own.height)).encode();
+        let rival_at = async |address: &ServerAddress| {
+            let server = self.alone(&address.url)?.accepting_stale();
+            let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(0, Query::PATH.into(), request.clone()) };
+            let body = timeout(FORK_CHECK_WAIT, server.send(call)).await.ok()?.ok()?.body;
+            let reply = Reply::decode(&body).ok()?;
+            let theirs = server.certifier().certify_reply(&reply).ok()?;
+            if headers_in(&theirs).any(|header| own.conflicts_with(header) || is_given_up(proofs, header)) {
+                return Some(theirs.header().block);
+            }
+            let catalogue = troth_verify::catalogue_unless_known(&theirs, reply.catalogue, known).ok()?;
+            let past = troth_verify::past_header(own.height, &theirs, &catalogue, reply.proofs).ok()?.into_inner()?;
+            Some(past.block).filter(|&block| block != own.hash)
         };
-        let is_later_history = |theirs: &CertifiedHeader| {
-            // Dates never go back within one history.
-            let is_lower_and_later = |theirs: &Header| theirs.height <= header.height && theirs.time > header.time;
-            headers_in(theirs).any(|theirs| is_lower_and_later(theirs) || is_given_up(proofs, theirs))
-        };
-        let mut replies = FuturesUnordered::from_iter(network.servers.iter().take(trust.committee().0.len()).map(ask));
+        let mut replies =
+            FuturesUnordered::from_iter(network.servers.iter().take(trust.committee().0.len()).map(rival_at));
         let mut lacking = trust.committee().faults() + 1;
         while replies.len() >= lacking {
-            let Some(theirs) = replies.next().await.flatten().filter(is_later_history) else { continue };
+            let Some(certified) = replies.next().await.flatten() else { continue };
             lacking -= 1;
             if lacking == 0 {
-                return Err(NodeError::Fork {
-                    height: header.height,
-                    own: header.block,
-                    certified: theirs.header().block,
-                });
+                return Err(NodeError::Fork { height: own.height, own: own.hash, certified });
             }
         }
         Ok(())

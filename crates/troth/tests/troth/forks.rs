@@ -642,6 +642,20 @@ fn a_server_whose_state_is_ahead_of_the_second_history_stops_and_does_not_halt_t
     site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
 }
 
+/// Its finalization may be of a higher view than the second history has reached, whichever is the longer.
+#[test]
+fn a_server_whose_log_the_second_history_has_passed_starts_no_engine() {
+    let (mut site, _) = with_an_absent_log();
+    (1..3).for_each(|server| until_ready(&site, server));
+    wait_for_blocks(&site, 20);
+    // It gives up on peers that take two seconds, as they can on a busy machine.
+    until("it stops before its engine starts", || {
+        site.serve_aloud(3);
+        until_stopped_at_fork(&site, 3, "net/server-3");
+        !said(&site, 3).contains("started server=3")
+    });
+}
+
 /// Four servers without data. An epoch has ended between the backups `older` and `newer`.
 fn with_two_backups() -> Site {
     let site = Site::openhand(4);
