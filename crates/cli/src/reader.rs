@@ -260,6 +260,7 @@ impl<'a> Rows<'a> {
 
     /// Returns false if the record is left out.
     fn read_row(&mut self) -> Result<bool> {
+        self.tally.advance(&self.record, matches!(self.next.1, Ok(true)).then_some(&self.next.0));
         let is_wanted = self.is_wanted();
         if matches!(is_wanted, Ok(false)) {
             self.tally.pass_over(&self.layout.fields, &self.record);

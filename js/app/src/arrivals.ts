@@ -105,12 +105,12 @@ async function arrivalsAmong(ask: Ask, scope: Sql, writes: Write[]): Promise<Arr
 export async function replacements(ask: Ask, scope: Sql, writes: Pick<Write, "version">[]): Promise<Arrival[]> {
   const deleted = await unmatched(ask, sql`NOT (${scope})`, writes, sql`_until`, sql`_since`);
   const recorded = await unmatched(ask, scope, deleted, sql`_since`, sql`_until`);
-  return recorded.flatMap((after) => {
-    const { version, at, amount } = after;
-    const own = deleted.filter((row) => row.version === version);
+  return deleted.flatMap((before) => {
+    const { version, at, amount } = before;
+    const own = recorded.filter((row) => row.version === version);
     const sameDate = own.filter((row) => +row.at === +at);
-    const before = sameDate.find((row) => row.amount === amount) ?? sameDate[0] ?? own[0];
-    return before ? [{ version, before, after }] : [];
+    const after = sameDate.find((row) => row.amount === amount) ?? sameDate[0] ?? own[0];
+    return after ? [{ version, before, after }] : [];
   });
 }
 

@@ -43,7 +43,11 @@ test("a deleted fund lists its deleted entries, and can be unfollowed", async ({
 
 test("an entry that came here under a new id gets no all-clear", async ({ page }) => {
   await give(2, 107, 5000, 42);
-  await net.sql("UPDATE entries SET id = 3, fund = 207, party = 43, amount = 9000 WHERE id = 2", 7);
+  await net.sql(
+    `BEGIN; UPDATE entries SET id = 3, fund = 207, party = 43, amount = 9000 WHERE id = 2;
+      INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES (14, 7, 207, 'donation', 1, '2099-01-01'); COMMIT`,
+    7,
+  );
   for (const view of ["fund/207", "gifts?donor=43"]) {
     await page.goto("about:blank");
     await page.goto(`${net.url}#/${view}`);

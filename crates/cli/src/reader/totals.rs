@@ -38,6 +38,8 @@ pub struct Tally<'a> {
     always_filled: Vec<usize>,
     /// For each reference or `UNIQUE` that the file gives, the fields that hold it.
     references: Vec<Vec<usize>>,
+    /// Those of their fields that the record shares with the one above, and with the one below, as an account's number.
+    shared: [Vec<usize>; 2],
     /// Of the rows, and of all the lines. A file's totals may count the lines that the mapping leaves out.
     whole: [Sums; 2],
     /// The same since the last row of totals or repeated header.
@@ -67,6 +69,7 @@ impl<'a> Tally<'a> {
             amounts,
             always_filled,
             references: unique.chain([id_sources.clone()]).collect(),
+            shared: Default::default(),
             whole: sums.clone(),
             section: sums,
             part: None,
@@ -74,6 +77,14 @@ impl<'a> Tally<'a> {
             earlier_doubtful_end: None,
             usual_amounts: HashSet::new(),
         }
+    }
+
+    /// Call it for each record, before that is judged.
+    pub fn advance(&mut self, record: &Record, next: Option<&Record>) {
+        let is_shared = |&n: &usize| next.is_some_and(|next| next.bytes(n) == record.bytes(n));
+        self.shared.swap(0, 1);
+        self.shared[1] =
+            self.references.iter().filter(|sources| sources.len() > 1).flatten().copied().filter(is_shared).collect();
     }
 
     /// Counts the record, which the fields have just read, as data.
@@ -140,35 +151,51 @@ impl<'a> Tally<'a> {
 
         let name = label.or(balance);
         let own_key = self.own_key(fields, record, name);
-        if let Some(key) = own_key.or_else(|| self.reference(fields, record, name)).filter(|_| is_readable) {
+        let is_shared = |key: &usize| self.shared.iter().any(|shared| shared.contains(key));
+        let is_no_payment = || name.is_some_and(|name| NO_PAYMENT.is_match(record.bytes(name)));
+        let reference = || self.reference(fields, record, name).filter(|key| !(is_shared(key) && is_no_payment()));
+        let key = own_key.or_else(reference).filter(|_| is_readable);
+        if let Some(key) = key {
             // A row of totals may have the number of rows in the column of their keys.
             let is_count = || record.str(key).is_ok_and(|text| text.parse() == Ok(summed_rows));
             let has_plain_label = || label.is_some_and(|label| !PAYEE.is_match(record.bytes(label)));
-            return match summed_rows {
-                2.. if lacks_date && label.is_some() => Verdict::Totals,
-                2.. if has_plain_label() && is_unusual() || is_count() && (has(&WORD) || lacks_date) => Verdict::Either,
-                _ if lacks_date && name.is_some() && own_key.is_none() => Verdict::Either,
-                _ if lacks_date && (has_plain_label() || balance.is_some() || summed_rows > 0 && has(&WORD)) => {
-                    Verdict::Either
-                }
-                _ if own_key.is_none() && name.is_some_and(|name| NO_PAYMENT.is_match(record.bytes(name))) => {
-                    Verdict::Either
-                }
-                _ => Verdict::Data,
+            let is_lone_word = |text: &[u8]| WORD.find(text).is_some_and(|word| word.len() + 1 >= text.len());
+            let has_lone_word = || record.filled_fields().any(|field| is_lone_word(record.bytes(field)));
+            let is_named_as_payment = || match name {
+                Some(_) => !is_no_payment(),
+                None => !(has(&BALANCE_OR_PAYMENT) || summed_rows > 1 && has(&WORD)),
             };
+            let is_numbered = || !is_shared(&key) && record.bytes(key).iter().any(u8::is_ascii_digit);
+            match summed_rows {
+                2.. if lacks_date && label.is_some() => return Verdict::Totals,
+                2.. if has_plain_label() && is_unusual() || has_lone_word() && (is_last || is_unusual()) => {
+                    return Verdict::Either;
+                }
+                2.. if is_count() && (has(&WORD) || lacks_date) => return Verdict::Either,
+                _ if lacks_date && (has_plain_label() || balance.is_some() || summed_rows > 0 && has(&WORD)) => {
+                    return Verdict::Either;
+                }
+                _ if own_key.is_some() || !lacks_date && is_numbered() && is_named_as_payment() => {
+                    return Verdict::Data;
+                }
+                _ => {}
+            }
         }
+        // Any other line with a reference is judged as if it had none, but is never left out.
+        let totals = if key.is_some() { Verdict::Either } else { Verdict::Totals };
         if let Some(balance) = balance {
             return match judge_balance(fields, record, balance) {
-                _ if !is_sound => Verdict::Totals,
+                _ if !is_sound => totals,
                 Verdict::Data if gaps().next().is_some() => Verdict::Either,
+                Verdict::Totals => totals,
                 verdict => verdict,
             };
         }
         if label.is_some_and(|label| is_incomplete || !PAYEE.is_match(record.bytes(label))) {
-            return Verdict::Totals;
+            return totals;
         }
         match find(&BALANCE_OR_PAYMENT) {
-            Some(_) if is_incomplete => return Verdict::Totals,
+            Some(_) if is_incomplete => return totals,
             Some(field) if is_readable => {
                 let is_placed = self.part != Some(record.part) || ACCOUNTS_BALANCE.is_match(record.bytes(field));
                 if is_last || is_placed && judge_balance(fields, record, field) == Verdict::Totals {
@@ -190,12 +217,10 @@ impl<'a> Tally<'a> {
         };
         match label {
             None if is_totals && is_sound => Verdict::Either,
-            _ if is_totals => Verdict::Totals,
+            _ if is_totals => totals,
             Some(_) if is_readable => Verdict::Either,
             // The label stands in place of a date or a number.
-            Some(label) if !fields.iter().any(|f| f.column.kind.is_text() && f.sources.contains(&label)) => {
-                Verdict::Totals
-            }
+            Some(label) if !fields.iter().any(|f| f.column.kind.is_text() && f.sources.contains(&label)) => totals,
             _ => Verdict::Data,
         }
     }

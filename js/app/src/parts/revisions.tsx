@@ -65,7 +65,8 @@ function RevisionLine({ mark, entry, after, isArrival, writer }: Revision) {
 }
 
 function differences(before: Entry, after: Entry, isArrival = false): string {
-  if (after.id !== before.id) return `The same transaction recorded entry ${after.id} here, of ${money(after.amount)}.`;
+  if (after.id !== before.id)
+    return `It was elsewhere, but the same transaction recorded entry ${after.id} here, of ${money(after.amount)}.`;
   const party = after.kind === "donation" ? "donor" : "payee";
   const news = [
     after.amount !== before.amount && money(after.amount),

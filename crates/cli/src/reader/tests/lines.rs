@@ -260,3 +260,21 @@ fn a_dated_total_is_noticed_in_any_language() {
     let rows = read(BOOK, MAPPING, after_gifts(2, "2026-03-31,Samtals,10"));
     assert!(stored(rows).is_err(), "a round total in an unknown language passes for a gift");
 }
+
+#[test]
+fn a_total_or_a_balance_is_not_stored_for_having_its_reference_filled() {
+    let outcome = |from: &str, lines: String| {
+        let rules = format!("id = {{ make-id = '', from = {from} }}, day = 'day', memo = 'memo', n = 'n'");
+        let file = format!("ref,day,memo,n\n{}\n", lines.replace('#', ",2026-03-04,"));
+        stored(read(BOOK, &format!("totals = 'skip'\ncolumns = {{ {rules} }}"), file))
+    };
+    for last in
+        ["T3#Total,25", "Summary#Grand total,25", "2 items#Total,25", "BAL#Carried forward,9", "T3#Account balance,9"]
+    {
+        assert!(outcome("'ref'", format!("T1#Ann,10\nT2#Bob,15\n{last}")).is_err(), "{last}");
+    }
+    for lines in ["88#Previous balance,9\n88#Ann,10", "88#Ann,10\n88#Weekly total,9"] {
+        assert!(outcome("['ref', 'day', 'n']", lines.into()).is_err(), "{lines}");
+    }
+    assert_eq!(outcome("['ref', 'day', 'n']", "88#Ann,10\n88#Closing balance,9".into()), Ok(1));
+}

@@ -45,7 +45,8 @@ pub static ACCOUNTS_BALANCE: LazyLock<Regex> = LazyLock::new(|| regex(r"^\W* (cu
 /// The labels and balances that no payment has, even one with a reference. Some banks number such lines too.
 pub static NO_PAYMENT: LazyLock<Regex> = LazyLock::new(|| {
     regex(
-        r"^\W* (sub | grand | open | clos | begin | start | end | avail | bal | anfang | schluss | alter | neuer | zwischen)",
+        r"^\W* (sub | grand | open | clos | begin | start | end | avail | bal | brought | carried | [bc]/
+        | anfang | schluss | alter | neuer | zwischen)",
     )
 });
 
