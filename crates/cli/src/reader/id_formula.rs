@@ -53,13 +53,14 @@ impl IdFormula {
         let digits = rule.owner_digits.unwrap_or(2);
         ensure!(digits <= OWNER_DIGITS_MAX, "owner-digits may be at most {OWNER_DIGITS_MAX}");
         let columns = table.declared();
-        let is_amount = |source| {
+        let is_typed = |source| {
             let mut fields = layout.fields.iter().filter(|field| field.sources.contains(source));
-            fields.any(|field| field.reads_amounts() && !is_identifier(table, field.place))
+            fields
+                .any(|field| field.column.kind.is_time() || field.reads_amounts() && !is_identifier(table, field.place))
         };
-        let are_amounts = layout.id_sources.iter().map(is_amount).collect();
+        let are_typed = layout.id_sources.iter().map(is_typed).collect();
         Ok(Some(Self {
-            speller: Speller { options: mapping.options.clone(), are_amounts },
+            speller: Speller { options: mapping.options.clone(), are_typed },
             place: place(id),
             label: label.clone(),
             kind: kind.clone(),

@@ -28,8 +28,8 @@ pub type Style = Vec<usize>;
 #[derive(Clone)]
 pub struct Speller {
     pub options: Options,
-    /// For each cell of a reference, whether the mapping also stores it as an amount.
-    pub are_amounts: Vec<bool>,
+    /// For each cell of a reference, whether the mapping also stores it as an amount or a time.
+    pub are_typed: Vec<bool>,
 }
 
 /// Those of each cell of one reference, starting with its own.
@@ -40,9 +40,7 @@ type Spelling = (String, bool);
 
 impl Speller {
     pub fn spellings(&self, reference: &[String]) -> Spellings {
-        Spellings(
-            reference.iter().zip(&self.are_amounts).map(|(own, &is_amount)| self.of_cell(own, is_amount)).collect(),
-        )
+        Spellings(reference.iter().zip(&self.are_typed).map(|(own, &is_typed)| self.of_cell(own, is_typed)).collect())
     }
 
     /// What all the spellings of each cell have in common.
@@ -55,14 +53,16 @@ impl Speller {
         reference.iter().map(of_cell).collect()
     }
 
-    fn of_cell(&self, own: &str, is_amount: bool) -> Vec<(Spelling, Likeness)> {
+    fn of_cell(&self, own: &str, is_typed: bool) -> Vec<(Spelling, Likeness)> {
         let text = meaning::tidy(own);
         let mut same = Vec::from([own.into(), text.clone(), text.nfd().collect()].map(|text| (text, true)));
         let mut doubtful = Vec::new();
         let number = self.number(&text);
         if let Some(time) = self.time(&text) {
-            same.extend(times(time, self.options.dates));
-        } else if let Some(number) = number.filter(|_| is_amount) {
+            // A seat such as 1-2-10 reads as a date too.
+            let may_be_code = !is_typed && text.len() <= 8 && !text.contains(char::is_alphabetic);
+            if may_be_code { &mut doubtful } else { &mut same }.extend(times(time, self.options.dates));
+        } else if let Some(number) = number.filter(|_| is_typed) {
             same.extend(numbers(number, &["", "£", "$", "€", " €"]));
             same.extend(padded(&number.to_string()).map(rare));
         } else {

@@ -69,6 +69,9 @@ fn references_that_only_look_alike_are_all_stored() {
     expect_success(&import(&site, "2026-03-04,,1,,25\n2026-01-11,,A 1,,25", &[]), &["2 rows imported"]);
     let others = "2026-04-03,,1,,25\n2026-03-04,,10,,25\n2026-11-01,,A 1,,25\n2026-01-11,,A1,,25";
     expect_success(&import(&site, others, &[]), &["4 rows imported", "other references or labels: 2 lines"]);
+    map_id(&site, BY_REFERENCE);
+    expect_success(&import(&site, "04/03/2026,1-2-10,,Seat,5", &[]), &[]);
+    import(&site, "04/03/2026,1.2.10,,Seat,5", &[]).expect_complaint(&["--leading-zeros new"]);
 }
 
 #[test]
