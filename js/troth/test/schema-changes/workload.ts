@@ -1,0 +1,221 @@
+// Random statements and changes of the schema. All tables draw their columns from one short list, so a new column often
+// has a name that a view or a query already uses for another. Values are few, so rows often conflict.
+
+import { createHash } from "node:crypto";
+
+export const SCHEMA = `
+  CREATE TYPE flow AS ENUM ('gift', 'payment');
+  CREATE TABLE funds (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL DEFAULT 1, region TEXT, budget BIGINT,
+    CONSTRAINT one_region UNIQUE (region));
+  CREATE TABLE gifts (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL DEFAULT 1, donor TEXT, kind flow, fund BIGINT,
+    amount BIGINT, CONSTRAINT one_donor UNIQUE (donor));
+  CREATE VIEW whole AS SELECT * FROM gifts;
+  CREATE VIEW natural_pairs AS SELECT * FROM funds NATURAL JOIN gifts;
+  CREATE VIEW by_region AS
+    SELECT region, sum(amount) AS total FROM funds JOIN gifts ON fund = funds.id GROUP BY region;
+  CREATE VIEW covered AS SELECT sum(amount) AS total FROM gifts
+    WHERE EXISTS (SELECT 1 FROM funds WHERE amount > 0 AND donor <> '' AND kind IS NOT NULL);
+  CREATE VIEW stacked AS SELECT count(*) AS total FROM whole NATURAL JOIN funds;`;
+
+/** Troth lets a label pass for text in LIKE, and this has PostgreSQL do the same. */
+export const LIKE_ON_LABELS = `
+  CREATE FUNCTION is_like(flow, text) RETURNS boolean RETURN $1::text LIKE $2;
+  CREATE OPERATOR ~~ (LEFTARG = flow, RIGHTARG = text, FUNCTION = is_like);`;
+
+const VIEWS = ["whole", "natural_pairs", "by_region", "covered", "stacked"];
+const TYPES = {
+  region: "TEXT",
+  donor: "TEXT",
+  kind: "flow",
+  fund: "BIGINT",
+  budget: "BIGINT",
+  amount: "BIGINT",
+} as const;
+type Column = keyof typeof TYPES;
+const COLUMNS = Object.keys(TYPES) as Column[];
+/** Writes add to these, so they are in no UNIQUE: PostgreSQL would check that after each row, and not at the end. */
+const AMOUNTS: Column[] = ["budget", "amount"];
+const IDS = 16;
+const TABLES_MAX = 4;
+
+export interface Change {
+  troth: string;
+  /** What has the same effect in PostgreSQL, if that is another text. */
+  postgres?: string;
+  /** Call it if the change has taken effect. */
+  note(): void;
+}
+
+export class Workload {
+  readonly tables = new Map<string, Column[]>([
+    ["funds", ["region", "budget"]],
+    ["gifts", ["donor", "kind", "fund", "amount"]],
+  ]);
+  readonly #labels = ["gift", "payment"];
+  /** The changes that drop a constraint or an index. */
+  readonly #drops = new Set<Change>();
+  #names = 0;
+  readonly #seed: number;
+  #draws = 0;
+
+  constructor(seed: number) {
+    this.#seed = seed;
+    this.#mayDrop("ALTER TABLE funds DROP CONSTRAINT one_region");
+    this.#mayDrop("ALTER TABLE gifts DROP CONSTRAINT one_donor");
+  }
+
+  /** A random number from 0 to `end - 1`. */
+  below(end: number): number {
+    return (
+      createHash("sha256")
+        .update(`${this.#seed} ${this.#draws++}`)
+        .digest()
+        .readUInt32LE() % end
+    );
+  }
+
+  pick<T>(choices: readonly T[]): T {
+    return choices[this.below(choices.length)] as T;
+  }
+
+  query(): string {
+    const [table, other] = [this.#table(), this.#table()];
+    const column = this.#column(table);
+    return this.pick([
+      `SELECT * FROM ${this.pick(VIEWS)}`,
+      `SELECT * FROM ${this.pick(VIEWS)}`,
+      this.filter(),
+      `SELECT ${column}, count(*) FROM ${table} GROUP BY 1`,
+      `SELECT id, ${column}::text FROM ${table} ORDER BY 2, 1 LIMIT 4`,
+      `SELECT * FROM ${table} a NATURAL JOIN ${other} b`,
+      `SELECT a.id, ${column} FROM ${table} a JOIN ${other} b ON a.id = b.id`,
+      `SELECT id FROM ${table} a WHERE EXISTS (SELECT 1 FROM ${other} WHERE ${this.#condition(table)})`,
+      `SELECT id, (SELECT id FROM gifts WHERE gifts.fund = a.id ORDER BY id LIMIT 1) AS first FROM ${table} a`,
+    ]);
+  }
+
+  /** A query that can be watched. */
+  filter(): string {
+    const table = this.#table();
+    return `SELECT * FROM ${table} WHERE ${this.#condition(table)}`;
+  }
+
+  write(): string {
+    const table = this.#table();
+    const column = this.#column(table);
+    const value = AMOUNTS.includes(column) ? `${table}.${column} + 1` : this.#value(column);
+    const insert = this.#insert(table);
+    const target = this.pick(["id", "id", this.#column(table)]);
+    const write = this.pick([
+      insert,
+      `${insert} ON CONFLICT DO NOTHING`,
+      `${insert} ON CONFLICT DO NOTHING`,
+      `${insert} ON CONFLICT (${target}) DO NOTHING`,
+      `${insert} ON CONFLICT (${target}) DO UPDATE SET ${column} = ${this.pick([value, `excluded.${column}`])}`,
+      `UPDATE ${table} SET ${column} = ${value} WHERE ${this.#condition(table)}`,
+      `DELETE FROM ${table} WHERE ${this.#condition(table)}`,
+    ]);
+    return write + this.pick(["", "", " RETURNING *", ` RETURNING id, ${column}::text`]);
+  }
+
+  change(): Change {
+    const [table, name] = [this.#table(), `n${this.#names++}`];
+    const columns = this.tables.get(table) ?? [];
+    const missing = COLUMNS.filter((column) => !columns.includes(column));
+    const kind = this.below(12);
+    if (kind < 4 && this.#drops.size > 0) return this.pick([...this.#drops]);
+    if (kind < 6 && missing.length > 0) {
+      const column = this.pick(missing);
+      return { troth: `ALTER TABLE ${table} ADD ${column} ${TYPES[column]}`, note: () => columns.push(column) };
+    }
+    if (kind === 6) {
+      const label = `${this.pick(["gift", "loan"])}_${name}`;
+      return { troth: `ALTER TYPE flow ADD VALUE '${label}'`, note: () => this.#labels.push(label) };
+    }
+    if (kind === 7 && this.tables.size < TABLES_MAX) {
+      const troth = `CREATE TABLE ${name} (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL DEFAULT 1, fund BIGINT)`;
+      return { troth, note: () => this.tables.set(name, ["fund"]) };
+    }
+    return this.#indexOrConstraint(table, name);
+  }
+
+  #indexOrConstraint(table: string, name: string): Change {
+    const keys = (this.tables.get(table) ?? []).filter((column) => !AMOUNTS.includes(column));
+    const column = this.pick(keys);
+    const key = [...new Set([column, this.pick(keys)])].join(", ");
+    const add = `ALTER TABLE ${table} ADD CONSTRAINT ${name}`;
+    const drop = (constraint = name) => `ALTER TABLE ${table} DROP CONSTRAINT ${constraint}`;
+    const undoneBy = (undo: string, troth: string, postgres = troth, undoInPostgres = undo): Change => {
+      return { troth, postgres, note: () => this.#mayDrop(undo, undoInPostgres) };
+    };
+    const triggered = (body: string) =>
+      `CREATE FUNCTION ${name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ${body}; RETURN NULL; END $$`;
+    const dropTrigger = `DROP FUNCTION ${name} CASCADE`;
+    const areFew = `ASSERT NOT EXISTS (SELECT 1 FROM ${table} GROUP BY ${column} HAVING count(*) > 5)`;
+    const notNull = `${table}_${column}_not_null`;
+    return this.pick([
+      undoneBy(`DROP INDEX ${name}`, `CREATE INDEX ${name} ON ${table} (${key})`),
+      undoneBy(`DROP INDEX ${name}`, `CREATE INDEX ${name} ON ${table} (${key}) WHERE ${column} IS NOT NULL`),
+      undoneBy(`DROP INDEX ${name}`, `CREATE UNIQUE INDEX ${name} ON ${table} (${key})`),
+      undoneBy(drop(), `${add} UNIQUE (${key})`),
+      undoneBy(drop(), `${add} CHECK (${column} <> ${this.#value(column)} OR id < 12)`),
+      undoneBy(drop(), `${add} FOREIGN KEY (fund) REFERENCES ${this.#table()}`),
+      undoneBy(drop(), `${add} OWNED BY (charity)`, `${add} CHECK (charity = 1)`),
+      undoneBy(
+        drop(notNull),
+        `ALTER TABLE ${table} ALTER ${column} SET NOT NULL`,
+        `ALTER TABLE ${table} ADD CONSTRAINT ${notNull} CHECK (${column} IS NOT NULL)`,
+      ),
+      undoneBy(
+        drop(),
+        `${add} FOR EACH (${column}) CHECK (count(*) <= 5)`,
+        `DO $$ BEGIN ${areFew}; END $$; ${triggered(areFew)}; CREATE CONSTRAINT TRIGGER ${name}
+          AFTER INSERT OR UPDATE ON ${table} INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION ${name}()`,
+        dropTrigger,
+      ),
+      undoneBy(
+        drop(`${table}_no_delete`),
+        `REVOKE DELETE ON ${table} FROM PUBLIC`,
+        `${triggered("ASSERT false")};
+          CREATE OR REPLACE TRIGGER no_delete AFTER DELETE ON ${table} FOR EACH STATEMENT EXECUTE FUNCTION ${name}()`,
+        `DROP TRIGGER no_delete ON ${table}`,
+      ),
+    ]);
+  }
+
+  #mayDrop(troth: string, postgres = troth) {
+    const change: Change = { troth, postgres, note: () => this.#drops.delete(change) };
+    this.#drops.add(change);
+  }
+
+  #insert(table: string): string {
+    // A statement that leaves out the newest columns is valid for a client that has not heard of them.
+    const all = this.tables.get(table) ?? [];
+    const columns = all.slice(0, this.pick([all.length, 1 + this.below(all.length)]));
+    const row = () => `(${[this.below(IDS), ...columns.map((column) => this.#value(column))].join(", ")})`;
+    const rows = Array.from({ length: 1 + this.below(3) }, row);
+    return `INSERT INTO ${table} (id, ${columns.join(", ")}) VALUES ${rows.join(", ")}`;
+  }
+
+  #condition(table: string): string {
+    const column = this.#column(table);
+    if (column === "kind" && this.below(2) === 0) return "kind LIKE 'gift%'";
+    const value = this.#value(column);
+    return this.pick([`${column} = ${value}`, `${column} > ${value}`, `${column} IS NULL`, `id = ${this.below(IDS)}`]);
+  }
+
+  #table(): string {
+    return this.pick(["funds", "gifts", ...this.tables.keys()]);
+  }
+
+  /** Now and then it is one that the table lacks. */
+  #column(table: string): Column {
+    return this.pick(this.below(20) === 0 ? COLUMNS : (this.tables.get(table) ?? []));
+  }
+
+  #value(column: Column): string {
+    if (this.below(12) === 0) return "NULL";
+    if (TYPES[column] === "BIGINT") return `${this.below(6)}`;
+    return `'${this.pick(column === "kind" ? this.#labels : [..."abcdefgh"])}'`;
+  }
+}
