@@ -116,6 +116,13 @@ need_postgres_clients() {
     die "The checks need psql, and psycopg 3 for python3. Install them, then run this again."
 }
 
+# Outside Linux the proxy asks lsof whose a client is, and a test runs that code on every system.
+need_lsof() {
+  have lsof && return
+  say "Installing lsof"
+  apt_install lsof || die "The checks need lsof. Install it, then run this again."
+}
+
 # The differential tests start a server of their own. Debian keeps its programs off the path.
 need_postgres_server() {
   if have initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null; then return; fi

@@ -6,6 +6,8 @@
 
 **Cause.** The operand is lowered once for each comparison, and a step costs about 200 bytes where 24 are counted.
 
-**Not fixed.** There was no time to try. It should count the nodes that it makes.
+**The fix.** The nodes are counted as they are made. A query may have 131,072, which is 16 for each token of the longest.
 
-**Test.** `a_short_query_on_the_catalogues`, which is expected to fail.
+**Test.** `troth: proxy::interpreter::a_short_query_on_the_catalogues_takes_little_memory`, with `BETWEEN` and with `CASE`.
+
+**Cost.** Such a query is refused at a smaller depth than before.

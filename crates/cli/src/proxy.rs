@@ -37,8 +37,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let listener = TcpListener::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     if key.is_some() {
-        let whose = if troth_proxy::CHECKS_PEER_USER { "that this user runs" } else { "of any user of this machine" };
-        show::note(&format!("Any program {whose} can write with the key, through this port."));
+        show::note("Any program that this user runs can write with the key, through this port.");
     }
     writeln!(io::stdout(), "ready: psql postgresql://{}/troth", listener.local_addr()?)?;
 

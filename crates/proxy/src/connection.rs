@@ -6,7 +6,8 @@ use super::{
     Proxy,
     ledger::Ledger,
     memory::{Kept, Turn},
-    opening, peer,
+    opening,
+    peer::Peer,
     prepared::Body,
     problem::{Checked, Problem},
     session::{Portal, Progress, Session},
@@ -41,13 +42,14 @@ pub fn serve(socket: TcpStream, proxy: &Proxy) {
 fn converse(wire: &mut Wire, proxy: &Proxy) -> Checked<()> {
     let Some(parameters) = opening::open(wire, &proxy.clients)? else { return Ok(()) };
     let (seat, settings) = (proxy.clients.admit()?, Settings::new(&parameters)?);
-    let may_sign = proxy.key.is_some() && (!peer::IS_KNOWN || peer::is_own_user(wire.socket()));
+    let peer = Peer::of(wire.socket())?;
+    let may_sign = proxy.key.is_some() && peer.is_own_user();
 
     wire.send(Authentication::Ok);
     settings.reported().for_each(|(name, value)| wire.send(ParameterStatus::new(name.into(), value)));
     wire.send(BackendKeyData::new(seat.key.0, SecretKey::I32(seat.key.1)));
     let ledger = Ledger::new(proxy, may_sign, seat.is_cancelled.clone());
-    Connection { wire, session: Session::new(ledger, settings) }.listen()
+    Connection { wire, session: Session::new(ledger, settings, peer) }.listen()
 }
 
 impl Connection<'_> {
@@ -112,8 +114,8 @@ impl Connection<'_> {
     fn simple(&mut self, text: &str) -> Checked<()> {
         // In PostgreSQL a simple query takes the place of the unnamed statement and portal.
         let _ = (self.session.statements.remove(""), self.session.take_portal(""));
-        let turn = Turn::to_read(text.len());
-        let statements = statements(text);
+        let turn = self.turn_to_split(text)?;
+        let statements = Vec::from_iter(statements(text));
         // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
         let _kept = Kept::new(128 * statements.len().saturating_sub(1))
             .inspect_err(|_| self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str())))?;
@@ -145,6 +147,11 @@ impl Connection<'_> {
         Ok(())
     }
 
+    fn turn_to_split(&mut self, text: &str) -> Checked<Option<Turn>> {
+        self.session.begin_statement();
+        Turn::to_read(text.len()).inspect_err(|_| self.session.abandon(statements(text).map(|(_, sql)| sql)))
+    }
+
     fn simple_statement(&mut self, before: &str, sql: &str, is_last: bool) -> Checked<()> {
         let statement = self.session.prepare(sql, &[]).map_err(|problem| problem.after(before))?;
         if !statement.parameters.is_empty() {
@@ -165,7 +172,8 @@ impl Connection<'_> {
                 if parse.name.as_ref().is_none_or(String::is_empty) {
                     let _ = self.session.statements.remove("");
                 }
-                let (before, sql) = match &mut statements(&parse.query)[..] {
+                let turn = self.turn_to_split(&parse.query)?;
+                let (before, sql) = match &mut Vec::from_iter(statements(&parse.query))[..] {
                     [] => Default::default(),
                     [only] => std::mem::take(only),
                     several => {
@@ -173,6 +181,7 @@ impl Connection<'_> {
                         return Err(Problem::new("42601", "a prepared statement cannot hold several commands"));
                     }
                 };
+                drop(turn);
                 let statement = self.session.prepare(&sql, &parse.type_oids).map_err(|problem| {
                     self.session.abandon([sql.as_str()]);
                     problem.after(before)
@@ -277,17 +286,15 @@ impl Connection<'_> {
 }
 
 /// Each statement of a message, with all the text that came before it.
-fn statements(text: &str) -> Vec<(&str, String)> {
-    let _turn = Turn::to_read(text.len());
+fn statements(text: &str) -> impl Iterator<Item = (&str, String)> {
     let (mut splitter, mut end) = (Splitter::new(), 0);
     splitter.push(text);
     splitter.finish();
-    let placed = std::iter::from_fn(|| splitter.next_statement()).map(|sql| {
+    std::iter::from_fn(move || splitter.next_statement()).map(move |sql| {
         let start = text[end..].find(&sql).map_or(end, |found| end + found);
         end = text.floor_char_boundary(start + sql.len());
         (&text[..start], sql)
-    });
-    placed.collect()
+    })
 }
 
 fn check_formats(formats: &[i16], count: usize) -> Checked<()> {

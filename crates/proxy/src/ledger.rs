@@ -2,7 +2,7 @@
 
 use super::{
     Proxy,
-    memory::Held,
+    memory::{self, Held},
     problem::{Checked, Problem},
     spool::{Rows, Spool},
     types::Field,
@@ -50,7 +50,8 @@ impl<'a> Ledger<'a> {
     pub fn key(&self) -> Checked<&'a SecretKey> {
         match &self.proxy.key {
             Some(key) if self.may_sign => Ok(key),
-            Some(_) => Err(Problem::new("42501", "the proxy signs only for programs of the user that runs it")),
+            Some(_) => Err(Problem::new("42501", "the proxy signs only for programs of the user that runs it")
+                .hint("outside Linux, it needs lsof to tell whose a program is")),
             None => Err(Problem::new("25006", "a write must be signed").hint("start the proxy with --key FILE")),
         }
     }
@@ -60,11 +61,12 @@ impl<'a> Ledger<'a> {
         self.is_cancelled.send_replace(false);
         self.has_committed = false;
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        memory::interrupt_by(self.is_cancelled.subscribe(), self.deadline);
     }
 
     /// It is too late once something has committed, since an error would say that it had not.
     pub fn check_cancelled(&self) -> Checked<()> {
-        if *self.is_cancelled.borrow() && self.settled.is_empty() { Err(cancelled()) } else { Ok(()) }
+        if *self.is_cancelled.borrow() && self.settled.is_empty() { Err(Problem::cancelled()) } else { Ok(()) }
     }
 
     /// All the rows, or none. `finish` takes the complete reading.
@@ -182,16 +184,11 @@ impl<'a> Ledger<'a> {
         self.proxy.runtime.block_on(async {
             tokio::select! {
                 done = work => Ok(done),
-                _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => Err(cancelled()),
+                _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => Err(Problem::cancelled()),
                 Some(()) = OptionFuture::from(self.deadline.map(tokio::time::sleep_until)) => {
-                    Err(Problem::new("57014", "canceling statement due to statement timeout"))
+                    Err(Problem::timed_out())
                 }
             }
         })
     }
-}
-
-/// In PostgreSQL's words, which some drivers look for.
-fn cancelled() -> Problem {
-    Problem::new("57014", "canceling statement due to user request")
 }

@@ -18,6 +18,7 @@ mod opening;
 mod peer;
 mod prepared;
 mod problem;
+mod psql_script;
 mod session;
 mod settings;
 mod spool;
@@ -26,8 +27,6 @@ mod transaction;
 mod types;
 mod unnest;
 mod wire;
-
-pub use peer::IS_KNOWN as CHECKS_PEER_USER;
 
 use std::{io, net::TcpListener, sync::Arc, thread, time::Duration};
 use tokio::runtime::Runtime;

@@ -52,6 +52,9 @@ use value::{Table, Value};
 /// They bound the depth of a query, and its time and memory.
 const TOKENS_MAX: usize = 8192;
 const STEPS_MAX: usize = 10_000_000;
+/// The nodes of a query's formulas take about 200 bytes each. BETWEEN and CASE repeat their operands, so nesting those
+/// multiplies the nodes.
+const NODES_MAX: usize = 16 * TOKENS_MAX;
 /// Only one query at a time goes beyond this.
 const SHORT_STEPS: usize = 50_000;
 /// The memory that the evaluator may take for each step that is allowed.
@@ -75,6 +78,7 @@ struct Local<'a> {
     common: RefCell<Vec<CommonTable>>,
     /// The first slot that no column has yet.
     next_slot: Cell<usize>,
+    nodes: Cell<usize>,
     tables: RefCell<HashMap<String, Rc<Table>>>,
     notes: check::Notes,
     shapes: select::Shapes,
@@ -109,18 +113,24 @@ impl<'a> Local<'a> {
     fn with<T>(sight: &Sight<'a>, work: impl Fn(&Self) -> Checked<T>) -> Checked<T> {
         let &Sight { catalogue, settings } = sight;
         let within = |steps| {
-            let (tables, common, notes, shapes) = Default::default();
+            let (nodes, tables, common, notes, shapes) = Default::default();
             let (runtime, next_slot) = (Runtime::new(catalogue, settings, steps).into(), host::SLOTS.start.into());
-            work(&Self { catalogue, settings, runtime, common, next_slot, tables, notes, shapes })
+            work(&Self { catalogue, settings, runtime, common, next_slot, nodes, tables, notes, shapes })
         };
         within(SHORT_STEPS).or_else(|problem| {
-            let _turn = (problem.code == runtime::too_much_work().code).then(Turn::take).ok_or(problem)?;
+            let _turn = (problem.code == runtime::too_much_work().code).then(Turn::take).ok_or(problem)??;
             within(STEPS_MAX)
         })
     }
 
     fn charge(&self, steps: usize) -> Checked<()> {
         self.runtime.charge(steps)
+    }
+
+    /// Counts one node of a formula.
+    fn charge_node(&self) -> Checked<()> {
+        self.nodes.update(|nodes| nodes + 1);
+        if self.nodes.get() > NODES_MAX { Err(runtime::too_much_work()) } else { self.charge(1) }
     }
 
     /// PostgreSQL converts to and from a TIMESTAMPTZ in the session's time zone.

@@ -1,13 +1,15 @@
 //! Bounds on the memory of all clients together. Each client has a thread, so what is counted for one is thread-local.
 
+mod queue;
+
+pub use queue::interrupt_by;
+
 use super::problem::{Checked, Problem};
+use queue::{Permit, Queue};
 use std::{
     cell::Cell,
     marker::PhantomData,
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::atomic::{AtomicUsize, Ordering},
 };
 
 /// A client can always keep this much, whatever the others do.
@@ -20,10 +22,13 @@ const OWN_ANSWER_BYTES: usize = 32 << 20;
 const SHARED_ANSWER_BYTES: usize = 1 << 30;
 /// To read a statement takes up to a few hundred times the memory of its text.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
+/// For the texts of all longer queries that run at once. A plan can be as costly as its reading, and lasts until the answer is whole.
+const RUNNING_TEXT_BYTES: usize = 4 << 20;
 
 static SHARED: AtomicUsize = AtomicUsize::new(0);
 static HELD: AtomicUsize = AtomicUsize::new(0);
-static TURN: Mutex<()> = Mutex::new(());
+static TURN: Queue = Queue::new(1);
+static RUNNING: Queue = Queue::new(RUNNING_TEXT_BYTES);
 
 thread_local! {
     static KEPT: Cell<usize> = const { Cell::new(0) };
@@ -81,18 +86,23 @@ impl Drop for Held {
 
 /// The right to take much memory for a moment, which one client has at a time. Its holder must wait for no socket.
 pub struct Turn {
-    _lock: MutexGuard<'static, ()>,
+    _permit: Permit<'static>,
 }
 
 impl Turn {
     /// `None` if this client has it already.
-    pub fn take() -> Option<Self> {
-        (!HAS_TURN.replace(true)).then(|| Self { _lock: TURN.lock().unwrap_or_else(PoisonError::into_inner) })
+    pub fn take() -> Checked<Option<Self>> {
+        if HAS_TURN.get() {
+            return Ok(None);
+        }
+        let _permit = TURN.wait_for(1)?;
+        HAS_TURN.set(true);
+        Ok(Some(Self { _permit }))
     }
 
     /// For reading this many bytes of SQL. A short statement waits for nobody.
-    pub fn to_read(bytes: usize) -> Option<Self> {
-        (bytes > SHORT_TEXT_BYTES).then(Self::take)?
+    pub fn to_read(bytes: usize) -> Checked<Option<Self>> {
+        if bytes > SHORT_TEXT_BYTES { Self::take() } else { Ok(None) }
     }
 }
 
@@ -100,6 +110,39 @@ impl Drop for Turn {
     fn drop(&mut self) {
         HAS_TURN.set(false);
     }
+}
+
+/// The right to hold the plan of a long query while servers answer it. Take it before any [`Turn`].
+pub struct Running {
+    _permit: Option<Permit<'static>>,
+}
+
+impl Running {
+    pub fn query(text_bytes: usize) -> Checked<Self> {
+        Ok(Self { _permit: (text_bytes > SHORT_TEXT_BYTES).then(|| RUNNING.wait_for(text_bytes)).transpose()? })
+    }
+}
+
+#[test]
+fn long_queries_wait_for_each_other_until_their_timeout_and_short_ones_do_not() {
+    interrupt_by(tokio::sync::watch::channel(false).1, Some(tokio::time::Instant::now()));
+    let running = [(); 4].map(|()| Running::query(1 << 20).unwrap());
+    assert!(Running::query(1 << 20).is_err_and(|problem| problem.code == "57014"));
+    assert!(Running::query(SHORT_TEXT_BYTES).is_ok());
+    drop(running);
+    assert!(Running::query(2 * RUNNING_TEXT_BYTES).is_ok());
+}
+
+#[test]
+fn a_cancellation_ends_the_wait_for_a_turn() {
+    let _turn = Turn::take().unwrap();
+    let (cancel, is_cancelled) = tokio::sync::watch::channel(false);
+    let waiter = std::thread::spawn(|| {
+        interrupt_by(is_cancelled, None);
+        Turn::take().is_err_and(|problem| problem.code == "57014")
+    });
+    cancel.send_replace(true);
+    assert!(waiter.join().unwrap());
 }
 
 #[test]

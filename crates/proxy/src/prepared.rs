@@ -158,20 +158,20 @@ impl Prepared {
     }
 
     /// Whether a change of the schema could alter its result, though it names nothing new.
-    pub fn shows_schema(&self) -> bool {
-        match &self.body {
+    pub fn shows_schema(&self) -> Checked<bool> {
+        Ok(match &self.body {
             Body::Ledger { .. } if self.fields.is_some() => {
-                let _turn = Turn::to_read(self.text.len());
+                let _turn = Turn::to_read(self.text.len())?;
                 troth_sql::selects_all_columns(&self.text)
             }
             Body::Local(_) => {
                 let text = self.text.to_ascii_lowercase();
                 ["pg_", "information_schema", "regclass"].iter().any(|word| text.contains(word))
             }
-            Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => statement.shows_schema(),
+            Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => statement.shows_schema()?,
             Body::Copy { shows_schema, .. } => *shows_schema,
             _ => false,
-        }
+        })
     }
 
     /// The zone to read it in, if the session's is `present` now.
@@ -181,7 +181,7 @@ impl Prepared {
 
     /// What a statement on the ledger asks for, given these values. Also returns [`Planned::needs_newest_catalogue`].
     pub fn command(&self, values: &[Datum], zone: Zone, catalogue: &Catalogue) -> Checked<(Command, bool)> {
-        let _turn = Turn::to_read(self.text.len() + size_of_values(values));
+        let _turn = Turn::to_read(self.text.len() + size_of_values(values))?;
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
         let mut kinds = Vec::new();
         if let Body::Ledger { lists, kinds: described, .. } = &self.body {

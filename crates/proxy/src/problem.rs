@@ -41,6 +41,15 @@ impl Problem {
         self.message == COLUMNS_CHANGED
     }
 
+    /// In PostgreSQL's words, which some drivers look for.
+    pub fn cancelled() -> Self {
+        Self::new("57014", "canceling statement due to user request")
+    }
+
+    pub fn timed_out() -> Self {
+        Self::new("57014", "canceling statement due to statement timeout")
+    }
+
     pub fn protocol(message: impl Display) -> Self {
         Self::new("08P01", message)
     }
@@ -147,6 +156,7 @@ impl From<Unsent> for Problem {
 
 impl From<io::Error> for Problem {
     fn from(error: io::Error) -> Self {
-        Self::new("58030", format!("the proxy cannot hold or send the rows: {error}"))
+        let code = if error.kind() == io::ErrorKind::StorageFull { "53400" } else { "58030" };
+        Self::new(code, format!("the proxy cannot hold or send the rows: {error}"))
     }
 }

@@ -9,9 +9,11 @@ use super::{
     control::Control,
     ledger::Ledger,
     local::Sight,
-    memory::{Kept, Turn},
+    memory::{Kept, Running, Turn},
+    peer::Peer,
     prepared::{self, Body, Prepared, Statements},
     problem::{Checked, Problem},
+    psql_script::PsqlScript,
     settings::Settings,
     spool::{self, Rows},
     transaction::Transaction,
@@ -19,7 +21,7 @@ use super::{
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
 use troth_model::{Datum, Governance, Statement};
-use troth_sql::{Boundary, Command, Splitter};
+use troth_sql::{Boundary, Command};
 
 const PORTALS_MAX: usize = 64;
 const UNSENT: &str = "none yet: nothing is sent until the transaction commits";
@@ -34,10 +36,7 @@ pub struct Session<'a> {
     portals_committed: u64,
     settings: Settings,
     transaction: Transaction,
-    /// Whether a simple query has ended in `;`.
-    has_sent_semicolon: bool,
-    /// Whether psql sent its latest statement with a `;`. The COPY that its `\copy` sends has none.
-    is_in_psql_script: bool,
+    script: PsqlScript,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -90,7 +89,7 @@ impl Portal {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
+    pub fn new(mut ledger: Ledger<'a>, settings: Settings, peer: Peer) -> Self {
         ledger.warrant = NO_WARRANT.into();
         let (statements, portals, transaction) = Default::default();
         Self {
@@ -101,8 +100,7 @@ impl<'a> Session<'a> {
             portals_committed: 0,
             settings,
             transaction,
-            has_sent_semicolon: false,
-            is_in_psql_script: false,
+            script: PsqlScript::new(peer),
         }
     }
 
@@ -116,7 +114,7 @@ impl<'a> Session<'a> {
 
     /// Outside BEGIN, the statements since the last Sync are one transaction, which ends here.
     pub fn sync(&mut self) -> Checked<()> {
-        self.ledger.begin_statement(self.settings.statement_timeout());
+        self.begin_statement();
         if !self.transaction.is_block {
             self.end().commit(&mut self.ledger)?;
             self.note_commit();
@@ -140,43 +138,20 @@ impl<'a> Session<'a> {
 
     /// Takes the statements that an error kept from running. If they would have left a transaction open, one opens, and
     /// that error fails it. PostgreSQL would stay idle, and commit the client's next writes one by one.
-    pub fn abandon<'s>(&mut self, statements: impl IntoIterator<Item = &'s str>) {
-        let last = statements.into_iter().filter_map(troth_sql::boundary).last();
+    pub fn abandon(&mut self, statements: impl IntoIterator<Item = impl AsRef<str>>) {
+        let last = statements.into_iter().filter_map(|sql| troth_sql::boundary(sql.as_ref())).last();
         self.transaction.is_block |= matches!(last, Some(Boundary::Begin | Boundary::Savepoint));
     }
 
     /// Takes the only statement of a simple query, and refuses it if it looks like a write at which a file was cut off.
-    ///
-    /// psql sends each statement of a file with its `;`, and then whatever is left. Drivers and `psql -c` need no `;`,
-    /// and nothing tells `-c` from a file until a first statement has come. Until then, only a write that may have lost its
-    /// whole WHERE is refused.
     pub fn check_not_cut_off(&mut self, sql: &str) -> Checked<()> {
-        if self.settings.get("application_name").is_ok_and(|name| name == "psql") {
-            let mut splitter = Splitter::new();
-            splitter.push(sql);
-            self.is_in_psql_script = splitter.next_statement().is_some();
-            if self.is_in_psql_script {
-                self.has_sent_semicolon = true;
-            } else if (self.has_sent_semicolon && troth_sql::is_write(sql))
-                || (self.ledger.key().is_ok() && troth_sql::changes_every_row(sql))
-            {
-                return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off")
-                    .hint("if it is whole, add `;`"));
-            }
-        }
-        Ok(())
+        let is_psql = self.settings.get("application_name").is_ok_and(|name| name == "psql");
+        if is_psql { self.script.check_statement(sql, self.ledger.key().is_ok()) } else { Ok(()) }
     }
 
-    /// Refuses the data of a COPY in a script of psql's if it stops within a line, since the last value may be cut short.
-    fn check_copy_not_cut_off(&self, data: &[u8]) -> Checked<()> {
-        if self.is_in_psql_script && !matches!(data, [] | [.., b'\n' | b'\r']) {
-            return Err(Problem::new(
-                "22P04",
-                "the data of this COPY ends within a line, so the script may be cut off",
-            )
-            .hint("if it is whole, add a line end"));
-        }
-        Ok(())
+    /// Starts the statement's timeout, and forgets earlier cancellations.
+    pub fn begin_statement(&mut self) {
+        self.ledger.begin_statement(self.settings.statement_timeout());
     }
 
     /// From here on, no rollback undoes the settings and the held cursors of the transaction that has ended.
@@ -193,6 +168,7 @@ impl<'a> Session<'a> {
 
     fn end(&mut self) -> Transaction {
         self.settings.end_transaction();
+        self.script.note_end_of_transaction();
         self.portals.retain(|_, portal| portal.is_held);
         mem::take(&mut self.transaction)
     }
@@ -246,7 +222,7 @@ impl<'a> Session<'a> {
     /// Runs the portal unless it has run. If it `is_last` of a transaction without BEGIN, that commits before the client
     /// hears of either.
     pub fn start(&mut self, portal: &mut Portal, is_last: bool) -> Checked<()> {
-        self.ledger.begin_statement(self.settings.statement_timeout());
+        self.begin_statement();
         if !matches!(portal.statement.body, Body::Empty) && !portal.ends_transaction() {
             self.check_not_failed()?;
         }
@@ -276,15 +252,18 @@ impl<'a> Session<'a> {
         self.transaction.has_run |= matches!(statement.body, Body::Ledger { .. } | Body::Constants(_) | Body::Local(_));
         match &statement.body {
             Body::Empty => Ok(done("")),
-            Body::Ledger { .. } => {
+            Body::Ledger { is_query, .. } => {
                 self.ledger.warrant = NO_WARRANT.into();
+                self.check_search_path(&statement.text)?;
+                let bytes = statement.text.len() + prepared::size_of_values(values);
+                let _running = is_query.then(|| Running::query(bytes)).transpose()?;
                 let progress = self.on_ledger(statement, values, is_last)?;
                 self.show_warrant();
                 Ok(progress)
             }
             Body::Constants(constants) => {
                 self.ledger.warrant = NO_WARRANT.into();
-                let _turn = Turn::to_read(statement.text.len() + prepared::size_of_values(values));
+                let _turn = Turn::to_read(statement.text.len() + prepared::size_of_values(values))?;
                 let row = constants
                     .row(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue())
                     .map_err(|error| Problem::in_sql(&statement.text, error))?;

@@ -40,7 +40,7 @@ const UTC_NAMES: &[&str] = &[
 ];
 
 /// Each with the other spellings of its value. All are told to a client as it connects.
-const FIXED: [(&str, &str, &[&str]); 11] = [
+const FIXED: [(&str, &str, &[&str]); 13] = [
     ("server_version", VERSION, &[]),
     ("server_encoding", "UTF8", &[]),
     ("client_encoding", "UTF8", &["utf-8", "'utf-8'", "'utf8'", "unicode", "sql_ascii"]),
@@ -52,6 +52,8 @@ const FIXED: [(&str, &str, &[&str]); 11] = [
     ("is_superuser", "off", &[]),
     ("bytea_output", "hex", &[]),
     ("transform_null_equals", "off", &["false"]),
+    ("array_nulls", "on", &["true"]),
+    ("quote_all_identifiers", "off", &["false"]),
 ];
 
 const USUAL: [(&str, &str); 12] = [
@@ -97,6 +99,15 @@ impl<C> Settings<C> {
             None if MODES.contains(&name) => self.get(&format!("default_{name}")),
             None => usual().ok_or_else(|| Problem::new("42704", format!("there is no setting `{name}`"))),
         }
+    }
+
+    /// The schemas of the search path that exist.
+    pub fn schemas(&self) -> Vec<&'static str> {
+        let named = |name: &str| {
+            let mut known = ["public", "pg_catalog", "information_schema"].into_iter();
+            known.find(|known| name.eq_ignore_ascii_case(known) || name.trim_matches('"') == *known)
+        };
+        self.get("search_path").unwrap_or_default().split(',').map(str::trim).filter_map(named).collect()
     }
 }
 
@@ -263,6 +274,8 @@ pub fn checked(name: &str, value: &str) -> Checked<String> {
             troth_model::Type::Boolean.parse(value).ok().map(|truth| if truth == 1.into() { "on" } else { "off" })
         }
         "statement_timeout" => duration(&word).and(Some(&word[..])),
+        // Below 1, PostgreSQL rounds the floating-point numbers that it shows.
+        "extra_float_digits" => matches!(value, "1" | "2" | "3").then_some(value),
         _ => Some(value),
     };
     shown.map(String::from).ok_or_else(|| Problem::new("22023", format!("{name} cannot be set to that")))

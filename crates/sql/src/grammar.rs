@@ -62,6 +62,10 @@ pub fn is_write(text: &str) -> bool {
     !matches!(statement(text), Err(_) | Ok(Select(_) | Explain(_) | Begin { .. } | Commit | Rollback))
 }
 
+pub fn is_rollback(text: &str) -> bool {
+    matches!(statement(text), Ok(Statement::Rollback))
+}
+
 /// Whether `text` is an UPDATE or a DELETE without WHERE.
 pub fn changes_every_row(text: &str) -> bool {
     match statement(text) {
@@ -69,6 +73,15 @@ pub fn changes_every_row(text: &str) -> bool {
         Ok(Statement::Delete(delete)) => delete.filter.is_none(),
         _ => false,
     }
+}
+
+/// The names that a statement gives without a schema where a table is wanted. They include those of views and of WITH.
+pub fn unqualified_tables(text: &str) -> Vec<String> {
+    let names = whole(Dialect::default(), text, |input| {
+        terminated(statement::statement, opt(";")).parse_next(input)?;
+        Ok(std::mem::take(&mut input.state.unqualified_tables))
+    });
+    names.unwrap_or_default()
 }
 
 /// Whether `text` starts with PROPOSE. A change of the schema holds only for the catalogue that it was read by.
@@ -160,7 +173,10 @@ fn whole<T>(dialect: Dialect, text: &str, rule: impl FnOnce(&mut Input) -> Parse
     }
     let tokens = token::tokens(text)?;
     tokens.iter().try_for_each(|token| token.span.check_no_nul(token.text))?;
-    let mut input = Stateful { input: TokenSlice::new(&tokens), state: State { depth: 0, dialect } };
+    let mut input = Stateful {
+        input: TokenSlice::new(&tokens),
+        state: State { depth: 0, dialect, unqualified_tables: Vec::new() },
+    };
     match rule(&mut input) {
         Ok(parsed) if next(&input).kind == Kind::End => Ok(parsed),
         Ok(_) | Err(Stop::Miss) => Err(expected(&input, "the end of the statement")),
@@ -176,6 +192,7 @@ struct State {
     /// How deeply the expression being read is nested.
     depth: usize,
     dialect: Dialect,
+    unqualified_tables: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -289,7 +306,12 @@ fn schema(input: &mut Input) -> Parsed<()> {
 }
 
 fn table_name(input: &mut Input) -> Parsed<Name> {
-    preceded(opt(schema), need(name, "a table's name")).parse_next(input)
+    let is_qualified = opt(schema).parse_next(input)?.is_some();
+    let name = need(name, "a table's name").parse_next(input)?;
+    if !is_qualified {
+        input.state.unqualified_tables.push(name.text.clone());
+    }
+    Ok(name)
 }
 
 fn next<'t>(input: &Input<'t>) -> &'t Token<'t> {

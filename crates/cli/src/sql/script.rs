@@ -50,6 +50,8 @@ pub struct Script {
     origin: Origin,
     /// Where more text can be read, until it ends.
     input: Option<File>,
+    /// Whether that is a regular file, as stdin may be too.
+    is_stored: bool,
     /// The bytes since the last `;`. They may end in the middle of a character.
     undecoded: Vec<u8>,
     splitter: Splitter,
@@ -57,8 +59,8 @@ pub struct Script {
     is_garbled: bool,
     queue: VecDeque<Statement>,
     queue_bytes: usize,
-    /// The boundaries among the statements of `queue`.
-    boundaries: VecDeque<Boundary>,
+    /// The boundaries among the statements of `queue`, and whether each is a ROLLBACK.
+    boundaries: VecDeque<(Boundary, bool)>,
     /// Whether a statement since the last boundary was invalid, or may have hidden a `BEGIN`, such as in a comment.
     may_have_lost_begin: bool,
     last_was_boundary: bool,
@@ -71,6 +73,7 @@ impl Script {
         Self {
             origin,
             input: None,
+            is_stored: false,
             undecoded: Vec::new(),
             splitter: Splitter::new(),
             line: 1,
@@ -92,7 +95,8 @@ impl Script {
     }
 
     pub fn from_file(origin: Origin, input: File) -> Self {
-        Self { input: Some(input), ..Self::new(origin) }
+        let is_stored = input.metadata().is_ok_and(|metadata| metadata.is_file());
+        Self { input: Some(input), is_stored, ..Self::new(origin) }
     }
 
     pub fn splitter(&self) -> &Splitter {
@@ -115,9 +119,14 @@ impl Script {
             self.may_have_lost_begin = false;
         } else if !is_in_transaction {
             self.may_have_lost_begin |= troth_sql::may_hide_begin(&statement.text);
-            // On stdin, what a statement does depends on later ones only once there has been a sign of damage.
-            let looks_ahead = self.origin != Origin::Stdin || self.may_have_lost_begin;
-            if looks_ahead && self.next_boundary()? == Some(Boundary::End) && troth_sql::is_write(&statement.text) {
+            // In a pipe, it depends on timing which later statements have arrived. A stray COMMIT there may be a habit from
+            // another database, so it counts only after a sign of damage. A ROLLBACK says that the write was not meant to stay.
+            let is_wary = self.origin != Origin::Stdin || self.is_stored || self.may_have_lost_begin;
+            let has_lost_begin = match self.next_boundary()? {
+                Some((Boundary::End, is_rollback)) => is_wary || is_rollback,
+                _ => false,
+            };
+            if has_lost_begin && troth_sql::is_write(&statement.text) {
                 statement.damage = Some(Damage::LostBegin);
             }
         }
@@ -148,7 +157,7 @@ impl Script {
     }
 
     /// The first boundary in the input that has arrived so far.
-    fn next_boundary(&mut self) -> io::Result<Option<Boundary>> {
+    fn next_boundary(&mut self) -> io::Result<Option<(Boundary, bool)>> {
         while self.boundaries.is_empty() && self.queue_bytes < LOOKAHEAD_BYTES_MAX && self.has_unread_input() {
             self.read()?;
         }
@@ -207,7 +216,7 @@ impl Script {
             is_boundary: boundary.is_some(),
             text,
         };
-        self.boundaries.extend(boundary);
+        self.boundaries.extend(boundary.map(|boundary| (boundary, troth_sql::is_rollback(&statement.text))));
         self.queue_bytes += statement.size();
         self.queue.push_back(statement);
     }

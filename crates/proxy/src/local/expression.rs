@@ -16,6 +16,7 @@ use troth_sql::{
 impl Scope<'_> {
     /// A formula that the evaluator can test, whereas [`Self::formula`] gives a boolean as a [`Value`].
     pub fn condition(&self, expr: &Expr) -> Checked<Formula> {
+        self.local.charge_node()?;
         self.logic(expr)?.map_or_else(|| self.formula(expr).map(is_true), Ok)
     }
 
@@ -24,7 +25,7 @@ impl Scope<'_> {
     }
 
     pub fn formula(&self, expr: &Expr) -> Checked<Formula> {
-        self.local.charge(1)?;
+        self.local.charge_node()?;
         let conversions = match self.local.notes.fate(expr) {
             Ok(conversions) => conversions,
             Err(problem) => return Ok(self.local.runtime.refusal(problem)),

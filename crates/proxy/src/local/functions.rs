@@ -85,9 +85,18 @@ impl Runtime {
         };
         Ok(match (name, values) {
             ("version", []) => format!("PostgreSQL {VERSION}").into(),
-            ("current_schema", []) => "public".into(),
-            ("current_schemas", [Value::Bool(true)]) => vec!["pg_catalog", "public"].into(),
-            ("current_schemas", [Value::Bool(false)]) => vec!["public"].into(),
+            ("current_schema", []) => settings.schemas().first().copied().into(),
+            ("current_schemas", [Value::Bool(with_implicit)]) => {
+                let mut schemas = settings.schemas();
+                if *with_implicit && !schemas.contains(&"pg_catalog") {
+                    schemas.insert(0, "pg_catalog");
+                }
+                schemas.into()
+            }
+            // `pg_class` lists only the ledger's relations.
+            ("pg_table_is_visible", [oid]) if *oid != Value::Null && !settings.schemas().contains(&"public") => {
+                false.into()
+            }
             ("current_database" | "current_catalog", []) => settings.database.clone().into(),
             ("current_user" | "current_role" | "session_user" | "user", []) => settings.user.clone().into(),
             ("current_setting", [Value::Text(name)] | [Value::Text(name), Value::Bool(false)]) => {

@@ -29,7 +29,7 @@ impl Session<'_> {
             return Err(Problem::new("42P02", "COPY takes no parameters"));
         }
         options.check_columns(&columns)?;
-        let shows_schema = query.shows_schema();
+        let shows_schema = query.shows_schema()?;
         let statement = match source {
             Source::Table { name, .. } if options.is_in => {
                 let names = Vec::from_iter(columns.iter().map(|column| copy::quoted(&column.name))).join(", ");
@@ -54,7 +54,7 @@ impl Session<'_> {
         self.ledger.warrant = NO_WARRANT.into();
         self.transaction.has_run = true;
         if options.format != copy::Format::Binary {
-            self.check_copy_not_cut_off(data)?;
+            self.script.check_data(data)?;
         }
         let (zone, mut catalogue) = (insert.zone_in(self.settings.zone()), self.ledger.catalogue());
         let (mut target, mut all_rows, mut bytes) = (None, Vec::new(), 0);

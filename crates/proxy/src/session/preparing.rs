@@ -20,7 +20,7 @@ impl Session<'_> {
     /// Fails if the statement cannot be read, whatever runs before it. PostgreSQL parses a whole message before it runs
     /// any of it, so a syntax error at its end keeps its first writes from committing.
     pub fn check_readable(&mut self, text: &str) -> Checked<()> {
-        self.ledger.begin_statement(self.settings.statement_timeout());
+        self.begin_statement();
         match self.check_readable_by_known_catalogue(text) {
             Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue()?? => {
                 self.check_readable_by_known_catalogue(text)
@@ -30,7 +30,7 @@ impl Session<'_> {
     }
 
     fn check_readable_by_known_catalogue(&self, text: &str) -> Checked<()> {
-        let _turn = Turn::to_read(text.len());
+        let _turn = Turn::to_read(text.len())?;
         let mut text = text;
         let (body, types) = match words(text)?.control()? {
             None => (0, Vec::new()),
@@ -68,9 +68,10 @@ impl Session<'_> {
 
     /// A client is told a query's columns before the query runs. So the catalogue must be current beforehand, if it matters.
     pub fn prepare(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
-        self.ledger.begin_statement(self.settings.statement_timeout());
+        self.begin_statement();
         let prepared = self.prepare_by_known_catalogue(text, declared);
-        let needs_newest = prepared.as_ref().map_or_else(|problem| problem.may_be_outdated, Prepared::shows_schema);
+        let needs_newest =
+            prepared.as_ref().map_or_else(|problem| Ok(problem.may_be_outdated), Prepared::shows_schema)?;
         match needs_newest.then(|| self.ledger.refresh_catalogue()).transpose()? {
             None | Some(Ok(false)) => prepared,
             Some(Ok(true)) => self.prepare_by_known_catalogue(text, declared),
@@ -81,7 +82,7 @@ impl Session<'_> {
     }
 
     fn prepare_by_known_catalogue(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
-        let _turn = Turn::to_read(text.len());
+        let _turn = Turn::to_read(text.len())?;
         let words = words(text)?;
         let Some(control) = words.control()? else { return self.prepare_sql(text, words, declared) };
         let inner = |session: &Self, body: usize, declared: &[Oid]| {
@@ -122,7 +123,7 @@ impl Session<'_> {
 
     /// The values that EXECUTE gives to `statement`. They may be written to the ledger, so they are Troth's own SQL.
     pub(super) fn arguments(&self, statement: &Prepared, text: &str) -> Checked<Vec<Datum>> {
-        let _turn = Turn::to_read(text.len());
+        let _turn = Turn::to_read(text.len())?;
         let kinds = Vec::from_iter(statement.parameters.iter().map(|&oid| types::kind_of(oid).unwrap_or(Kind::TEXT)));
         let values = read_arguments(text)?
             .values(&kinds, self.settings.zone(), &self.ledger.catalogue())
@@ -150,7 +151,23 @@ impl Session<'_> {
         }
         self.check_not_failed()?;
         let prepared = self.look(|sight| Prepared::of_sql(text, words, declared, sight))?;
+        if let Body::Ledger { .. } = prepared.body {
+            self.check_search_path(&prepared.text)?;
+        }
         Ok(Prepared { zone: self.settings.zone(), ..prepared })
+    }
+
+    /// All of the ledger is in the schema `public`. If the search path lacks that, a table's name alone means another table.
+    pub(super) fn check_search_path(&self, text: &str) -> Checked<()> {
+        if self.settings.schemas().contains(&"public") {
+            return Ok(());
+        }
+        let (_turn, catalogue) = (Turn::to_read(text.len())?, self.ledger.catalogue());
+        let is_public = |name: &String| catalogue.find(name).is_some() || catalogue.annotations().view(name).is_some();
+        troth_sql::unqualified_tables(text).into_iter().find(is_public).map_or(Ok(()), |name| {
+            Err(Problem::new("42P01", format!("relation \"{name}\" does not exist"))
+                .hint(format!("write public.{name}, or add public to search_path")))
+        })
     }
 }
 

@@ -112,11 +112,11 @@ fn only_stdin_goes_on_after_a_failure() {
 }
 
 #[test]
-fn a_lone_commit_or_rollback_on_stdin_refuses_no_write_without_a_sign_of_damage() {
+fn a_lone_commit_in_a_pipe_refuses_no_write_without_a_sign_of_damage() {
     let site = Site::openhand(1);
     let write = "UPDATE funds SET name = 'A fresh start' WHERE id = 7;";
-    let script = format!("{write} COMMIT; {write} COMMIT; DELETE FROM funds WHERE id = 8; {write} ROLLBACK;");
-    let statuses = ["committed", "invalid", "committed", "invalid", "rejected", "committed", "ok"];
+    let script = format!("{write} COMMIT; {write} COMMIT; DELETE FROM funds WHERE id = 8; {write} COMMIT;");
+    let statuses = ["committed", "invalid", "committed", "invalid", "rejected", "committed", "invalid"];
     assert_eq!(site.pipe(&[], script).statuses(), statuses);
 }
 
@@ -127,4 +127,15 @@ fn scripts_from_windows_run_as_clean_ones() {
     for output in [site.pipe(&[], script), site.sql(script), from_file(&site, &[], script.as_bytes())] {
         assert_eq!(output.statuses(), ["ok", "ok", "committed"]);
     }
+}
+
+#[test]
+fn on_stdin_a_write_whose_begin_has_vanished_is_refused_before_a_rollback_or_in_a_file() {
+    let site = Site::openhand(1);
+    site.pipe(&[], "DELETE FROM funds WHERE id = 7;\nROLLBACK;\n");
+    site.write("script.sql", "DELETE FROM funds WHERE id = 7;\nDELETE FROM funds WHERE id = 8;\nCOMMIT;\n");
+    let script = std::fs::File::open(site.path("script.sql")).unwrap();
+    let output = crate::harness::Output::of(site.troth(&Site::sql_args(&[])).stdin(script));
+    assert_eq!(output.statuses(), ["invalid"; 3]);
+    assert_nothing_was_sent(&site);
 }

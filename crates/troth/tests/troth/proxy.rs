@@ -7,6 +7,7 @@ mod damaged_scripts;
 mod interpreter;
 mod known_issues;
 mod old_catalogues;
+mod settings;
 mod upserts;
 
 use crate::{harness::Site, relay::Response};

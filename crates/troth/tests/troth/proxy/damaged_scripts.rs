@@ -5,7 +5,12 @@ use crate::{
     damaged_scripts::{ROLLED_BACK, TRIAL, assert_nothing_was_sent},
     harness::Site,
 };
-use std::process::Command;
+use std::{
+    io,
+    net::{TcpListener, TcpStream},
+    process::Command,
+    thread,
+};
 
 fn psql_file(site: &Site, proxy: &Proxy, script: &str) -> Said {
     site.write("script.sql", script);
@@ -93,16 +98,66 @@ fn funds_left_by(options: &[&str], script: &str) -> serde_json::Value {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_is_cut_off_inside_a_connections_first_write_changes_no_row() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    for start in ["", "SELECT 1;\n\\connect\n", "SELECT 1 AS one \\gset\n"] {
+        for write in ["DELETE FROM funds WHERE id = 7", "INSERT INTO funds (id, charity) VALUES (900, 1)"] {
+            assert!(psql_file(&site, &proxy, &[start, write].concat()).err.contains("cut off"), "{start}{write}");
+        }
+    }
+    assert_nothing_was_sent(&site);
+    assert_eq!(proxy.psql("\n-- Zoë's\nDELETE FROM funds /* one */\r\nWHERE id = 7 -- only\n").ok(), "DELETE 1\n");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_dump_that_is_cut_off_between_rows_stores_none() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    let (copy, rows) = ("COPY funds (id, charity) FROM stdin;", "900\t1\n");
+    assert!(psql_file(&site, &proxy, &format!("{copy}\n{rows}")).err.contains("end marker"));
+    assert_nothing_was_sent(&site);
+    // A file of rows alone has no marker.
+    site.write("rows", rows);
+    let rows = std::fs::File::open(site.path("rows")).unwrap();
+    assert_eq!(said(Command::new("psql").args(["-XAt", &proxy.url(), "-c", copy]).stdin(rows)).ok(), "COPY 1\n");
+}
+
+#[test]
+fn a_single_transaction_of_psql_does_not_commit_a_file_that_ends_inside_its_own() {
+    let write = "DELETE FROM funds WHERE id = 7;\n";
+    assert_eq!(funds_left_by(&["-1"], &format!("BEGIN;\n{write}")), 2);
+    assert_eq!(funds_left_by(&["-1"], &format!("BEGIN;\n{write}COMMIT;\n")), 1);
+    assert_eq!(funds_left_by(&["-1"], write), 1);
+}
+
+/// The relay hides psql's command line, as systems other than Linux do.
+#[test]
 #[should_panic(expected = "G10:")]
-fn a_file_that_is_cut_off_inside_its_first_where_changes_no_row() {
+fn a_cut_off_first_write_changes_no_row_although_psql_is_out_of_sight() {
+    let site = Site::openhand(1);
+    let mut proxy = Proxy::start(&site, &KEY);
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = std::mem::replace(&mut proxy.port, relay.local_addr().unwrap().port());
+    thread::spawn(move || {
+        let ends = [relay.accept().unwrap().0, TcpStream::connect(("127.0.0.1", port)).unwrap()];
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut &ends[0], &mut &ends[1]));
+            scope.spawn(|| io::copy(&mut &ends[1], &mut &ends[0]));
+        });
+    });
     // `AND budget = 10;` is missing.
-    assert_eq!(funds_left_by(&[], "DELETE FROM funds WHERE id = 7"), 2, "G10: the cut statement has run");
+    let said = psql_file(&site, &proxy, "DELETE FROM funds WHERE id = 7");
+    assert_ne!(said.out, "DELETE 1\n", "G10: the cut statement has run");
 }
 
 #[test]
 #[should_panic(expected = "G11:")]
-fn a_single_transaction_of_psql_does_not_commit_a_file_that_is_cut_off() {
-    let script = "BEGIN;\nDELETE FROM funds WHERE id = 7;\n";
+fn a_file_without_begin_that_is_cut_off_between_statements_commits_nothing() {
+    // The INSERT that was to replace the fund is missing.
+    let script = "DELETE FROM funds WHERE id = 7;\n";
     assert_eq!(funds_left_by(&["-1"], script), 2, "G11: the first part has committed");
 }
 

@@ -294,3 +294,17 @@ impl Generator {
         if self.0.percent(25) { text } else { format!("({text})") }
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_short_query_on_the_catalogues_takes_little_memory() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &[]);
+    let case = "CASE (?) WHEN true THEN true WHEN false THEN false WHEN true THEN true WHEN false THEN false END";
+    for (form, depth) in [("(?) BETWEEN false AND true", 20), (case, 11)] {
+        let condition = (0..depth).fold("oid = 1".to_string(), |inner, _| form.replace('?', &inner));
+        proxy.psql(&format!("SELECT oid FROM pg_catalog.pg_namespace WHERE {condition}")).fails_with(&["54000"]);
+    }
+    let kib = super::peak_kibibytes(&proxy);
+    assert!(kib < 256 << 10, "it took {kib} KiB");
+}

@@ -1,0 +1,105 @@
+//! Refuses the writes at which a script of psql's seems to be cut off.
+//!
+//! psql sends each statement of a script with its `;`, and then whatever is left. Drivers and `psql -c` need no `;`, and
+//! the protocol does not tell `-c` from a script. psql's command line does, where the system shows it.
+
+use crate::{
+    peer::{Peer, Program},
+    problem::{Checked, Problem},
+};
+use std::{cell::OnceCell, path::Path};
+use troth_sql::Splitter;
+
+/// Later versions of psql do not pass on the `\.` that ends the data of a COPY.
+const LAST_VERSION_TO_SEND_MARKER: u32 = 17;
+
+pub struct PsqlScript {
+    peer: Peer,
+    program: OnceCell<Option<Program>>,
+    has_sent_semicolon: bool,
+    /// Whether the latest statement had its `;`. Those that psql makes itself, as for `\copy` or `-1`, have none.
+    is_terminated: bool,
+    /// Whether the latest statement is a COPY whose data must end in `\.`.
+    needs_marker: bool,
+    /// Whether the script has begun a transaction inside one that was open, as that of `psql -1` is.
+    has_begun_again: bool,
+}
+
+impl PsqlScript {
+    pub fn new(peer: Peer) -> Self {
+        let (program, has_sent_semicolon, is_terminated, needs_marker, has_begun_again) = Default::default();
+        Self { peer, program, has_sent_semicolon, is_terminated, needs_marker, has_begun_again }
+    }
+
+    /// Takes the only statement of a simple query from psql.
+    pub fn check_statement(&mut self, sql: &str, may_sign: bool) -> Checked<()> {
+        let mut splitter = Splitter::new();
+        splitter.push(sql);
+        self.is_terminated = splitter.next_statement().is_some();
+        self.has_sent_semicolon |= self.is_terminated;
+        let is_copy = sql.trim_start().get(..4).is_some_and(|word| word.eq_ignore_ascii_case("copy"));
+        self.needs_marker = self.is_terminated
+            && is_copy
+            && self
+                .reader_of(sql)
+                .and_then(|psql| version_at(&psql.path))
+                .is_some_and(|version| version <= LAST_VERSION_TO_SEND_MARKER);
+        if self.is_terminated {
+            return Ok(());
+        }
+        if self.has_begun_again && sql == "COMMIT" {
+            return Err(Problem::new("2D000", "the script ends inside its own transaction, so it may be cut off")
+                .hint("if it is whole, end it with `COMMIT;`"));
+        }
+        // A write that may have lost its whole WHERE needs its `;` even after `-c`.
+        let is_suspect = || may_sign && (troth_sql::changes_every_row(sql) || self.reader_of(sql).is_some());
+        if troth_sql::is_write(sql) && (self.has_sent_semicolon || is_suspect()) {
+            return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off")
+                .hint("if it is whole, add `;`"));
+        }
+        Ok(())
+    }
+
+    /// Takes the data of a COPY in the text or CSV format.
+    pub fn check_data(&self, data: &[u8]) -> Checked<()> {
+        let cut_off = |how| Problem::new("22P04", format!("the data of this COPY {how}, so the script may be cut off"));
+        let is_line_end = |byte: &u8| matches!(byte, b'\n' | b'\r');
+        if self.is_terminated && !data.last().is_none_or(is_line_end) {
+            Err(cut_off("ends within a line").hint("if it is whole, add a line end"))
+        } else if self.needs_marker && data.trim_ascii_end().rsplit(is_line_end).next() != Some(b"\\.") {
+            Err(cut_off("lacks its end marker").hint("if it is whole, add a line with `\\.`"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Call it for a BEGIN inside a transaction.
+    pub fn note_nested_begin(&mut self) {
+        self.has_begun_again |= self.is_terminated;
+    }
+
+    pub fn note_end_of_transaction(&mut self) {
+        self.has_begun_again = false;
+    }
+
+    /// The psql at the other end, if it is known to have read `sql` from a file or from its standard input.
+    fn reader_of(&self, sql: &str) -> Option<&Program> {
+        let psql = self.program.get_or_init(|| self.peer.program("psql")).as_ref();
+        psql.filter(|psql| !psql.arguments.iter().any(|argument| argument.contains(sql.trim())))
+    }
+}
+
+/// Packages install psql in a folder that names its version, such as `postgresql/15`, `postgresql15` or `pgsql-15`.
+fn version_at(path: &Path) -> Option<u32> {
+    let folder = path.to_str()?.strip_suffix("/psql")?.trim_end_matches("/bin");
+    let (_, version) = ["postgresql", "pgsql"].iter().find_map(|name| folder.rsplit_once(name))?;
+    version.trim_start_matches(['/', '-']).parse().ok()
+}
+
+#[test]
+fn a_version_is_known_only_from_a_packages_folder() {
+    let folders =
+        ["/usr/lib/postgresql/15/bin", "/usr/pgsql-18/bin", "/usr/libexec/postgresql16", "/usr/local/pgsql/bin"];
+    let versions = folders.map(|folder| version_at(&Path::new(folder).join("psql")));
+    assert_eq!(versions, [Some(15), Some(18), Some(16), None]);
+}
