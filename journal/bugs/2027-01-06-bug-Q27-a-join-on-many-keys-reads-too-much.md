@@ -9,3 +9,5 @@ Beyond 64 KiB of keys the table counts as read at every key. The second was foun
 The documents had promised more, and now state both bounds. It is listed with [Q20](2027-01-06-bug-Q20-a-transaction-aborts-for-a-row-that-it-ruled-out.md).
 
 **The tests.** `a_row_between_33_keys` is expected to fail, and `a_row_between_32_keys` passes.
+
+**Later,** [keys were grouped](2027-01-09-bug-W4-a-write-aborted-without-a-conflict.md#the-second-fix-also-for-joins), which fixed this in part.

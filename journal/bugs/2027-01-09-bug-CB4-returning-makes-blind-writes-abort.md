@@ -6,6 +6,8 @@
 
 **Cause.** The empty query of `WritePlan::read` gives the transaction a read height, so every row that it overwrites counts as read then.
 
-**Not fixed.** There was no time to try. Such an insert should set no read height.
+**The fix.** A write reports its read only if its statements or its rows rest on it. See `WritePlan::rests_on_read`.
 
-**Test.** `returning_a_given_value_does_not_make_a_transaction_without_a_query_abort`, which is expected to fail.
+**Test.** `answers: planned_writes::returning_a_given_value_does_not_make_a_transaction_without_a_query_abort`.
+
+**Cost.** None. An insert that returns a generated id does read the table, and still counts as a query.

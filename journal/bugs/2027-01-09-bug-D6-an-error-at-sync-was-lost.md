@@ -15,3 +15,14 @@
 **Other options.** A proven read would cover keys, but the client would have to repeat every other rule. Committing at the Flush would split the transaction. Refusing `RETURNING` there would refuse ordinary programs.
 
 **What is left.** Rules over sums are checked after the guard, and another write can come between the trial and the commit. Those errors still come at the Sync, as deferred constraints and serialization failures do in PostgreSQL.
+
+## The second fix
+
+Under rules 3, validators check the rules over sums just before the guard that ends a dry run. The test above has such a rule now. A client cannot do this under rules 2, since it does not know which groups an `UPDATE` touches.
+
+Dry runs have caused four bugs of their own, so we looked again for a design without them. Committing at the Flush would store the first half of a pipeline whose second half fails.
+Predicting rejections from proven rows would implement every rule a second time. Closing the connection at the Sync would come after `pg-cursor` has returned its rows.
+One server could try the writes outside consensus, at no charge, and only a rejection would then need a dry run as its proof. That would spare every sound transaction, but it needs a new endpoint, and was not built.
+
+Another's write between the trial and the commit cannot be prevented without locks, and trying every write of a pipeline takes [quadratic quota](2027-01-09-bug-CD1-dry-runs-took-quadratic-quota.md).
+`every_write_of_a_long_pipeline_gets_its_rejection_in_place_of_its_rows` is expected to fail.

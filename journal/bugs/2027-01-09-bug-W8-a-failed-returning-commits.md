@@ -6,6 +6,13 @@
 
 **Cause.** The client computes an expression over a generated value only after the commit.
 
-**Not fixed.** There was no time to try.
+**The fix.** Before it signs, the client tries the expressions on the values that it expects: the next ids, the next height, the newest block's date and some UUID. An error then stops the write.
 
-**Test.** `a_write_whose_returning_fails`, which is expected to fail.
+**Tests.** In `answers: planned_writes`, `a_write_whose_returning_fails_on_a_generated_value_is_not_sent` and `a_write_does_not_abort_because_its_returning_was_tried`.
+
+**Cost.** Such a write reads first, which takes one round trip, or two if it computes with an id. Plain columns need none.
+
+**Other options.** Guards could hold validators to the ids, as they do in a transaction. But then `RETURNING 'INV-' || id` would abort beside every other insert. Refusing all expressions that can fail would refuse `id + 1`.
+
+**What is left.** An expression can pass on the expected value and fail on the true one, which depends on the transactions before it in its block. Only validators could catch that, and they evaluate no SQL.
+`a_write_whose_returning_fails_only_for_its_own_uuid_stores_nothing` is expected to fail.

@@ -48,6 +48,10 @@ pub struct Rules {
     pub has_text_rules: bool,
     /// Whether a table can forbid updates and deletes.
     pub has_revoked_writes: bool,
+    /// Whether a CHECK or a partial index is declared so that it finds the true period of a time beyond the calendar.
+    pub declares_exact_periods: bool,
+    /// Whether the rules over sums are checked before the guard that ends a dry run.
+    pub checks_sums_in_dry_runs: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -93,6 +97,8 @@ impl Rules {
         has_annotations: false,
         has_text_rules: false,
         has_revoked_writes: false,
+        declares_exact_periods: false,
+        checks_sums_in_dry_runs: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -132,6 +138,8 @@ impl Rules {
         has_revocable_votes: true,
         staff_quota_percent: Some(50),
         announcements_per_proposal_max: 18_000,
+        declares_exact_periods: true,
+        checks_sums_in_dry_runs: true,
         ..*Self::V2
     };
 

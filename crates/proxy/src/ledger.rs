@@ -137,7 +137,7 @@ impl<'a> Ledger<'a> {
         let (ending, result) = match receipt.ending {
             Ending::Committed => ("committed", Ok(receipt.version)),
             Ending::Aborted(reason) => ("aborted", Err(Problem::aborted(&reason))),
-            Ending::Rejected(reason) => ("rejected", Err(super::transaction::rejection(&reason))),
+            Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(&reason))),
         };
         self.has_committed = result.is_ok();
         let signers = words::count(warrant.header.signers().len() as u64, "signer");

@@ -125,7 +125,7 @@ impl<'a> Session<'a> {
     /// Call it before the replies to writes are flushed ahead of their Sync. Outside BEGIN, drivers take those replies for
     /// the outcome, and some lose an error that comes only at the Sync.
     pub fn dry_run(&mut self) -> Checked<()> {
-        if self.transaction.is_block { Ok(()) } else { self.transaction.dry_run(&self.ledger) }
+        if self.transaction.is_block { Ok(()) } else { self.transaction.dry_run(&mut self.ledger) }
     }
 
     /// After any error, nothing that the transaction wrote may commit.

@@ -55,6 +55,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::CheckViolation { .. } | Reason::GroupViolation { .. } => "23514",
         Reason::UniqueViolation { .. } | Reason::KeyTaken { .. } => "23505",
         Reason::MissingParent { .. } | Reason::StillReferenced { .. } => "23503",
+        Reason::GuardFailed { found } if found.are_counts() => "40001",
         Reason::GuardFailed { .. } => "P0004",
         Reason::SystemTable { .. } | Reason::NotOwner { .. } | Reason::NotMemberKey => "42501",
         Reason::KeyNotProven { .. } => "28000",

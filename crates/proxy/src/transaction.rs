@@ -5,6 +5,8 @@
 //! first, with the ranges of all. If no row in those has changed since then, every query saw what it would have seen at
 //! the commit. So a transaction that writes is serializable at any level.
 
+mod dry_run;
+
 use super::{
     ledger::Ledger,
     problem::{Checked, Problem},
@@ -13,25 +15,13 @@ use super::{
 use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
-    Claim, ColumnId, Comparison, Condition, Ending, Expression, Figure, Guard, Moment, Operator, Range, Reads, Reason,
-    SignedTransaction, Statement, TableId, Timestamp, Value, Version, Versions,
-    reason::Sample,
-    system::{quotas, receipts},
-    wire,
+    ColumnId, Comparison, Condition, Expression, Guard, Moment, Range, Reads, SignedTransaction, Statement, TableId,
+    Timestamp, Value, Version, Versions, system::receipts, wire,
 };
 use troth_sql::{Command, Plan, Source, WritePlan};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;
-/// A receipt does not say which guard failed, but has both its sides. The proxy's own guards add this to both, to be told from
-/// an ASSERT.
-const COUNT_MARK: i64 = -0x7472_6f74_6800_0000;
-
-/// No count is as large, so this tells the guard of a dry run from the others.
-const DRY_RUN_COUNT: u64 = 1 << 40;
-/// Each dry run repeats all the writes so far, and is charged to the quota. So a transaction's dry runs together may take only
-/// this many times its own bytes.
-const DRY_RUN_FACTOR_MAX: usize = 4;
 
 #[derive(Default)]
 pub struct Transaction {
@@ -106,9 +96,10 @@ impl Transaction {
             let whole = |table| Range { table, condition: Condition::TRUE, last: None };
             self.note(Reads { height, ranges: tables.into_iter().map(whole).collect() });
         }
-        let Looked { rows, reads, writes, rows_written } = looked?;
+        let Looked { rows, mut reads, writes, rows_written } = looked?;
+        reads.iter_mut().filter(|_| self.tried_bytes > 0).for_each(|reads| dry_run::exclude_dry_runs(reads, ledger));
         reads.into_iter().for_each(|reads| self.note(reads));
-        self.intent.statements.extend(writes.into_iter().map(with_count_mark));
+        self.intent.statements.extend(writes);
         Ok((rows, rows_written))
     }
 
@@ -214,43 +205,6 @@ impl Transaction {
         self.intent.statements.extend(statements);
         self.check_size()?;
         ledger.commit(self.intent)
-    }
-
-    /// Fails as a commit would now. Validators run the writes, and then a guard that never holds, so nothing is stored.
-    pub fn dry_run(&mut self, ledger: &Ledger) -> Checked<()> {
-        let untried = self.intent.statements.get(self.tried_writes..).unwrap_or_default();
-        let table = untried.iter().find_map(|statement| match statement {
-            Statement::Insert { table, .. } | Statement::Update { table, .. } | Statement::Delete { table, .. } => {
-                Some(*table)
-            }
-            _ => None,
-        });
-        let Some(table) = table else { return Ok(()) };
-        let bytes = wire::encode(&(&self.intent.reads, &self.intent.statements)).len();
-        if self.tried_bytes + bytes > DRY_RUN_FACTOR_MAX * bytes || self.would_conflict_with_dry_run(ledger) {
-            return Ok(());
-        }
-        self.tried_bytes += bytes;
-        let mut intent = self.intent.clone();
-        intent.statements.push(guard(table, Condition::Or(Vec::new()), DRY_RUN_COUNT));
-        match ledger.dry_run(intent)? {
-            Ending::Rejected(Reason::GuardFailed { found })
-                if found.right == Sample::Integer((COUNT_MARK + DRY_RUN_COUNT as i64).into()) =>
-            {
-                self.tried_writes = self.writes();
-                Ok(())
-            }
-            Ending::Rejected(reason) => Err(rejection(&reason)),
-            Ending::Aborted(reason) => Err(Problem::aborted(&reason)),
-            Ending::Committed => unreachable!("a guard claims that a false condition selects rows"),
-        }
-    }
-
-    /// A dry run leaves a receipt and changes a quota, so it could abort a transaction that has read either.
-    fn would_conflict_with_dry_run(&self, ledger: &Ledger) -> bool {
-        let quotas = ledger.catalogue().find(quotas::NAME).map(|(id, _)| id);
-        let mut ranges = self.intent.reads.iter().flat_map(|reads| &reads.ranges);
-        ranges.any(|range| range.table == receipts::TABLE || Some(range.table) == quotas)
     }
 
     /// One that only read asks no server.
@@ -389,66 +343,6 @@ fn only_number(mut rows: Rows) -> Checked<u64> {
     Ok(number.expect("a count is one number"))
 }
 
-/// What a client is told of a rejection.
-pub fn rejection(reason: &Reason) -> Problem {
-    let is_count = |side: &Sample| matches!(side, Sample::Integer(n) if (COUNT_MARK.into()..(COUNT_MARK + (1 << 40)).into()).contains(n));
-    match reason {
-        Reason::GuardFailed { found } if is_count(&found.left) && is_count(&found.right) => {
-            let changed = "rejected: another write has changed how many rows an UPDATE or DELETE touches, \
-                           or has taken an id that an INSERT returned";
-            Problem::new("40001", changed).hint("begin again")
-        }
-        _ => Problem::rejected(reason),
-    }
-}
-
-/// Marks the guards with which a planned write checks the ids that it foresaw. They fail only if another write took an id first.
-fn with_count_mark(planned: Statement) -> Statement {
-    if let Statement::Guard(Guard { figures, claim }) = &planned
-        && let [(table, Figure { condition, measure: None })] = &figures[..]
-        && let Claim { left: Expression::Column(_), comparison: Comparison::Equal, right } = claim
-        && let Expression::Value(Value::Int(count @ 0..)) = *right
-    {
-        return guard(*table, condition.clone(), count as u64);
-    }
-    planned
-}
-
 fn guard(table: TableId, condition: Condition, count: u64) -> Statement {
-    let marked = |count| Expression::Value(Value::Int(COUNT_MARK + count));
-    let left = Expression::Arithmetic(Operator::Add, Expression::Column(ColumnId(0)).into(), marked(0).into());
-    let right = marked(count as i64);
-    let claim = Claim { left, comparison: Comparison::Equal, right };
-    Statement::Guard(Guard { figures: vec![(table, Figure { condition, measure: None })], claim })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use troth_client::Session;
-    use troth_testkit::{Ran, TestChain};
-
-    /// The rival must be in the same block, which a test cannot arrange on real servers.
-    #[test]
-    fn an_id_that_is_taken_without_a_trace_is_a_conflict_and_a_second_try_commits() {
-        let mut chain = TestChain::new("CREATE TABLE notes (id BIGSERIAL PRIMARY KEY, n INT);");
-        let attempt = |chain: &mut TestChain| {
-            let mut session = Session::default();
-            chain.run(&mut session, "BEGIN").unwrap();
-            chain.run(&mut session, "INSERT INTO notes (n) VALUES (1) RETURNING id").unwrap();
-            let Ok(Ran::Commit(body)) = chain.run(&mut session, "COMMIT") else { panic!("it did not commit") };
-            let statements = body.statements.into_iter().map(with_count_mark).collect();
-            chain.sign(&TestChain::key(0), TransactionBody { statements, ..body })
-        };
-        let rival = ["INSERT INTO notes (n) VALUES (2)", "DELETE FROM notes"].map(|sql| chain.statements(sql)).concat();
-        let both = [chain.sign(&TestChain::key(1), rival), attempt(&mut chain)];
-        chain.commit(&both);
-        let ending = chain.receipt(both[1].id()).unwrap().ending;
-        let Ending::Rejected(reason) = ending else { panic!("{ending:?}") };
-        assert_eq!(rejection(&reason).code, "40001");
-
-        let again = [attempt(&mut chain)];
-        chain.commit(&again);
-        assert_eq!(chain.receipt(again[0].id()).unwrap().ending, Ending::Committed);
-    }
+    Statement::Guard(Guard::of_count(table, condition, count))
 }

@@ -13,6 +13,8 @@ const MESSAGE_BYTES_MAX: usize = 4 * troth_sql::TEXT_BYTES_MAX;
 /// PostgreSQL's limit. The first four letters of an HTTP request, read as a length, are far beyond it.
 const OPENING_BYTES_MAX: usize = 10_000;
 const UNSENT_BYTES_MAX: usize = 64 << 10;
+/// Ample for the messages that a driver puts between Execute and Sync.
+const PEEK_BYTES: usize = 1 << 10;
 
 pub struct Wire {
     socket: BufReader<TcpStream>,
@@ -67,11 +69,26 @@ impl Wire {
     /// Whether Sync comes next. A client must send that or Flush before it waits, so it is safe to wait for either.
     /// Some drivers put Flush or Close before it, which change no outcome. Those are passed over if it has come with them.
     pub fn is_at_sync(&mut self) -> bool {
-        let mut next = io::BufRead::fill_buf(&mut self.socket).unwrap_or_default();
+        let arrived = self.arrived().unwrap_or_default();
+        let mut next = &arrived[..];
         while let [b'H' | b'C', a, b, c, d, ..] = *next {
             next = next[1..].get(u32::from_be_bytes([a, b, c, d]) as usize..).unwrap_or_default();
         }
         next.first() == Some(&b'S')
+    }
+
+    /// The start of what has arrived and has not been received. It waits only for the first byte.
+    fn arrived(&mut self) -> io::Result<Vec<u8>> {
+        let mut arrived = io::BufRead::fill_buf(&mut self.socket)?.to_vec();
+        // The buffer may end between messages that were sent together.
+        if let [b'H' | b'C', ..] = arrived[..] {
+            let mut more = [0; PEEK_BYTES];
+            self.socket().set_nonblocking(true)?;
+            let length = self.socket().peek(&mut more).unwrap_or(0);
+            self.socket().set_nonblocking(false)?;
+            arrived.extend(&more[..length]);
+        }
+        Ok(arrived)
     }
 
     /// Whether Flush comes next, so that the client may be about to wait for replies.

@@ -20,6 +20,7 @@ mod formula;
 mod grammar;
 pub mod host;
 mod interval;
+pub mod keys;
 mod kind;
 mod lookup;
 mod operand;

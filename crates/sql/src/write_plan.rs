@@ -8,13 +8,15 @@
 
 mod conflict;
 mod identity;
+mod ordering;
+mod trial;
 mod written;
 
 use std::sync::Arc;
 
 use troth_model::{
-    Catalogue, Column, ColumnId, Condition, Datum, Expression, Order, Rows, Statement, Table, TableId, Type, Value,
-    Versions, row,
+    Catalogue, Cell, Column, ColumnId, Condition, Datum, Expression, Height, Order, Rows, Statement, Table, TableId,
+    Timestamp, Type, Value, Versions, row,
 };
 
 use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Provenance, Source, SqlError, ValueError};
@@ -40,6 +42,8 @@ pub struct WritePlan {
     pub(crate) provenance: Option<Provenance>,
     /// See [`Self::for_effect`].
     pub(crate) is_for_effect: bool,
+    /// See [`Self::foresee`].
+    pub(crate) foreseen_block: Option<(Height, Timestamp)>,
 }
 
 /// What a write comes to, given the rows that it has read.
@@ -94,6 +98,16 @@ impl WritePlan {
         self.on_conflict.is_some() || !matches!(self.statement, Statement::Insert { .. })
     }
 
+    /// Whether the transaction must abort if what this has read changes. If not, it must report no read at all, since a
+    /// transaction that has read also aborts for every changed row that it overwrites.
+    pub fn rests_on_read(&self) -> bool {
+        match self.statement {
+            _ if self.on_conflict.is_some() => true,
+            Statement::Insert { .. } => !self.is_for_effect && self.foreseen_identity().is_some(),
+            _ => !self.is_for_effect || self.outputs.iter().any(|output| !self.reads_generated(output)),
+        }
+    }
+
     /// `found` is the answer to [`Self::read`]. `last_id` counts only if there is a [`Self::read_of_greatest_id`].
     pub fn resolve(&self, found: Vec<Vec<Datum>>, last_id: i128) -> Result<ResolvedWrite, ValueError> {
         let found = as_rows(found);
@@ -110,18 +124,21 @@ impl WritePlan {
             _ => found,
         };
         statements.extend(self.number(&mut rows, last_id)?);
+        rows.iter_mut().for_each(|row| self.fill_in(row));
         Ok(ResolvedWrite { statements, returned: self.returned(&rows)?, count: rows.len() as u64 })
     }
 
     /// A column that `RETURNING` reads, and whose value is known only once the write has committed.
     pub fn unforeseeable_column(&self) -> Option<&str> {
         let mut unknown = self.generated_columns().filter(|&column| Some(column) != self.foreseen_identity());
-        unknown.find(|&column| self.returns(column)).map(|column| self.table.columns[column.index()].name.as_str())
+        unknown
+            .find(|&column| !self.is_for_effect && self.returns(column))
+            .map(|column| self.table.columns[column.index()].name.as_str())
     }
 
     /// The write for a caller that reads its rows after the commit, or not at all. It reads nothing beforehand if it need not.
     ///
-    /// Returned expressions that can be computed beforehand are kept, since an error in one must stop the write.
+    /// Returned expressions are kept to be tried, since an error in one must stop the write.
     pub fn for_effect(&self) -> Command {
         let plan = self.with_fallible_outputs();
         if plan.outputs.is_empty() && plan.on_conflict.is_none() {
@@ -131,11 +148,8 @@ impl WritePlan {
     }
 
     fn with_fallible_outputs(&self) -> Self {
-        let generated = Vec::from_iter(self.generated_columns().map(ColumnId::index));
-        let may_fail = |(_, output): &(Heading, Formula)| {
-            !matches!(output.unscaled().0, Formula::Slot(_) | Formula::Constant(_))
-                && output.reads_only(&|slot| !generated.contains(&slot))
-        };
+        let may_fail =
+            |(_, output): &(Heading, Formula)| !matches!(output.unscaled().0, Formula::Slot(_) | Formula::Constant(_));
         let (headings, outputs): (Vec<_>, Vec<_>) =
             self.headings.iter().cloned().zip(self.outputs.iter().cloned()).filter(may_fail).unzip();
         Self { headings, outputs, is_for_effect: true, ..self.clone() }
@@ -154,6 +168,10 @@ impl WritePlan {
             _ => false,
         };
         (0..self.table.columns.len() as u8).map(ColumnId).filter(is_generated)
+    }
+
+    fn reads_generated(&self, output: &Formula) -> bool {
+        self.generated_columns().any(|column| reads(output, column))
     }
 
     fn returns(&self, column: ColumnId) -> bool {
@@ -187,12 +205,16 @@ impl WritePlan {
         }
     }
 
-    /// A value that depends on the block's time is left NULL.
+    /// A value that depends on the block's time is left NULL, unless that is foreseen.
     fn updated(&self, old: &Row, set: &[(ColumnId, Expression)]) -> Result<Row, ValueError> {
-        let (cells, mut new) = (row::cells(old), old.clone());
+        let (mut cells, mut new) = (row::cells(old), old.clone());
+        if let Some((_, time)) = self.foreseen_block {
+            cells.resize(ColumnId::NOW.index(), Cell::Null);
+            cells.push(Cell::Int(time.int()));
+        }
         for (column, expression) in set {
             new[column.index()] = Value::Null;
-            if !expression.mentions(ColumnId::NOW) {
+            if self.foreseen_block.is_some() || !expression.mentions(ColumnId::NOW) {
                 let value = expression.evaluate(&cells)?.cell()?.to_value();
                 new[column.index()] = admitted(Some(value), &self.table.columns[column.index()])?;
             }

@@ -91,6 +91,11 @@ impl PagedQuery {
         self.write.is_some()
     }
 
+    /// Whether its transaction must report what it has read.
+    pub(crate) fn counts_as_read(&self) -> bool {
+        self.write.as_ref().is_none_or(|write| write.plan.rests_on_read())
+    }
+
     /// How many rows it writes, if it is a complete write that has yet to commit.
     pub fn rows_written(&self) -> Option<u64> {
         if let Stage::Resolved { count, .. } = self.write.as_ref()?.stage { Some(count) } else { None }
@@ -144,6 +149,9 @@ impl PagedQuery {
         let found = mem::take(&mut write.found);
         Arc::make_mut(&mut write.plan).follow_labels(catalogue.tables());
         self.page.rows = if let Stage::Unresolved { last_id } = write.stage {
+            if let Some((warrant, time)) = self.warrant.as_ref().zip(self.shared.dated) {
+                Arc::make_mut(&mut write.plan).foresee(warrant.as_of, time);
+            }
             let ResolvedWrite { statements, returned, count } = write.plan.resolve(found, last_id)?;
             write.stage = Stage::Resolved { statements, count };
             returned

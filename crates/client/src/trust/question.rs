@@ -262,7 +262,9 @@ impl From<Result<Accepted<Verified<Option<Receipt>>>, Error>> for Outcome {
     fn from(ending: Result<Accepted<Verified<Option<Receipt>>>, Error>) -> Self {
         match ending {
             Ok(Accepted { value, warrant, .. }) => match value.into_inner() {
-                Some(receipt) => Self::Included { receipt, warrant },
+                Some(receipt) => {
+                    Self::Included { receipt: Receipt { ending: receipt.ending.for_writer(), ..receipt }, warrant }
+                }
                 None => Self::Expired(warrant),
             },
             Err(error) => Self::Unknown(error),

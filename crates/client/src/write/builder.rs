@@ -58,12 +58,12 @@ impl TransactionBuilder {
 
     /// Notes what a complete reading depended on, and what it writes.
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
-        let schema_ranges = reading.schema_ranges();
+        let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
         let write = reading.take_write();
         self.is_spoiled |= write.is_none();
         let (statements, earlier_ranges) = write.unwrap_or_default();
         self.intent.statements.extend(statements);
-        if let Some(Reads { height, ranges }) = reading.reads() {
+        if let Some(Reads { height, ranges }) = reading.reads().filter(|_| counts_as_read) {
             let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
             self.date = self.date.or(reading.date());
             self.is_spoiled |= reads.height != height;

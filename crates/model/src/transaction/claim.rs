@@ -26,6 +26,32 @@ pub struct Guard {
     pub claim: Claim,
 }
 
+impl Guard {
+    /// A receipt does not say which guard failed, but has both its sides. A client's own guards add this to both, to be told
+    /// from an ASSERT.
+    pub const COUNT_MARK: i64 = -0x7472_6f74_6800_0000;
+    /// No table has this many rows.
+    pub const COUNT_MAX: u64 = 1 << 40;
+
+    /// Checks a count that the client has read or foreseen. It fails only if another write came first, which is a conflict.
+    pub fn of_count(table: TableId, condition: Condition, count: u64) -> Self {
+        let marked = |count: i64| Expression::Value((Self::COUNT_MARK + count).into());
+        let left =
+            Expression::Arithmetic(crate::Operator::Add, Expression::Column(ColumnId(0)).into(), marked(0).into());
+        let claim = Claim { left, comparison: Comparison::Equal, right: marked(count as i64) };
+        Self { figures: vec![(table, Figure { condition, measure: None })], claim }
+    }
+
+    /// It never holds, so a transaction that ends in it shows whether its writes would commit, and stores nothing.
+    pub fn of_dry_run(table: TableId) -> Self {
+        Self::of_count(table, Condition::Or(Vec::new()), Self::COUNT_MAX)
+    }
+
+    pub fn ends_dry_run(&self) -> bool {
+        self.figures.first().is_some_and(|&(table, _)| *self == Self::of_dry_run(table))
+    }
+}
+
 /// A rule that the claim is true of each group of a table's rows, after every transaction that touches the group.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Balance {

@@ -78,7 +78,7 @@ pub enum Reason {
     StillReferenced { rule: Constraint, key: Columns },
     #[error("{rule}: for the rows with {group}, {found} is not true")]
     GroupViolation { rule: Constraint, group: Columns, found: Box<Comparands> },
-    #[error("a guard failed: {found} is not true")]
+    #[error("{}", .found.as_guard_failure())]
     GuardFailed { found: Box<Comparands> },
 
     #[error("only the member's own key may authorise or revoke keys")]

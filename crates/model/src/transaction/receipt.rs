@@ -27,6 +27,17 @@ pub enum Ending {
 }
 
 impl Ending {
+    /// What the writer is told. Validators reject a transaction for any guard, but a [`crate::Guard::of_count`] finds a conflict.
+    #[must_use]
+    pub fn for_writer(self) -> Self {
+        match self {
+            Self::Rejected(Reason::GuardFailed { found }) if found.are_counts() => {
+                Self::Aborted(Reason::GuardFailed { found })
+            }
+            other => other,
+        }
+    }
+
     /// Why the transaction did not commit.
     pub fn reason(&self) -> Option<&Reason> {
         match self {

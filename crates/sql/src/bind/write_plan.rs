@@ -54,6 +54,7 @@ impl<'a> Binder<'a> {
             labels_as_text,
             provenance: None,
             is_for_effect: false,
+            foreseen_block: None,
         };
         if !pushdown::fits_in_request(&plan.read()) {
             let problem = "this write names too many rows to read them first";

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use troth_model::{ColumnId, Condition, Derived, Expression, RuleKind, Statement, Table, Value, wire};
 
+use super::ordering::{self, Step};
 use super::{Row, WritePlan, admitted, reads, with_hidden};
-use crate::{ErrorKind, Formula, ValueError, bind};
+use crate::{ErrorKind, Formula, ValueError, bind, keys};
 
 /// Servers test each key that is spelt out at every node that they visit.
 const SPELT_KEYS_BYTES_MAX: usize = 2 << 10;
@@ -42,27 +43,30 @@ pub enum Assignment {
 }
 
 /// The row that holds each value of each arbiter: its place among the rows found, or `None` if this statement wrote it.
-type Holders = BTreeMap<(usize, Vec<Value>), Option<usize>>;
+pub type Holders = BTreeMap<(usize, Vec<Value>), Option<usize>>;
 
 impl OnConflict {
     /// True of every row that one of the `proposed` could conflict with.
     pub(super) fn candidates(&self, proposed: &[Vec<Value>]) -> Condition {
         let proposed = Vec::from_iter(proposed.iter().map(|values| with_hidden(values)));
         let of_arbiter = |columns: &Vec<ColumnId>| {
-            let keys = Vec::from_iter(proposed.iter().filter_map(|row| self.key(columns, row)));
+            // A sort would add to what a browser downloads.
+            let mut sorted = Holders::new();
+            proposed.iter().filter_map(|row| self.key(columns, row)).for_each(|key| _ = sorted.insert((0, key), None));
+            let keys = Vec::from_iter(sorted.into_keys().map(|(_, key)| key));
             let of_column = |(n, &column): (usize, &ColumnId)| match &keys[..] {
                 [only] => Condition::equal(column, only[n].clone()),
                 _ => Condition::among(column, keys.iter().map(|key| key[n].clone()).collect()),
             };
-            let is_key = |key: &Vec<Value>| {
-                Condition::And(
-                    columns.iter().zip(key).map(|(&column, value)| Condition::equal(column, value.clone())).collect(),
-                )
-            };
             // The columns' lists alone would cover every combination of their values.
-            let is_spelt_out = columns.len() > 1 && keys.len() > 1 && wire::encode(&keys).len() <= SPELT_KEYS_BYTES_MAX;
-            let exact = is_spelt_out.then(|| Condition::Or(keys.iter().map(is_key).collect()));
-            (!keys.is_empty()).then(|| Condition::And(columns.iter().enumerate().map(of_column).chain(exact).collect()))
+            let parts = match wire::encode(&keys).len() {
+                _ if columns.len() == 1 || keys.len() == 1 => None,
+                ..=SPELT_KEYS_BYTES_MAX => Some(keys.len()),
+                bytes => (bytes <= keys::BYTES_MAX).then_some(keys::PARTS_MAX),
+            };
+            let narrower = parts.map(|parts| keys::covering(columns, &Vec::from_iter(&keys), parts));
+            (!keys.is_empty())
+                .then(|| Condition::And(columns.iter().enumerate().map(of_column).chain(narrower).collect()))
         };
         let alternatives = Vec::from_iter(self.arbiters.iter().filter_map(of_arbiter));
         <[_; 1]>::try_from(alternatives).map_or_else(Condition::Or, |[only]| only)
@@ -77,20 +81,16 @@ impl OnConflict {
         statements: &mut Vec<Statement>,
     ) -> Result<Vec<Row>, ValueError> {
         let (mut holders, mut written, table) = (self.holders(&found), Vec::new(), plan.table_id);
-        let inserts_first = self.inserts_first(plan);
+        let mut steps = Vec::new();
         for values in proposed {
             let mut row = with_hidden(values);
             let holder = self.keys(&row).find_map(|key| holders.get(&key).copied());
             // PostgreSQL applies each CHECK before it looks for a conflict. Validators will reject such a row's INSERT.
             let holder = holder.filter(|_| !breaks_a_check(&plan.table, &row));
             match (holder, &self.update) {
-                (None, _) => match if inserts_first { statements.first_mut() } else { statements.last_mut() } {
-                    Some(Statement::Insert { rows, .. }) => rows.push(values.clone()),
-                    _ => {
-                        let place = if inserts_first { 0 } else { statements.len() };
-                        statements.insert(place, Statement::Insert { table, rows: vec![values.clone()] });
-                    }
-                },
+                (None, _) => {
+                    steps.push(Step { statement: Statement::Insert { table, rows: vec![values.clone()] }, old: None })
+                }
                 (Some(_), None) => continue,
                 (Some(None), Some(_)) => return Err(AFFECTED_TWICE),
                 (Some(Some(place)), Some(update)) => {
@@ -100,35 +100,14 @@ impl OnConflict {
                     self.keys(old).for_each(|key| _ = holders.remove(&key));
                     let is_same = |&column: &ColumnId| Condition::equal(column, old[column.index()].clone());
                     let condition = Condition::And(plan.table.primary_key.iter().map(is_same).collect());
-                    statements.push(Statement::Update { table, set, condition });
+                    steps.push(Step { statement: Statement::Update { table, set, condition }, old: Some(old) });
                 }
             }
             holders.extend(self.keys(&row).map(|key| (key, None)));
             written.push(row);
         }
+        statements.extend(ordering::statements(plan, &steps, &written));
         Ok(written)
-    }
-
-    /// Validators check foreign keys after each statement. So if rows refer to each other, the new ones go first and together,
-    /// unless an update may change a key that one of them needs.
-    fn inserts_first(&self, plan: &WritePlan) -> bool {
-        let is_set = |key: &[ColumnId]| {
-            self.update.iter().flat_map(|update| &update.set).any(|(column, _)| key.contains(column))
-        };
-        let (mut refers_to_itself, mut sets_a_key) = (false, is_set(&plan.table.primary_key));
-        for rule in plan.table.all_rules() {
-            match &rule.kind {
-                RuleKind::References { parent, parent_columns, .. } if *parent == plan.table_id => {
-                    refers_to_itself = true;
-                    sets_a_key |= is_set(parent_columns);
-                }
-                RuleKind::Unique(columns) | RuleKind::UniqueIgnoringCase { columns, .. } => {
-                    sets_a_key |= is_set(columns)
-                }
-                _ => {}
-            }
-        }
-        refers_to_itself && !sets_a_key
     }
 
     /// Turns each of the `proposed` rows that updated one of the `replaced` into the row that it wrote.

@@ -4,10 +4,7 @@
 //! takes the next one first. An id can also be taken without a trace, by a row that is inserted and deleted in one transaction.
 //! So guards check the ids that were really given.
 
-use troth_model::{
-    Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Order, Range, Rows, Sort, Statement, Value,
-    Versions,
-};
+use troth_model::{ColumnId, Comparison, Condition, Guard, Order, Range, Rows, Sort, Statement, Value, Versions};
 
 use super::{Row, WritePlan, admitted};
 use crate::{Plan, ValueError};
@@ -34,7 +31,7 @@ impl WritePlan {
     /// The rows that would have taken the ids after `greatest`. A write to any other leaves the foreseen ids right.
     pub fn ids_above(&self, greatest: i64) -> Option<Range> {
         let condition = Condition::Compare(self.foreseen_identity()?, Comparison::Greater, greatest.into());
-        Some(Range { table: self.table_id, condition, last: None })
+        (!self.is_for_effect).then_some(Range { table: self.table_id, condition, last: None })
     }
 
     /// How many rows `statements` insert in the table that this writes to.
@@ -55,12 +52,13 @@ impl WritePlan {
             *id = admitted(number.try_into().ok().map(Value::Int), &self.table.columns[column.index()])?;
             last = Some(id.clone());
         }
-        let Some(last) = last else { return Ok(Vec::new()) };
+        let Some(last) = last.filter(|_| !self.is_for_effect) else { return Ok(Vec::new()) };
         let guard = |comparison, count| {
-            let figure = Figure { condition: Condition::Compare(column, comparison, last.clone()), measure: None };
-            let (left, right) = (Expression::Column(ColumnId(0)), Expression::Value(Value::Int(count)));
-            let claim = Claim { left, comparison: Comparison::Equal, right };
-            Statement::Guard(Guard { figures: vec![(self.table_id, figure)], claim })
+            Statement::Guard(Guard::of_count(
+                self.table_id,
+                Condition::Compare(column, comparison, last.clone()),
+                count,
+            ))
         };
         Ok(vec![guard(Comparison::Equal, 1), guard(Comparison::Greater, 0)])
     }

@@ -186,3 +186,101 @@ fn an_upsert_may_list_a_child_before_its_new_parent() {
     assert_eq!(end(&mut chain, Session::default(), upsert).ending, Ending::Committed);
     expect(&mut chain, "SELECT * FROM tree ORDER BY id", "1 3; 2 3; 3 -");
 }
+
+#[test]
+fn an_upsert_that_assigns_to_keys_may_list_a_child_before_its_new_parent() {
+    for rows in [
+        "(3, 'c', 'd'), (2, 'b', 'd'), (4, 'd', NULL)",
+        "(3, 'c', 'd'), (2, 'z', 'd'), (4, 'd', NULL)",
+        "(3, 'c', 'b'), (2, 'z', NULL), (4, 'b', NULL)",
+        "(3, 'c', 'z'), (1, 'z', NULL), (2, 'b', NULL)",
+    ] {
+        assert_eq!(upsert_into_tree(rows), Ending::Committed, "{rows}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "W2:")]
+fn an_upsert_may_rename_a_parent_together_with_its_child() {
+    assert_eq!(upsert_into_tree("(1, 'z', NULL), (2, 'b', 'z')"), Ending::Committed, "W2: each update needs the other");
+}
+
+fn upsert_into_tree(rows: &str) -> Ending {
+    let mut chain =
+        TestChain::new("CREATE TABLE tree (id INT PRIMARY KEY, code TEXT UNIQUE, parent TEXT REFERENCES tree (code))");
+    commit(&mut chain, 0, "INSERT INTO tree VALUES (1, 'a', NULL), (2, 'b', 'a')");
+    let set = "code = excluded.code, parent = excluded.parent";
+    end(&mut chain, Session::default(), &format!("INSERT INTO tree VALUES {rows} ON CONFLICT (id) DO UPDATE SET {set}"))
+        .ending
+}
+
+#[test]
+fn a_write_whose_returning_fails_on_a_generated_value_is_not_sent() {
+    let mut chain = TestChain::new(SCHEMA);
+    commit(&mut chain, 0, "INSERT INTO notes (n) VALUES (0)");
+    for sql in [
+        "INSERT INTO notes (n) VALUES (0) RETURNING id / n",
+        "INSERT INTO notes (n) VALUES (1), (1) RETURNING 1 / (id - 3)",
+        "INSERT INTO notes (n) VALUES (0) ON CONFLICT DO NOTHING RETURNING at + INTERVAL '9000 years'",
+        "INSERT INTO tickets (n) VALUES (0) RETURNING id::text::int",
+        "UPDATE notes SET words = 'a' RETURNING height(_since) / n",
+        "UPDATE notes SET at = now() RETURNING extract(year FROM at) / n",
+    ] {
+        assert!(troth_sql::parse(sql, &[], chain.catalogue()).is_ok(), "{sql}");
+        assert!(chain.run(&mut Session::default(), sql).is_err(), "{sql}");
+    }
+}
+
+#[test]
+fn a_write_does_not_abort_because_its_returning_was_tried() {
+    for sql in ["INSERT INTO notes (n) VALUES (1) RETURNING id / n", "UPDATE notes SET at = now() RETURNING at::date"] {
+        let mut chain = TestChain::new(SCHEMA);
+        let Ok(Ran::Commit(body)) = chain.run(&mut Session::default(), sql) else { panic!("{sql}") };
+        commit(&mut chain, 1, "INSERT INTO notes (n) VALUES (1)");
+        let signed = [chain.sign(&TestChain::key(0), body)];
+        chain.commit(&signed);
+        assert_eq!(chain.receipt(signed[0].id()).unwrap().ending, Ending::Committed, "{sql}");
+    }
+}
+
+#[test]
+fn returning_a_given_value_does_not_make_a_transaction_without_a_query_abort() {
+    let mut chain = TestChain::new(SCHEMA);
+    commit(&mut chain, 0, "INSERT INTO jars (id, coins) VALUES (7, 0)");
+    let mut session = begin(&chain);
+    assert_eq!(rows(&chain, &mut session, "INSERT INTO jars (id) VALUES (1) RETURNING id, id + 1"), "1 2");
+    commit(&mut chain, 1, "UPDATE jars SET coins = coins + 1 WHERE id = 7");
+    chain.run(&mut session, "UPDATE jars SET coins = coins + 5 WHERE id = 7").unwrap();
+    assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed);
+    expect(&mut chain, "SELECT sum(coins) FROM jars", "6");
+}
+
+#[test]
+fn an_id_that_is_taken_without_a_trace_is_a_conflict_and_a_second_try_commits() {
+    let mut chain = TestChain::new(SCHEMA);
+    let attempt = |chain: &mut TestChain| {
+        let mut session = begin(chain);
+        rows(chain, &mut session, "INSERT INTO notes (n) VALUES (1) RETURNING id");
+        let Ok(Ran::Commit(body)) = chain.run(&mut session, "COMMIT") else { panic!("it did not commit") };
+        chain.sign(&TestChain::key(0), body)
+    };
+    let rival = ["INSERT INTO notes (n) VALUES (2)", "DELETE FROM notes"].map(|sql| chain.statements(sql)).concat();
+    let both = [chain.sign(&TestChain::key(1), rival), attempt(&mut chain)];
+    chain.commit(&both);
+    let ending = chain.receipt(both[1].id()).unwrap().ending.for_writer();
+    assert!(matches!(ending, Ending::Aborted(_)), "{ending:?}");
+
+    let again = [attempt(&mut chain)];
+    chain.commit(&again);
+    assert_eq!(chain.receipt(again[0].id()).unwrap().ending, Ending::Committed);
+}
+
+#[test]
+fn an_upsert_of_many_keys_that_share_their_first_columns_reads_only_those() {
+    let mut chain = TestChain::new(SCHEMA);
+    let values = Vec::from_iter((0..600).map(|n| format!("({n}, 'owner {}', {n})", n % 20))).join(", ");
+    let mut session = begin(&chain);
+    rows(&chain, &mut session, &format!("INSERT INTO jars VALUES {values} ON CONFLICT (owner, shelf) DO NOTHING"));
+    commit(&mut chain, 1, "INSERT INTO jars VALUES (1000, 'owner 1', 2)");
+    assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed);
+}

@@ -1,6 +1,7 @@
 //! A network changes only by the agreement of over two thirds of its members.
 
 mod approvals;
+mod dropped_indexes;
 mod job_recovery;
 mod jobs;
 mod junk;

@@ -145,11 +145,26 @@ fn a_row_between_32_keys_of_two_columns_is_no_conflict() {
     join_at_keys_of_two_columns(32);
 }
 
-/// A known issue. The transaction reports each column's values apart, and so every pair of them, as read.
+#[test]
+fn a_row_between_many_keys_that_share_their_first_columns_is_no_conflict() {
+    let rows = Vec::from_iter((1..=500).map(|n| format!("({n}, {}, {n})", n % 20))).join(", ");
+    for (row, ending) in [("(0, 1, 2)", "committed"), ("(0, 1, 21)", "aborted by writer")] {
+        let story = format!(
+            "
+            writer: INSERT INTO parts VALUES {rows} => committed
+            reader: BEGIN; SELECT count(*) FROM parts a JOIN parts b ON b.bin = a.bin AND b.weight = a.id WHERE a.id > 0 => (500)
+            writer: INSERT INTO parts VALUES {row} => committed
+            reader: COMMIT => {ending}"
+        );
+        story::tell(SCHEMA, &story);
+    }
+}
+
+/// A known issue. The transaction reports neighbouring keys together, and so every pair of their values, as read.
 #[test]
 #[should_panic(expected = "reader: COMMIT")]
-fn a_row_between_33_keys_of_two_columns_is_no_conflict() {
-    join_at_keys_of_two_columns(33);
+fn a_row_between_64_keys_of_two_columns_is_no_conflict() {
+    join_at_keys_of_two_columns(64);
 }
 
 #[test]

@@ -12,14 +12,12 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use troth_model::{Condition, Cursor, Range, Value, row, wire};
-use troth_sql::{Operand, Plan, Source};
+use troth_sql::{Operand, Plan, Source, keys};
 
 use super::{Row, join};
 
-/// Keys travel in the transaction. With more than this, the table counts as read at every key.
-const KEY_BYTES_MAX: usize = 64 << 10;
-/// Keys of several columns are spelt out one by one. With more than this, each column's values are listed apart.
-const SPELT_OUT_MAX: usize = 32;
+/// With more than this, the table counts as read at every key.
+const KEY_BYTES_MAX: usize = keys::BYTES_MAX;
 
 #[derive(Clone, Debug)]
 pub struct ReadSetBuilder {
@@ -93,16 +91,8 @@ impl Keys {
             return Some(Condition::TRUE);
         }
         let keys: Vec<_> = self.asked.iter().filter(|(_, place)| !is_after(place, last)).map(|(key, _)| key).collect();
-        let among = |keys: &[&Vec<Value>]| {
-            let values = |n: usize| keys.iter().map(|key| key[n].clone()).collect();
-            let columns = source.join.keys.iter().enumerate();
-            Condition::And(columns.map(|(n, &(column, _))| Condition::among(column, values(n))).collect())
-        };
-        match (source.join.keys.len(), keys.len()) {
-            (_, 0) => None,
-            (2.., ..=SPELT_OUT_MAX) => Some(Condition::Or(keys.chunks(1).map(among).collect())),
-            _ => Some(among(&keys)),
-        }
+        let columns = Vec::from_iter(source.join.keys.iter().map(|&(column, _)| column));
+        (!keys.is_empty()).then(|| keys::covering(&columns, &keys, keys::PARTS_MAX))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! They hold names and values, not positions in the catalogue, so a client needs only the receipt to explain it.
 
-use crate::{Cell, ColumnId, Comparison, Datum, Decimal, Scalar, Table, Type, row, time};
+use crate::{Cell, ColumnId, Comparison, Datum, Decimal, Guard, Scalar, Table, Type, row, time};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::fmt;
 
@@ -50,6 +50,22 @@ pub struct Comparands {
     pub left: Sample,
     pub comparison: Comparison,
     pub right: Sample,
+}
+
+impl Comparands {
+    /// Whether they are the sides of a [`Guard::of_count`].
+    pub fn are_counts(&self) -> bool {
+        let counts = i128::from(Guard::COUNT_MARK)..i128::from(Guard::COUNT_MARK + Guard::COUNT_MAX as i64);
+        [&self.left, &self.right].iter().all(|side| matches!(side, Sample::Integer(n) if counts.contains(n)))
+    }
+
+    pub(super) fn as_guard_failure(&self) -> String {
+        if self.are_counts() {
+            "another write has taken an id that an INSERT returned, or changed how many rows a write touches".into()
+        } else {
+            format!("a guard failed: {self} is not true")
+        }
+    }
 }
 
 impl Name {

@@ -1,6 +1,6 @@
 //! Queries, writes and transactions.
 
-use crate::{harness::Site, isolation::Terminal};
+use crate::harness::Site;
 use serde_json::json;
 
 /// One validator, with the table `t` and these lines of CSV in it.
@@ -24,39 +24,10 @@ fn a_row_can_be_added_although_unique_values_begin_alike() {
 
 #[test]
 #[should_panic(expected = "W8:")]
-fn a_write_whose_returning_fails_stores_nothing() {
-    let site = site_with("id BIGSERIAL PRIMARY KEY, n BIGINT NOT NULL", "n\n1\n");
-    assert_ne!(site.sql("INSERT INTO t (n) VALUES (0) RETURNING id / n").code, 0);
-    assert_eq!(site.rows("SELECT count(*) FROM t"), json!([[1]]), "W8: the row is stored");
-}
-
-#[test]
-#[should_panic(expected = "U12:")]
-fn a_bare_year_beside_a_timestamp_is_not_taken_for_unix_seconds() {
-    let site = site_with("id INT PRIMARY KEY, at TIMESTAMPTZ", "id,at\n1,2025-06-01T00:00:00Z\n");
-    let answer = site.sql("SELECT id FROM t WHERE at >= 2026").lines().remove(0);
-    assert_ne!(answer["rows"], json!([[1]]), "U12: the year has passed for a time in 1970");
-}
-
-#[test]
-#[should_panic(expected = "CB4:")]
-fn returning_a_given_value_does_not_make_a_transaction_without_a_query_abort() {
-    let site = site_with("id BIGINT PRIMARY KEY, total BIGINT", "id,total\n7,0\n");
-    let mut terminal = Terminal::open(&site, "other");
-    terminal.run("BEGIN");
-    assert_eq!(terminal.run("INSERT INTO t VALUES (1, 0) RETURNING id")["rows"], json!([[1]]));
-    site.sql("UPDATE t SET total = total + 1 WHERE id = 7").expect("committed");
-    terminal.run("UPDATE t SET total = total + 5 WHERE id = 7");
-    assert_ne!(terminal.run("COMMIT")["status"], "aborted", "CB4: it had read no row");
-}
-
-#[test]
-#[should_panic(expected = "CB6:")]
-fn a_condition_that_is_too_deep_for_servers_is_not_sent_to_them() {
-    let site = site_with("id BIGINT PRIMARY KEY, n BIGINT", "id,n\n1,1\n");
-    let step = |n| format!(", c{} AS (SELECT n{} AS n FROM c{n})", n + 1, " + 1".repeat(10));
-    let steps = String::from_iter((0..6).map(step));
-    let sql = format!("WITH c0 AS (SELECT n FROM t){steps} SELECT count(*) FROM c6 WHERE n + 1 + 1 + 1 + 1 > 0");
-    let answer = site.sql(&sql).stdout;
-    assert!(!answer.contains("malformed"), "CB6: {answer}");
+fn a_write_whose_returning_fails_only_for_its_own_uuid_stores_nothing() {
+    let site = site_with("id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT", "n\n");
+    // The cast fails unless the UUID begins with eight decimal digits.
+    let rows = ["(0)"; 20].join(", ");
+    assert_ne!(site.sql(&format!("INSERT INTO t (n) VALUES {rows} RETURNING left(id::text, 8)::int")).code, 0);
+    assert_eq!(site.rows("SELECT count(*) FROM t"), json!([[0]]), "W8: the rows are stored");
 }

@@ -1,6 +1,7 @@
 //! The protocol byte by byte: what no driver sends on request, and garbage.
 
 use super::{KEY, Proxy, site, site_on};
+use crate::harness::Site;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     io::{Read, Write},
@@ -241,12 +242,16 @@ fn a_boolean_is_cast_to_a_name_as_it_is_shown() {
 
 #[test]
 fn a_write_that_is_flushed_before_its_sync_gets_its_rejection_in_place_of_its_rows() {
-    let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY, n INT CHECK (n > 0), parent BIGINT REFERENCES t);");
+    let site = site_on(
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, n INT CHECK (n > 0), parent BIGINT REFERENCES t);
+        ALTER TABLE t ADD CONSTRAINT few FOR EACH (n) CHECK (count(*) < 2);",
+    );
     let proxy = Proxy::start(&site, &KEY);
     for (values, told) in [
         ("(1)", "1 2 D C(INSERT 0 1) 1 Z(I)"),
         ("(2), (1)", "1 2 E(23505) Z(I)"),
         ("(2, 0)", "1 2 E(23514) Z(I)"),
+        ("(2, 5), (3, 5)", "1 2 E(23514) Z(I)"),
         ("(2, 1, 9)", "1 2 E(23503) Z(I)"),
     ] {
         let write = parse("", &format!("INSERT INTO t VALUES {values} RETURNING id"));
@@ -275,9 +280,61 @@ fn the_dry_runs_of_a_long_pipeline_are_few() {
 #[test]
 fn a_dry_run_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipts() {
     let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
-    let proxy = Proxy::start(&site, &KEY);
-    for (id, table) in ["troth_quotas", "troth_receipts"].into_iter().enumerate() {
-        flushed(&proxy, [format!("SELECT member FROM {table}"), format!("INSERT INTO t VALUES ({id}) RETURNING id")]);
+    let proxy = with_staff_key(&site);
+    for (n, table) in ["troth_quotas", "troth_receipts", "troth_key_scopes"].into_iter().enumerate() {
+        let (read, write) =
+            (format!("SELECT member FROM {table}"), |id| format!("INSERT INTO t VALUES ({id}) RETURNING id"));
+        flushed(&proxy, [read.clone(), write(n)]);
+        flushed(&proxy, ["SELECT id FROM t".into(), write(10 + n), read]);
     }
-    assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "2\n");
+    assert_eq!(proxy.psql("SELECT id FROM t ORDER BY id").ok(), "0\n1\n2\n10\n11\n12\n");
+}
+
+#[test]
+#[should_panic(expected = "D6:")]
+fn every_write_of_a_long_pipeline_gets_its_rejection_in_place_of_its_rows() {
+    let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
+    let writes = (0..7).map(|n| format!("INSERT INTO t VALUES ({}) RETURNING id", n % 6));
+    let told = flushed(&Proxy::start(&site, &KEY), writes);
+    assert!(told.contains("E(23505)"), "{told}");
+    assert_eq!(told.matches("C(INSERT").count(), 6, "D6: the repeated key was answered as if it were stored");
+}
+
+/// A proxy whose key may use one percent of its member's quota.
+fn with_staff_key(site: &Site) -> Proxy {
+    let key = site.run(&["key", "new", "ana.key"]).stdout;
+    let proof = site.run(&["key", "prove", "ana.key", "--network", "net/network.json", "--member", "1"]).stdout;
+    let proof = proof.split(|letter: char| !letter.is_ascii_hexdigit()).find(|word| word.len() == 128).unwrap();
+    site.sql(&format!("GRANT KEY '{}' TO 'Ana' WITH PROOF '{proof}' QUOTA 1 PERCENT", key.trim())).expect("committed");
+    Proxy::start(site, &["--key", "ana.key"])
+}
+
+#[test]
+fn a_dry_run_does_not_take_the_last_room_of_its_key_or_member() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE t (id BIGINT PRIMARY KEY, body TEXT);");
+    site.up(&["--servers", "1", "--schema", "schema.sql", "--quota", "1", "--quota-per-day", "1"]);
+    let insert = |ids: std::ops::Range<u32>| {
+        let rows = Vec::from_iter(ids.map(|id| format!("({id}, '{}')", "a".repeat(10_000))));
+        [format!("INSERT INTO t VALUES {} RETURNING id", rows.join(", "))]
+    };
+    let [staff, member] = [with_staff_key(&site), Proxy::start(&site, &KEY)];
+    flushed(&staff, insert(0..2));
+    story(&member, &[query(&insert(2..37)[0])]);
+    flushed(&member, insert(37..80));
+    assert_eq!(member.psql("SELECT count(*) FROM t").ok(), "80\n");
+}
+
+#[test]
+fn a_lone_write_is_one_wherever_the_proxys_buffer_ends() {
+    let site = site_on("CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), body TEXT);");
+    let proxy = Proxy::start(&site, &KEY);
+    let messages = |length| {
+        let write = parse("", &format!("INSERT INTO t (body) VALUES ('{}') RETURNING id", "a".repeat(length)));
+        [write, bind("", ""), execute("", 0), message(b'H', &[]), sync()]
+    };
+    let filling = (8 << 10) - STARTUP.len() - messages(0).concat().len();
+    for length in filling..=filling + 10 {
+        assert_eq!(story(&proxy, &messages(length)), "1 2 D C(INSERT 0 1) Z(I)", "{length}");
+    }
 }
