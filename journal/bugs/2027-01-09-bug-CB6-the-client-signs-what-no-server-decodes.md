@@ -6,6 +6,9 @@
 
 **Cause.** Nothing checks a plan's depth after the merging, and a transaction is checked only for its size before it is signed.
 
-**Not fixed.** There was no time to try. Both should be checked as servers do.
+**The fix.** A condition that is over 56 deep stays with the client, which leaves room for what scans and transactions put around it. So those queries are answered, and commit.
+A write's `WHERE`, `SET` or `ASSERT` that servers could not decode is refused before it is signed.
 
-**Test.** `a_condition_that_is_too_deep_for_servers_is_not_sent_to_them`, which is expected to fail.
+**Test.** `troth: meaning::a_condition_that_is_too_deep_for_servers_is_left_to_the_client`.
+
+**Cost.** Such a condition does not narrow what its transaction counts as read. Older saved answers keep their scans.

@@ -15,3 +15,5 @@
 **Other options.** Refusing the proposal would not mend a network that has passed one, and would refuse ordinary changes. A field in the catalogue would need new rules.
 
 **What is left.** If an earlier release founded the network from a file that adds a column after a view, nothing records the order, and the view sees that column as it always did.
+Those releases gave the same catalogue for both orders, and so the same network. A client has nothing else to go by, and hiding the column would break the views that were declared after it.
+`answers: known_issues::a_view_of_an_earlier_release` is expected to fail.

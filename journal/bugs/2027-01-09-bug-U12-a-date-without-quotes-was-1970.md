@@ -14,4 +14,5 @@
 
 **A wrong guess.** We thought that nobody writes such unix times, but the test of the limit on work inserts thousands of small ones. So an `INSERT` goes by the first row of each column.
 
-**What is left.** Beside a timestamp, a bare year or `14122026` is still a time in 1970. Small numbers are ordinary unix seconds there.
+**The second fix.** Beside a timestamp, a bare year or `14122026` was still a time in 1970. Now the digits of a year from 1900 to 2099, of a month such as `202612`, and of a day with its year last are refused too.
+Other small numbers stay unix seconds, as documented.

@@ -12,4 +12,8 @@
 
 **Cost.** Those queries are refused, and so are their saved answers, with the reason.
 
-**What is left.** An `AS OF` in the outermost `FROM` holds for the whole query, also in a join of a table with itself. That is documented, and the app relies on it.
+**The second fix.** An `AS OF` in the outermost `FROM` still stood for every other mention of its table. So `pay a JOIN pay AS OF HEIGHT 0 b` proved that nothing had changed.
+Planner 4 refuses such a join. Views and older saved answers keep it, since it was documented and nobody can rewrite them. A program that meant one moment must repeat the `AS OF`.
+
+**Wrong guesses.** We had kept the exception because the app relied on it. The app only joins other tables that way, which is still allowed.
+We then removed it altogether, and so refused an ordinary `FROM t AS OF ... WHERE EXISTS (SELECT ... FROM t ...)`. Such a subquery still shows the moment of its query, as documented.

@@ -13,3 +13,6 @@
 **Cost.** A program that spells a receipt's time with `.000` must drop the fraction.
 
 **What is left.** A typed parameter, such as a JavaScript `Date`, cannot tell a warrant's round millisecond from a receipt's whole second. Drivers also write `.000` unasked. Both still mean the end of the second, since the other reading would miss the write of every receipt.
+
+A second look found no way round that: the two arrive as the same value, and each reading is wrong for one of them. Marking a warrant's time would help only in JavaScript, and not through a driver. A warrant's height names its state exactly.
+`answers: known_issues::as_of_a_typed_time_without_a_fraction` is expected to fail.

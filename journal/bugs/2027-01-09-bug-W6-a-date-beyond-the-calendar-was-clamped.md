@@ -11,3 +11,12 @@
 **Tests.** `troth: meaning::a_time_beyond_the_calendar_is_not_taken_for_its_last_day`.
 
 **Cost.** Eight more operators for each such value. Only the two outermost periods of a value are checked. A `CHECK` and a `WHERE` are unchanged, since a schema file must give the catalogue that it always gave.
+
+## The second fix: conditions
+
+An overflow would not do in a query's `WHERE`, where it counts as NULL. But the calendar repeats every 400 years, weekdays included. So the client has servers find the period of the time's remainder in that cycle, and add the whole cycles afterwards.
+That is exact with the operators that rules 1 already has. It applies to the period of a computed time in the conditions of queries, writes and guards, and the client's own evaluation does the same.
+
+The tests are in `answers: calendar`. Such an operand is evaluated twice, so only four nested periods are made exact. A partial index of rules 2 on such a period no longer serves the query that repeats its condition.
+
+A `CHECK` and a partial index are declared in this way only under rules 3, since a schema file must give the catalogue that it always gave. `a_check_of_rules_2` is expected to fail.

@@ -2,6 +2,7 @@
 //! and under the C collation. The proxy's catalogue queries use them too.
 
 pub mod convert;
+mod exponential;
 pub mod format;
 pub mod number;
 mod text;

@@ -7,6 +7,7 @@ use std::{mem, slice};
 use troth_model::{Cell, Comparison, Operator, Period, TextFunction, Undefined, like, time};
 
 use crate::callee::Callee;
+use crate::period::CYCLE_SECONDS;
 use crate::{Operand, ValueError};
 
 #[derive(Clone, Debug)]
@@ -118,7 +119,10 @@ impl Formula {
             (Formula::Absolute(_), _) if first < zero => zero.apply_numeric(Operator::Subtract, &first)?,
             (Formula::NullIfZero(_) | Formula::Absolute(_), _) => first,
             (Formula::StartOf(period, _), _) if let Some(seconds) = first.decimal() => {
-                Operand::Int(period.start(seconds.floor().try_into().map_err(|_| Undefined::Overflow)?).into())
+                let seconds = i64::try_from(seconds.floor()).map_err(|_| Undefined::Overflow)?;
+                // A computed time may be beyond the calendar, but its place in a cycle is not.
+                let within = seconds % CYCLE_SECONDS;
+                Operand::Int(i128::from(seconds - within) + i128::from(period.start(within)))
             }
             (Formula::Rounded(places, _), _) if let Some(number) = first.decimal() => number.rounded(*places)?.into(),
             (Formula::Truncated(length, _), Operand::Bytes(text)) => {

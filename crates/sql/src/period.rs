@@ -1,6 +1,9 @@
-//! The names of calendar periods.
+//! Calendar periods and their names.
 
-use troth_model::Period;
+use troth_model::{Period, time};
+
+/// The 400 years after which the calendar repeats.
+pub const CYCLE_SECONDS: i64 = 146_097 * time::DAY;
 
 const PERIODS: [(&str, Period); 6] = [
     ("hour", Period::Hour),

@@ -8,6 +8,7 @@ mod lower;
 mod monotone;
 mod order;
 mod page;
+pub mod periods;
 mod spellings;
 mod totals;
 mod units;
@@ -18,7 +19,7 @@ use crate::{Dialect, Plan};
 
 pub use fixed_point::{aligned, as_cell, for_servers};
 pub use join::NoKey;
-pub use lower::{Lowering, whole_seconds};
+pub use lower::{Lowering, is_decodable, whole_seconds};
 
 /// One scan of a query is kept for finding the height of a time.
 pub const TABLES_MAX: usize = Query::SCANS_MAX - 1;
@@ -53,11 +54,11 @@ pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules, dialect: Di
     if dialect >= Dialect::V3 && units::may_apply(plan) {
         units::use_columns(plan);
     }
-    join::place_conditions(plan, &mut tables)?;
+    join::place_conditions(plan, &mut tables, dialect)?;
     totals::distinct_as_groups(plan);
     order::want_rows(plan, &tables);
     if rules.has_banded_totals {
-        filters::skip_uncounted_rows(plan);
+        filters::skip_uncounted_rows(plan, dialect);
     }
     if dialect >= Dialect::V3 {
         totals::count_rows_for_values(plan, &tables);

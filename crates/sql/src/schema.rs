@@ -151,9 +151,9 @@ impl Schema {
                 "use FOR EACH (columns) CHECK (count(*) FILTER (WHERE ...) <= 1)",
             );
         }
-        let mut binder = Binder::new(&[]);
+        let mut binder = Binder::under(self.rules);
         binder.see(&table.name, table);
-        let condition = binder.filter(Some(written))?;
+        let condition = binder.index_filter(written)?;
         if !Index::may_have(&condition) {
             return unsupported(
                 "an index's condition must be short, and may not read `_since` or `_until`",

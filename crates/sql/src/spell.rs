@@ -144,6 +144,7 @@ fn expression(written: &Expression, scale: i32, column: &impl Fn(ColumnId) -> Le
     };
     let times_ten_to = |power: i32, text: String| if power == 0 { text } else { format!("({text} * 1e{power})") };
     match written {
+        _ if let Some(period) = crate::pushdown::periods::as_written(written) => expression(&period, scale, column),
         Expression::Column(id) => times_ten_to(i32::from(column(*id).scale) - scale, column(*id).text),
         Expression::Value(value @ Value::Bytes(_)) => constant(&Type::Bytes, value),
         Expression::Value(Value::Int(n)) if let Ok(scale) = scale.try_into() => {

@@ -39,9 +39,3 @@ knownIssue("G53", "a client whose storage was cleared still refuses an older hea
   const { warrant } = await cleared.query(sql`SELECT id FROM lines WHERE id = 1`);
   expect(warrant.height, "G53").toBeGreaterThanOrEqual(seen ?? 0n);
 });
-
-knownIssue("V8", "a power has the last digit that PostgreSQL and the native client give", async () => {
-  const { rows } = await (await phone()).query(sql`SELECT power(1.1::float8, id)::text AS x FROM lines WHERE id = 4`);
-  expect(rows).toHaveLength(1);
-  expect(rows[0]?.x, "V8").toBe("1.4641000000000004");
-});

@@ -243,3 +243,12 @@ test("an answer that has passed its limit of age on its way from the worker is n
   const engine = { start: async () => step } as unknown as Engine;
   await expect(whole(engine, ownSql`SELECT 1`, {})).rejects.toMatchObject({ kind: "timeout" });
 });
+
+test("powers and logarithms have the same last digit as in the command", async () => {
+  const query = `SELECT power(1.1::float8, id)::text AS a, exp(id / 7::float8)::text AS b,
+    ln(id / 7::float8)::text AS c, log(id / 7::float8)::text AS d FROM lines WHERE id BETWEEN 4 AND 2000 ORDER BY id`;
+  const { rows } = await (await phone()).query(sql.raw(query));
+  const native = await troth("sql", "--network", NETWORK_FILE, "--home", folder(), "--format", "json", "-c", query);
+  expect(rows[0]?.a).toBe("1.4641000000000004");
+  expect(rows.map(Object.values)).toEqual(JSON.parse(native).rows);
+});

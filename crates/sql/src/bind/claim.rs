@@ -13,7 +13,7 @@ use super::value::Typed;
 use super::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::formula::opposite;
-use crate::pushdown::{Lowering, aligned, for_servers};
+use crate::pushdown::{Lowering, aligned, for_servers, is_decodable, periods};
 use crate::syntax::{Expr, Item, Select};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
 
@@ -188,7 +188,7 @@ fn figure(Aggregate { function, argument, distinct, filter, .. }: &Aggregate, ta
         (Function::Max, _) => Some(Measure::Max(table.column(argument)?)),
         (Function::Mean | Function::Sorted(_), _) => return None,
     };
-    Some(Figure { condition: table.condition(filter)?, measure })
+    Some(Figure { condition: table.for_scan(filter, crate::Dialect::default())?, measure })
 }
 
 fn is_zero_of_no_rows(figure: &Figure) -> bool {
@@ -221,7 +221,9 @@ fn claims<F: Clone + PartialEq>(
         let mut used = Vec::new();
         let mut lower = |side: &mut Formula| -> Checked<Expression> {
             each_slot(side, &mut |slot| Ok(place_of(all[slot].clone(), &mut used)))?;
-            Lowering(0..FIGURES_MAX).expression(side).ok_or_else(|| {
+            let mut lowered = Lowering(0..FIGURES_MAX).expression(side);
+            lowered.iter_mut().for_each(periods::unclamp);
+            lowered.filter(is_decodable).ok_or_else(|| {
                 let mend = "compare counts, sums, extremes and constants, with arithmetic that divides no sum, and join the comparisons \
                             by AND";
                 span.mistake("servers cannot check this", mend).of(ErrorKind::Unsupported)

@@ -49,6 +49,15 @@ impl<'a> Binder<'a> {
             self.hidden_tables = 0;
             plan.sources[self.tables.len() - 1].join = Join { keys: Vec::new(), on, left: join.kind == JoinKind::Left };
         }
+        // A compound query checks that a table has AS OF wherever it is named, or nowhere.
+        let is_repeated =
+            |(n, source): (usize, &Source)| plan.sources[..n].iter().any(|other| other.scan.table == source.scan.table);
+        if plan.as_of != Moment::Now
+            && self.dialect >= crate::Dialect::V4
+            && plan.sources.iter().enumerate().any(is_repeated)
+        {
+            return Ok(None);
+        }
         self.results(select, &mut plan)?;
 
         for (source, named) in plan.sources.iter_mut().zip(&self.tables) {

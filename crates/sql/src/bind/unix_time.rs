@@ -20,11 +20,14 @@ pub fn is_unix_time((formula, kind): &Typed, wanted: &Kind) -> bool {
 /// `typed` is what `written` has come to.
 pub fn refuse_unquoted_date(written: &Expr, typed: &Typed, wanted: &Kind) -> Checked<()> {
     let (Formula::Constant(number), true) = (&typed.0, is_unix_time(typed, wanted)) else { return Ok(()) };
-    // A year, or a date with the day first.
+    // A DATE has no use for a time of day, so there any other small number is suspect too.
     let is_no_day =
         |n: i128| *wanted == Kind::Date && (1..PLAUSIBLE_SECONDS_MIN).contains(&n) && n % i128::from(time::DAY) != 0;
     if has_separators(written) || number.whole().is_some_and(|n| spells_date(n) || is_no_day(n)) {
-        let mistake = written.span.mistake("this looks like a date without quotes", "write it as '2026-03-01'");
+        let mistake = written.span.mistake(
+            "this looks like a date without quotes",
+            "write it as '2026-03-01', and a month or a year by its first day",
+        );
         return Err(mistake.of(ErrorKind::TypeMismatch));
     }
     Ok(())
@@ -37,8 +40,20 @@ fn has_separators(written: &Expr) -> bool {
         if is_part(&sides[1]) && (is_part(&sides[0]) || has_separators(&sides[0])))
 }
 
-/// Whether its digits are `YYYYMMDD` in the years 1900 to 2099, perhaps followed by `hhmm` or `hhmmss`.
+/// Whether its digits spell a year from 1900 to 2099, or a month or a day in one. If the year comes first, `hhmm` or `hhmmss`
+/// may follow.
+#[inline(never)]
 fn spells_date(number: i128) -> bool {
-    let is_date = |n: i64| matches!((n / 10_000, n / 100 % 100, n % 100), (1900..=2099, 1..=12, 1..=31));
-    i64::try_from(number).is_ok_and(|n| is_date(n) || is_date(n / 10_000) || is_date(n / 1_000_000))
+    let is_day = |year: i64, month: i64, day: i64| matches!((year, month, day), (1900..=2099, 1..=12, 1..=31));
+    let has_year_first = |n: i64| is_day(n / 10_000, n / 100 % 100, n % 100);
+    let has_year_last = |n: i64| {
+        let (first, second) = (n / 1_000_000, n / 10_000 % 100);
+        is_day(n % 10_000, first.min(second), first.max(second))
+    };
+    i64::try_from(number).is_ok_and(|n| {
+        is_day(n, 1, 1)
+            || is_day(n / 100, n % 100, 1)
+            || has_year_last(n)
+            || [n, n / 10_000, n / 1_000_000].into_iter().any(has_year_first)
+    })
 }

@@ -9,9 +9,9 @@ use troth_model::{
 use super::value::{Typed, column_value};
 use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::{as_cell, for_servers};
+use crate::pushdown::{as_cell, for_servers, is_decodable};
 use crate::syntax::{Assigned, Delete, Expr, Form, Insert, Name, Update};
-use crate::{Formula, Kind, Operand, grammar};
+use crate::{Dialect, Formula, Kind, Operand, grammar};
 
 impl<'a> Binder<'a> {
     pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
@@ -129,7 +129,20 @@ impl<'a> Binder<'a> {
     /// A condition on the one table in sight, which servers are to judge.
     pub fn filter(&mut self, filter: Option<&Expr>) -> Checked<Condition> {
         let Some(filter) = filter else { return Ok(Condition::TRUE) };
-        self.lowering().condition(&for_servers(self.condition(filter)?)).ok_or_else(|| beyond_servers(filter.span))
+        self.lowering()
+            .for_scan(&for_servers(self.condition(filter)?), self.dialect)
+            .ok_or_else(|| beyond_servers(filter.span))
+    }
+
+    /// The condition of a partial index.
+    pub fn index_filter(&mut self, filter: &Expr) -> Checked<Condition> {
+        let formula = for_servers(self.condition(filter)?);
+        self.lowering().for_scan(&formula, self.dialect_of_catalogue()).ok_or_else(|| beyond_servers(filter.span))
+    }
+
+    /// Under the same rules, a schema file must always give the same catalogue.
+    pub(super) fn dialect_of_catalogue(&self) -> Dialect {
+        if self.rules.declares_exact_periods { Dialect::V4 } else { Dialect::V3 }
     }
 
     /// A constant that `column` can hold, or a placeholder.
@@ -160,7 +173,7 @@ impl<'a> Binder<'a> {
             return self.fitting(constant, column, *span).map(Expression::Value);
         }
         let lowered = as_cell(formula, &column.kind).and_then(|cell| self.lowering().expression(&cell));
-        lowered.ok_or_else(|| beyond_servers(*span))
+        lowered.filter(is_decodable).ok_or_else(|| beyond_servers(*span))
     }
 
     pub(super) fn fitting(
@@ -234,7 +247,7 @@ fn chosen_identity(column: &Column, span: Span) -> Mistake {
 pub fn beyond_servers(span: Span) -> Mistake {
     span.mistake(
         "servers cannot work this out",
-        "use columns, constants and arithmetic, without CASE, coalesce, abs or the division of a NUMERIC; only a CHECK can use text functions",
+        "use columns, constants and arithmetic, without CASE, coalesce, abs, very deep nesting or the division of a NUMERIC; only a CHECK can use text functions",
     )
     .of(ErrorKind::Unsupported)
 }

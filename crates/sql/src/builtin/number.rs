@@ -4,6 +4,7 @@ use troth_model::Operator::{Divide, Multiply, Remainder, Subtract};
 use troth_model::{Decimal, Undefined};
 
 use super::Class::{Float, Integer, Numeric};
+use super::exponential::{exp, ln, log10, pow};
 use super::{Builtin, Computed, define, invalid, unsupported};
 use crate::{Operand, ValueError};
 
@@ -39,11 +40,11 @@ pub static ALL: &[Builtin] = &[
             number.digits.checked_ilog10().map_or(0, |length| (length as i32 - i32::from(number.scale)).div_euclid(4));
         square_root(number, (DIGITS_MIN - (2 * weight + 1)).max(number.scale.into()))
     }),
-    define("power pow ^", &[Float, Float], Float, |a| not_vanished(a[0].float()?.powf(a[1].float()?), a)),
+    define("power pow ^", &[Float, Float], Float, |a| not_vanished(pow(a[0].float()?, a[1].float()?), a)),
     define("power pow ^", &[Numeric, Numeric], Numeric, power),
-    define("exp", &[Float], Float, |a| not_vanished(a[0].float()?.exp(), a)),
-    define("ln", &[Float], Float, |a| finite(a[0].float()?.ln())),
-    define("log log10", &[Float], Float, |a| finite(a[0].float()?.log10())),
+    define("exp", &[Float], Float, |a| not_vanished(exp(a[0].float()?), a)),
+    define("ln", &[Float], Float, |a| finite(ln(a[0].float()?))),
+    define("log log10", &[Float], Float, |a| finite(log10(a[0].float()?))),
     define("exp ln log log10", &[Numeric], Numeric, |_| Err(unsupported("cast this NUMERIC to FLOAT8 first"))),
     define("width_bucket", &[Float, Float, Float, Integer], Integer, |a| {
         let (value, first, last) = (a[0].float()?, a[1].float()?, a[2].float()?);

@@ -3,19 +3,19 @@
 use troth_model::{Bucket, ColumnId, Comparison, Condition};
 
 use super::Lowering;
-use crate::{Aggregate, Formula, Operand, Plan};
+use crate::{Aggregate, Dialect, Formula, Operand, Plan};
 
 /// A larger condition, or a band with more edges, would cost more at each node than it is likely to save.
 pub const SIZE_MAX: usize = 64;
 
 /// Leaves out of a single table's scan the rows that no aggregate counts. With GROUP BY, they would still make groups.
-pub fn skip_uncounted_rows(plan: &mut Plan) {
+pub fn skip_uncounted_rows(plan: &mut Plan, dialect: Dialect) {
     let (Some(aggregation), [source]) = (&plan.aggregation, &mut plan.sources[..]) else { return };
     let lowering = Lowering(source.slots.clone());
     let mut counted = Vec::new();
     for aggregate in &aggregation.aggregates {
         // Arithmetic can fail on the client, where a scan would take it for NULL.
-        match lowering.condition(&rows_counted_by(aggregate)).filter(|rows| !rows.may_be_undefined()) {
+        match lowering.for_scan(&rows_counted_by(aggregate), dialect).filter(|rows| !rows.may_be_undefined()) {
             Some(rows) if rows != Condition::TRUE => counted.extend((!counted.contains(&rows)).then_some(rows)),
             _ => return,
         }

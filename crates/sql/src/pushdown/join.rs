@@ -5,7 +5,7 @@ use std::mem;
 use troth_model::{ColumnId, Comparison, Condition, Table, Type, system, wire};
 
 use super::{Lowering, choices::without_choices, spellings};
-use crate::{Formula, Operand, Plan, Source};
+use crate::{Dialect, Formula, Operand, Plan, Source};
 
 /// A condition is spelt out for a scan only while the scan stays this small, so that no query becomes too long to send.
 const SPELT_OUT_SIZE_MAX: usize = 512;
@@ -13,7 +13,7 @@ const SPELT_OUT_SIZE_MAX: usize = 512;
 /// Some source is not joined to an earlier one on equal columns.
 pub struct NoKey;
 
-pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(), NoKey> {
+pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>, dialect: Dialect) -> Result<(), NoKey> {
     let mut filters = Vec::new();
     mem::replace(&mut plan.filter, Formula::TRUE).split_into(&mut filters);
     for n in 1..plan.sources.len() {
@@ -30,7 +30,7 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
         };
         source.join.left &= !filters.iter().any(drops_unmatched);
         if source.join.left {
-            on.retain(|part| !take_condition(source, part) && !take_key(source, earlier, part));
+            on.retain(|part| !take_condition(source, part, dialect) && !take_key(source, earlier, part));
             source.join.on = Formula::And(on);
         } else {
             filters.extend(on);
@@ -38,7 +38,9 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
     }
 
     copy_across_keys(&mut filters);
-    filters.retain(|part| !plan.sources.iter_mut().any(|source| !source.join.left && take_condition(source, part)));
+    filters.retain(|part| {
+        !plan.sources.iter_mut().any(|source| !source.join.left && take_condition(source, part, dialect))
+    });
     if plan.sources.iter().all(|source| !source.join.left) {
         start_with_narrowest(&mut plan.sources, tables, &filters);
     }
@@ -51,14 +53,14 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
         let mut on = Vec::new();
         mem::replace(&mut source.join.on, Formula::TRUE).split_into(&mut on);
         if source.join.left { &mut on } else { &mut filters }
-            .retain(|part| !take_spelt_out(source, part, wants_groups));
+            .retain(|part| !take_spelt_out(source, part, wants_groups, dialect));
         source.join.on = Formula::And(on);
     }
     plan.filter = Formula::And(filters);
     Ok(())
 }
 
-fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool) -> bool {
+fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool, dialect: Dialect) -> bool {
     let used = source.scan.condition.size() + source.left_to_phone.iter().map(Condition::size).sum::<usize>();
     let room = SPELT_OUT_SIZE_MAX.saturating_sub(used);
     let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
@@ -68,7 +70,7 @@ fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool) -> bo
         );
         return false;
     }
-    let lowered = without_choices(part).and_then(|part| Lowering(source.slots.clone()).condition(&part));
+    let lowered = without_choices(part).and_then(|part| Lowering(source.slots.clone()).for_scan(&part, dialect));
     let fits =
         |condition: &Condition| condition.size() <= room && wire::encode(condition).len() <= 64 * condition.size();
     let Some(condition) = lowered.filter(fits) else { return false };
@@ -87,9 +89,9 @@ fn defeats_summaries(condition: &Condition) -> bool {
     }
 }
 
-fn take_condition(source: &mut Source, part: &Formula) -> bool {
+fn take_condition(source: &mut Source, part: &Formula, dialect: Dialect) -> bool {
     let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
-    let lowered = Lowering(source.slots.clone()).condition(part);
+    let lowered = Lowering(source.slots.clone()).for_scan(part, dialect);
     lowered.map(|condition| conditions.push(condition)).is_some()
 }
 

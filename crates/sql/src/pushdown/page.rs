@@ -3,7 +3,7 @@
 use troth_model::{Comparison, Condition, Operator};
 
 use super::{Lowering, choices::without_choices};
-use crate::{Formula, Operand, Plan, SortKey};
+use crate::{Dialect, Formula, Operand, Plan, SortKey};
 
 impl Plan {
     /// A source, and a condition on its rows. A row that fails it sorts after every row whose sort keys are `last_keys`, and
@@ -48,8 +48,10 @@ impl Plan {
         let mut inner = self.sources.iter().enumerate().filter(|(_, source)| !source.join.left);
         inner.find_map(|(n, source)| {
             let lowering = Lowering(source.slots.clone());
-            let mut conditions = vec![lowering.condition(&cases)?];
-            if let Some(ties) = self.ties_up_to(value, last_keys).and_then(|ties| lowering.condition(&ties)) {
+            let mut conditions = vec![lowering.for_scan(&cases, Dialect::default())?];
+            if let Some(ties) =
+                self.ties_up_to(value, last_keys).and_then(|ties| lowering.for_scan(&ties, Dialect::default()))
+            {
                 conditions.push(ties);
             }
             Some((n, Condition::And(conditions)))

@@ -2,6 +2,7 @@
 
 mod audits;
 mod audits_at_random;
+mod calendar;
 mod claims;
 mod closed_books;
 mod compound;
@@ -9,6 +10,7 @@ mod costs;
 mod generated;
 mod history;
 mod hostile_keys;
+mod known_issues;
 mod language;
 mod meaning;
 mod pages;

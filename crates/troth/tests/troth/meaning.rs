@@ -64,6 +64,9 @@ fn nothing_hides_a_second_moment() {
         "SELECT * FROM pay EXCEPT SELECT * FROM opening",
         "SELECT cap, (SELECT sum(amount) FROM opening) FROM funds",
         "SELECT count(*) FROM opening, pay FOR SYSTEM_TIME ALL",
+        "SELECT a.id FROM pay a JOIN pay AS OF HEIGHT 0 b ON a.id = b.id WHERE a.amount <> b.amount",
+        "SELECT a.id FROM pay AS OF HEIGHT 0 a FULL JOIN pay b ON a.id = b.id",
+        "SELECT * FROM totals AS OF HEIGHT 0 a, totals b",
     ] {
         assert!(site.sql(sql).expect("invalid")["reason"].to_string().contains("one moment"), "{sql}");
     }
@@ -71,6 +74,8 @@ fn nothing_hides_a_second_moment() {
         "SELECT sum(amount) FROM opening",
         "SELECT sum(amount) FROM named",
         "SELECT * FROM totals AS OF HEIGHT 0 WHERE EXISTS (SELECT 1 FROM pay)",
+        "SELECT sum(b.amount) FROM pay AS OF HEIGHT 0 a JOIN pay AS OF HEIGHT 0 b ON a.id = b.id",
+        "SELECT sum(amount) FROM funds AS OF HEIGHT 0 f JOIN pay ON fund = f.id",
         "SELECT * FROM totals AS OF HEIGHT 0 UNION SELECT sum(amount) FROM opening",
         "WITH p AS (SELECT * FROM pay) SELECT (SELECT sum(amount) FROM p AS OF HEIGHT 0)",
         "SELECT sum(amount) FROM opening JOIN funds AS OF HEIGHT 0 f ON f.id = fund",
@@ -98,7 +103,18 @@ fn a_month_does_not_stand_for_30_days() {
 #[test]
 fn a_date_without_quotes_is_not_taken_for_unix_seconds() {
     let site = site("CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY);");
-    for date in ["2026-12-14", "14-12-2026", "12/14/26", "2026-12", "20261214", "20261214093000"] {
+    for date in [
+        "2026-12-14",
+        "14-12-2026",
+        "12/14/26",
+        "2026-12",
+        "20261214",
+        "20261214093000",
+        "2026",
+        "202612",
+        "14122026",
+        "1142026",
+    ] {
         for sql in [
             "SELECT id FROM pay WHERE due >= ?",
             "SELECT * FROM t WHERE at BETWEEN ? AND now()",
@@ -133,4 +149,31 @@ fn a_time_beyond_the_calendar_is_not_taken_for_its_last_day() {
     site.sql("INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET due = t.due + INTERVAL '1 month'")
         .expect("invalid");
     site.sql("SELECT at::timestamptz(0)::date FROM t").expect("refused");
+}
+
+#[test]
+fn a_condition_that_is_too_deep_for_servers_is_left_to_the_client() {
+    let site = site("");
+    let step = |n| format!(", c{} AS (SELECT n{} AS n FROM c{n})", n + 1, " + 1".repeat(10));
+    let steps = String::from_iter((0..5).map(step));
+    for more in 0..20 {
+        let condition = format!("n{} > {}", " + 1".repeat(more), 51 + more);
+        let query =
+            format!("WITH c0 AS (SELECT amount AS n FROM pay){steps} SELECT count(*) FROM c5 WHERE {condition}");
+        let lines = site.sql(&format!("BEGIN; UPDATE pay SET fund = 1; {query}; COMMIT")).lines();
+        assert_eq!(lines[2]["rows"], json!([[2]]), "{lines:?}");
+        assert_eq!(lines[3]["status"], "committed", "{lines:?}");
+    }
+    let deep = format!("month(day(due{} + INTERVAL '1 day') + INTERVAL '1 day')", " + INTERVAL '1 day'".repeat(43));
+    let status = site.sql(&format!("UPDATE pay SET due = {deep}")).statuses().remove(0);
+    assert!(status == "invalid" || status == "committed", "{status}");
+}
+
+/// No test can put a rival into the same block, so this writes out the guard that would notice it.
+#[test]
+fn a_guard_on_a_foreseen_count_fails_as_a_conflict() {
+    let (site, mark) = (site(""), troth_model::Guard::COUNT_MARK);
+    let outcome = site.sql(&format!("ASSERT (SELECT count(*) FROM pay) + {mark} = {mark}")).expect("aborted");
+    assert!(outcome["reason"].to_string().contains("another write"), "{outcome}");
+    site.sql("ASSERT (SELECT count(*) FROM pay) = 0").expect("rejected");
 }

@@ -14,7 +14,7 @@ use crate::bind::{Binder, find_table, function, view};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::relation::{Input, Origin, Relation};
 use crate::syntax::{self, Expr, Join, JoinKind, Name, On, Select, SystemTime};
-use crate::{Formula, Heading, Kind, Source};
+use crate::{Dialect, Formula, Heading, Kind, Source};
 
 const SOURCES_MAX: usize = 32;
 
@@ -26,6 +26,10 @@ impl<'a> Binder<'a> {
             let (own, rest) = joins.split_at(joins.iter().take_while(|join| join.kind != JoinKind::Comma).count());
             factors.push(self.joined(first, own)?);
             (next, joins) = (rest.first().map(|join| &join.source), rest.get(1..).unwrap_or_default());
+        }
+        // Earlier releases did not check this, and nobody can rewrite a view or an old saved answer.
+        if self.depth == 1 && self.dialect >= Dialect::V4 {
+            self.nesting().mentions.check_joins()?;
         }
         Ok(Input::product(factors, Vec::new()))
     }

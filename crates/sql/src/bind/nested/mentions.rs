@@ -77,9 +77,19 @@ impl Mentions {
         Ok(())
     }
 
+    /// An AS OF in the outermost FROM also stands for the subqueries that are asked about its rows.
     pub fn check(&self) -> Checked<()> {
+        if self.is_outermost_dated { Ok(()) } else { self.check_all() }
+    }
+
+    /// Call it after the outermost FROM. Its sources stand side by side, so one's AS OF does not speak for another.
+    pub fn check_joins(&self) -> Checked<()> {
+        if self.is_outermost_dated { self.check_all() } else { Ok(()) }
+    }
+
+    fn check_all(&self) -> Checked<()> {
         let mend = "write the same AS OF here, or compare versions with FOR SYSTEM_TIME ALL";
-        for Mention { table, span, shows_all_versions } in self.undated.iter().filter(|_| !self.is_outermost_dated) {
+        for Mention { table, span, shows_all_versions } in &self.undated {
             if self.has_dated_view && !self.has_as_of {
                 return Err(span.unsupported("a query shows one moment, and a view in it has AS OF", mend));
             } else if !shows_all_versions && self.dated.contains(table) {
