@@ -16,3 +16,7 @@
 
 **The second fix.** Beside a timestamp, a bare year or `14122026` was still a time in 1970. Now the digits of a year from 1900 to 2099, of a month such as `202612`, and of a day with its year last are refused too.
 Other small numbers stay unix seconds, as documented.
+
+**Review.** An independent review found that both fixes refused what earlier releases had stored: saved answers, views, and the schema file that a joining party reads. Views and the schema files of rules 1 and 2 now keep their meaning.
+An old saved answer is refused only for a date with separators, such as `2026-12-14`. The test is `answers: calendar::text_that_earlier_releases_have_stored`.
+The same review covered the second fixes of V3, W2, W4, W6 and D6, and those of W8, CB4, CB6 and G20, and asked for no other change.

@@ -19,4 +19,4 @@ That is exact with the operators that rules 1 already has. It applies to the per
 
 The tests are in `answers: calendar`. Such an operand is evaluated twice, so only four nested periods are made exact. A partial index of rules 2 on such a period no longer serves the query that repeats its condition.
 
-A `CHECK` and a partial index are declared in this way only under rules 3, since a schema file must give the catalogue that it always gave. `a_check_of_rules_2` is expected to fail.
+Constraints and partial indexes are declared in this way only by a proposal or under rules 3, since a schema file must give the catalogue that it always gave. `a_check_of_rules_2` is expected to fail.

@@ -48,8 +48,8 @@ pub struct Rules {
     pub has_text_rules: bool,
     /// Whether a table can forbid updates and deletes.
     pub has_revoked_writes: bool,
-    /// Whether a CHECK or a partial index is declared so that it finds the true period of a time beyond the calendar.
-    pub declares_exact_periods: bool,
+    /// Whether a schema file gets exact periods beyond the calendar, and is refused for a date without quotes.
+    pub binds_schema_in_dialect_4: bool,
     /// Whether the rules over sums are checked before the guard that ends a dry run.
     pub checks_sums_in_dry_runs: bool,
     /// A transaction that needs more work units is rejected.
@@ -97,7 +97,7 @@ impl Rules {
         has_annotations: false,
         has_text_rules: false,
         has_revoked_writes: false,
-        declares_exact_periods: false,
+        binds_schema_in_dialect_4: false,
         checks_sums_in_dry_runs: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
@@ -138,7 +138,7 @@ impl Rules {
         has_revocable_votes: true,
         staff_quota_percent: Some(50),
         announcements_per_proposal_max: 18_000,
-        declares_exact_periods: true,
+        binds_schema_in_dialect_4: true,
         checks_sums_in_dry_runs: true,
         ..*Self::V2
     };

@@ -118,6 +118,8 @@ pub struct Binder<'a> {
     /// Whether servers will evaluate it with the block's time at hand.
     knows_time: bool,
     is_write: bool,
+    /// Whether the text is a view's, or that of a schema file under released rules. Nobody can rewrite those.
+    is_frozen: bool,
     /// Collects [`crate::Plan::labels_as_text`].
     labels_as_text: Option<&'a RefCell<Vec<Type>>>,
     /// Present if the statement is only being described.
@@ -164,6 +166,7 @@ impl<'a> Binder<'a> {
             rules: Rules::NEWEST,
             knows_time: false,
             is_write: false,
+            is_frozen: false,
             labels_as_text: None,
             unbound: None,
             tables: Vec::new(),
@@ -185,6 +188,12 @@ impl<'a> Binder<'a> {
         Binder { rules, ..Binder::new(&[]) }
     }
 
+    /// For a schema file that must give the catalogue that earlier releases made of it.
+    #[must_use]
+    pub fn frozen(self) -> Binder<'a> {
+        Binder { dialect: Dialect::V3, is_frozen: true, ..self }
+    }
+
     /// One that has the same parameters, and sees no table.
     fn blank(&self) -> Binder<'a> {
         Binder {
@@ -194,6 +203,7 @@ impl<'a> Binder<'a> {
             dialect: self.dialect,
             rules: self.rules,
             is_write: self.is_write,
+            is_frozen: self.is_frozen,
             labels_as_text: self.labels_as_text,
             unbound: self.unbound,
             parameters: self.parameters,

@@ -28,6 +28,7 @@ pub struct Schema {
     tables: Vec<Table>,
     enumerations: Vec<Type>,
     annotations: Annotations,
+    is_proposal: bool,
 }
 
 impl Default for Schema {
@@ -44,7 +45,13 @@ impl Schema {
 
     /// The schema of a network that is founded under `rules`. Under released rules, a file always gives the same catalogue.
     pub fn with_rules(rules: &'static Rules) -> Schema {
-        Schema { rules, tables: system::tables(), enumerations: Vec::new(), annotations: Annotations::default() }
+        Schema {
+            rules,
+            tables: system::tables(),
+            enumerations: Vec::new(),
+            annotations: Annotations::default(),
+            is_proposal: false,
+        }
     }
 
     /// Adds all of one file's definitions, or none.
@@ -140,6 +147,12 @@ impl Schema {
         Ok(())
     }
 
+    /// One that allows the expressions of `rules`. A proposal is bound only once, so its text is never frozen.
+    fn binder<'a>(&self, rules: &'static Rules) -> Binder<'a> {
+        let binder = Binder::under(rules);
+        if self.is_proposal || self.rules.binds_schema_in_dialect_4 { binder } else { binder.frozen() }
+    }
+
     fn index_condition(&self, index: &CreateIndex, table: &Table) -> Checked<Option<Condition>> {
         let Some(written) = &index.condition else { return Ok(None) };
         let unsupported = |problem: &str, mend| Err(written.span.mistake(problem, mend).of(ErrorKind::Unsupported));
@@ -151,9 +164,9 @@ impl Schema {
                 "use FOR EACH (columns) CHECK (count(*) FILTER (WHERE ...) <= 1)",
             );
         }
-        let mut binder = Binder::under(self.rules);
+        let mut binder = self.binder(Rules::NEWEST);
         binder.see(&table.name, table);
-        let condition = binder.index_filter(written)?;
+        let condition = binder.filter(Some(written))?;
         if !Index::may_have(&condition) {
             return unsupported(
                 "an index's condition must be short, and may not read `_since` or `_until`",

@@ -3,7 +3,7 @@
 use troth_model::{Operator, Period, TextFunction, Version};
 
 use super::arithmetic::integer;
-use super::unix_time::{is_unix_time, refuse_unquoted_date};
+use super::unix_time::is_unix_time;
 use super::value::{Typed, mismatch};
 use super::{Binder, aggregate, function, generated};
 use crate::error::{Checked, Span};
@@ -55,7 +55,7 @@ impl Binder<'_> {
     }
 
     fn start_of(&self, period: Period, time: Typed, written @ &Expr { span, .. }: &Expr) -> Checked<Typed> {
-        refuse_unquoted_date(written, &time, &Kind::TIME)?;
+        self.refuse_unquoted_date(written, &time, &Kind::TIME)?;
         let kind = match &time.1 {
             Kind::Of(kind) if kind.is_time() => time.1.clone(),
             kind if *kind == Kind::Date || is_unix_time(&time, &Kind::TIME) => Kind::TIME,

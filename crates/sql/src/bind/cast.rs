@@ -4,7 +4,7 @@ use troth_model::{Comparison, Operator, Period, Type, time};
 
 use super::arithmetic::{integer, within};
 use super::literal::quoted;
-use super::unix_time::{is_unix_time, refuse_unquoted_date};
+use super::unix_time::is_unix_time;
 use super::value::{Typed, folded};
 use super::{Binder, chars};
 use crate::callee::Callee;
@@ -27,7 +27,7 @@ impl Binder<'_> {
             (null @ Formula::Constant(Operand::Null), kind) if kind.is_text() => (null, target.clone()),
             typed => typed,
         };
-        refuse_unquoted_date(value, &typed, &target)?;
+        self.refuse_unquoted_date(value, &typed, &target)?;
         self.converted(typed, target, &to.modifiers, value.span)
     }
 

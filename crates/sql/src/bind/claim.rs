@@ -15,7 +15,7 @@ use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::formula::opposite;
 use crate::pushdown::{Lowering, aligned, for_servers, is_decodable, periods};
 use crate::syntax::{Expr, Item, Select};
-use crate::{Aggregate, Formula, Function, Kind, Operand};
+use crate::{Aggregate, Dialect, Formula, Function, Kind, Operand};
 
 /// Each is a search on every server.
 const FIGURES_MAX: usize = 64;
@@ -36,8 +36,8 @@ impl<'a> Binder<'a> {
     }
 
     /// `FOR EACH (group_by) CHECK (condition)`
-    pub fn balances(table: &'a Table, group_by: &[ColumnId], condition: &Expr) -> Checked<Vec<Balance>> {
-        let (mut binder, mut figures, span) = (Binder::new(&[]), Vec::new(), condition.span);
+    pub fn balances(self, table: &'a Table, group_by: &[ColumnId], condition: &Expr) -> Checked<Vec<Balance>> {
+        let (mut binder, mut figures, span) = (self, Vec::new(), condition.span);
         binder.see(&table.name, table);
         binder.aggregates = Some(Vec::new());
         let mut formula = binder.condition(condition)?;
@@ -168,7 +168,7 @@ impl<'a> Binder<'a> {
     /// The aggregate at `slot` as a figure, or `None` if a plain column lies there.
     fn figure_at(&self, slot: usize, span: Span) -> Checked<Option<Figure>> {
         let figure = self.aggregate_at(slot).map(|aggregate| {
-            figure(aggregate, &Lowering(0..self.width())).ok_or_else(|| {
+            figure(aggregate, &Lowering(0..self.width()), self.dialect).ok_or_else(|| {
                 let mend = "use count(*), or count, sum, min or max of a plain column, and choose rows with FILTER";
                 span.mistake("servers cannot work this aggregate out", mend).of(ErrorKind::Unsupported)
             })
@@ -177,7 +177,11 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn figure(Aggregate { function, argument, distinct, filter, .. }: &Aggregate, table: &Lowering) -> Option<Figure> {
+fn figure(
+    Aggregate { function, argument, distinct, filter, .. }: &Aggregate,
+    table: &Lowering,
+    dialect: Dialect,
+) -> Option<Figure> {
     let (argument, _) = argument.unscaled();
     let measure = match (function, argument) {
         _ if *distinct => return None,
@@ -188,7 +192,7 @@ fn figure(Aggregate { function, argument, distinct, filter, .. }: &Aggregate, ta
         (Function::Max, _) => Some(Measure::Max(table.column(argument)?)),
         (Function::Mean | Function::Sorted(_), _) => return None,
     };
-    Some(Figure { condition: table.for_scan(filter, crate::Dialect::default())?, measure })
+    Some(Figure { condition: table.for_scan(filter, dialect)?, measure })
 }
 
 fn is_zero_of_no_rows(figure: &Figure) -> bool {
@@ -216,13 +220,14 @@ fn claims<F: Clone + PartialEq>(
     if all.len() > FIGURES_MAX {
         return Err(too_many(span));
     }
+    let dialect = binder.dialect;
     drop_needless_coalesce(&mut formula, &|slot| is_zero_of_no_rows(figure(&all[slot])));
     let claim = |(comparison, mut sides): (Comparison, [Formula; 2])| {
         let mut used = Vec::new();
         let mut lower = |side: &mut Formula| -> Checked<Expression> {
             each_slot(side, &mut |slot| Ok(place_of(all[slot].clone(), &mut used)))?;
             let mut lowered = Lowering(0..FIGURES_MAX).expression(side);
-            lowered.iter_mut().for_each(periods::unclamp);
+            lowered.iter_mut().filter(|_| dialect >= Dialect::V4).for_each(periods::unclamp);
             lowered.filter(is_decodable).ok_or_else(|| {
                 let mend = "compare counts, sums, extremes and constants, with arithmetic that divides no sum, and join the comparisons \
                             by AND";

@@ -20,9 +20,8 @@ impl Binder<'_> {
             derive(&mut formula, &mut derived);
         }
         let lowering = Lowering(0..Derived::id(derived.len()).index());
-        let condition = lowering
-            .for_scan(&for_servers(formula), self.dialect_of_catalogue())
-            .ok_or_else(|| beyond_servers(written.span))?;
+        let condition =
+            lowering.for_scan(&for_servers(formula), self.dialect).ok_or_else(|| beyond_servers(written.span))?;
         Ok(if derived.is_empty() { RuleKind::Check(condition) } else { RuleKind::TextCheck { derived, condition } })
     }
 

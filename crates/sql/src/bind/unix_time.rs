@@ -5,10 +5,11 @@
 
 use troth_model::{Operator, time};
 
+use super::Binder;
 use super::value::Typed;
 use crate::error::{Checked, ErrorKind};
 use crate::syntax::{Expr, Form};
-use crate::{Formula, Kind};
+use crate::{Dialect, Formula, Kind};
 
 /// The least number of nine digits. As unix seconds, it is in March 1973.
 const PLAUSIBLE_SECONDS_MIN: i128 = 100_000_000;
@@ -17,20 +18,27 @@ pub fn is_unix_time((formula, kind): &Typed, wanted: &Kind) -> bool {
     wanted.is_time() && kind.is_number() && matches!(formula, Formula::Constant(_))
 }
 
-/// `typed` is what `written` has come to.
-pub fn refuse_unquoted_date(written: &Expr, typed: &Typed, wanted: &Kind) -> Checked<()> {
-    let (Formula::Constant(number), true) = (&typed.0, is_unix_time(typed, wanted)) else { return Ok(()) };
-    // A DATE has no use for a time of day, so there any other small number is suspect too.
-    let is_no_day =
-        |n: i128| *wanted == Kind::Date && (1..PLAUSIBLE_SECONDS_MIN).contains(&n) && n % i128::from(time::DAY) != 0;
-    if has_separators(written) || number.whole().is_some_and(|n| spells_date(n) || is_no_day(n)) {
-        let mistake = written.span.mistake(
-            "this looks like a date without quotes",
-            "write it as '2026-03-01', and a month or a year by its first day",
-        );
-        return Err(mistake.of(ErrorKind::TypeMismatch));
+impl Binder<'_> {
+    /// `typed` is what `written` has come to.
+    pub(super) fn refuse_unquoted_date(&self, written: &Expr, typed: &Typed, wanted: &Kind) -> Checked<()> {
+        let (Formula::Constant(number), true) = (&typed.0, !self.is_frozen && is_unix_time(typed, wanted)) else {
+            return Ok(());
+        };
+        // A DATE has no use for a time of day, so there any other small number is suspect too.
+        let is_no_day = |n: i128| {
+            *wanted == Kind::Date && (1..PLAUSIBLE_SECONDS_MIN).contains(&n) && n % i128::from(time::DAY) != 0
+        };
+        // In an old saved answer, a plain number keeps its documented meaning.
+        let plain = number.whole().filter(|_| self.dialect >= Dialect::V4);
+        if has_separators(written) || plain.is_some_and(|n| spells_date(n) || is_no_day(n)) {
+            let mistake = written.span.mistake(
+                "this looks like a date without quotes",
+                "write it as '2026-03-01', and a month or a year by its first day",
+            );
+            return Err(mistake.of(ErrorKind::TypeMismatch));
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// Whether it is like `2026-12-14`, `14/12/26` or `2026-12`.

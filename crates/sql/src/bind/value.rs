@@ -3,7 +3,7 @@
 use troth_model::{Comparison, Datum, Type, sorting};
 
 use super::literal::{literal, quoted};
-use super::unix_time::{is_unix_time, refuse_unquoted_date};
+use super::unix_time::is_unix_time;
 use super::{Binder, chars};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::syntax::{Expr, Form};
@@ -28,7 +28,7 @@ impl Binder<'_> {
     pub(super) fn convertible(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Typed> {
         let typed = self.value(expr, wanted)?;
         self.check_conversion(&typed, wanted, expr.span)?;
-        refuse_unquoted_date(expr, &typed, wanted)?;
+        self.refuse_unquoted_date(expr, &typed, wanted)?;
         if (typed.1.with(wanted).is_some() && (typed.1 == Kind::Float) == (*wanted == Kind::Float))
             || is_unix_time(&typed, wanted)
         {
@@ -193,7 +193,7 @@ impl Binder<'_> {
         let shared = shared.unwrap_or(Kind::TEXT);
         all.iter().zip(exprs).try_for_each(|(typed, expr)| self.check_conversion(typed, &shared, expr.span))?;
         if let Some((_, time)) = all.iter().find(|(_, kind)| kind.is_time()) {
-            all.iter().zip(exprs).try_for_each(|(typed, expr)| refuse_unquoted_date(expr, typed, time))?;
+            all.iter().zip(exprs).try_for_each(|(typed, expr)| self.refuse_unquoted_date(expr, typed, time))?;
         }
         if shared.is_char() {
             all.iter().zip(exprs).try_for_each(|(typed, expr)| chars::check_meets_char(typed, expr.span))?;

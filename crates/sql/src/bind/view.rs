@@ -8,11 +8,9 @@ use crate::syntax::{Name, Select, Statement};
 use crate::{Dialect, grammar};
 
 /// The names of the columns of a view that is made of `query`.
-pub fn columns_of_view(query: &str, catalogue: &Catalogue) -> Checked<Vec<String>> {
+pub fn columns_of_view(binder: Binder, query: &str, catalogue: &Catalogue) -> Checked<Vec<String>> {
     let select = parse(query)?;
-    let binder = Binder::under(catalogue.rules());
-    let plan = Binder { all_tables: catalogue.tables(), dialect: binder.dialect_of_catalogue(), ..binder }
-        .select(&select, catalogue)?;
+    let plan = Binder { all_tables: catalogue.tables(), ..binder }.select(&select, catalogue)?;
     let names = Vec::from_iter(plan.headings.into_iter().map(|heading| heading.name));
     match names.iter().enumerate().find(|(n, name)| names[..*n].contains(name)) {
         Some((_, name)) => Err(select

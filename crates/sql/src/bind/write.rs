@@ -11,7 +11,7 @@ use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::{as_cell, for_servers, is_decodable};
 use crate::syntax::{Assigned, Delete, Expr, Form, Insert, Name, Update};
-use crate::{Dialect, Formula, Kind, Operand, grammar};
+use crate::{Formula, Kind, Operand, grammar};
 
 impl<'a> Binder<'a> {
     pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
@@ -132,17 +132,6 @@ impl<'a> Binder<'a> {
         self.lowering()
             .for_scan(&for_servers(self.condition(filter)?), self.dialect)
             .ok_or_else(|| beyond_servers(filter.span))
-    }
-
-    /// The condition of a partial index.
-    pub fn index_filter(&mut self, filter: &Expr) -> Checked<Condition> {
-        let formula = for_servers(self.condition(filter)?);
-        self.lowering().for_scan(&formula, self.dialect_of_catalogue()).ok_or_else(|| beyond_servers(filter.span))
-    }
-
-    /// Under the same rules, a schema file must always give the same catalogue.
-    pub(super) fn dialect_of_catalogue(&self) -> Dialect {
-        if self.rules.declares_exact_periods { Dialect::V4 } else { Dialect::V3 }
     }
 
     /// A constant that `column` can hold, or a placeholder.

@@ -16,7 +16,8 @@ impl Schema {
         }
         let (start, query) = (query.start, &text[query.start..query.end]);
         let catalogue = self.clone().finish();
-        let columns = bind::columns_of_view(query, &catalogue).map_err(|mistake| mistake.shifted(start))?;
+        let columns = bind::columns_of_view(self.binder(self.rules), query, &catalogue)
+            .map_err(|mistake| mistake.shifted(start))?;
         self.annotations.views.push(View { name: name.text.clone(), columns, query: query.into() });
         Ok(())
     }

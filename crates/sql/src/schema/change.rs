@@ -23,6 +23,7 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
         tables: old.to_vec(),
         enumerations,
         annotations: catalogue.annotations().clone(),
+        is_proposal: true,
     };
 
     // SQL makes no difference between the rules that are checked and those that are not yet.

@@ -1,9 +1,9 @@
 //! Constraints, whether they come in CREATE TABLE or in ALTER TABLE.
 
-use troth_model::{Balance, ColumnId, KeyPart, RuleKind, Table, TableId, Term, Type};
+use troth_model::{Balance, ColumnId, KeyPart, RuleKind, Rules, Table, TableId, Term, Type};
 
 use super::{Schema, fresh_name, refuse_system_name, taken};
-use crate::bind::{Binder, find_column, find_columns, find_table};
+use crate::bind::{find_column, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{AlterTable, Constraint, Name, Rule};
 
@@ -44,7 +44,7 @@ impl Schema {
                 if table.columns[column].is_identity() {
                     return Err(span.mistake("an identity column cannot have another default", "drop DEFAULT"));
                 }
-                table.columns[column].default = Binder::under(self.rules).stored(default, &table.columns[column])?;
+                table.columns[column].default = self.binder(self.rules).stored(default, &table.columns[column])?;
                 return Ok(());
             }
             Rule::Type(column, written) => {
@@ -61,7 +61,7 @@ impl Schema {
                 return Ok(());
             }
             Rule::Check(condition) => {
-                let mut binder = Binder::under(self.rules);
+                let mut binder = self.binder(self.rules);
                 binder.see(&table.name, table);
                 let check = binder.check(condition)?;
                 let reads = |column: &ColumnId| match &check {
@@ -76,7 +76,7 @@ impl Schema {
             }
             Rule::ForEach { columns, check } => {
                 let columns = find_columns(table, columns)?;
-                let balances = Binder::balances(table, &columns, check)?;
+                let balances = self.binder(Rules::NEWEST).balances(table, &columns, check)?;
                 balances.iter().try_for_each(|balance| self.index_for(balance, table, *span))?;
                 (balances.into_iter().map(RuleKind::Balance).collect(), columns, "balance")
             }

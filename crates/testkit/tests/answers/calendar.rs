@@ -1,7 +1,8 @@
 //! The periods of computed times that are beyond the years 1 to 9998.
 
 use crate::{commit, expect};
-use troth_model::{Ending, Reason};
+use troth_model::{Ending, Reason, Rules};
+use troth_sql::{Dialect, Schema};
 use troth_testkit::TestChain;
 
 #[test]
@@ -37,4 +38,27 @@ fn a_check_takes_a_time_beyond_the_calendar_for_what_it_is() {
     commit(&mut chain, 0, "INSERT INTO t VALUES ('9998-12-01')");
     let ending = chain.write(0, "INSERT INTO t VALUES ('9998-12-02')");
     assert!(matches!(ending, Ending::Rejected(Reason::CheckViolation { .. })), "{ending:?}");
+}
+
+#[test]
+fn text_that_earlier_releases_have_stored_keeps_its_numbers_as_unix_seconds() {
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ);";
+    let mut old = Schema::with_rules(Rules::V2);
+    old.read(table).unwrap();
+    for declaration in [
+        "ALTER TABLE t ADD seen TIMESTAMPTZ DEFAULT 2026",
+        "ALTER TABLE t ADD CHECK (at > 2026)",
+        "ALTER TABLE t ADD CONSTRAINT few FOR EACH (id) CHECK (count(*) FILTER (WHERE at > 2026) < 9)",
+        "CREATE INDEX ON t (at) WHERE at > 20260101",
+        "CREATE VIEW v AS SELECT id FROM t WHERE at > 2000",
+    ] {
+        old.read(declaration).unwrap();
+        assert!(Schema::new().read(&[table, declaration].concat()).is_err(), "{declaration}");
+    }
+    let catalogue = old.finish();
+    let is_read = |dialect, sql| troth_sql::parse_in(dialect, sql, &[], &catalogue).is_ok();
+    assert!(is_read(Dialect::V4, "SELECT * FROM v"));
+    for sql in ["SELECT id FROM t WHERE at > 20260101", "SELECT t.id FROM v, t WHERE at > 2026"] {
+        assert!(is_read(Dialect::V3, sql) && !is_read(Dialect::V4, sql), "{sql}");
+    }
 }

@@ -237,7 +237,9 @@ impl<'a> Binder<'a> {
         let own_mentions = Mentions::within(self.depth);
         let mentions = mem::replace(&mut self.nesting().mentions, own_mentions);
         let outer_view = self.nesting().view.replace(view);
+        let was_frozen = mem::replace(&mut self.is_frozen, true);
         let mut bound = self.uncorrelated(&mut |this| this.query(&select))?;
+        self.is_frozen = was_frozen;
         let nesting = self.nesting();
         let own_mentions = mem::replace(&mut nesting.mentions, mentions);
         nesting.mentions.add_view(own_mentions, span)?;
