@@ -46,7 +46,7 @@ fn text_that_earlier_releases_have_stored_keeps_its_numbers_as_unix_seconds() {
     let mut old = Schema::with_rules(Rules::V2);
     old.read(table).unwrap();
     for declaration in [
-        "ALTER TABLE t ADD seen TIMESTAMPTZ DEFAULT 2026",
+        "ALTER TABLE t ADD COLUMN seen TIMESTAMPTZ DEFAULT 2026",
         "ALTER TABLE t ADD CHECK (at > 2026)",
         "ALTER TABLE t ADD CONSTRAINT few FOR EACH (id) CHECK (count(*) FILTER (WHERE at > 2026) < 9)",
         "CREATE INDEX ON t (at) WHERE at > 20260101",
