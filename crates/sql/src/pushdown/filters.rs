@@ -10,6 +10,16 @@ pub const SIZE_MAX: usize = 64;
 
 /// Leaves out of a single table's scan the rows that no aggregate counts. With GROUP BY, they would still make groups.
 pub fn skip_uncounted_rows(plan: &mut Plan, dialect: Dialect) {
+    let may_skip =
+        |aggregate: &Aggregate| aggregate.filter != Formula::TRUE || matches!(aggregate.argument, Formula::Case(_));
+    if plan.aggregation.as_ref().and_then(|aggregation| aggregation.aggregates.first()).is_some_and(may_skip) {
+        scan_counted_rows(plan, dialect);
+    }
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn scan_counted_rows(plan: &mut Plan, dialect: Dialect) {
     let (Some(aggregation), [source]) = (&plan.aggregation, &mut plan.sources[..]) else { return };
     let lowering = Lowering(source.slots.clone());
     let mut counted = Vec::new();
@@ -23,7 +33,6 @@ pub fn skip_uncounted_rows(plan: &mut Plan, dialect: Dialect) {
     let counted = if counted.len() == 1 { counted.remove(0) } else { Condition::Or(counted) };
     if let Condition::And(conditions) = &mut source.scan.condition
         && aggregation.keys.is_empty()
-        && !aggregation.aggregates.is_empty()
         && counted.size() <= SIZE_MAX
     {
         conditions.push(counted);
@@ -40,7 +49,13 @@ fn rows_counted_by(aggregate: &Aggregate) -> Formula {
 
 /// If `test` compares a column with integers: that column, and bands within which the test cannot tell values apart.
 pub fn bands_of(test: &Formula, lowering: &Lowering) -> Option<(ColumnId, Bucket)> {
-    let (Formula::Compare(..) | Formula::In(..) | Formula::IsNull(_)) = test else { return None };
+    matches!(test, Formula::Compare(..) | Formula::In(..) | Formula::IsNull(_))
+        .then(|| bands_of_comparison(test, lowering))?
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn bands_of_comparison(test: &Formula, lowering: &Lowering) -> Option<(ColumnId, Bucket)> {
     let condition = lowering.condition(test)?;
     let (column, values, from, after) = match &condition {
         Condition::Compare(column, comparison, value) => {
