@@ -112,3 +112,14 @@ fn three_faulty_servers_in_a_row_hold_a_write_for_under_half_of_its_timeout() {
     println!("the slowest took {slowest:?}");
     assert!(slowest < Duration::from_secs(10), "{slowest:?}");
 }
+
+#[test]
+#[should_panic(expected = "C9:")]
+fn the_largest_write_crosses_a_slow_link_before_it_expires() {
+    let client = Stage::new().client(SERVERS, 0);
+    let rows = vec![vec!["x".repeat(1024).as_str().into()]; 500];
+    let insert = troth_model::Statement::Insert { table: troth_model::TableId(3), rows };
+    let signed = client.sign(&troth_model::SecretKey::from_seed([7; 32]), vec![insert], START, [0; 16]).unwrap();
+    let upload = Duration::from_secs(1) * signed.bytes().len() as u32 / 32_000;
+    assert!(START.after(upload) < signed.id().expiry, "C9: it expires on its way at 256 kbit/s");
+}

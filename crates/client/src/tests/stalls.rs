@@ -121,3 +121,15 @@ fn a_liar_cannot_hold_a_write_with_one_young_stall_after_another() {
     assert!(ran.asked[..3] == [ran.asked[0]; 3] && ran.asked[3] != ran.asked[0], "{:?}", ran.asked);
     assert_eq!(BTreeSet::from_iter(ran.asked).len(), SERVERS);
 }
+
+/// A known issue. The stamps were true when they were given, and only the first server is faulty.
+#[test]
+#[should_panic(expected = "G38:")]
+fn a_proof_of_a_stall_that_is_over_ends_no_query() {
+    let stage = Stage::new();
+    let serve = |call: &Call, now: Now| match call.server {
+        0 => old(&stage, call, now, &[STALL; 7]),
+        _ => soon(stage.reply(Script { time: now.wall, ..Script::at(2) })),
+    };
+    assert!(is_answered(&stage, 10 * SECOND, serve), "G38: one server has ended the query");
+}

@@ -66,15 +66,26 @@ fn pauses_change_no_row_of_any_kind_of_join() {
     }
 }
 
-#[test]
-fn a_slow_time_reading_does_not_lengthen_the_life_that_a_write_was_given() {
+fn life_after_a_slow_reading(life: Option<Duration>) -> Duration {
     let chain = chain();
     // The request takes all of the eight seconds, so the stamps are of the moment at which the write is signed.
     let now = chain.header().time.after(8 * SECOND);
     let stage = Stage::new(&chain, 0, |_, request, _| Response::after(8 * SECOND, chain.serve(request, now).unwrap()));
-    let phone = stage.phone(&chain, 1, Limits { life: Some(3 * SECOND), ..Limits::default() });
+    let phone = stage.phone(&chain, 1, Limits { life, ..Limits::default() });
     let write = stage.run(phone.unsigned(TestChain::key(0).public(), Vec::new())).unwrap();
-    assert_eq!(write.expiry, now.after(4 * SECOND));
+    write.expiry.since(now)
+}
+
+#[test]
+fn a_slow_time_reading_does_not_lengthen_the_life_that_a_write_was_given() {
+    assert_eq!(life_after_a_slow_reading(Some(3 * SECOND)), 4 * SECOND);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "E8:")]
+fn nor_does_it_lengthen_the_usual_life() {
+    assert!(life_after_a_slow_reading(None) <= Limits::default().life() + SECOND, "E8: the write lives longer");
 }
 
 /// Runs a script on a chain that has a block every second, and checks the age of each answer as it is handed over.
