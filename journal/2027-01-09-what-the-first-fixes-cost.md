@@ -29,3 +29,16 @@ The same runs timed these commands on four validators with 300,000 rows, in ms.
 
 An independent test of the merged fixes upgraded networks of ffd7f27f and 0bbf725c under writes, in turn and all at once, with old and new clients, mirrors and two changes of epoch. All 1,378 confirmed writes were kept.
 It also sent about 2,000 writes beside 2,200 replies of `busy`, and none was falsely told to have failed. It found CD1 to CD3, and did not try the SDKs or TLS.
+
+## A new client's first query and first write
+
+Relays in front of four validators counted HTTP's bytes in both directions, without TLS. Each figure is from three runs of `troth sql` with a new home, on one row of two numbers.
+
+| | Round trips of requests | Calls | Bytes |
+|---|--:|--:|--:|
+| A query at 0bbf725c | 1 | 1 | 1,102 |
+| A query now | 1 | 5 | 1,991 |
+| A write at 0bbf725c | 2 | 2 | 2,681 to 2,749 |
+| A write now | 2 | 6 | 3,658 to 4,109 |
+
+The further calls are the survey, one for each address, and they run beside the first request. The check of the catalogue adds none while the schema is the founding's.
