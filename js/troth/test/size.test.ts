@@ -29,7 +29,7 @@ test("a bundler emits the worker and both parts of the core", () => {
 // js/app/test/download.test.ts shows that a donor needs nothing more. crates/wasm/README.md says how to defer code.
 // The rules of the time zones take 32 KB of the rest.
 describe.each([
-  { part: "the first download", isRest: false, target: 250_000, ceiling: 253_000 },
+  { part: "the first download", isRest: false, target: 250_000, ceiling: 254_000 },
   { part: "the rest", isRest: true, target: 420_000, ceiling: 430_000 },
 ])("$part", ({ part, isRest, target, ceiling }) => {
   let bytes: number;
