@@ -113,8 +113,9 @@ class Reading(WithPhone):
     async def test_its_period_is_the_same_for_a_server_and_for_the_phone(self):
         # No server can work out `abs` of more than one operation.
         for time in ["at + $1", "at + $1 + abs(id - id + 0)"]:
-            last = f"SELECT id FROM entries WHERE id = 1000 AND month({time}) = '9998-12-01'"
-            self.assertEqual(await self.rows(last, 10**15), [[1000]])
+            month = f"SELECT id FROM entries WHERE id = 1000 AND month({time})"
+            self.assertEqual(await self.rows(f"{month} = '9998-12-01'", 10**15), [])
+            self.assertEqual(await self.rows(f"{month} > '9998-12-01'", 10**15), [[1000]])
 
     async def test_a_query_as_of_a_warrants_time_holds_all_that_its_header_did(self):
         warrant = (await self.phone.query("SELECT * FROM funds")).warrant
