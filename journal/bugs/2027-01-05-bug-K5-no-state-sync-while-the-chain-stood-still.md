@@ -64,3 +64,8 @@ If such a server was cut off while all its peers took snapshots, and the chain t
 A vote needs only the parent block, so its votes move the chain on with empty blocks until it is far behind. The test is `lost_disks::so_does_one_that_has_not_restarted`. With a restart in place of the freeze, it took 59 s.
 The storms had become less strict, since they let any server ask for a snapshot. They now fail if a running honest peer has the block that it gave up on.
 No way was found to replace a saved state by an older one.
+
+## A state that is newer than every offer
+
+The server could keep its state in `data/kept-N` and take a lower one, as the recipe does by hand. That was not built. The recipe holds only if f + 1 honest validators have intact disks, and a newer state may be the one sign that they have not.
+`standstill::a_state_is_not_replaced_by_an_older_one` pins the refusal, and `a_validator_without_its_log_returns_although_its_state_is_the_newest` is expected to fail.

@@ -17,3 +17,6 @@ A folder that is replaced after its announcement joins in doubt if the `ENACT` c
 So does a candidate that keeps running while a copy of it is tried out, unless it is restarted. If it drew again by itself, two copies would outbid each other for ever.
 
 **Review.** An independent review found that `disk vouch` on a candidate skipped the comparison with the row, so that the original could vote too. Drawing a takeover now uses up the word, which `a_candidates_takeover_uses_up_an_operators_word` tests.
+
+**What is left.** A folder that is replaced after its announcement cannot know that the original is gone, so to vote at once could be a second vote.
+`a_newcomer_whose_folder_is_replaced_just_before_its_admission_votes_at_once` is expected to fail.

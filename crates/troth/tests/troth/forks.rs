@@ -165,7 +165,7 @@ fn with_a_payment_only_in_the_log() -> (Site, Header) {
 }
 
 /// The same, but the others have begun a second history. Returns the height that the first is known to have reached.
-fn with_an_absent_log() -> (Site, u64) {
+pub fn with_an_absent_log() -> (Site, u64) {
     let (mut site, header) = with_a_payment_only_in_the_log();
     begin_second_history(&mut site, 3);
     until_ready(&site, 0);

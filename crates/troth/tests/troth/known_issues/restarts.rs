@@ -102,3 +102,48 @@ fn a_validator_that_keeps_only_its_vote_record_notices_a_second_history() {
     wait_for_blocks(&site, 40);
     assert_eq!(status(&site, 3)["ready"], true, "O14: it abstains from the views of the first history");
 }
+
+#[test]
+#[should_panic(expected = "DC1:")]
+fn a_validator_of_the_first_history_starts_no_engine_although_no_peers_url_answers() {
+    let (mut site, _) = crate::forks::with_an_absent_log();
+    let silent = crate::relay::relay(|_| None);
+    site.redirect_state_sync(3, vec![silent; 4]);
+    site.serve_aloud(3);
+    let has_started = || said(&site, 3).contains("started server=3");
+    until("it has decided", || has_started() || said(&site, 3).contains("the chain has forked"));
+    assert!(!has_started(), "DC1: it shows its peers a finalization of the first history");
+}
+
+#[test]
+#[should_panic(expected = "O12:")]
+fn a_newcomer_whose_folder_is_replaced_just_before_its_admission_votes_at_once() {
+    let mut site = Site::openhand(4);
+    let (leaver, key) = (crate::following::key_of(&site, 0), join(&mut site, 10));
+    let id = crate::governance::propose(&site, &format!("DROP SERVER '{leaver}'; ADD SERVER '{key}'"));
+    site.sql(&crate::governance::relay(&site, &id, 27)).expect("committed");
+    crate::finding_peers::until_announced(&site, 10);
+    site.kill([1, 10]);
+    shell(&site, "mv net/server-10 old; cp -a old net/server-10; rm -r old");
+    site.sql(&format!("ENACT '{id}'")).expect("committed");
+    site.serve(10);
+    let votes = || status(&site, 10)["ready"] == true;
+    until("it votes or is stuck", || votes() || status(&site, 10)["restore_stuck"] == true);
+    assert!(votes(), "O12: it waits for its operator");
+}
+
+/// A limit on the size of files stands for a full disk.
+#[test]
+#[should_panic(expected = "G58:")]
+fn a_state_sync_that_lacks_room_waits_for_it() {
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    shell(&site, "rm -r net/server-3/data");
+    let script = "trap '' XFSZ; ulimit -f 32; exec \"$0\" serve net/server-3";
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path(""));
+    limited.env_clear().env("XDG_STATE_HOME", site.path("operator"));
+    site.spawn_aloud(3, limited);
+    until("its disk is full", || said(&site, 3).contains("too large"));
+    assert!(site.path("net/server-3/pid").exists(), "G58: it has exited");
+}
