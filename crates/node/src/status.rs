@@ -27,6 +27,8 @@ pub struct Status {
     /// Whether this is a validator that has not voted since it started.
     is_yet_to_vote: AtomicBool,
     restore: ArcSwapOption<Restore>,
+    is_suspect: AtomicBool,
+    wait: ArcSwapOption<Wait>,
     is_stuck: AtomicBool,
     is_outdated: AtomicBool,
     far_behind: ArcSwapOption<Position>,
@@ -44,6 +46,18 @@ pub struct Status {
 pub struct Position {
     pub height: Height,
     pub versions: u64,
+}
+
+/// Why a validator that may have forgotten votes cannot go on. It needs enough trusted peers, or else every peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wait {
+    /// The numbers of the validators that it has not heard.
+    pub absent: Vec<u16>,
+    /// How many peers that vote and are not suspect it has heard, and how many of those would end the wait.
+    pub trusted: usize,
+    pub trusted_needed: usize,
+    /// Whether too few disks are whole for the wait to end, even if all the absent return.
+    pub needs_operators: bool,
 }
 
 impl Status {
@@ -71,6 +85,16 @@ impl Status {
     /// Why a validator may have lost votes. It is set until that has voted again.
     pub fn restore(&self) -> Option<Restore> {
         self.restore.load().as_deref().copied()
+    }
+
+    /// Whether this server cannot rule out that its disk has gone back to a snapshot, as after a reboot. See [`crate::Clearance`].
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Ordering::Relaxed)
+    }
+
+    /// Whom this validator awaits before it can vote, if that has lasted for a few seconds.
+    pub fn wait(&self) -> Option<Wait> {
+        self.wait.load().as_deref().cloned()
     }
 
     /// Whether this validator has for some time neither executed a block nor heard of a new certificate.
@@ -156,6 +180,10 @@ impl Status {
 
     pub fn note_outdated(&self, is_outdated: bool) {
         self.is_outdated.store(is_outdated, Ordering::Relaxed);
+    }
+
+    pub fn note_suspect(&self, is_suspect: bool) {
+        self.is_suspect.store(is_suspect, Ordering::Relaxed);
     }
 
     pub fn note_stuck(&self, is_stuck: bool) {

@@ -127,7 +127,19 @@ impl Machine for RealMachine {
         tokio::task::block_in_place(|| self.voted.lock().record(vote)).map_err(unrecorded)
     }
 
-    fn record_second(&self, second: Step) -> io::Result<()> {
+    fn clearance(&self) -> Option<troth_node::Clearance> {
+        matches!(self.vote_record(), VoteRecord::Last(_)).then(Default::default)
+    }
+
+    fn set_clearance(&self, _: Option<troth_node::Clearance>) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn last_promise(&self) -> Step {
+        Step::default()
+    }
+
+    fn record_promise(&self, second: Step) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record_second(second)).map_err(unrecorded)
     }
 

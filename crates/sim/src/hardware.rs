@@ -106,7 +106,19 @@ impl Machine for Hardware {
         Ok(())
     }
 
-    fn record_second(&self, second: Step) -> io::Result<()> {
+    fn clearance(&self) -> Option<troth_node::Clearance> {
+        matches!(self.vote_record(), VoteRecord::Last(_)).then(Default::default)
+    }
+
+    fn set_clearance(&self, _: Option<troth_node::Clearance>) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn last_promise(&self) -> Step {
+        Step::default()
+    }
+
+    fn record_promise(&self, second: Step) -> io::Result<()> {
         let record = &mut self.voted.lock().record;
         *record = match *record {
             VoteRecord::Last(vote) => VoteRecord::Last(vote.max(second)),

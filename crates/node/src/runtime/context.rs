@@ -21,7 +21,7 @@ use std::{
 use tokio::sync::mpsc;
 
 use super::{Dilation, LogFailure, Processor, Wal, WallClock};
-use crate::{Epoch, Step, VoteRecord, last_vote::StepOrigin};
+use crate::{Clearance, Epoch, Step, VoteRecord, last_vote::StepOrigin};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
 pub trait Engine: Spawner + Clock + Metrics + CryptoRng {}
@@ -71,13 +71,23 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
-    /// Makes `vote` the record. It blocks until that is durable.
+    /// `None` if this server is suspect: its record was not shown to be the newest by a copy in the machine's memory, or by an
+    /// operator's word. A record that is in doubt or missing has no clearance.
+    fn clearance(&self) -> Option<Clearance>;
+
+    /// Writes the copy in memory, with the present record and `clearance`. With `None`, it erases the copy.
+    fn set_clearance(&self, clearance: Option<Clearance>) -> io::Result<()>;
+
+    /// Makes `vote` the record, and ends any doubt. It blocks until that is durable, and the copy in memory, if there is one, has it.
     fn record_vote(&self, vote: Step) -> io::Result<()>;
 
-    /// The same for a vote in a round that the server sits out. It never lowers the record, and ends no doubt or bound.
-    fn record_second(&self, second: Step) -> io::Result<()>;
+    /// The last round that this server has promised never to finalize, even if its record is in doubt.
+    fn last_promise(&self) -> Step;
 
-    /// Puts the record in doubt, durably, until the next vote.
+    /// Raises that, in the record and then in its copy. It leaves the last vote as it is, and ends no doubt or bound.
+    fn record_promise(&self, promise: Step) -> io::Result<()>;
+
+    /// Puts the record in doubt, durably, until the next vote. That ends its clearance.
     fn record_doubt(&self) -> io::Result<()>;
 
     /// The same as an epoch begins. That doubt is no sign of a later start, even if this process has voted.
@@ -193,7 +203,7 @@ impl<E: Engine, M: Machine> Context<E, M> {
     }
 
     pub(crate) fn record_second(&self, second: Step) -> bool {
-        self.record(|| self.machine.record_second(self.origin.to_record(second)))
+        self.record(|| self.machine.record_promise(self.origin.to_record(second)))
     }
 
     pub(crate) fn record_doubt(&self) -> bool {
