@@ -49,7 +49,7 @@ use troth_model::{Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Context, Engine, Epoch, Error, Limits, Machine, PeerKey, Status, Timing, VoteRecord,
+    Clearance, Context, Engine, Epoch, Epochs, Error, Limits, Machine, PeerKey, Status, Timing, VoteRecord,
     block::{Block, Chain},
     clock_check::ClockCheck,
     ordering::Orderer,
@@ -62,9 +62,12 @@ use double_sign::{
     fence::Fence,
     handover::is_takeover_lost,
     lease::{Carrying, Lease, Leased},
+    loopback::Loopback,
+    pledges::Pledges,
     rejoin::Rejoin,
     rejoin_check::{Decision, RejoinCheck, view_of},
-    seconding::{Seconding, Seconds, WholePeers},
+    restart_rule::RestartRule,
+    seconding::Seconding,
     takeovers::{TakeoverKey, Takeovers},
     vote_record::RecordingSender,
     vote_store::VoteStore,
@@ -87,8 +90,8 @@ const LARGE_BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 20);
 const FETCH_RETRY: Duration = Duration::from_millis(100);
 /// How long votes and abandoned blocks are kept for peers that lag.
 const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
-/// The rounds up to this one have no block, so the only vote in them is to give them up. Until a round has ended, a server
-/// that has lost its record cannot tell that it is not new. It may then vote in these again, and will say the same.
+/// The rounds up to this one have no block, so the only vote in them is to give them up. Earlier releases rely on that, since
+/// they take a folder without a record for a new one until a round has ended.
 const EMPTY_VIEWS: u64 = 2;
 
 /// One server's seat in one committee: all that the engine's parts are told.
@@ -114,8 +117,8 @@ pub struct ConsensusContext {
     first_block: Digested<Block>,
     /// Where the log or the engine starts, if not at the first block.
     anchor: Option<Finalization>,
-    /// Whether its first state replaced data that was lost.
-    pub has_fetched_first_state: bool,
+    /// Whether it began the epoch with a clearance that holds there.
+    has_clearance: bool,
     epochs: FixedEpocher,
     pages: CacheRef,
     pub timing: Timing,
@@ -147,7 +150,7 @@ impl ConsensusContext {
             faults: committee.faults(),
             takeover_key: TakeoverKey::new(epoch.founding(), key),
             anchor: None,
-            has_fetched_first_state: false,
+            has_clearance: false,
             vote_tracker: VoteTracker::default(),
             clock_check: ClockCheck::new(committee),
             routes: Routes::new(number, chain.servers.len(), committee.faults()),
@@ -171,6 +174,21 @@ impl ConsensusContext {
         Ok(())
     }
 
+    /// Finds out whether this server begins the epoch as a suspect, and erases a clearance that does not hold in it.
+    pub fn check_clearance(
+        &mut self,
+        runtime: &Context<impl Engine, impl Machine>,
+        epochs: &Epochs,
+    ) -> Result<(), Error> {
+        let clearance = runtime.machine().clearance();
+        self.has_clearance = clearance.is_some_and(|clearance| clearance.holds_in(epochs));
+        if !self.has_clearance {
+            self.clock_check.note_rejoined_at(u64::MAX);
+            (clearance.is_none() || runtime.set_clearance(None)).then_some(()).ok_or_else(unrecorded)?;
+        }
+        Ok(())
+    }
+
     /// Catches up, finds out in which rounds it may have voted already, and then takes part in the rest.
     pub async fn vote(
         &self,
@@ -185,20 +203,17 @@ impl ConsensusContext {
         let vote_tracker = self.vote_tracker.clone();
         let journal = runtime.child("journal").behind(log.wal());
         vote_tracker.read_journal(&journal, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
-        let is_second_history = runtime.allows_second_history();
+        let is_second_history = runtime.allows_second_history() && self.has_clearance;
         let is_shut = self.handover.is_fence_shut.clone();
         let fence = Arc::new(Fence::new(runtime.child("recorder"), status.clone(), self.clock_check.clone(), is_shut));
         if !self.is_vouched_for && !is_second_history {
             self.enter_epoch(runtime, &fence)?;
         }
-        let has_served = self.epoch.had_validator_before(self.epoch.committee().0[usize::from(self.number)]);
-        let mut record = match runtime.vote_record() {
-            // It would otherwise pass for a server that has never run.
-            VoteRecord::Missing if self.has_fetched_first_state || has_served => VoteRecord::Doubtful,
-            record => record,
-        };
-        let whole_peers = WholePeers::new(self.faults, runtime.liars_max());
+        // The word for a second history has erased the record, so the disk must not pass for whole once that word has lapsed.
+        let has_word_lapsed = runtime.allows_second_history() && !is_second_history;
+        let mut record = if has_word_lapsed { VoteRecord::Doubtful } else { runtime.vote_record() };
         let (servers, log_failure) = (self.chain.servers.len(), runtime.log_failure().clone());
+        let rule = RestartRule::new(self.number, servers, self.faults, runtime.liars_max());
         let (seat, machine, mut to_peers) = (self.clone(), runtime.child("reminders"), inquiries.0.clone());
         let remind =
             move |held: &Takeovers| double_sign::rejoin::remind(&seat, machine.known_takeover(), held, &mut to_peers);
@@ -219,8 +234,9 @@ impl ConsensusContext {
             runtime
                 .record_takeover(takeover_at(self.epoch.views_before() + vote.step().view, runtime.known_takeover()));
         }
+        let (takeover, promised_view) = (runtime.known_takeover(), runtime.last_promise().view);
         let mut rejoin_check =
-            RejoinCheck::new(self, &vote_tracker, record, runtime.known_takeover(), whole_peers, runtime.current());
+            RejoinCheck::new(self, &vote_tracker, record, takeover, promised_view, rule, runtime.current());
         if let VoteRecord::Last(vote) = runtime.machine().vote_record() {
             rejoin_check.note_recorded_view(vote.view);
         }
@@ -237,20 +253,22 @@ impl ConsensusContext {
         if status.executed_view().max(orderer.logged_view()) > view_of(rejoin_check.finalized()) {
             rejoin_check.recall(log.newest_finalization().await);
         }
+        status.note_suspect(rejoin_check.is_suspect());
         status.note_restore(rejoin_check.restore());
         let vote_store =
             VoteStore::open(runtime.child("notebook"), self.partition("seen"), vote_tracker.clone()).await?;
-        let (seconds, to_seconders) = (Seconds::default(), inquiries.0.clone());
+        let (pledges, to_seconders) = (Arc::new(Pledges::default()), inquiries.0.clone());
         let lease = Arc::new(Lease::new(rejoin_check.answers_needed()));
         let votes = (votes.0, Leased::new(votes.1, Carrying::Votes, lease.clone()));
-        let certificates =
-            (certificates.0, Leased::new(certificates.1, Carrying::Certificates(servers), lease.clone()));
+        let (to_own_engine, from_all) = Loopback::new(certificates.1);
+        let certificates = (certificates.0, Leased::new(from_all, Carrying::Certificates(servers), lease.clone()));
         let missing = (missing.0, Leased::new(missing.1, Carrying::Fetches(servers), lease.clone()));
         let (for_grants, to_grantors) =
             ((self.clone(), takeovers.clone(), lease.clone(), log.wal()), inquiries.0.clone());
         let rejoin = Rejoin {
             lease: lease.clone(),
-            seconds: seconds.clone(),
+            faults: self.faults,
+            pledges: pledges.clone(),
             takeovers,
             takeover_key: self.takeover_key,
             scheme: self.scheme.clone(),
@@ -263,11 +281,16 @@ impl ConsensusContext {
         let for_rejoin = fence.clone();
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
-            let Ok(Decision { highest_view, silent_through, unsure_through, notarized_through, floor }) =
-                decision.await
-            else {
-                return;
-            };
+            let Ok(decision) = decision.await else { return };
+            let Decision {
+                highest_view,
+                silent_through,
+                unsure_through,
+                suspect_through,
+                promised_through,
+                notarized_through,
+                floor,
+            } = decision;
             // The engine begins in the round after its floor, and that may have come from a liar.
             lease.wait_for(view_of(floor.as_ref())).await;
             seat.anchor = floor;
@@ -279,29 +302,46 @@ impl ConsensusContext {
             )
             .await
             {
-                Ok(silent_through) => silent_through.max(unsure_through),
+                Ok(silent_through) => silent_through.max(unsure_through).max(suspect_through.unwrap_or(0)),
                 Err(cause) => {
                     return runtime.log_failure().note_damage(format!("the gate cannot be read: {cause}"));
                 }
             };
             let clock_check = seat.clock_check.clone();
             fence.while_open(|| {
-                // Without a record it would be in doubt again after a restart, so it counts as voting only once it has one.
-                if let VoteRecord::Last(_) = record {
+                // A suspect would be one again after a restart, so it counts as voting only once it has voted.
+                if suspect_through.is_none() {
                     status.note_silent_through(silent_through);
                 }
                 clock_check.note_rejoined_at(silent_through);
             });
+            let seconding = Seconding {
+                scheme: seat.scheme.clone().open_above(0),
+                me: Participant::new(seat.number.into()),
+                rule,
+                silent_through,
+                vote_tracker: vote_tracker.clone(),
+                pledges,
+                status,
+                wal: log.wal(),
+                to_seconders,
+                to_engines: certificates.0.clone(),
+                to_own_engine,
+            };
+            let seconding = seconding.run(runtime.child("seconding"), fence.clone());
+            let clearance =
+                suspect_through.map(|abstained_through| Clearance { epoch: seat.epoch.number(), abstained_through });
             let (recorder, wal) = (fence.clone(), log.wal());
             let record_vote = move |step: Option<_>| {
                 wal.note_sending();
-                step.is_none_or(|step| recorder.record_vote(step, silent_through))
+                step.is_none_or(|step| recorder.record_vote(step, silent_through, clearance))
             };
             let wal = log.wal();
-            seat.scheme = seat.scheme.notarizing_above(notarized_through).fenced(move || {
-                wal.note_signing();
-                fence.is_open()
-            });
+            seat.scheme =
+                seat.scheme.notarizing_above(notarized_through).finalizing_above(promised_through).fenced(move || {
+                    wal.note_signing();
+                    fence.is_open()
+                });
             let votes =
                 (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
             let application =
@@ -309,8 +349,6 @@ impl ConsensusContext {
             let timeouts = Timeouts::new(runtime.child("timeouts"), seat.clone());
             let pacing =
                 pacemaker::run(runtime.child("pacemaker"), timeouts.clone(), log.clone(), certificates.0.clone());
-            let seconding = Seconding::new(&seat, whole_peers, silent_through, seconds);
-            let seconding = seconding.run(runtime.child("seconding"), to_seconders, certificates.0.clone());
             let engine = seat.start_engine(
                 &runtime,
                 &log,
@@ -319,7 +357,8 @@ impl ConsensusContext {
                 vote_tracker,
                 blocker,
                 votes,
-                [certificates, missing],
+                certificates,
+                missing,
             );
             tokio::select! {
                 biased;
@@ -372,7 +411,8 @@ impl ConsensusContext {
         vote_tracker: VoteTracker,
         blocker: impl Blocker<PublicKey = PeerKey>,
         votes: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
-        [certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
+        certificates: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+        missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Handle<()> {
         let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use tokio::sync::watch;
 use troth_database::State;
-use troth_model::{Committee, EpochProof, Founding, Header, Height, Malformed, PublicKey, Rules, UnknownRules};
+use troth_model::{Committee, EpochProof, Founding, Header, Height, Malformed, Rules, UnknownRules};
 use troth_trie::StoreError;
 use troth_verify::{TrustAnchor, Validators};
 
@@ -85,11 +85,6 @@ impl Epoch {
     /// The first epoch of the unbroken run that has had this committee.
     pub fn committee_since(&self) -> u64 {
         self.start.as_ref().map_or(0, |start| start.committee_since)
-    }
-
-    /// Whether `key` was a validator's in the epoch before.
-    pub fn had_validator_before(&self, key: PublicKey) -> bool {
-        self.start.as_ref().is_some_and(|start| start.signers.0.contains(&key))
     }
 
     /// The sum of the views in which the earlier epochs ended. Each engine counts its views from 0, so this is added to

@@ -116,10 +116,8 @@ impl Server {
             // A save raises the store's format, so Troth 0.1.0 refuses the folder. It would take a closing block for damage.
             database.save_checkpoint(database.checkpoint(), &certificate)?;
         }
-        match database.anchor() {
-            Some((anchor, _)) if anchor.height == seat.chain.base => seat.has_fetched_first_state = true,
-            Some((anchor, finalization)) if anchor.height > seat.chain.base => seat.anchor_at(finalization)?,
-            _ => {}
+        if let Some((_, finalization)) = database.anchor().filter(|(anchor, _)| anchor.height > seat.chain.base) {
+            seat.anchor_at(finalization)?;
         }
         if header.height == Height(0) && certificate.is_empty() {
             service.states.offer_first(Anchor::first(founding), saved.clone());
@@ -228,6 +226,7 @@ impl EpochRun {
         self.seat.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
         self.seat.committed_takeover = own.and_then(|own| own.announcement.takeover);
+        self.seat.check_clearance(&runtime, &self.service.states.epochs)?;
         let Self { seat, key, timing, limits, .. } = &*self;
         let (timing, limits, epoch) = (*timing, *limits, &seat.epoch);
         let (header, database) = (self.header.clone(), self.database.clone());

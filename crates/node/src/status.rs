@@ -186,6 +186,10 @@ impl Status {
         self.is_suspect.store(is_suspect, Ordering::Relaxed);
     }
 
+    pub(crate) fn note_wait(&self, wait: Option<Wait>) {
+        self.wait.store(wait.map(Arc::new));
+    }
+
     pub fn note_stuck(&self, is_stuck: bool) {
         self.is_stuck.store(is_stuck, Ordering::Relaxed);
     }

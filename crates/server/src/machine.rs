@@ -107,10 +107,6 @@ impl Machine for RealMachine {
         self.voted.lock().vote_record()
     }
 
-    fn named_vote(&self) -> Option<Step> {
-        self.voted.lock().named_vote()
-    }
-
     fn liars_max(&self) -> Option<usize> {
         self.voted.lock().liars_max()
     }

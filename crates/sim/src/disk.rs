@@ -20,6 +20,7 @@ pub struct Disk {
 #[derive(Clone, Copy, Default)]
 pub struct Voted {
     pub record: VoteRecord,
+    pub promise: Step,
     pub liars_max: Option<usize>,
     pub takeover: Option<u64>,
 }
@@ -33,7 +34,7 @@ impl Voted {
 
 impl From<VoteRecord> for Voted {
     fn from(record: VoteRecord) -> Self {
-        Self { record, liars_max: None, takeover: None }
+        Self { record, ..Self::default() }
     }
 }
 
@@ -58,7 +59,7 @@ impl Disk {
 
     /// The same disk, as a server finds it if it was restored by copying files, or if an operator has declared a restore.
     pub fn in_doubt(self) -> Self {
-        let voted = Voted { takeover: self.voted.lock().takeover, ..VoteRecord::Doubtful.into() };
+        let voted = Voted { record: VoteRecord::Doubtful, liars_max: None, ..*self.voted.lock() };
         Self { voted: Arc::new(Mutex::new(voted)), ..self }
     }
 }

@@ -12,18 +12,20 @@ use std::{
     },
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use troth_node::{Machine, Step, VoteRecord};
+use troth_node::{Clearance, Machine, Step, VoteRecord};
 
 use super::{
     START, Speed,
     disk::Voted,
     files::{Drive, Files, OpenFile, SyncTime},
+    memory::Memory,
 };
 
 pub struct Hardware {
     skew: Skew,
     files: Arc<Files>,
     voted: Arc<Mutex<Voted>>,
+    memory: Memory,
     drive: Arc<Drive>,
     speed: SharedSpeed,
     /// The source of its noise, if it had a speed at its start.
@@ -56,19 +58,26 @@ impl Hardware {
     pub fn new(
         context: &mut Context,
         skew: Skew,
-        (files, voted): (Arc<Files>, Arc<Mutex<Voted>>),
+        (files, voted, memory): (Arc<Files>, Arc<Mutex<Voted>>, Memory),
         sync_time: SyncTime,
         speed: SharedSpeed,
     ) -> Self {
+        memory.compare(&voted.lock());
         let random = speed.lock().map(|_| StdRng::from_rng(context).into());
         Self {
             skew,
             files,
             voted,
+            memory,
             drive: Arc::new(Drive { context: context.child("drive"), sync_time }),
             speed,
             random,
         }
+    }
+
+    fn change_record(&self, change: impl FnOnce(&mut Voted)) -> io::Result<()> {
+        change(&mut self.voted.lock());
+        self.set_clearance(self.clearance())
     }
 }
 
@@ -101,35 +110,29 @@ impl Machine for Hardware {
         self.voted.lock().liars_max
     }
 
+    fn clearance(&self) -> Option<Clearance> {
+        self.memory.clearance()
+    }
+
+    fn set_clearance(&self, clearance: Option<Clearance>) -> io::Result<()> {
+        self.memory.write(&self.voted.lock(), clearance);
+        Ok(())
+    }
+
     fn record_vote(&self, vote: Step) -> io::Result<()> {
-        self.voted.lock().record(vote);
-        Ok(())
-    }
-
-    fn clearance(&self) -> Option<troth_node::Clearance> {
-        matches!(self.vote_record(), VoteRecord::Last(_)).then(Default::default)
-    }
-
-    fn set_clearance(&self, _: Option<troth_node::Clearance>) -> io::Result<()> {
-        Ok(())
+        self.change_record(|voted| voted.record(vote))
     }
 
     fn last_promise(&self) -> Step {
-        Step::default()
+        self.voted.lock().promise
     }
 
-    fn record_promise(&self, second: Step) -> io::Result<()> {
-        let record = &mut self.voted.lock().record;
-        *record = match *record {
-            VoteRecord::Last(vote) => VoteRecord::Last(vote.max(second)),
-            VoteRecord::Missing | VoteRecord::Doubtful => VoteRecord::Doubtful,
-        };
-        Ok(())
+    fn record_promise(&self, promise: Step) -> io::Result<()> {
+        self.change_record(|voted| voted.promise = promise)
     }
 
     fn record_doubt(&self) -> io::Result<()> {
-        self.voted.lock().record = VoteRecord::Doubtful;
-        Ok(())
+        self.change_record(|voted| voted.record = VoteRecord::Doubtful)
     }
 
     fn known_takeover(&self) -> Option<u64> {

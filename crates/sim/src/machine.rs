@@ -13,11 +13,13 @@ use super::{
     Disk, LogFault, Misbehaviour, Simulation, Speed,
     files::SyncTime,
     hardware::{Hardware, SharedSpeed, Skew},
+    memory::{Memory, crashes_reboot},
 };
 use crate::{byzantine::ByzantineNode, network::Route};
 
 pub struct Machine {
     pub disk: Disk,
+    pub memory: Memory,
     pub skew: Skew,
     /// These four take effect at the next start.
     pub sync_time: SyncTime,
@@ -28,10 +30,13 @@ pub struct Machine {
 }
 
 impl Machine {
+    /// Its operator has said that this is its first start.
     pub fn new(disk: Disk) -> Self {
+        let memory = Memory::trusting(&disk.voted.lock());
         let (sync_time, limits) = (SyncTime::new(Duration::from_millis(2).into()), Limits::default());
         Self {
             disk,
+            memory,
             skew: Skew::default(),
             sync_time,
             speed: SharedSpeed::default(),
@@ -47,7 +52,7 @@ impl Simulation {
     pub async fn start(&mut self, server: usize) {
         // The real runtime syncs the whole disk as it starts, and the engine counts on that.
         self.machines[server].disk = self.backup(server);
-        let Machine { disk, skew, sync_time, limits, misbehaviour, .. } = &self.machines[server];
+        let Machine { disk, memory, skew, sync_time, limits, misbehaviour, .. } = &self.machines[server];
         let (founding, key) = (&self.network().founding, self.key(server));
         let byzantine = misbehaviour.map(|misbehaviour| ByzantineNode::new(misbehaviour, founding, key));
         let links = self.wires.connect(&self.runtime, server, byzantine, false).await;
@@ -59,11 +64,13 @@ impl Simulation {
         let copies = [(disk, skew)].into_iter().chain(twin.iter().map(|(disk, skew)| (disk, skew)));
         let copies = Vec::from_iter(copies.zip(links).map(|((disk, skew), links)| {
             let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), limits);
+            // A Byzantine node is never suspect.
+            let memory = if misbehaviour.is_some() { Memory::trusting(&disk.voted.lock()) } else { memory.clone() };
             (
                 opened.expect("the server opens"),
                 links,
                 skew.clone(),
-                (disk.log.clone(), disk.voted.clone()),
+                (disk.log.clone(), disk.voted.clone(), memory),
                 sync_time.clone(),
             )
         }));
@@ -95,11 +102,11 @@ impl Simulation {
         server: usize,
     ) -> impl FnOnce(&Self, fn(Disk) -> Disk) -> Service + use<> {
         let mut links = self.wires.connect(&self.runtime, server, None, true).await;
-        let mut start = move |simulation: &Self, disk: &Disk| {
+        let mut start = move |simulation: &Self, disk: &Disk, memory: Memory| {
             let (founding, key) = (&simulation.network().founding, simulation.key(server));
             let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), Limits::default());
             let (opened, links) = (opened.expect("the server opens"), links.remove(0));
-            let (service, files) = (opened.service(), (disk.log.clone(), disk.voted.clone()));
+            let (service, files) = (opened.service(), (disk.log.clone(), disk.voted.clone(), memory));
             simulation.wires.shared.sources_of_epochs.lock().push(service.states.epochs.clone());
             let sync_time = simulation.machines[server].sync_time.clone();
             let task = simulation.runtime.child("folder").spawn(async move |mut runtime| {
@@ -111,8 +118,14 @@ impl Simulation {
             (service, task)
         };
         self.machines[server].disk = self.backup(server);
-        self.machines[server].running = Some(start(self, &self.machines[server].disk));
-        move |simulation, copy| start(simulation, &copy(simulation.backup(server))).0
+        let Machine { disk, memory, .. } = &self.machines[server];
+        self.machines[server].running = Some(start(self, disk, memory.clone()));
+        move |simulation, copy| {
+            // A copy that is not in doubt has been vouched for.
+            let disk = copy(simulation.backup(server));
+            let memory = Memory::trusting(&disk.voted.lock());
+            start(simulation, &disk, memory).0
+        }
     }
 
     /// Divides the peers' messages between a server and that copy.
@@ -157,11 +170,23 @@ impl Simulation {
 
     /// Ends a server at once. It loses all that it had not synced.
     pub async fn kill(&mut self, server: usize) {
-        self.crash(&[server], 0.0).await;
+        self.end(&[server], 0.0).await;
     }
 
     /// Ends `servers` at one moment. Each byte that they had not synced survives with the chance `kept`.
+    ///
+    /// Their machines keep their memory, except within [`crate::with_reboots`].
     pub async fn crash(&mut self, servers: &[usize], kept: f64) {
+        if crashes_reboot() { self.cut_power(servers, kept).await } else { self.end(servers, kept).await }
+    }
+
+    /// The same, and their machines lose their memory, so that they start as suspects.
+    pub async fn cut_power(&mut self, servers: &[usize], kept: f64) {
+        self.end(servers, kept).await;
+        servers.iter().for_each(|&server| self.machines[server].memory = Memory::default());
+    }
+
+    async fn end(&mut self, servers: &[usize], kept: f64) {
         let running = servers.iter().filter_map(|&server| self.machines[server].running.take());
         running.for_each(|(_, task)| task.abort());
         // Their tasks end as they are next scheduled.
@@ -252,7 +277,14 @@ impl Simulation {
         self.watch().knowledge.discount(server);
     }
 
-    /// The same for its blocks and votes alone.
+    /// The same, but its machine's memory matches that disk. That is so for a liar, for a snapshot that includes the memory,
+    /// and for a folder that was left behind on a machine that has stayed up.
+    pub fn replace_disk_and_memory(&mut self, server: usize, disk: Disk) {
+        self.machines[server].memory = Memory::trusting(&disk.voted.lock());
+        self.replace_disk(server, disk);
+    }
+
+    /// Like [`Self::replace_disk`], for its blocks and votes alone.
     pub fn replace_log(&mut self, server: usize, disk: Disk) {
         let state = self.machines[server].disk.state.clone();
         self.replace_data(server, Disk { state, ..disk });
@@ -266,10 +298,15 @@ impl Simulation {
 
     /// Vouches for a stopped server's disk, whose journal it then takes for whole.
     pub fn vouch(&mut self, server: usize) {
-        let voted = &mut *self.machines[server].disk.voted.lock();
-        voted.record(Step::default());
-        // A real server does this as it starts on the word.
-        voted.takeover = voted.takeover.or(Some(0));
+        self.machines[server].disk.voted.lock().record(Step::default());
+        self.vouch_for_record(server);
+    }
+
+    /// The same for a server whose record is genuine, and stays as it is.
+    pub fn vouch_for_record(&mut self, server: usize) {
+        let Machine { disk, memory, .. } = &mut self.machines[server];
+        *disk = std::mem::take(disk).vouched_for();
+        *memory = Memory::trusting(&disk.voted.lock());
     }
 
     /// Tells a stopped server that at most so many lie, as `troth disk recover` does.

@@ -25,7 +25,7 @@ pub const USUAL_LINK: Link =
 /// Within one site.
 pub const SHORT_LINK: Link = Link { latency: Duration::from_millis(1), jitter: Duration::ZERO, ..USUAL_LINK };
 /// A restarted server's question is a number and a 0. Each answer begins with that number and a 1. A second has a 2 there,
-/// a takeover a 3, a reminder of takeovers a 4, a renewal of a lease a 5, and a grant a 6.
+/// a takeover a 3, a reminder of takeovers a 4, a renewal of a lease a 5, a grant a 6, a whole disk's answer a 7, and a promise an 8.
 const NUMBER_BYTES: usize = 8;
 const TAKEOVER_TAG: u8 = 3;
 const REMINDER_TAG: u8 = 4;
@@ -327,7 +327,7 @@ fn is_about_finality(channel: Channel, bytes: &[u8]) -> bool {
 }
 
 fn is_testimony(channel: Channel, bytes: &[u8]) -> bool {
-    channel == Channel::Rejoin && bytes[NUMBER_BYTES] == 1
+    channel == Channel::Rejoin && matches!(bytes[NUMBER_BYTES], 1 | 7)
 }
 
 impl Tap<'_> {

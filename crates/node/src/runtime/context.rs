@@ -52,11 +52,6 @@ pub trait Machine: Send + Sync + 'static {
     /// What it knows of the votes that have left it.
     fn vote_record(&self) -> VoteRecord;
 
-    /// The last vote that its record names, even if that record is in doubt. It may have cast later ones.
-    fn named_vote(&self) -> Option<Step> {
-        None
-    }
-
     /// How many servers may lie, if its operator has said so since its last vote.
     fn liars_max(&self) -> Option<usize>;
 
@@ -181,8 +176,8 @@ impl<E: Engine, M: Machine> Context<E, M> {
         }
     }
 
-    pub(crate) fn named_vote(&self) -> Option<Step> {
-        self.machine.named_vote().map(|vote| self.origin.to_engine(vote))
+    pub(crate) fn last_promise(&self) -> Step {
+        self.origin.to_engine(self.machine.last_promise())
     }
 
     pub(crate) fn liars_max(&self) -> Option<usize> {
@@ -202,8 +197,12 @@ impl<E: Engine, M: Machine> Context<E, M> {
         self.record(|| self.machine.record_vote(self.origin.to_record(vote)))
     }
 
-    pub(crate) fn record_second(&self, second: Step) -> bool {
-        self.record(|| self.machine.record_promise(self.origin.to_record(second)))
+    pub(crate) fn record_promise(&self, promise: Step) -> bool {
+        self.last_promise() >= promise || self.record(|| self.machine.record_promise(self.origin.to_record(promise)))
+    }
+
+    pub(crate) fn set_clearance(&self, clearance: Option<Clearance>) -> bool {
+        self.record(|| self.machine.set_clearance(clearance))
     }
 
     pub(crate) fn record_doubt(&self) -> bool {

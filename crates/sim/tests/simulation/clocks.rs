@@ -312,7 +312,7 @@ fn nor_do_they_with_a_folder_that_was_left_behind_and_has_only_just_started() {
             simulation.reconnect(3).await;
             simulation.wait(18 * SECOND + Duration::from_millis(pause_ms)).await;
             for (server, disk) in [(1, left_behind), (2, liars)] {
-                simulation.replace_disk(server, disk);
+                simulation.replace_disk_and_memory(server, disk);
                 simulation.start(server).await;
             }
             simulation.wait(4 * SECOND).await;

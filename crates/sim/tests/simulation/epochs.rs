@@ -251,7 +251,7 @@ fn a_folder_that_was_replaced_learns_that_from_the_chain_when_its_peers_no_longe
         assert_all_take_part(simulation, &[1, 2, 3, 4], 1).await;
 
         simulation.kill(3).await;
-        simulation.replace_disk(3, original);
+        simulation.replace_disk_and_memory(3, original);
         let votes = simulation.votes_sent(3);
         join(simulation, 3).await;
         simulation.wait(10 * SECOND).await;

@@ -46,7 +46,7 @@ fn misdeeds_after_an_unseen_vote(stall: Duration) -> Vec<Violation> {
         simulation.meddle(Some(NetworkFault::InquiriesOnly));
         until_vote(simulation, 3, |vote| vote.is_final).await;
         simulation.kill(3).await;
-        simulation.replace_disk(3, old);
+        simulation.replace_disk_and_memory(3, old);
         simulation.start(3).await;
         simulation.wait(stall).await;
         simulation.meddle(None);
@@ -77,7 +77,7 @@ fn misdeeds_after_a_lone_vote(delay: Duration, notebooks_are_lost: bool) -> Vec<
         simulation.wait(delay).await;
 
         simulation.crash(&[1, 2, 3], 0.0).await;
-        simulation.replace_disk(3, old);
+        simulation.replace_disk_and_memory(3, old);
         if notebooks_are_lost {
             (1..3).for_each(|peer| simulation.lose_notebook(peer));
         }
@@ -114,7 +114,7 @@ fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
         let old = simulation.backup(3);
         simulation.wait(2 * SECOND).await;
         simulation.crash(&[0, 3], 0.0).await;
-        simulation.replace_disk(3, old);
+        simulation.replace_disk_and_memory(3, old);
         let last = simulation.last_vote(3);
         for network_fault in [None, Some(NetworkFault::BlankInquiriesOnly)] {
             simulation.kill(3).await;
@@ -146,7 +146,7 @@ fn a_server_proposes_no_block_in_a_round_that_it_sits_out() {
             until_vote(simulation, 3, |vote| vote.view % 4 == turn && vote.is_final).await;
             simulation.wait(SECOND / 10).await;
             simulation.crash(&[0, 3], 0.0).await;
-            simulation.replace_disk(3, old);
+            simulation.replace_disk_and_memory(3, old);
             simulation.wait(3 * SECOND).await;
             let proposals = simulation.proposals();
             simulation.start(3).await;

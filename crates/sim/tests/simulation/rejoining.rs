@@ -41,8 +41,8 @@ fn misdeeds_after(loss: Loss, meanwhile: NetworkFault) -> Vec<Violation> {
         simulation.meddle(Some(NetworkFault::InquiriesOnly));
         simulation.kill(3).await;
         match loss {
-            Loss::LastVote => simulation.replace_disk(3, recent),
-            Loss::ManyRounds => simulation.replace_disk(3, old),
+            Loss::LastVote => simulation.replace_disk_and_memory(3, recent),
+            Loss::ManyRounds => simulation.replace_disk_and_memory(3, old),
             Loss::Everything => {
                 simulation.replace_disk(3, Disk::default());
                 simulation.take_snapshot(3, 0);
@@ -100,7 +100,7 @@ fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
         let old = simulation.backup(0);
         simulation.wait(3 * SECOND).await;
         simulation.kill(0).await;
-        simulation.replace_disk(0, old);
+        simulation.replace_disk_and_memory(0, old);
         simulation.start(0).await;
         simulation.wait(SECOND).await;
 

@@ -1,4 +1,5 @@
-//! Restored servers beside liars. A liar here is a server that goes back to an old disk and does not mind.
+//! Restored servers beside liars. A liar here is a server that goes back to an old disk together with its machine's memory,
+//! so it votes again and claims to be trusted.
 
 use crate::{SECOND, assert_kept, commit};
 use std::{ops::Range, time::Duration};
@@ -47,7 +48,7 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                     let copy = simulation.backup(server);
                     simulation.vouch(server);
                     left_behind.push(simulation.backup(server));
-                    simulation.replace_disk(server, copy);
+                    simulation.replace_disk_and_memory(server, copy);
                     simulation.start(server).await;
                     move_away(simulation, server, true).await;
                 }
@@ -69,8 +70,14 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         for server in behind.clone() {
             simulation.reconnect(server).await;
         }
+        let lies = |simulation: &Simulation| Vec::from_iter(liars.clone().map(|liar| simulation.votes_sent(liar)));
+        let sent = lies(simulation);
         for (server, copy) in going_back.zip(copies) {
-            let way = if liars.contains(&server) { Way::Undeclared } else { way };
+            if liars.contains(&server) {
+                simulation.replace_disk_and_memory(server, copy);
+                simulation.start(server).await;
+                continue;
+            }
             match way {
                 Way::DataCopied => simulation.replace_data(server, copy),
                 Way::CopiedOrDeclared => simulation.replace_disk(server, copy.in_doubt()),
@@ -78,10 +85,10 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                 Way::LogLost => simulation.replace_log(server, Disk::default()),
                 Way::Undeclared => simulation.replace_disk(server, copy),
                 Way::LeftBehind | Way::LeftBehindByAVouchedCopy | Way::LeftBehindWithAWord => {
-                    simulation.replace_disk(server, left_behind.remove(0))
+                    simulation.replace_disk_and_memory(server, left_behind.remove(0))
                 }
                 Way::LeftBehindWithNewerData => {
-                    simulation.replace_disk(server, left_behind.remove(0));
+                    simulation.replace_disk_and_memory(server, left_behind.remove(0));
                     simulation.replace_data(server, copy);
                 }
             }
@@ -101,11 +108,12 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         if !matches!(way, Way::Undeclared) {
             for (server, copy) in liars.clone().zip(later_copies) {
                 simulation.kill(server).await;
-                simulation.replace_disk(server, copy);
+                simulation.replace_disk_and_memory(server, copy);
                 simulation.start(server).await;
             }
         }
         simulation.wait(20 * SECOND).await;
+        assert!(lies(simulation).iter().zip(&sent).all(|(now, before)| now > before), "a liar has not voted");
         let shown = simulation.receipt(behind.start, confirmed.id).unwrap();
         let is_forked = shown.header().header().height >= confirmed.version.height() && shown.is_none();
         assert!(!is_forked, "the chain has forked: {way:?}");
@@ -248,7 +256,7 @@ fn old_folder_misses_a_vouched_copy(servers: usize, liars: Range<usize>, absent:
 
         simulation.crash(&Vec::from_iter(0..liars.end), 0.0).await;
         for (server, disk) in liars.zip(copies).chain([(0, old)]) {
-            simulation.replace_disk(server, disk);
+            simulation.replace_disk_and_memory(server, disk);
             simulation.start(server).await;
         }
         for server in absent {
@@ -470,23 +478,18 @@ fn twelve_servers_bear_two_undeclared_rollbacks_beside_three_liars() {
     stage_a_fork(12, 4..7, 7..9, Way::Undeclared);
 }
 
-/// A known issue. Nothing tells this from a power loss, after which servers must go on by themselves.
 #[test]
-#[should_panic(expected = "the chain has forked")]
 fn twelve_servers_bear_three_undeclared_rollbacks_beside_three_liars() {
     stage_a_fork(12, 3..6, 6..9, Way::Undeclared);
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "the chain has forked")]
 fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
     stage_a_fork(4, 1..2, 2..3, Way::Undeclared);
 }
 
-/// A known issue. Four servers that were rolled back and three that are behind pass for 2f + 1 voting peers.
+/// Four servers that were rolled back and three that are behind must not pass for 2f + 1 trusted peers.
 #[test]
-#[should_panic(expected = "F1:")]
 fn four_undeclared_rollbacks_of_twelve_mislead_no_declared_restore() {
     Simulation::run(66, 12, async |simulation| {
         commit(simulation, 0, 1).await;
@@ -629,7 +632,7 @@ fn empty_disks_fork(servers: usize, liars: Range<usize>, emptied: Range<usize>) 
         for copies in [early, late] {
             simulation.crash(&Vec::from_iter(liars.clone()), 0.0).await;
             for (liar, copy) in liars.clone().zip(copies) {
-                simulation.replace_disk(liar, copy);
+                simulation.replace_disk_and_memory(liar, copy);
                 simulation.start(liar).await;
             }
             simulation.wait(8 * SECOND).await;

@@ -46,7 +46,7 @@ fn a_state_that_is_older_than_its_log_is_brought_up_from_that_log() {
         let confirmed = commit(simulation, 0, 2).await;
         simulation.crash(&[2, 3], 0.0).await;
         let log = simulation.backup(2);
-        simulation.replace_disk(2, old);
+        simulation.replace_disk_and_memory(2, old);
         simulation.replace_log(2, log);
         simulation.start(2).await;
         commit(simulation, 0, 3).await;

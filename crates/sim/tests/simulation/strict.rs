@@ -91,8 +91,8 @@ fn a_server_that_has_restarted_makes_no_early_strict_bound_whatever_its_disk_hol
             set_clocks(simulation, 4, 0).await;
             simulation.crash(&[0, 1, 2], 0.0).await;
             match disk {
-                "old" => simulation.replace_disk(1, old),
-                "empty" => simulation.replace_disk(1, empty),
+                "old" => simulation.replace_disk_and_memory(1, old),
+                "empty" => simulation.replace_disk_and_memory(1, empty),
                 _ => {}
             }
             simulation.start(1).await;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use troth_client::Restore;
 
-use crate::{Context, Engine, Machine, Status, Step, clock_check::ClockCheck};
+use crate::{Clearance, Context, Engine, Machine, Status, Step, clock_check::ClockCheck};
 
 pub struct Fence<E, M> {
     runtime: Context<E, M>,
@@ -43,10 +43,15 @@ impl<E: Engine, M: Machine> Fence<E, M> {
     }
 
     /// Returns whether the vote may leave. One that was signed just before the fence shut is covered by the doubt.
-    pub fn record_vote(&self, vote: Step, silent_through: u64) -> bool {
+    ///
+    /// A suspect's first vote earns it `clearance`.
+    pub fn record_vote(&self, vote: Step, silent_through: u64, clearance: Option<Clearance>) -> bool {
         let is_shut = self.is_shut.lock();
-        let is_recorded = !*is_shut && self.runtime.record_vote(vote);
+        let earned = clearance.filter(|_| self.status.is_suspect());
+        let is_recorded =
+            !*is_shut && self.runtime.record_vote(vote) && (earned.is_none() || self.runtime.set_clearance(earned));
         if is_recorded {
+            self.status.note_suspect(false);
             self.status.note_restore(None);
             self.status.note_silent_through(silent_through);
             self.status.note_yet_to_vote(false);
@@ -70,6 +75,7 @@ impl<E: Engine, M: Machine> Fence<E, M> {
                  of the two for good. If you keep this one, start it again, and do not vouch for it"
             );
             self.status.note_silent_through(u64::MAX);
+            self.status.note_suspect(true);
             self.status.note_restore(Some(Restore::Suspected));
             self.clock_check.note_rejoined_at(u64::MAX);
             self.runtime.record_doubt();

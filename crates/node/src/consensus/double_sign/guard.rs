@@ -26,13 +26,14 @@ pub struct GuardedScheme {
     keys: Keys,
     silent_through: u64,
     notarized_through: u64,
+    promised_through: u64,
     may_sign: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl GuardedScheme {
     /// It is shut, and only verifies.
     pub fn new(keys: Keys) -> Self {
-        Self { keys, silent_through: u64::MAX, notarized_through: 0, may_sign: None }
+        Self { keys, silent_through: u64::MAX, notarized_through: 0, promised_through: 0, may_sign: None }
     }
 
     pub fn open_above(self, view: u64) -> Self {
@@ -42,6 +43,11 @@ impl GuardedScheme {
     /// Up to `view` it still signs the other two kinds of vote, if the gate is open.
     pub fn notarizing_above(self, view: u64) -> Self {
         Self { notarized_through: view, ..self }
+    }
+
+    /// The same for votes to finalize, which keeps the server's [promises](super::seconding).
+    pub fn finalizing_above(self, view: u64) -> Self {
+        Self { promised_through: view, ..self }
     }
 
     /// `may_sign` is asked before each signature. It must never allow one after it has refused one.
@@ -61,9 +67,13 @@ impl Scheme for GuardedScheme {
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
         let view = subject.view().get();
-        let may_be_repeat = matches!(subject, Subject::Notarize { .. }) && view <= self.notarized_through;
+        let barred_through = match subject {
+            Subject::Notarize { .. } => self.notarized_through,
+            Subject::Finalize { .. } => self.promised_through,
+            Subject::Nullify { .. } => 0,
+        };
         let is_open =
-            self.may_sign.as_ref().is_none_or(|may_sign| may_sign()) && view > self.silent_through && !may_be_repeat;
+            self.may_sign.as_ref().is_none_or(|may_sign| may_sign()) && view > self.silent_through.max(barred_through);
         is_open.then(|| self.keys.sign(subject)).flatten().map(retag)
     }
 

@@ -28,7 +28,7 @@ use std::{
 use tokio::sync::Notify;
 
 use super::{
-    rejoin::Message,
+    messages::Message,
     takeovers::Takeovers,
     vote_tracker::{Certificate, Vote},
 };

@@ -3,11 +3,10 @@
 //! The block log takes their certificates as it would the engine's, so blocks are fetched and executed while nothing
 //! can be signed. The [`RejoinCheck`] says when that has gone far enough.
 
-use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::Viewable;
-use commonware_cryptography::certificate::{Scheme as _, Verifier};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_p2p::{Receiver, Recipients, Sender};
-use commonware_runtime::{Clock, IoBuf};
+use commonware_runtime::Clock;
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::{Participant, ordered::Quorum, sequence::U64};
 use rand::RngExt;
@@ -18,10 +17,13 @@ use super::{
     fence::Fence,
     lease,
     lease::Lease,
+    messages::Message,
+    pledges::Pledges,
     rejoin_check::{Decision, RejoinCheck},
-    seconding::{EXPLAIN_EVERY, Seconds},
-    takeovers::{Takeover, TakeoverKey, Takeovers},
-    vote_tracker::{LastVotes, Nullify, VoteTracker},
+    restart_rule::Standing,
+    takeovers::{TakeoverKey, Takeovers},
+    vote_tracker::VoteTracker,
+    wait_report::WaitReport,
 };
 use crate::{
     Context, Engine, Machine, PeerKey, Runtime, Status,
@@ -34,68 +36,6 @@ const FOLLOW_PATIENCE: Duration = Duration::from_secs(5);
 /// A wait for a final block is logged once it has lasted this long without progress.
 const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_EVERY: Duration = Duration::from_millis(100);
-
-/// On the wire each is a number and a tag, and then the rest.
-pub enum Message {
-    /// A number that the asker drew as it started.
-    Question(u64),
-    /// That number, a testimony, whether the witness votes, and the asker's highest takeover that it has saved.
-    Answer(u64, Box<LastVotes>, bool, Option<Takeover>),
-    /// See [`super::seconding`]. Its number is 0.
-    Second(Nullify),
-    /// See [`super::takeovers`]. Its number is 0.
-    Takeover(Takeover),
-    /// The highest takeover of the sender's that it knows of, and the highest of the recipient's that it has saved. Its number is 0.
-    Reminder(Option<Takeover>, Option<Takeover>),
-    /// Asks for a grant with this nonce. See [`super::lease`].
-    Renewal(u64),
-    /// The sender's newest certified view, the nonce if it was asked, and the recipient's highest takeover that it has saved.
-    Grant(u64, Option<u64>, Option<Takeover>),
-}
-
-impl Message {
-    pub fn encode(self) -> IoBuf {
-        match self {
-            Self::Question(start) => (start, 0u8).encode().into(),
-            Self::Answer(start, last_votes, is_voting, held) => {
-                (start, 1u8, *last_votes, is_voting, held).encode().into()
-            }
-            Self::Takeover(takeover) => (0u64, 3u8, takeover).encode().into(),
-            Self::Reminder(own, held) => (0u64, 4u8, own, held).encode().into(),
-            Self::Renewal(nonce) => (nonce, 5u8).encode().into(),
-            Self::Grant(view, nonce, held) => (view, 6u8, nonce, held).encode().into(),
-            Self::Second(vote) => (0u64, 2u8, vote).encode().into(),
-        }
-    }
-
-    fn decode(bytes: IoBuf, scheme: &Scheme) -> Option<Self> {
-        let limit = scheme.certificate_codec_config();
-        if bytes.as_ref().get(size_of::<u64>()) == Some(&2) {
-            return <(u64, u8, Nullify)>::decode(bytes).ok().map(|(_, _, vote)| Self::Second(vote));
-        }
-        if bytes.as_ref().get(size_of::<u64>()) == Some(&3) {
-            return <(u64, u8, Takeover)>::decode_cfg(bytes, &((), (), ((), ()))).ok().map(|all| Self::Takeover(all.2));
-        }
-        if bytes.as_ref().get(size_of::<u64>()) == Some(&4) {
-            let all = <(u64, u8, Option<Takeover>, Option<Takeover>)>::decode_cfg(bytes, &((), (), ((), ()), ((), ())));
-            return all.ok().map(|(_, _, own, held)| Self::Reminder(own, held));
-        }
-        if bytes.as_ref().get(size_of::<u64>()) == Some(&5) {
-            return <(u64, u8)>::decode(bytes).ok().map(|(nonce, _)| Self::Renewal(nonce));
-        }
-        if bytes.as_ref().get(size_of::<u64>()) == Some(&6) {
-            let all = <(u64, u8, Option<u64>, Option<Takeover>)>::decode_cfg(bytes, &((), (), (), ((), ())));
-            return all.ok().map(|(view, _, nonce, held)| Self::Grant(view, nonce, held));
-        }
-        let config = ((), ((limit, limit, limit, ()), (), ((), ())));
-        match <(u64, Option<(LastVotes, bool, Option<Takeover>)>)>::decode_cfg(bytes, &config).ok()? {
-            (start, None) => Some(Self::Question(start)),
-            (start, Some((last_votes, is_voting, held))) => {
-                Some(Self::Answer(start, Box::new(last_votes), is_voting, held))
-            }
-        }
-    }
-}
 
 /// Tells each peer of this server's takeover, in case it has missed or lost that, and shows it its own.
 pub fn remind(
@@ -121,7 +61,8 @@ pub struct Rejoin {
     pub log: Log,
     pub orderer: Orderer,
     pub status: Arc<Status>,
-    pub seconds: Seconds,
+    pub faults: usize,
+    pub pledges: Arc<Pledges>,
     pub takeovers: Takeovers,
     pub lease: Arc<Lease>,
 }
@@ -136,10 +77,9 @@ impl Rejoin {
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
-        let (mut recalled, mut proof_of_chain) = (rejoin_check.finalized().cloned(), None);
-        let knows_of_a_chain = rejoin_check.knows_of_a_chain(runtime.named_vote());
+        let mut recalled = rejoin_check.finalized().cloned();
         let (mut asking, mut next_question) = (Some((rejoin_check, decide)), runtime.current());
-        let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
+        let (mut this_start, mut wait_report) = (runtime.random(), WaitReport::new(self.status.clone(), self.faults));
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
         let (mut last_executed, mut stuck_since) = (0, runtime.current());
         loop {
@@ -162,10 +102,7 @@ impl Rejoin {
                         Some((rejoin_check, decide)) => drop(decide.send(rejoin_check.decide())), // The server may be stopping.
                         None => drop(to_peers.send(Recipients::All, Message::Question(this_start).encode(), true)),
                     }
-                    if let Some((rejoin_check, _)) = asking.as_ref().filter(|_| now >= next_explanation) {
-                        rejoin_check.explain_wait();
-                        next_explanation = now + EXPLAIN_EVERY;
-                    }
+                    wait_report.update(asking.as_ref().and_then(|(rejoin_check, _)| rejoin_check.wait()), now);
                     let awaited = asking.as_ref().and_then(|(rejoin_check, _)| rejoin_check.awaited_block(now, executed));
                     if awaited.is_none() || executed != last_executed {
                         (last_executed, stuck_since) = (executed, now);
@@ -192,35 +129,35 @@ impl Rejoin {
                     // any grant that it sent before it saved that takeover.
                     let held = self.takeovers.saved(number);
                     let is_voting = self.vote_tracker.certified_view() >= self.status.silent_through();
+                    let standing = if is_voting { Standing::Trusted } else { Standing::of_abstainer(&self.status) };
                     let mut last_votes = Box::new(self.vote_tracker.last_votes_of(number));
                     // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
                     let known = [&recalled, &last_votes.1].into_iter().flatten();
                     last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
-                    if knows_of_a_chain && last_votes.0.is_none() && last_votes.1.is_none() {
-                        // It has lost its certificates, and to show none would say that the network is new.
-                        let Some(certificate) = proof_of_chain.clone() else { continue };
-                        last_votes.0 = Some(certificate);
-                    }
                     // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
                     if held == self.takeovers.saved(number) {
-                        let answer = Message::Answer(start, last_votes, is_voting, held);
-                        to_peers.send(Recipients::One(peer), answer.encode(), true);
+                        // An earlier release cannot read the answer of a whole disk, so the same goes out with a lower standing too.
+                        let for_earlier_releases = (standing == Standing::Whole).then_some(Standing::Restored);
+                        for standing in [standing].into_iter().chain(for_earlier_releases) {
+                            let answer = Message::Answer(start, last_votes.clone(), standing, held);
+                            to_peers.send(Recipients::One(peer.clone()), answer.encode(), true);
+                        }
                     }
                 }
-                (Some(Message::Answer(start, last_votes, is_voting, held)), Some((rejoin_check, _)))
+                (Some(Message::Answer(start, last_votes, standing, held)), Some((rejoin_check, _)))
                     if start == this_start =>
                 {
                     if rejoin_check.hear_takeover(number, held) {
                         if !runtime.record_doubt() {
                             return;
                         }
+                        self.status.note_suspect(true);
                         self.status.note_restore(rejoin_check.restore());
                     }
                     let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
-                    rejoin_check.hear(number, *last_votes, is_voting, &mut runtime);
+                    rejoin_check.hear(number, *last_votes, standing, &mut runtime);
                     self.lease.hear_answer(number, certified_view);
                     recalled = rejoin_check.finalized().cloned();
-                    proof_of_chain = rejoin_check.proof_of_chain().cloned();
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
                     let has_room = self.orderer.logged_view() >= followed_view || runtime.current() >= follow_anyway_at;
@@ -247,7 +184,8 @@ impl Rejoin {
                     self.takeover_key.check(held).into_iter().for_each(|view| fence.hear_takeover(view));
                     self.lease.hear(number, view, nonce);
                 }
-                (Some(Message::Second(vote)), _) => drop(self.seconds.lock().insert(number, vote)),
+                (Some(Message::Promise(view, standing)), _) => self.pledges.hear_promise(number, view, standing),
+                (Some(Message::Second(vote)), _) => self.pledges.hear_second(number, vote),
                 _ => {}
             }
         }

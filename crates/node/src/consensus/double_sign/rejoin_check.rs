@@ -1,24 +1,18 @@
 //! When a server that has just started may vote, and in which rounds.
 //!
-//! Let M be the highest view certified in its peers' first answers. It has never voted after M + 2: to vote in view v it
-//! needed a certificate for v - 1, some honest signer of that is among those who answer, and that one holds a certificate
-//! for v - 2 at least. So it waits for the chain to pass M + 2 without it, and then whatever it forgot does not matter.
+//! Let M be the highest view certified on its disk or in its peers' answers. If the [restart rule](super::restart_rule) finds
+//! those answers enough, it has never voted after M + 2: to vote in view v it needed a certificate for v - 1, some honest signer
+//! of that is among those who answer, and that one holds a certificate for v - 2 at least.
 //!
-//! If the chain stands still it may be waiting for this very server, as when all have restarted. Then evidence decides.
-//! A vote is journalled before it is sent, so a server with a sound journal is never shown a newer one, and votes at once.
-//! One that is shown a newer vote stays silent through M + 2 all the same. So does one that has a snapshot and no journal,
-//! unless its record shows that it has not voted in this epoch.
-//!
-//! That is the last defence, for a whole disk that was rolled back unnoticed. Any other loss shows in the [`VoteRecord`]:
-//!
-//! - A server whose record is ahead of its journal knows the last round in which it voted, and is silent through that.
+//! - A server without a [`crate::Clearance`] is *suspect*. It waits for such answers, and is silent through M + 2.
+//! - A server whose record is missing or no genuine one is also *in doubt*. It may be a copy, so it announces a takeover.
+//! - A server whose record is ahead of its journal is silent through the record's view.
 //! - A server whose journal matches its record may still have lost a vote to notarize in the record's view, so it casts none.
-//! - A server with no record to trust is silent through M + 2 whatever it is shown. Others may have forgotten too, so it
-//!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
-//!   If its operator has said that only k servers may lie, f + 1 + k will do.
-//! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
 //! - A server that is shown a higher [takeover](super::takeovers) than it knows of has no record to trust.
 //! - One that has announced a takeover finds M again once its peers have saved that, since its original may still run.
+//!
+//! A clearance can be wrong, if an operator's word was or if a machine's memory went back with its disk. So a trusted server
+//! too lets a moving chain pass M + 2, and is silent through that view if a peer shows it a vote that its journal lacks.
 //!
 //! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
 //!
@@ -30,19 +24,19 @@ use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::{Duration, SystemTime},
 };
 use troth_client::Restore;
 
 use super::{
-    seconding::WholePeers,
+    restart_rule::{RestartRule, Standing, Witnesses},
     takeovers::{Takeover, TakeoverKey, in_later_history, is_of_candidate, takeover_at, view_of_takeover},
     vote_record::record_for,
     vote_tracker::{Certificate, Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
 use crate::{
-    Runtime, Step, VoteRecord,
+    Runtime, Step, VoteRecord, Wait,
     consensus::{ConsensusContext, EMPTY_VIEWS, Scheme, VIEWS_KEPT},
     settings::millis,
 };
@@ -59,8 +53,8 @@ const LATE_PEER_WAIT: Duration = Duration::from_secs(30);
 pub struct RejoinCheck {
     scheme: Scheme,
     me: Participant,
-    faults: usize,
-    whole_peers: WholePeers,
+    rule: RestartRule,
+    has_clearance: bool,
     /// Longer than a round can last while a quorum is at work.
     patience: Duration,
     /// Whether this run voted in the epoch before. Its disk has then not been rolled back, so it need not wait for evidence.
@@ -77,9 +71,9 @@ pub struct RejoinCheck {
     /// The view of the last vote in its journal, if this start has used up an operator's word for that.
     vouched_view: Option<u64>,
     answers: BTreeMap<Participant, Answer>,
-    /// The peers that have said that they vote.
-    voters: BTreeSet<Participant>,
-    /// M, and the newest final view in those same answers.
+    /// The best standing that each peer has claimed.
+    witnesses: Witnesses,
+    /// The highest certified view in the answers that made those claims, and the newest final one.
     first_highest_view: u64,
     first_final_view: u64,
     highest_view: u64,
@@ -88,7 +82,6 @@ pub struct RejoinCheck {
     finalized: Option<Finalization>,
     /// When it heard of each newest final view, back to the last that is [`LAG_TIME_MAX`] old.
     final_views: VecDeque<(SystemTime, u64)>,
-    proof_of_chain: Option<Certificate>,
     /// The newest signature of its own that it has been shown.
     own: Step,
     takeover_key: TakeoverKey,
@@ -107,6 +100,10 @@ pub struct Decision {
     pub silent_through: u64,
     /// What the [`VoteRecord`] calls for. The next start finds that again, unless an operator has vouched for the disk.
     pub unsure_through: u64,
+    /// M + 2, if it is suspect.
+    pub suspect_through: Option<u64>,
+    /// It has promised to finalize no view up to this one.
+    pub promised_through: u64,
     /// It may have voted to notarize a block in this view, whatever its journal says.
     pub notarized_through: u64,
     /// Where the engine begins, if not at the first block.
@@ -121,6 +118,7 @@ struct Remembered {
     vote: Option<Step>,
     /// What the record became for that vote.
     record_of_vote: Step,
+    promised_view: u64,
     highest_view: u64,
     /// The view of the snapshot that the state began from, or 0.
     snapshot_view: u64,
@@ -138,7 +136,8 @@ impl RejoinCheck {
         journal: &VoteTracker,
         record: VoteRecord,
         takeover: Option<u64>,
-        whole_peers: WholePeers,
+        promised_view: u64,
+        rule: RestartRule,
         now: SystemTime,
     ) -> Self {
         let me = Participant::new(seat.number.into());
@@ -148,16 +147,17 @@ impl RejoinCheck {
             takeover,
             vote: vote.as_ref().map(Signed::step),
             record_of_vote: vote.as_ref().map(record_for).unwrap_or_default(),
+            promised_view,
             highest_view: highest.map_or(0, |certificate| certificate.step().view),
             snapshot_view: view_of(seat.anchor.as_ref()),
         };
         Self {
             scheme: seat.scheme.clone(),
             me,
-            faults: seat.faults,
-            whole_peers,
+            rule,
+            has_clearance: seat.has_clearance,
             patience: millis(seat.timing.silence_timeout_ms),
-            is_handed_over: seat.handover.has_voted && matches!(record, VoteRecord::Last(_)),
+            is_handed_over: seat.handover.has_voted,
             views_before: seat.epoch.views_before(),
             recorded_view: 0,
             disk,
@@ -165,14 +165,13 @@ impl RejoinCheck {
             second_history_date: None,
             vouched_view: None,
             answers: BTreeMap::new(),
-            voters: BTreeSet::new(),
+            witnesses: Witnesses::new(),
             first_highest_view: 0,
             first_final_view: 0,
             highest_view: 0,
             last_news: now,
             finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
             final_views: VecDeque::new(),
-            proof_of_chain: None,
             own: Step::default(),
             takeover_key: seat.takeover_key,
             shown: BTreeMap::new(),
@@ -219,30 +218,21 @@ impl RejoinCheck {
         }
     }
 
-    /// Whether its record shows a round that can have had a block.
-    /// One that is in doubt shows that too, by the vote that it has `named`.
-    pub fn knows_of_a_chain(&self, named: Option<Step>) -> bool {
-        let last = if let VoteRecord::Last(vote) = self.disk.record { Some(vote) } else { named };
-        last.is_some_and(|vote| vote.view > EMPTY_VIEWS)
-    }
-
-    /// The first valid certificate that a peer has shown. It proves that the network is not new.
-    pub fn proof_of_chain(&self) -> Option<&Certificate> {
-        self.proof_of_chain.as_ref()
-    }
-
     /// The newest block known to be final.
     pub fn finalized(&self) -> Option<&Finalization> {
         self.finalized.as_ref()
     }
 
-    pub fn hear(&mut self, peer: Participant, last_votes: LastVotes, is_voting: bool, runtime: &mut impl Runtime) {
+    pub fn hear(&mut self, peer: Participant, last_votes: LastVotes, standing: Standing, runtime: &mut impl Runtime) {
         let (before, time) = (self.highest_view, runtime.current());
         self.weigh(last_votes, runtime);
         self.note_final_view(time);
-        let is_first = self.answers.insert(peer, Answer { time, is_voting }).is_none();
-        let is_new_voter = is_voting && self.voters.insert(peer);
-        if is_first || is_new_voter && self.is_in_doubt() {
+        let is_first = self.answers.insert(peer, Answer { time, is_voting: standing == Standing::Trusted }).is_none();
+        let has_risen = self.witnesses.get(&peer) < Some(&standing);
+        if has_risen {
+            self.witnesses.insert(peer, standing);
+        }
+        if is_first || has_risen && self.is_suspect() {
             (self.first_highest_view, self.first_final_view) = (self.highest_view, view_of(self.finalized()));
         }
         if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
@@ -299,15 +289,15 @@ impl RejoinCheck {
                 view,
                 "another copy of this server's folder has run in its place. Make sure that it has stopped"
             );
-            // The peers that vote are counted again, so that M is from their answers.
-            (self.disk.record, self.voters, self.announced) = (VoteRecord::Doubtful, BTreeSet::new(), None);
+            // The peers are counted again, so that M is from their answers.
+            (self.disk.record, self.witnesses, self.announced) = (VoteRecord::Doubtful, Witnesses::new(), None);
         }
         is_replaced
     }
 
     /// The highest takeover that it knows of. The caller must make its view durable, before it tells any peer and before it votes.
     pub fn takeover(&mut self) -> Option<Takeover> {
-        let has_record = matches!(self.disk.record, VoteRecord::Last(_));
+        let has_record = !self.is_in_doubt();
         let known = self.shown.values().copied().max().max(self.disk.takeover);
         // Another folder may have been vouched for with the same record, so it first hears whether that has taken over.
         let follows_a_word = self.may_follow_a_word() && self.answers.len() >= self.answers_needed();
@@ -328,11 +318,11 @@ impl RejoinCheck {
     /// A server that was vouched for must go on while f peers are down, so it waits only for the rest of a quorum. That
     /// is one too few if there are exactly 3f + 1 servers.
     fn has_announced(&self) -> bool {
-        let has_record = matches!(self.disk.record, VoteRecord::Last(_));
-        let whole_peers = if has_record { 0 } else { self.whole_peers.needed.min(self.peers()) };
+        let has_record = !self.is_in_doubt();
+        let whole_peers = if has_record { 0 } else { self.rule.needed.min(self.peers()) };
         let is_held = |view: u64| {
             let holders = self.shown.values().filter(|&&shown| shown >= view).count();
-            holders >= whole_peers.max(self.peers() - self.faults)
+            holders >= whole_peers.max(self.peers() - self.rule.faults)
         };
         self.announced.map_or(has_record && !self.may_follow_a_word(), is_held)
     }
@@ -342,7 +332,7 @@ impl RejoinCheck {
     pub fn begins_again(&mut self) -> bool {
         let begins = self.is_in_doubt() && self.has_announced() && self.counted_after != self.announced;
         if begins {
-            (self.counted_after, self.voters) = (self.announced, BTreeSet::new());
+            (self.counted_after, self.witnesses) = (self.announced, Witnesses::new());
             self.first_highest_view = self.highest_view;
         }
         begins
@@ -353,13 +343,19 @@ impl RejoinCheck {
         self.announced.is_some() && !self.has_announced()
     }
 
-    fn knows_its_past(&self) -> bool {
-        !self.is_in_doubt() || self.voters.len() >= self.whole_peers.needed
+    /// Whose answers a suspect still needs to find M.
+    pub fn wait(&self) -> Option<Wait> {
+        self.rule.wait(Standing::of_disk(self.restore().is_none()), &self.witnesses).filter(|_| self.is_suspect())
     }
 
-    /// If it is in doubt and knows its past, it has cast no vote after this view.
+    fn knows_its_past(&self) -> bool {
+        self.wait().is_none()
+    }
+
+    /// If it is suspect and knows its past, it has cast no vote after this view.
     fn lost_votes_bound(&self) -> u64 {
-        self.own.view.max(self.first_highest_view + 2)
+        let certified_view = self.first_highest_view.max(self.first_final_view).max(self.disk.highest_view);
+        self.own.view.max(certified_view + 2)
     }
 
     /// Only signatures count, so a liar can keep nobody waiting for longer than the truth would.
@@ -371,10 +367,13 @@ impl RejoinCheck {
         }
         for certificate in highest.iter().chain(&signed) {
             let step = certificate.step();
-            let own = if certificate.signers().contains(&self.me) { step.max(self.own) } else { self.own };
+            // No journal holds a second, so a signature that may be one shows no loss.
+            let may_be_second =
+                matches!(certificate, Certificate::Nullification(_)) && step.view <= self.disk.promised_view;
+            let own =
+                if certificate.signers().contains(&self.me) && !may_be_second { step.max(self.own) } else { self.own };
             if (step.view > self.highest_view || own > self.own) && certificate.verify(random, scheme, &Sequential) {
                 (self.highest_view, self.own) = (self.highest_view.max(step.view), own);
-                self.proof_of_chain.get_or_insert_with(|| certificate.clone());
             }
         }
         let is_genuine = |vote: &Vote| match vote {
@@ -397,26 +396,19 @@ impl RejoinCheck {
         let stands_still = now >= self.last_news + self.patience;
         // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
         let cannot_move =
-            fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.faults;
+            fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.rule.faults;
         fresh.len() >= self.answers_needed()
             && self.knows_its_past()
             && self.has_announced()
             && is_caught_up
             && self.second_history.is_none_or(|due| now >= due || self.answers.len() == self.peers())
-            && (has_passed || stands_still || cannot_move || self.is_handed_over && !self.is_in_doubt())
+            && (has_passed || stands_still || cannot_move || self.is_handed_over && !self.is_suspect())
     }
 
     /// The view of the final block that it must still execute, if enough peers are in reach that one should supply it.
     pub fn awaited_block(&self, now: SystemTime, executed: u64) -> Option<u64> {
         let fresh = self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE).count();
         (fresh >= self.answers_needed() && executed < self.first_final_view).then_some(self.first_final_view)
-    }
-
-    /// A server without a record may be waiting only for the network's first start.
-    pub fn explain_wait(&self) {
-        if self.is_in_doubt() && (self.disk.record == VoteRecord::Doubtful || self.has_any_round_ended()) {
-            self.whole_peers.explain_wait(self.voters.len());
-        }
     }
 
     pub fn decide(self) -> Decision {
@@ -430,30 +422,28 @@ impl RejoinCheck {
             VoteRecord::Last(vote) if self.disk.lacks(vote) => vote.view,
             // It has left every earlier round, and the journal may have lost its votes in those.
             VoteRecord::Last(_) => self.disk.vote.unwrap_or_default().view.saturating_sub(1),
-            _ if self.is_in_doubt() => self.lost_votes_bound(),
-            _ => 0,
+            VoteRecord::Missing | VoteRecord::Doubtful => 0,
         };
         let notarized_through = if let VoteRecord::Last(vote) = self.disk.record { vote.view } else { 0 };
         Decision {
             highest_view: self.highest_view,
             silent_through,
-            unsure_through,
+            // It had entered the view of its promise, and may have seconded that. So it has to show the view before to its peers.
+            unsure_through: unsure_through.max(self.disk.promised_view.saturating_sub(1)),
+            suspect_through: self.is_suspect().then(|| self.lost_votes_bound()),
+            promised_through: self.disk.promised_view,
             notarized_through,
             floor: self.finalized,
         }
     }
 
     /// Whether only its peers can tell it how far it may have voted.
-    fn is_in_doubt(&self) -> bool {
-        match self.disk.record {
-            VoteRecord::Last(_) => false,
-            VoteRecord::Missing => self.has_any_round_ended() || self.answers.len() < self.peers(),
-            VoteRecord::Doubtful => true,
-        }
+    pub fn is_suspect(&self) -> bool {
+        !self.has_clearance || self.is_in_doubt()
     }
 
-    fn has_any_round_ended(&self) -> bool {
-        self.highest_view.max(self.disk.highest_view).max(view_of(self.finalized())) > 0
+    fn is_in_doubt(&self) -> bool {
+        !matches!(self.disk.record, VoteRecord::Last(_))
     }
 
     fn has_forgotten(&self) -> bool {
@@ -478,7 +468,7 @@ impl RejoinCheck {
 
     /// Up to f peers were outside any one quorum and up to f lie. But up to f may never answer.
     pub fn answers_needed(&self) -> usize {
-        (2 * self.faults + 1).min(self.peers() - self.faults)
+        (2 * self.rule.faults + 1).min(self.peers() - self.rule.faults)
     }
 
     fn peers(&self) -> usize {

@@ -26,11 +26,16 @@ pub type Finalization = types::Finalization<Scheme, Digest>;
 pub type LastVotes = (Option<Certificate>, Option<Finalization>, Option<Certificate>, Option<Vote>);
 
 #[derive(Clone, Default)]
-pub struct VoteTracker(Arc<Mutex<Seen>>, Arc<Notify>);
+pub struct VoteTracker {
+    seen: Arc<Mutex<Seen>>,
+    has_risen: Arc<Notify>,
+    has_news: Arc<Notify>,
+}
 
 #[derive(Default)]
 struct Seen {
     highest: Option<Certificate>,
+    entry: Option<Certificate>,
     durable_view: u64,
     finalized: Option<Finalization>,
     signed_by: BTreeMap<Participant, Certificate>,
@@ -79,34 +84,34 @@ impl VoteTracker {
     }
 
     pub fn last_votes_of(&self, about: Participant) -> LastVotes {
-        let seen = self.0.lock();
+        let seen = self.seen.lock();
         let (signed, vote) = (seen.signed_by.get(&about).cloned(), seen.voted_by.get(&about).cloned());
         (seen.highest.clone(), seen.finalized.clone(), signed, vote)
     }
 
     /// The newest of each server's.
     pub fn votes(&self) -> Vec<Vote> {
-        self.0.lock().voted_by.values().cloned().collect()
+        self.seen.lock().voted_by.values().cloned().collect()
     }
 
     /// The newest round that has ended.
     pub fn certified_view(&self) -> u64 {
-        self.0.lock().highest.as_ref().map_or(0, |highest| highest.view().get())
+        self.seen.lock().highest.as_ref().map_or(0, |highest| highest.view().get())
     }
 
     /// The newest round whose certificate would outlast a crash.
     pub fn durable_view(&self) -> u64 {
-        self.0.lock().durable_view
+        self.seen.lock().durable_view
     }
 
     pub fn note_durable(&self, view: u64) {
-        self.0.lock().durable_view = view;
+        self.seen.lock().durable_view = view;
     }
 
     /// Waits until a round after `view` has ended, and returns the newest.
     pub async fn until_certified_after(&self, view: u64) -> u64 {
         loop {
-            let (has_risen, certified_view) = (self.1.notified(), self.certified_view());
+            let (has_risen, certified_view) = (self.has_risen.notified(), self.certified_view());
             if certified_view > view {
                 return certified_view;
             }
@@ -114,22 +119,42 @@ impl VoteTracker {
         }
     }
 
+    /// The certificate by which the running engine has entered its view. A notarization counts once the engine holds its block
+    /// and has found that valid.
+    pub fn entry(&self) -> Option<Certificate> {
+        self.seen.lock().entry.clone()
+    }
+
+    /// Waits until the engine has a newer entry, or has seen a vote to nullify. Only one task may wait.
+    pub async fn until_news(&self) {
+        self.has_news.notified().await;
+    }
+
     pub fn final_view(&self) -> u64 {
-        self.0.lock().finalized.as_ref().map_or(0, |finalized| finalized.view().get())
+        self.seen.lock().finalized.as_ref().map_or(0, |finalized| finalized.view().get())
     }
 
     /// Whether the engine of `server`, which is this one, has journalled a vote that it is not about to prune.
     pub fn has_recent_vote(&self, server: u16) -> bool {
-        let voted = self.0.lock().voted_by.get(&Participant::new(server.into())).map(|vote| vote.step().view);
+        let voted = self.seen.lock().voted_by.get(&Participant::new(server.into())).map(|vote| vote.step().view);
         voted.is_some_and(|view| view + VIEWS_KEPT.get() / 2 > self.final_view())
     }
 
     pub fn saw_vote(&self, vote: Vote) {
-        keep_newest(&mut self.0.lock().voted_by, &vote);
+        keep_newest(&mut self.seen.lock().voted_by, &vote);
+    }
+
+    fn saw_entry(&self, certificate: Certificate) {
+        self.saw_certificate(certificate.clone());
+        let entry = &mut self.seen.lock().entry;
+        if entry.as_ref().is_none_or(|entry| entry.step() < certificate.step()) {
+            *entry = Some(certificate);
+            self.has_news.notify_one();
+        }
     }
 
     fn saw_certificate(&self, certificate: Certificate) {
-        let seen = &mut *self.0.lock();
+        let seen = &mut *self.seen.lock();
         keep_newest(&mut seen.signed_by, &certificate);
         if let Certificate::Finalization(new) = &certificate
             && seen.finalized.as_ref().is_none_or(|finalized| finalized.view() < new.view())
@@ -138,7 +163,7 @@ impl VoteTracker {
         }
         if seen.highest.as_ref().is_none_or(|highest| highest.step() < certificate.step()) {
             seen.highest = Some(certificate);
-            self.1.notify_waiters();
+            self.has_risen.notify_waiters();
         }
     }
 }
@@ -149,11 +174,15 @@ impl Reporter for VoteTracker {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match activity {
             Activity::Notarize(vote) => self.saw_vote(Vote::Notarize(vote)),
-            Activity::Nullify(vote) => self.saw_vote(Vote::Nullify(vote)),
+            Activity::Nullify(vote) => {
+                self.saw_vote(Vote::Nullify(vote));
+                self.has_news.notify_one();
+            }
             Activity::Finalize(vote) => self.saw_vote(Vote::Finalize(vote)),
             Activity::Notarization(certificate) => self.saw_certificate(Certificate::Notarization(certificate)),
-            Activity::Nullification(certificate) => self.saw_certificate(Certificate::Nullification(certificate)),
-            Activity::Finalization(certificate) => self.saw_certificate(Certificate::Finalization(certificate)),
+            Activity::Certification(certificate) => self.saw_entry(Certificate::Notarization(certificate)),
+            Activity::Nullification(certificate) => self.saw_entry(Certificate::Nullification(certificate)),
+            Activity::Finalization(certificate) => self.saw_entry(Certificate::Finalization(certificate)),
             _ => {}
         }
         Feedback::Ok

@@ -1,0 +1,101 @@
+//! Whose word a validator needs, if it may have forgotten votes.
+//!
+//! It asks two things of its peers: how far the chain has come, and that a view from which it abstains will never be final.
+//! Either is settled by the word of one honest validator that has forgotten nothing, from each quorum that there could be.
+//! Two kinds of group are sure to have those:
+//!
+//! - 2f + 1 trusted peers. f + 1 of them are honest, and a quorum leaves out only f.
+//! - All the validators, as long as those that lie or have lost votes are fewer than a quorum. Nobody can check that for
+//!   disks that went back unnoticed. For the others it holds if 2f + 1 disks are whole, so that is required too.
+//!
+//! No time that passes makes a smaller group enough. `docs/consensus.md` has the argument.
+
+use commonware_utils::Participant;
+use std::collections::BTreeMap;
+
+use crate::{Status, Wait};
+
+/// What a validator says of its own memory, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// Its record is missing or in doubt, or its journal does not match that.
+    Restored,
+    /// Its record is genuine and its journal matches, but both may be from a snapshot.
+    Whole,
+    /// It is not suspect, and it votes.
+    Trusted,
+}
+
+/// The peers that have given their word.
+pub type Witnesses = BTreeMap<Participant, Standing>;
+
+#[derive(Clone, Copy)]
+pub struct RestartRule {
+    me: u16,
+    validators: usize,
+    pub faults: usize,
+    /// Among this many validators, f + 1 are honest.
+    pub needed: usize,
+}
+
+impl Standing {
+    /// Of this validator, while it abstains.
+    pub fn of_abstainer(status: &Status) -> Self {
+        Self::of_disk(status.restore().is_none())
+    }
+
+    pub fn of_disk(is_whole: bool) -> Self {
+        if is_whole { Self::Whole } else { Self::Restored }
+    }
+}
+
+impl RestartRule {
+    /// Up to `faults` may lie, unless an operator has said that fewer do.
+    pub fn new(me: u16, validators: usize, faults: usize, liars_max: Option<usize>) -> Self {
+        Self { me, validators, faults, needed: faults + 1 + liars_max.unwrap_or(faults).min(faults) }
+    }
+
+    /// Returns `None` if the word of `peers` is enough.
+    pub fn wait(self, own: Standing, peers: &Witnesses) -> Option<Wait> {
+        let count = |least| peers.values().filter(|&&standing| standing >= least).count();
+        let trusted = count(Standing::Trusted);
+        let whole = count(Standing::Whole) + usize::from(own >= Standing::Whole);
+        let is_absent = |&number: &u16| number != self.me && !peers.contains_key(&Participant::new(number.into()));
+        let absent = Vec::from_iter((0..).take(self.validators).filter(is_absent));
+        let is_enough = trusted >= self.needed || absent.is_empty() && whole >= self.needed;
+        let needs_operators = whole + absent.len() < self.needed;
+        (!is_enough).then_some(Wait { absent, trusted, trusted_needed: self.needed, needs_operators })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Standing::*, *};
+
+    /// Validator 0 hears so many trusted, whole and restored peers.
+    fn wait(validators: usize, own: Standing, [trusted, whole, restored]: [usize; 3]) -> Option<Wait> {
+        let standings = [vec![Trusted; trusted], vec![Whole; whole], vec![Restored; restored]].concat();
+        let rule = RestartRule::new(0, validators, (validators - 1) / 3, None);
+        rule.wait(own, &(1..).map(Participant::new).zip(standings).collect())
+    }
+
+    #[test]
+    fn seven_trusted_peers_of_eleven_are_enough_and_six_are_not() {
+        assert_eq!(wait(12, Restored, [7, 0, 0]), None);
+        let expected = Wait { absent: vec![11], trusted: 6, trusted_needed: 7, needs_operators: false };
+        assert_eq!(wait(12, Whole, [6, 4, 0]), Some(expected));
+    }
+
+    #[test]
+    fn all_peers_are_enough_only_with_seven_whole_disks() {
+        assert_eq!(wait(12, Whole, [1, 5, 5]), None);
+        assert!(wait(12, Restored, [1, 5, 5]).unwrap().needs_operators);
+        assert!(!wait(12, Restored, [1, 5, 4]).unwrap().needs_operators);
+    }
+
+    #[test]
+    fn a_validator_without_peers_goes_by_its_own_disk() {
+        assert_eq!(wait(1, Whole, [0; 3]), None);
+        assert!(wait(1, Restored, [0; 3]).unwrap().needs_operators);
+    }
+}

@@ -1,0 +1,82 @@
+//! Tells the operator, in the log and the status, whom the [restart rule](super::restart_rule) makes a validator wait for.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use crate::{Status, Wait};
+
+/// A wait that ends within this time is part of an ordinary start.
+const REPORT_AFTER: Duration = Duration::from_secs(2);
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+/// The wait ends when this is dropped.
+pub struct WaitReport {
+    status: Arc<Status>,
+    faults: usize,
+    /// When the present wait is next to be logged.
+    log_at: Option<SystemTime>,
+}
+
+impl WaitReport {
+    pub fn new(status: Arc<Status>, faults: usize) -> Self {
+        Self { status, faults, log_at: None }
+    }
+
+    pub fn update(&mut self, wait: Option<Wait>, now: SystemTime) {
+        let Some(wait) = wait else { return self.end() };
+        if now >= *self.log_at.get_or_insert(now + REPORT_AFTER) {
+            tracing::warn!("{}. See docs/halts.md", self.explain(&wait));
+            self.log_at = Some(now + LOG_EVERY);
+        } else if self.status.wait().is_none() {
+            return;
+        }
+        self.status.note_wait(Some(wait));
+    }
+
+    fn end(&mut self) {
+        if self.log_at.take().is_some() {
+            self.status.note_wait(None);
+        }
+    }
+
+    fn explain(&self, Wait { absent, trusted, trusted_needed, needs_operators }: &Wait) -> String {
+        let awaited = match (absent.is_empty(), needs_operators) {
+            (true, _) => "All validators answer, but too few have whole disks".into(),
+            (false, true) => {
+                format!("It waits for the validators {absent:?}, but too few disks are whole even with theirs")
+            }
+            (false, false) => format!("It waits for the validators {absent:?}. Start those that are down"),
+        };
+        if self.status.restore().is_none() {
+            return format!(
+                "this server cannot rule out that it has forgotten votes, as after a reboot, so it needs every peer, or \
+                 {trusted_needed} that vote, of which it hears {trusted}. {awaited}. If the wait cannot end so, stop this \
+                 server, run `troth disk vouch` on its folder, and start it again. Do that only if its disk has not gone \
+                 back to a snapshot, or the chain can fork and lose confirmed writes"
+            );
+        }
+        let remedy = match trusted.checked_sub(self.faults + 1) {
+            Some(liars) => format!(
+                "and you know that at most {liars} of all servers lie, stop this one, run `troth disk recover --liars \
+                 {liars}` on its folder, and start it again"
+            ),
+            None => format!(
+                "the chain will not go on: with fewer than {}, a confirmed write may be gone from all of them. Vouch for \
+                 peers that have only rebooted, or put back the newest data of others",
+                self.faults + 1
+            ),
+        };
+        format!(
+            "this server may have lost votes, so it needs {trusted_needed} peers that vote from their own data, and hears \
+             {trusted}. {awaited}. If there are no more, {remedy}"
+        )
+    }
+}
+
+impl Drop for WaitReport {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
