@@ -127,8 +127,24 @@ def check_upgraded(network: Network, old: Path, new: Path) -> None:
         lost = {str(note) for note, _ in network.confirmed} - set(rows.stdout.split())
         assert not lost, f"server {n} lacks {lost}"
     assert network.sql(new, "SELECT sum(n) FROM big").stdout.split()[-1] == "0", "a rejected write has taken effect"
-    assert network.sql(new, "SELECT rules FROM troth_epochs ORDER BY number").stdout.split()[1:] == ["1", "2"]
     assert network.run(new, "verify", "old.answer").returncode == 0, "the old saved answer does not verify"
+    if network.run(old, "--version").stdout.split()[1] == "0.1.0":
+        check_refusals(network, old, new)
+    else:
+        check_doubt(network, old)
+
+
+def check_doubt(network: Network, old: Path) -> None:
+    """The old program would vote without updating the copy in memory, so it must not take the folder for its own."""
+    network.stop(network.numbers, signal.SIGTERM)
+    log = network.folder / "log-0"
+    log.unlink()
+    network.start(old, 0)
+    until("it stops or doubts", lambda: bool(network.servers[0].poll()) or "may have been restored" in log.read_text())
+
+
+def check_refusals(network: Network, old: Path, new: Path) -> None:
+    assert network.sql(new, "SELECT rules FROM troth_epochs ORDER BY number").stdout.split()[1:] == ["1", "2"]
     old_client = network.sql(old, "SELECT count(*) FROM notes", "--timeout", "3", home="stale")
     assert old_client.returncode != 0 and not old_client.stdout, "an old client was answered"
     network.stop(range(1), signal.SIGTERM)

@@ -177,6 +177,7 @@ def cut_power(run, count, times=1, absent=0, replaced=0):
             run.cluster.replace_disks(copies)
             run.cluster.start(i for i in harmed if i not in late or replaced)
         if absent:
+            run.end_wait_after_reboots(harmed, late)
             run.record.probe(12, "nine servers go on by themselves", not (stuck := run.await_current(others(late))), stuck)
             run.cluster.start(late)
 
@@ -684,6 +685,7 @@ def bare_quorum(run):
                     run.wait(15)
                     cluster.links()
                 cluster.start(some)
+                run.end_wait_after_reboots(some * (harm == "power"), dead)
             shutil.rmtree(copy)
         cluster.start(dead)
 

@@ -118,5 +118,6 @@ def trimmed_logs(run):
         run.audit()
         cluster.cut_power(others([away]), run.rng)
         cluster.start(others(dead))
+        run.end_wait_after_reboots(rest, dead)
         run.record.probe(12, "nine servers go on by themselves", not (stuck := run.await_current(others(dead))), [stuck.get(away), list(stuck)])
         cluster.start(dead)

@@ -75,6 +75,7 @@ def upgrade_after_crash(run: "Run") -> None:
         run.cluster.pause(order[3:])
         run.cluster.cut_power(order[3:7], run.rng)
         install(run, order[3:] + MIRRORS, signal.SIGKILL)
+        run.end_wait_after_reboots(order[3:], order[:3])
 
     upgrade_by(run, "SIGKILL or a power cut, and the upgrade", steps, late=order[:3])
 
@@ -105,4 +106,5 @@ def upgrade_from_copies(run: "Run") -> None:
 
 
 for function in (upgrade, upgrade_after_crash, upgrade_in_turn, upgrade_from_copies):
-    scenario("features", **MIX)(function)
+    # An upgrade counts as a reboot, so nine that start as today's wait for the three that stay old.
+    scenario("features", **MIX, halts=function is upgrade_after_crash)(function)

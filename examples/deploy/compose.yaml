@@ -11,6 +11,8 @@ services:
       - ${TROTH_SERVER:?give the path of the validator's folder}:/server
       # The validator's note of its last start is kept here. See docs/restoring.md.
       - home:/home/troth
+      # The copy of its vote record is kept here. A container's own is emptied at each restart, which would count as a reboot.
+      - /dev/shm:/dev/shm
     restart: unless-stopped
     stop_grace_period: 90s
     ulimits:

@@ -57,7 +57,7 @@ impl Sandbox {
         let (voters, mirrors) = local::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         openhand::found(dir.path(), ledger, rules, voters, &Extras { mirrors, tls }, interrupt)?;
         let keys = Keys::read(&dir.path().join("keys"))?;
-        let mut cluster = Cluster::start(binary, dir.path())?;
+        let mut cluster = Cluster::start(binary, dir.path())?.temporary();
         cluster.wait_until_ready(interrupt)?;
         Ok(Self { cluster, keys, dir, _ports: ports })
     }

@@ -113,8 +113,10 @@ pub fn found_with<E: From<Error>>(
     let network = mirrors::add_mirrors(&draft.network(), &extras.mirrors)?;
     let network = if extras.tls { enable_tls(&draft.network())? } else { network };
     draft.publish()?;
-    // A record from before the rename would be void. A server does without one if all its peers are up at its first start.
-    (0..peers.len()).try_for_each(|number| vote_record::begin(&dir.join(format!("server-{number}"))))?;
+    for number in 0..peers.len() {
+        // A server whose word this machine cannot keep asks for its operator's.
+        vote_record::allow_first_start(&dir.join(format!("server-{number}")))?;
+    }
     Ok(network)
 }
 
@@ -133,6 +135,11 @@ pub fn rebuild_genesis<E: From<Error>>(
     if !data.symlink_metadata().is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound) {
         return Err(Error::HasData(data).into());
     }
+    if vote_record::names_a_vote(dir)? {
+        let problem =
+            "this server has voted, and would vote twice. Delete that record only if the whole network starts afresh";
+        return Err(folder::bad_file(&dir.join(folder::VOTED))(problem).into());
+    }
     let catalogue = Catalogue::decode(&network.catalogue).map_err(folder::bad_file(&dir.join(folder::NETWORK)))?;
     let draft = tempfile::tempdir_in(dir).map_err(cannot("write in", dir))?;
     if build_state(&draft.path().join(folder::STATE), draft.path(), catalogue, members, first_rows)?
@@ -150,7 +157,8 @@ pub fn rebuild_genesis<E: From<Error>>(
         File::open(dir)?.sync_all()
     };
     publish().map_err(cannot("create", &data))?;
-    Ok(vote_record::begin(dir)?)
+    vote_record::allow_first_start(dir)?;
+    Ok(())
 }
 
 fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {

@@ -123,7 +123,15 @@ pub struct Status {
     pub restore: Option<Restore>,
     /// Whether it waits so, and neither it nor the chain has advanced for 20 seconds.
     pub restore_stuck: bool,
-    /// What it then waits for, and the command by which its operator can end the wait.
+    /// Whether it cannot rule out that its disk has gone back to a snapshot, as after a reboot. That ends with its next vote,
+    /// or for a candidate with its next announcement.
+    #[serde(default)]
+    #[schema(required)]
+    pub suspect: bool,
+    /// Set once such a validator has waited for its peers for two seconds. It lists the validators that it has not heard.
+    #[schema(required)]
+    pub awaited: Option<Vec<u16>>,
+    /// What a validator waits for in either case, and the command by which its operator can end the wait.
     #[schema(required)]
     pub advice: Option<String>,
     /// Whole days until its TLS certificate expires, or -1 once it has. It is null without TLS.
@@ -417,7 +425,9 @@ impl Api {
             missing_links: self.service.status.missing_links(),
             restore,
             restore_stuck,
-            advice: restore.map(|restore| restore.advice("FOLDER", restore_stuck)),
+            suspect: self.service.status.is_suspect(),
+            awaited: self.service.status.wait().map(|wait| wait.absent),
+            advice: health::advice(&self.service),
             certificate_days_left: self.acceptor.certificate_days_left(),
             height: header.map(|header| header.height),
             time_ms: header.map(|header| header.time),

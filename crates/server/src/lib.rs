@@ -51,4 +51,4 @@ pub use settings::advertised_url;
 pub use sockets::make_room_for_sockets;
 pub use state_sync::{Rebuilt, rebuild_from_backup};
 pub use usage::{Usage, cpu_time, disk_bytes};
-pub use vote_record::{bound_liars, declare_restored, vouch};
+pub use vote_record::{allow_first_start, bound_liars, declare_restored, erase_from_memory, shared_memory, vouch};

@@ -15,7 +15,7 @@ use std::{
 use crate::vote_record::VoteRecordFolder;
 use dials::Dials;
 use port::{PeerAddresses, PeerNames};
-use troth_node::{Belief, Context, LogFailure, Machine, Step, VoteRecord};
+use troth_node::{Belief, Clearance, Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
 /// year, because the engine takes the epoch itself to mean "long ago".
@@ -123,20 +123,20 @@ impl Machine for RealMachine {
         tokio::task::block_in_place(|| self.voted.lock().record(vote)).map_err(unrecorded)
     }
 
-    fn clearance(&self) -> Option<troth_node::Clearance> {
-        matches!(self.vote_record(), VoteRecord::Last(_)).then(Default::default)
+    fn clearance(&self) -> Option<Clearance> {
+        self.voted.lock().clearance()
     }
 
-    fn set_clearance(&self, _: Option<troth_node::Clearance>) -> io::Result<()> {
-        Ok(())
+    fn set_clearance(&self, clearance: Option<Clearance>) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().set_clearance(clearance)).map_err(unrecorded)
     }
 
     fn last_promise(&self) -> Step {
-        Step::default()
+        self.voted.lock().last_promise()
     }
 
-    fn record_promise(&self, second: Step) -> io::Result<()> {
-        tokio::task::block_in_place(|| self.voted.lock().record_second(second)).map_err(unrecorded)
+    fn record_promise(&self, promise: Step) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_promise(promise)).map_err(unrecorded)
     }
 
     fn record_doubt(&self) -> io::Result<()> {

@@ -18,7 +18,7 @@ use tokio::{
 use troth_client::{LightClient, Limits};
 use troth_model::{Height, PublicKey, SecretKey};
 use troth_node::{
-    Error as NodeError, Server, Service,
+    Epochs, Error as NodeError, Server, Service,
     announcer::{self, Advertised},
     history::FinalBlock,
 };
@@ -52,12 +52,17 @@ impl Operator<'_> {
         let (service, key, advertised) = (service.clone(), self.key.clone(), self.advertised());
         let candidate = self.candidate.cloned();
         runtime.spawn(async move {
-            let takeover = match candidate {
-                Some(voted) => prepare_for_admission(&voted, key.public(), &service).await,
+            let takeover = match &candidate {
+                Some(voted) => prepare_for_admission(voted, key.public(), &service).await,
                 None => None,
             };
             loop {
-                tokio::task::block_in_place(|| announcer::announce_if_due(&service, &key, &advertised, takeover));
+                tokio::task::block_in_place(|| {
+                    match candidate.as_ref().filter(|voted| is_suspect(voted, key.public(), &service)) {
+                        Some(voted) => voted.lock().candidacy().announce(&service, &key, &advertised, takeover),
+                        None => announcer::announce_if_due(&service, &key, &advertised, takeover),
+                    }
+                });
                 // The runtime may have stopped meanwhile, and a timer would then panic.
                 tokio::task::yield_now().await;
                 sleep(announcer::LOOK_EVERY).await;
@@ -71,12 +76,31 @@ impl Operator<'_> {
     }
 }
 
+/// Whether `key` was added to the committee of `epoch`, or of an earlier one.
+pub fn is_admitted_by(epoch: u64, key: PublicKey, epochs: &Epochs) -> bool {
+    epochs.proofs_after(0).iter().any(|proof| proof.next.number <= epoch && proof.next.committee.0.contains(&key))
+}
+
+/// Whether a candidate is still suspect, now that it has looked at its newest state.
+fn is_suspect(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) -> bool {
+    let mut voted = voted.lock();
+    if let Ok(newest) = service.states.newest()
+        && !is_admitted_by(newest.header.epoch, key, &service.states.epochs)
+        && let Err(cause) = voted.clear_if_announced(&newest.state)
+    {
+        tracing::error!("this server cannot keep a copy of its vote record: {cause}");
+    }
+    let is_suspect = voted.clearance().is_none();
+    service.status.note_suspect(is_suspect);
+    is_suspect
+}
+
 /// Returns the takeover that a candidate must announce, once it has caught up and could vote at once if it were admitted.
 async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) -> Option<u64> {
     let mut height = Height(0);
     loop {
         let newest = service.states.reached(height).await;
-        if service.states.epochs.proofs_after(0).iter().any(|proof| proof.next.committee.0.contains(&key)) {
+        if is_admitted_by(u64::MAX, key, &service.states.epochs) {
             return None;
         }
         let prepare = || {

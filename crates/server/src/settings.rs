@@ -27,10 +27,10 @@ pub struct Settings {
     /// Where each founding validator is reached, in order, unless it has announced another address. A server that has joined
     /// later may leave this empty, since the others dial it.
     pub peers: Vec<Address>,
-    // With this, a rollback that leaves no trace cannot make the server vote twice. Without it, twelve servers bear two
-    // such rollbacks beside three liars. It is off because such a server votes only after 2f + 1 voting peers have
-    // answered it, so a network of them needs its operators after a power loss on all. Turn it on if the machine can be
-    // restored from a snapshot of its whole disk. See journal/bugs/2027-01-05-bug-K3-restored-servers-voted-twice.md.
+    // With this, the network bears a rollback of any number of disks. Without it, the disks that go back and the liars
+    // together must be fewer than a quorum. It is off because a network of such servers needs its operators whenever more
+    // than f have stopped at once. Turn it on if a quorum's machines can be restored from snapshots together. See
+    // journal/2027-01-09-the-restart-rule.md.
     /// For a machine whose whole disk may be rolled back unannounced. The server then takes every start for a restore,
     /// unless an operator has just vouched for it.
     #[serde(default)]

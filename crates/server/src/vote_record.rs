@@ -19,13 +19,19 @@
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
 //! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
 //!
-//! A disk that is rolled back brings back an operator's word that has been used. So where that may happen, a word or a
-//! bound counts only together with its [`Token`].
+//! A whole disk that goes back to a snapshot holds a genuine mark too. Only [`MemoryCopy`] tells it from the newest, so a server
+//! whose mark does not match that copy has no [`Clearance`]. Such a disk also brings back an operator's word that has been used.
+//! So a vouching counts only together with the copy that its command has written, and a bound only with its [`Token`].
+//!
+//! A new folder has no genuine mark, since it would look the same long after the network's first start. Its founding leaves
+//! a token instead, and the start that uses that up writes the first mark.
 //!
 //! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
 
 mod candidate;
 mod claim;
+mod mark;
+mod memory_copy;
 mod moves;
 mod note;
 mod token;
@@ -46,14 +52,15 @@ use super::{
 };
 use crate::Error;
 pub use claim::Claim;
-use moves::{change_time, is_moved, last_move};
+use mark::{Fingerprint, Mark, family_of, numbers};
+use memory_copy::MemoryCopy;
+use moves::{Witness, change_time, is_moved, last_move, needs_note};
 use note::Note;
-use token::{SHARED_MEMORY, Token};
-use troth_node::{Step, VoteRecord};
+use token::Token;
+pub use token::{erase_from_memory, shared_memory};
+use troth_node::{Clearance, Step, VoteRecord, announcer::Candidacy};
 
 const RESTORED: &str = "restored";
-/// Starts the name of a mark of any epoch but the first.
-const EPOCH: &str = "epoch-";
 const LIARS: &str = "liars-";
 const SECOND_HISTORY: &str = "second-history-";
 const TAKEOVER: &str = "takeover-";
@@ -68,9 +75,10 @@ pub fn declare_restored(dir: &Path) -> Result<(), Error> {
 
 /// The same, for a caller that has claimed the folder.
 pub fn note_restore(dir: &Path, _: &Claim) -> Result<(), Error> {
-    let declare = |voted: VoteRecordFolder| {
-        voted.vouch_token.remove();
-        voted.doubt().and_then(|()| voted.remove_bounds())
+    let declare = |mut voted: VoteRecordFolder| {
+        voted.doubt()?;
+        voted.erase_tokens()?;
+        voted.remove_bounds()
     };
     VoteRecordFolder::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
 }
@@ -97,12 +105,7 @@ pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
 }
 
 fn give_word(dir: &Path, write: impl FnOnce(&mut VoteRecordFolder) -> io::Result<()>) -> Result<(), Error> {
-    let written = VoteRecordFolder::read(dir).and_then(|mut voted| write(&mut voted).map(|()| voted));
-    let VoteRecordFolder { vouch_token, bound_token, .. } = written.map_err(cannot("write in", &dir.join(VOTED)))?;
-    if Folder::read(dir)?.settings.every_start_is_a_restore {
-        vouch_token.check().and(bound_token.check()).map_err(cannot("write in", Path::new(SHARED_MEMORY)))?;
-    }
-    Ok(())
+    VoteRecordFolder::read(dir).and_then(|mut voted| write(&mut voted)).map_err(cannot("write in", &dir.join(VOTED)))
 }
 
 fn claim(dir: &Path) -> Result<Claim, Error> {
@@ -110,44 +113,58 @@ fn claim(dir: &Path) -> Result<Claim, Error> {
     Claim::take(dir)
 }
 
-/// Records that the server of a folder that has just been founded has never voted.
-pub fn begin(dir: &Path) -> Result<(), Error> {
-    let begin = |mut voted: VoteRecordFolder| {
-        // This mark succeeds none, so a founding need leave nothing outside its folder.
+/// Leaves the word on this machine that the server of the new folder `dir` has never voted. The first start of that folder, or
+/// of a copy of it, uses the word up. Returns whether the machine could keep it.
+pub fn allow_first_start(dir: &Path) -> Result<bool, Error> {
+    let allow = |mut voted: VoteRecordFolder| {
         voted.note.take().inspect(Note::remove);
-        voted.write(Step::default(), false)
+        // Its name has no identity, so it is no more genuine here than in a copy. A folder that has lost it gets no first start.
+        let mark = Mark { family: rand::random(), ..Mark::default() };
+        fs::rename(voted.draft()?.0, voted.path.join(mark.name()))?;
+        sync(&voted.path)?;
+        Ok(voted.first_start_token.write(mark.fingerprint(), "").is_ok())
     };
-    VoteRecordFolder::read(dir).and_then(begin).map_err(cannot("write in", dir))
+    VoteRecordFolder::read(dir).and_then(allow).map_err(cannot("write in", dir))
+}
+
+/// Records that the candidate of a new folder has never voted. It is suspect until it has seen that it is not admitted yet.
+pub fn begin_as_candidate(dir: &Path) -> Result<(), Error> {
+    VoteRecordFolder::read(dir).and_then(|mut voted| voted.write_first_mark()).map_err(cannot("write in", dir))
+}
+
+/// Whether the folder `dir` shows that its server has voted.
+pub fn names_a_vote(dir: &Path) -> Result<bool, Error> {
+    let voted = VoteRecordFolder::read(dir).map_err(cannot("read", &dir.join(VOTED)))?;
+    Ok(voted.named_vote() > Some(Step::default()))
 }
 
 /// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
 /// voted in its place. A rename also ends a bound on liars that was given before it. Any change to the folder's entries
 /// hides a rename, so this must come first.
 pub fn notice_move(dir: &Path) -> Result<(), Error> {
-    let notice = |voted: VoteRecordFolder| {
+    let notice = |mut voted: VoteRecordFolder| {
+        // Both are judged before anything is written, since a write in `voted` hides what has happened around it.
+        let mut is_bound_moved = false;
         for entry in &voted.entries {
-            if let Some(bound) = entry.bound
-                && voted.is_moved(bound.last_move, voted.bound_token.names(&entry.path))?
-            {
-                voted.remove_bounds()?;
+            if let Some(bound) = entry.bound {
+                is_bound_moved |= voted.is_moved(bound.last_move, voted.bound_token.names(&entry.path))?;
             }
         }
-        match voted.genuine() {
-            Some((path, mark))
-                if voted.is_succeeded(path, mark)
-                    || voted.is_moved(mark.last_move, voted.vouch_token.names(path))? =>
-            {
+        if let Some((path, mark)) = voted.genuine() {
+            let is_in_memory = voted.copy.clearance_of(mark).is_some();
+            // An operator's word overrules the note, which may be another user's and so out of the operator's reach.
+            let is_succeeded = !(mark.is_vouched && is_in_memory) && voted.is_succeeded(mark);
+            if is_succeeded || voted.is_moved(mark.last_move, is_in_memory)? {
                 if mark.is_vouched {
                     tracing::warn!(
-                        "the vouching for this server is ignored. Its folder has moved since, another copy has run, or the \
-                         command shared neither its home nor its {SHARED_MEMORY}"
+                        "the vouching for this server is ignored, since its folder has moved or a copy has run"
                     );
                 }
                 // A folder that had never run is no more in doubt than a copy of it.
-                if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
+                if mark.is_blank() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }?;
             }
-            _ => Ok(()),
         }
+        if is_bound_moved { voted.revoke_bounds() } else { Ok(()) }
     };
     VoteRecordFolder::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
 }
@@ -160,9 +177,12 @@ pub struct VoteRecordFolder {
     family: Option<u64>,
     /// Whose votes this folder casts: a key and a network.
     server: String,
-    vouch_token: Token,
+    copy: MemoryCopy,
+    clearance: Option<Clearance>,
+    first_start_token: Token,
     bound_token: Token,
     takeover: Option<u64>,
+    candidacy: Candidacy,
     /// This process began with an operator's word.
     was_vouched_for: bool,
     /// [`Self::take_vouching`] has been called.
@@ -189,59 +209,108 @@ struct Bound {
     last_move: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-struct Mark {
-    vote: Step,
-    /// An operator has vouched for the disk, and the server has not started since.
-    is_vouched: bool,
-    /// What [`last_move`] said when this was written.
-    last_move: u64,
-    /// An inode number and a birth time.
-    identity: (u64, u64),
-    /// A number that the first mark chose, and that each mark which replaces a copy of it takes over.
-    family: u64,
-}
-
 impl VoteRecordFolder {
     /// Reads the record for one start, which uses up an operator's word. A process does this once, and keeps the result
     /// through its state syncs: no rollback of a disk changes what it remembers.
     pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
         let open = |mut voted: Self| {
-            let mark = voted.genuine().filter(|(_, mark)| mark.is_vouched);
-            let bound = voted.entries.iter().find(|entry| entry.bound.is_some()).map(|entry| entry.path.as_path());
-            let is_vouch_stale = !voted.vouch_token.take(mark.map(|(path, _)| path)) && every_start_is_a_restore;
-            let is_bound_stale = !voted.bound_token.take(bound) && every_start_is_a_restore;
-            if is_vouch_stale && mark.is_some() || is_bound_stale && bound.is_some() {
-                tracing::warn!(
-                    "what `troth disk` said of this server is ignored, since {SHARED_MEMORY} does not show that it is unused. \
-                     If it is still true, run the command again, on this machine and in this container"
-                );
-            }
-            if is_bound_stale {
-                voted = voted.remove_bounds().and_then(|()| Self::read(dir))?;
-            }
-            match voted.genuine() {
-                Some((_, mark)) if mark.is_vouched && !is_vouch_stale && !voted.is_in_doubt() => {
-                    // The word may be for a copy. A takeover that is not before the last vote has each start announce a
-                    // higher one. This comes first, so that a crash cannot leave the copy unannounced.
-                    let takeover = troth_node::consensus::takeover_at(mark.vote.view, voted.takeover);
-                    if voted.takeover < Some(takeover) {
-                        voted.record_takeover(takeover)?;
-                    }
-                    voted.write_alone(mark.vote)?;
-                    voted.was_vouched_for = true;
-                }
-                _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
-                _ => {}
-            }
-            if every_start_is_a_restore {
-                // It holds for this start alone.
-                voted.remove_bounds()?;
-            }
+            voted.judge(every_start_is_a_restore)?;
             let record = voted.vote_record();
             Ok((voted, record))
         };
         Self::read(dir).and_then(open).map_err(cannot("use", &dir.join(VOTED)))
+    }
+
+    /// Compares the disk with the machine's memory, and decides whether this start is suspect.
+    fn judge(&mut self, every_start_is_a_restore: bool) -> io::Result<()> {
+        let mark = self.genuine().map(|(_, mark)| mark).filter(|_| !self.is_in_doubt());
+        let is_vouched = mark.is_some_and(|mark| mark.is_vouched);
+        let found = mark.and_then(|mark| self.copy.clearance_of(mark));
+        let is_first_start = self.vote_record() == VoteRecord::Missing
+            && self.entries.iter().any(|entry| self.first_start_token.names(&entry.path));
+        self.first_start_token.erase()?;
+
+        let has_token = |entry: &Entry| entry.bound.is_none() || self.bound_token.names(&entry.path);
+        let is_bound_stale = !self.entries.iter().all(has_token) || self.allows_second_history() && found.is_none();
+        if is_bound_stale || is_vouched && found.is_none() {
+            tracing::warn!(
+                "what `troth disk` said of this server is ignored, since {} does not show that it is unused. If it is still \
+                 true, run the command again, on this machine and in this container",
+                shared_memory().display()
+            );
+        }
+        if is_bound_stale {
+            self.revoke_bounds()?;
+        } else if self.bound().is_none() {
+            self.bound_token.erase()?;
+        }
+
+        match mark.zip(found).filter(|_| !self.is_in_doubt()) {
+            Some((mark, clearance)) if is_vouched => {
+                // The word may be for a copy. A takeover that is not before the last vote has each start announce a
+                // higher one. This comes first, so that a crash cannot leave the copy unannounced.
+                let takeover = troth_node::consensus::takeover_at(mark.vote.view, self.takeover);
+                if self.takeover < Some(takeover) {
+                    self.record_takeover(takeover)?;
+                }
+                self.write_alone(mark.vote, mark.promise)?;
+                (self.clearance, self.was_vouched_for) = (Some(clearance), true);
+            }
+            _ if is_vouched || every_start_is_a_restore => self.record_doubt()?,
+            Some((_, clearance)) => self.clearance = Some(clearance),
+            None if is_first_start => {
+                self.write_first_mark()?;
+                self.clearance = Some(Clearance::default());
+            }
+            None => {}
+        }
+        if every_start_is_a_restore {
+            // It holds for this start alone.
+            self.remove_bounds()?;
+        }
+        if let (Some(note), Some((_, mark))) = (&self.note, self.genuine())
+            && !self.is_in_doubt()
+            && !note.exists()
+            && needs_note(&self.path)?
+        {
+            note.write(mark.identity);
+        }
+        if self.clearance.is_none() {
+            // An old copy could match a snapshot that lacks what this start will promise.
+            return self.copy.token.erase();
+        }
+        // A crash may have left the record ahead of its copy, or not yet durable, and the journal's votes are about to leave.
+        sync(&self.path)?;
+        self.update_copy()
+    }
+
+    /// It is `None` while the server is suspect.
+    pub fn clearance(&self) -> Option<Clearance> {
+        self.clearance
+    }
+
+    /// Writes the copy in memory, or with `None` erases it. A record that is in doubt or missing gets no clearance.
+    pub fn set_clearance(&mut self, clearance: Option<Clearance>) -> io::Result<()> {
+        self.clearance = clearance.filter(|_| matches!(self.vote_record(), VoteRecord::Last(_)));
+        if let Some((_, mark)) = self.genuine().filter(|(_, mark)| self.clearance.is_some() && mark.previous.is_none())
+        {
+            // No copy matches the mark of an earlier release.
+            self.write_alone(mark.vote, mark.promise)?;
+        }
+        self.update_copy()
+    }
+
+    fn update_copy(&mut self) -> io::Result<()> {
+        match self.genuine().map(|(_, mark)| mark).zip(self.clearance) {
+            Some((mark, clearance)) => self.copy.write_or_erase(mark, clearance),
+            None => self.copy.token.erase_own(),
+        }
+    }
+
+    fn erase_tokens(&mut self) -> io::Result<()> {
+        [&mut self.copy.token, &mut self.first_start_token, &mut self.bound_token]
+            .into_iter()
+            .try_for_each(Token::erase)
     }
 
     pub fn vote_record(&self) -> VoteRecord {
@@ -255,6 +324,11 @@ impl VoteRecordFolder {
     /// The last vote in any mark, be that genuine or not.
     pub fn named_vote(&self) -> Option<Step> {
         self.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max()
+    }
+
+    /// The last promise in any mark, be that genuine or not.
+    pub fn last_promise(&self) -> Step {
+        self.entries.iter().filter_map(|entry| Some(entry.mark?.promise)).max().unwrap_or_default()
     }
 
     /// Stops any other copy that runs on this machine from signing. Call it before the server asks its peers how far it may
@@ -284,25 +358,29 @@ impl VoteRecordFolder {
 
     /// Makes `vote` the record, durably, and ends any doubt.
     pub fn record(&mut self, vote: Step) -> io::Result<()> {
-        self.write(vote, false).map(|()| self.has_voted = true)
+        let promise = Some(self.last_promise()).filter(|&promise| promise > vote).unwrap_or_default();
+        self.write(vote, promise, false)?;
+        self.has_voted = true;
+        self.update_copy()
     }
 
-    /// Raises the record to `second`, durably. The server's silence has not passed yet, so a doubt and a bound stay.
-    pub fn record_second(&mut self, second: Step) -> io::Result<()> {
-        match self.genuine() {
-            Some((_, mark)) if mark.vote >= second => return Ok(()),
-            Some(_) => {}
+    /// Raises the last promise, durably. The server's silence has not passed yet, so a doubt and a bound stay.
+    pub fn record_promise(&mut self, promise: Step) -> io::Result<()> {
+        let vote = match self.genuine() {
+            Some((_, mark)) if mark.promise >= promise => return self.update_copy(),
+            Some((_, mark)) => mark.vote,
             // It may have lost later votes, which the new mark will not show.
-            None => self.record_doubt()?,
-        }
-        self.write_alone(second)
+            None => self.record_doubt().map(|()| self.named_vote().unwrap_or_default())?,
+        };
+        self.write_alone(vote, promise.max(self.last_promise()))?;
+        self.update_copy()
     }
 
-    /// Puts the record in doubt, durably, until the next vote.
+    /// Puts the record in doubt, durably, until the next vote. That ends its clearance.
     pub fn record_doubt(&mut self) -> io::Result<()> {
         self.doubt()?;
         self.entries.push(Entry { path: self.path.join(RESTORED), mark: None, is_genuine: false, bound: None });
-        Ok(())
+        self.set_clearance(None)
     }
 
     /// The same as an epoch begins, for a process that has not been replaced. Its votes so far were in other epochs.
@@ -314,7 +392,15 @@ impl VoteRecordFolder {
     /// server finds out from its peers how far it may have voted, as a restored one does.
     pub fn note_other_history(&mut self) -> io::Result<()> {
         let names_a_vote = matches!(self.vote_record(), VoteRecord::Last(vote) if vote != Step::default());
-        if names_a_vote && !self.allows_second_history() { self.begin_epoch_in_doubt() } else { Ok(()) }
+        let has_promised = self.last_promise() != Step::default();
+        if self.allows_second_history() || !names_a_vote && !has_promised {
+            return Ok(());
+        }
+        self.begin_epoch_in_doubt()?;
+        if has_promised {
+            self.write_beside(|entry| entry.mark.is_none(), self.named_vote().unwrap_or_default(), Step::default())?;
+        }
+        Ok(())
     }
 
     /// Whether this process began with an operator's word, and has not been asked that before.
@@ -359,12 +445,24 @@ impl VoteRecordFolder {
     }
 
     /// Writes the mark, and removes nothing else.
-    fn write_alone(&mut self, vote: Step) -> io::Result<()> {
+    fn write_alone(&mut self, vote: Step, promise: Step) -> io::Result<()> {
         let mark = self.genuine().map(|(path, _)| path.to_owned());
-        let others = Vec::from_iter(self.entries.extract_if(.., |entry| Some(&entry.path) != mark.as_ref()));
-        self.write(vote, false)?;
-        self.entries.extend(others);
-        Ok(())
+        self.write_beside(|entry| Some(&entry.path) != mark.as_ref(), vote, promise)
+    }
+
+    fn write_beside(&mut self, is_kept: impl Fn(&Entry) -> bool, vote: Step, promise: Step) -> io::Result<()> {
+        let kept = Vec::from_iter(self.entries.extract_if(.., |entry| is_kept(entry)));
+        let written = self.write(vote, promise, false);
+        self.entries.extend(kept);
+        written.map(drop)
+    }
+
+    /// This mark succeeds none, so it needs no note.
+    fn write_first_mark(&mut self) -> io::Result<()> {
+        let note = self.note.take().inspect(Note::remove);
+        let written = self.write_beside(|entry| entry.bound.is_some(), Step::default(), Step::default());
+        self.note = note;
+        written
     }
 
     fn vouch(&mut self, despite_lost_votes: bool) -> io::Result<()> {
@@ -374,15 +472,23 @@ impl VoteRecordFolder {
                  restored` first",
             ));
         }
-        self.write(self.named_vote().filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
-        if despite_lost_votes { self.begin_second_history() } else { Ok(()) }
+        let (vote, promise) = if despite_lost_votes {
+            Default::default()
+        } else {
+            (self.named_vote().unwrap_or_default(), self.last_promise())
+        };
+        self.erase_tokens()?;
+        // A vouching without its copy puts the record in doubt, so a command that cannot write one must fail before that.
+        self.copy.token.write(Fingerprint(rand::random()), "")?;
+        let mark = self.write(vote, promise, true)?;
+        if despite_lost_votes {
+            self.begin_second_history()?;
+        }
+        self.copy.write(mark, Clearance::default())
     }
 
     fn bound_liars(&mut self, liars: usize) -> io::Result<()> {
-        if self.allows_second_history() {
-            // That word has erased the record, so without a doubt the disk would pass for whole.
-            self.doubt()?;
-        }
+        self.revoke_bounds()?;
         self.write_bound(&format!("{LIARS}{liars}-"))
     }
 
@@ -398,12 +504,23 @@ impl VoteRecordFolder {
         let last_move = last_move(&self.path)?;
         let path = self.path.join(format!("{prefix}{last_move}-{inode}-{birth}"));
         fs::rename(draft, &path)?;
-        self.bound_token.give(&path);
-        sync(&self.path)
+        sync(&self.path)?;
+        self.bound_token.write(Fingerprint::of(&path), "")
     }
 
-    fn remove_bounds(&self) -> io::Result<()> {
-        self.bound_token.remove();
+    fn revoke_bounds(&mut self) -> io::Result<()> {
+        if self.allows_second_history() {
+            // That word has erased the record, so without a doubt the disk would pass for whole.
+            self.record_doubt()?;
+        }
+        self.remove_bounds()?;
+        self.entries.retain(|entry| entry.bound.is_none());
+        Ok(())
+    }
+
+    /// Removes them from the disk and from the machine's memory. This process still knows them.
+    fn remove_bounds(&mut self) -> io::Result<()> {
+        self.bound_token.erase()?;
         self.entries.iter().filter(|entry| entry.bound.is_some()).try_for_each(|entry| remove(&entry.path))?;
         self.create().and_then(|()| sync(&self.path))
     }
@@ -434,16 +551,18 @@ impl VoteRecordFolder {
         }
         let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
         let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
-        let (vouch_token, bound_token) = (Token::of("vouch", &server, dir)?, Token::of("bound", &server, dir)?);
         Ok(Self {
+            copy: MemoryCopy::of(&server, dir)?,
+            clearance: None,
+            first_start_token: Token::of("first-start", &server, dir)?,
+            bound_token: Token::of("bound", &server, dir)?,
             note: Note::of(dir),
             path,
             entries,
             family,
             server,
-            vouch_token,
-            bound_token,
             takeover,
+            candidacy: Candidacy::new(rand::random()),
             was_vouched_for: false,
             is_vouching_taken: false,
             has_voted: false,
@@ -456,13 +575,15 @@ impl VoteRecordFolder {
     fn is_moved(&self, since: u64, has_token: bool) -> io::Result<bool> {
         let is_own = |note: &&Note| self.genuine().is_some_and(|(_, mark)| note.names(mark.identity));
         let own_note = self.note.as_ref().filter(is_own);
-        is_moved(&self.path, since, |folder| has_token || own_note.is_some_and(|note| note.is_outside(folder)))
+        is_moved(&self.path, since, |folder| match own_note {
+            _ if has_token => Some(Witness::Memory),
+            Some(note) if note.is_outside(folder) => Some(Witness::Note),
+            _ => None,
+        })
     }
 
-    /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But
-    /// without its token, a copy may have started since the word was given.
-    fn is_succeeded(&self, path: &Path, mark: Mark) -> bool {
-        !self.vouch_token.names(path) && self.notes(mark.family).any(|note| note.names_other_than(mark.identity))
+    fn is_succeeded(&self, mark: Mark) -> bool {
+        self.notes(mark.family).any(|note| note.names_other_than(mark.identity))
     }
 
     fn notes(&self, family: u64) -> impl Iterator<Item = Note> {
@@ -473,10 +594,10 @@ impl VoteRecordFolder {
         self.entries.iter().find(|entry| entry.is_genuine).and_then(|entry| Some((entry.path.as_path(), entry.mark?)))
     }
 
-    /// A copy of a mark without a vote says nothing: every folder that is copied to its machine after the founding has one.
+    /// A copy of a mark without a vote says nothing: every folder has one before its first start.
     fn is_in_doubt(&self) -> bool {
         let is_harmless = |entry: &Entry| match entry.mark {
-            Some(mark) => entry.is_genuine || mark.vote == Step::default(),
+            Some(mark) => entry.is_genuine || mark.is_blank(),
             None => entry.path.ends_with(DRAFT) || entry.bound.is_some(),
         };
         !self.entries.iter().all(is_harmless) || self.entries.iter().filter(|entry| entry.is_genuine).count() > 1
@@ -492,17 +613,18 @@ impl VoteRecordFolder {
     }
 
     /// The grounds for a doubt go last, so that a crash before then leaves the doubt.
-    fn write(&mut self, vote: Step, is_vouched: bool) -> io::Result<()> {
+    fn write(&mut self, vote: Step, promise: Step, is_vouched: bool) -> io::Result<Mark> {
         let (old, identity) = match self.genuine() {
             Some((path, mark)) => (path.into(), mark.identity),
             None => self.draft()?,
         };
+        let previous = Some(self.genuine().map(|(path, _)| Fingerprint::of(path)).unwrap_or_default());
         let is_routine = self.entries.len() == 1 && self.genuine().is_some_and(|(_, mark)| !mark.is_vouched);
         let family = *self.family.get_or_insert(family_of(identity));
         if !is_routine {
             self.notes(family).for_each(|note| _ = note.write(identity));
         }
-        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family };
+        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family, promise, previous };
         let path = self.path.join(mark.name());
         fs::rename(&old, &path)?;
         sync(&self.path)?;
@@ -511,12 +633,11 @@ impl VoteRecordFolder {
             self.entries.iter().try_for_each(|entry| remove(&entry.path))?;
             sync(&self.path)?;
         }
-        if is_vouched {
-            self.bound_token.remove();
-            self.vouch_token.give(&path);
+        if self.bound().is_some() {
+            self.bound_token.erase()?;
         }
         self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true, bound: None }];
-        Ok(())
+        Ok(mark)
     }
 
     fn draft(&self) -> io::Result<(PathBuf, (u64, u64))> {
@@ -539,28 +660,6 @@ impl VoteRecordFolder {
     }
 }
 
-impl Mark {
-    fn name(self) -> String {
-        let Self { vote: Step { epoch, view, is_second }, is_vouched, last_move, identity: (inode, birth), family } =
-            self;
-        let epoch = if epoch == 0 { String::new() } else { format!("{EPOCH}{epoch}-") };
-        format!("{epoch}{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
-    }
-
-    fn parse(name: &str) -> Option<Self> {
-        let (epoch, name) = match name.strip_prefix(EPOCH).and_then(|rest| rest.split_once('-')) {
-            Some((epoch, rest)) => (epoch.parse().ok()?, rest),
-            None => (0, name),
-        };
-        // An older mark names no family, and is the first of its own.
-        let older =
-            || numbers(name).map(|[a, b, c, d, inode, birth]| [a, b, c, d, inode, birth, family_of((inode, birth))]);
-        let [view, second, vouched, last_move, inode, birth, family] = numbers(name).or_else(older)?;
-        let vote = Step { epoch, view, is_second: second > 0 };
-        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
-    }
-}
-
 /// An operator may be root, and the server must be able to empty the folder.
 fn create_for_the_server(folder: &Path) -> io::Result<()> {
     fs::create_dir(folder)?;
@@ -577,11 +676,6 @@ fn server_of(dir: &Path) -> String {
     key.unwrap_or_default() + &network.unwrap_or_default()
 }
 
-/// Birth times are as coarse as the kernel's tick, so the inode number tells apart the marks of one tick.
-fn family_of((inode, birth): (u64, u64)) -> u64 {
-    birth ^ inode.rotate_left(32)
-}
-
 fn read_bound(path: &Path) -> Option<Bound> {
     let name = path.file_name()?.to_str()?;
     let (liars_max, rest) = match name.strip_prefix(LIARS).and_then(|rest| rest.split_once('-')) {
@@ -590,10 +684,6 @@ fn read_bound(path: &Path) -> Option<Bound> {
     };
     let [last_move, inode, birth] = numbers(rest)?;
     (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max, last_move })
-}
-
-fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
-    name.split('-').map(|number| number.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
 /// The inode number is a file's, since overlay file systems do not keep those of folders. The birth time is a folder's,

@@ -38,6 +38,7 @@ pub struct Cluster {
     /// Where each process is reached today.
     addresses: Vec<ServerAddress>,
     processes: Vec<Option<Child>>,
+    is_temporary: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -90,11 +91,25 @@ impl Cluster {
         }
 
         let processes = addresses.iter().map(|_| None).collect();
-        let mut cluster = Self { binary: binary.into(), dir: dir.into(), network, newcomers, addresses, processes };
+        let mut cluster = Self {
+            binary: binary.into(),
+            dir: dir.into(),
+            network,
+            newcomers,
+            addresses,
+            processes,
+            is_temporary: false,
+        };
         for server in 0..cluster.processes.len() {
             cluster.restart(server)?;
         }
         Ok(cluster)
+    }
+
+    /// Says that the network never runs again, so that dropping it leaves nothing in the machine's memory.
+    pub fn temporary(mut self) -> Self {
+        self.is_temporary = true;
+        self
     }
 
     /// Returns once every running server says that it has caught up, which needs a quorum to be running.
@@ -109,14 +124,11 @@ impl Cluster {
                 if status.as_ref().is_some_and(|status| status.ready) {
                     break;
                 }
-                if let Some(restore) = status.as_ref().and_then(|status| status.restore)
+                let folder = self.folder(server).display().to_string();
+                if let Some(advice) = status.and_then(|status| status.advice_for(&folder))
                     && unadvised_since.take_if(|since| since.elapsed() > ADVICE_WAIT).is_some()
                 {
-                    let is_stuck = status.as_ref().is_some_and(|status| status.restore_stuck);
-                    eprintln!(
-                        "server {server}: {}",
-                        restore.advice(&self.folder(server).display().to_string(), is_stuck)
-                    );
+                    eprintln!("server {server}: {advice}");
                 }
                 thread::sleep(POLL);
                 if interrupt.happened() {
@@ -218,6 +230,9 @@ impl Drop for Cluster {
             thread::sleep(POLL);
         }
         (0..self.processes.len()).for_each(|server| self.kill(server));
+        if self.is_temporary {
+            troth_server::erase_from_memory(self.network.id);
+        }
     }
 }
 

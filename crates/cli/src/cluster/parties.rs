@@ -6,7 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use std::{
     fs::File,
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use troth_database::StateBuilder;
 use troth_model::{Catalogue, Network, PublicKey, Rules};
@@ -82,6 +84,7 @@ pub fn join(Join { dir, key, running, address, agreed }: Join, interrupt: &Inter
         joined.display()
     );
     let number = parties.join(&dir, &network, files::key(&key)?, first_rows)?;
+    let may_start = use_up_key_file(&key, &network).unwrap_or(false) && troth_server::allow_first_start(&dir)?;
     if let Err(error) = File::create(&joined) {
         show::note(&format!("Warning: cannot write {}: {error}. Never use this key again.", joined.display()));
     }
@@ -89,8 +92,36 @@ pub fn join(Join { dir, key, running, address, agreed }: Join, interrupt: &Inter
     if parties.agreement().servers[number].has_tls {
         show::note(&format!("Put its certificate.pem and key.pem into {}.", dir.join("tls").display()));
     }
-    show::note(&format!("Then run `troth serve {}`.", dir.display()));
+    let dir = dir.display();
+    show::note(&if may_start {
+        format!(
+            "Then run `troth serve {dir}`. On another machine, or after a reboot, first run `troth disk vouch {dir}`."
+        )
+    } else {
+        format!(
+            "Then run `troth serve {dir}`. This key file does not show that its key is unused, so the server waits for peers \
+             that vote. If the network has NEVER run, first run `troth disk vouch {dir}`."
+        )
+    });
     Ok(())
+}
+
+/// Returns whether the key file shows that no server has run from it, and makes sure that it never shows that again.
+///
+/// A key is made before the founding that lists it. So a file that is newer is a copy, as from a vault onto a new machine, or
+/// has been used here. Its key may have voted, and if all validators are set up so, they would begin a second chain.
+fn use_up_key_file(path: &Path, network: &Network) -> io::Result<bool> {
+    let (file, founded) = (File::open(path)?, UNIX_EPOCH + Duration::from_millis(network.founding.time.0 + 1));
+    let before = file.metadata()?;
+    // A copy can keep the modification time, but neither of these.
+    let changed = UNIX_EPOCH + Duration::new(before.ctime().max(0) as u64, before.ctime_nsec() as u32);
+    let is_unused = before.created().unwrap_or(changed).max(before.modified()?) < founded;
+    if is_unused {
+        // Some file systems keep only whole seconds.
+        file.set_modified(SystemTime::now().max(founded + Duration::from_secs(2)))?;
+        file.sync_all()?;
+    }
+    Ok(is_unused)
 }
 
 fn join_running(dir: &Path, key_file: &Path, address: &str, network: &Path) -> Result<()> {

@@ -128,6 +128,12 @@ pub struct ServerStatus {
     /// Whether neither it nor the chain has advanced for some time of that wait.
     #[serde(default)]
     pub restore_stuck: bool,
+    /// Whether it cannot rule out that its disk has gone back, as after a reboot.
+    #[serde(default)]
+    pub suspect: bool,
+    /// Set while it cannot vote for want of peers. It lists the validators that it has not heard.
+    #[serde(default)]
+    pub awaited: Option<Vec<u16>>,
     /// Whole days until its TLS certificate expires, or -1 once it has.
     #[serde(default)]
     pub certificate_days_left: Option<i64>,
@@ -170,7 +176,7 @@ impl Restore {
             Self::Suspected => format!(
                 "it may have been restored from a copy, so it waits for the chain to move on without it. If its folder \
                  was only moved, or it has never voted, you can stop it, run `troth disk vouch {folder}`, and start it again. \
-                 If the chain stands still, see its log and docs/halts.md"
+                 If that is untrue, the chain can fork. If the chain stands still, see its log and docs/halts.md"
             ),
             Self::Certain => format!(
                 "its data lacks votes that it has cast, so it waits for the chain to move on without it. If the chain \
@@ -182,6 +188,33 @@ impl Restore {
 }
 
 impl ServerStatus {
+    /// Returns what to tell the operator of the validator in `folder`, if that does not vote because it may have lost votes.
+    pub fn advice(restore: Option<Restore>, is_stuck: bool, awaited: Option<&[u16]>, folder: &str) -> Option<String> {
+        let absent = awaited.filter(|absent| !absent.is_empty()).map(|absent| {
+            let numbers = Vec::from_iter(absent.iter().map(u16::to_string)).join(", ");
+            format!("it waits for validator{} {numbers}", if absent.len() > 1 { "s" } else { "" })
+        });
+        let vouching = format!(
+            "stop this one, run `troth disk vouch {folder}`, and start it again. Vouch only for a disk that was not rolled \
+             back, or the chain can fork. See docs/halts.md"
+        );
+        match (restore.map(|restore| restore.advice(folder, is_stuck)), absent) {
+            (Some(advice), Some(absent)) => Some(format!("{absent}; {advice}")),
+            (Some(advice), None) => Some(advice),
+            (None, Some(absent)) => Some(format!(
+                "{absent}, since it cannot tell a reboot from a rollback of its disk. If you cannot start the absent, {vouching}"
+            )),
+            (None, None) => awaited.map(|_| {
+                format!("it cannot tell a reboot from a rollback of its disk, and too few peers' disks are intact. You can {vouching}")
+            }),
+        }
+    }
+
+    /// The same for this status.
+    pub fn advice_for(&self, folder: &str) -> Option<String> {
+        Self::advice(self.restore, self.restore_stuck, self.awaited.as_deref(), folder)
+    }
+
     /// Returns what to tell an operator about a certificate with so many days left, if that is under two weeks.
     pub fn certificate_warning(days_left: i64) -> Option<String> {
         match days_left {

@@ -84,7 +84,7 @@ impl Site {
             }
         }
 
-        let mut cluster = Cluster::start(binary, dir)?;
+        let mut cluster = Cluster::start(binary, dir)?.temporary();
         cluster.wait_until_ready(interrupt)?;
         let (servers, runtime) = (Servers::new(&network)?, runtime.clone());
         Ok(Self { cluster, doors, links, liars: Vec::new(), servers, runtime, _ports: ports })

@@ -42,7 +42,7 @@ impl Troth {
         let plan = Plan { catalogue, members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
         troth_server::found(dir.path(), plan, |genesis| fill(genesis, work, interrupt))?;
         set_cache(&dir.path().join("server-0/settings.toml"))?;
-        let mut cluster = cores.on_servers(|| Cluster::start(binary, dir.path()))??;
+        let mut cluster = cores.on_servers(|| Cluster::start(binary, dir.path()))??.temporary();
         cluster.wait_until_ready(interrupt)?;
         Ok(Self { cluster, _dir: dir })
     }

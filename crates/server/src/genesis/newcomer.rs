@@ -34,5 +34,5 @@ pub fn join_running(
     let draft = Draft::beside(dir)?;
     Folder { settings, key, network: network.clone() }.write(&draft.network())?;
     draft.publish()?;
-    vote_record::begin(dir)
+    vote_record::begin_as_candidate(dir)
 }

@@ -3,6 +3,7 @@
 use axum::{extract::State, http::StatusCode};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
+use troth_client::ServerStatus;
 use troth_node::Service;
 
 use super::{Api, STALL_MAX, Status, openapi::Busy};
@@ -31,12 +32,24 @@ pub async fn livez() -> Verdict {
     )
 )]
 pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Verdict {
-    verdict(readiness(&api.service))
+    explain_readiness(&api.service)
 }
 
 /// The same for the port for monitoring, which is also open while the port for clients is not.
 pub async fn process_readyz() -> Verdict {
-    verdict(SERVING.lock().upgrade().map_or(Err("it is opening or fetching its state"), |api| readiness(&api.service)))
+    let not_serving = || verdict(Err("it is opening or fetching its state"));
+    SERVING.lock().upgrade().map_or_else(not_serving, |api| explain_readiness(&api.service))
+}
+
+/// A wait for absent validators is the cause of whatever else is wrong.
+fn explain_readiness(service: &Service) -> Verdict {
+    let wait = service.status.wait().and_then(|_| advice(service));
+    verdict(readiness(service).map_err(|reason| wait.as_deref().unwrap_or(reason)))
+}
+
+pub(super) fn advice(Service { status, .. }: &Service) -> Option<String> {
+    let awaited = status.wait().map(|wait| wait.absent);
+    ServerStatus::advice(status.restore(), status.is_stuck(), awaited.as_deref(), "FOLDER")
 }
 
 fn verdict(check: Result<(), &str>) -> Verdict {

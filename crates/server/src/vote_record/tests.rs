@@ -1,23 +1,58 @@
 use std::{process::Command, thread, time::Duration};
-use tempfile::TempDir;
 
 use super::*;
+
+mod memory;
+
+/// The folder that holds `net/server`. Dropping it also erases that server's tokens.
+struct Root(tempfile::TempDir);
+
+impl Root {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn read(&self) -> VoteRecordFolder {
+        VoteRecordFolder::read(&self.path().join("net/server")).unwrap()
+    }
+
+    fn reboot(&self) {
+        self.read().erase_tokens().unwrap();
+    }
+}
+
+impl Drop for Root {
+    fn drop(&mut self) {
+        if self.path().join("net/server").exists() {
+            self.reboot();
+        }
+    }
+}
 
 fn vote(view: u64) -> Step {
     Step { epoch: 0, view, is_second: true }
 }
 
 /// Runs a script beside `net/server`. File times are as coarse as the kernel's tick, so it first lets one pass.
-fn shell(root: &TempDir, script: &str) {
+fn shell(root: &Root, script: &str) {
     thread::sleep(Duration::from_millis(20));
-    assert!(Command::new("sh").args(["-ec", script]).current_dir(root).status().unwrap().success(), "{script}");
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(root.path()).status().unwrap().success(), "{script}");
 }
 
-fn founded() -> TempDir {
-    let root = TempDir::new().unwrap();
+fn founded() -> Root {
+    let root = Root::new();
     shell(&root, "mkdir -p net/server/data");
-    begin(&root.path().join("net/server")).unwrap();
+    allow_first_start(&root.path().join("net/server")).unwrap();
     root
+}
+
+fn vouch_for_view(voted: &mut VoteRecordFolder, view: u64) {
+    voted.write(vote(view), Step::default(), false).unwrap();
+    voted.vouch(false).unwrap();
 }
 
 fn allows_second_history(dir: &Path) -> bool {
@@ -25,7 +60,7 @@ fn allows_second_history(dir: &Path) -> bool {
 }
 
 /// What a start finds. It then casts a vote in each of `views`.
-fn start(root: &TempDir, views: &[u64]) -> VoteRecord {
+fn start(root: &Root, views: &[u64]) -> VoteRecord {
     let dir = root.path().join("net/server");
     let _claim = Claim::take(&dir).unwrap();
     let (mut voted, found) = VoteRecordFolder::open(&dir, false).unwrap();
@@ -82,7 +117,7 @@ fn nor_does_one_that_is_put_back_and_then_changed() {
 /// That is on the same machine. From another, it is the peers that tell: see `simulation/restores`.
 #[test]
 fn nor_does_one_that_was_left_behind_while_a_copy_ran_elsewhere() {
-    let (root, elsewhere) = (founded(), TempDir::new().unwrap());
+    let (root, elsewhere) = (founded(), Root::new());
     start(&root, &[1, 2]);
     shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
     start(&elsewhere, &[3]);
@@ -91,7 +126,7 @@ fn nor_does_one_that_was_left_behind_while_a_copy_ran_elsewhere() {
 
 #[test]
 fn nor_does_that_copy_once_the_old_folder_has_voted_again() {
-    let (root, elsewhere) = (founded(), TempDir::new().unwrap());
+    let (root, elsewhere) = (founded(), Root::new());
     start(&root, &[1, 2]);
     shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
     start(&elsewhere, &[3]);
@@ -106,7 +141,7 @@ fn a_word_overrules_a_note_for_good() {
     start(&root, &[1, 2]);
     let mut voted = VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     voted.note.take().unwrap().write((0, 0));
-    voted.write(vote(2), true).unwrap();
+    voted.vouch(false).unwrap();
     assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
 }
 
@@ -125,7 +160,7 @@ const ENTRY_POINTS: [&str; 4] =
     ["chmod 700 net/server", "chmod -R go-rwx net", "chown -R $(id -u) net", "find net -exec touch -d 2001-01-01 {} +"];
 
 /// As in a container whose home does not last.
-fn lose_notes(root: &TempDir) {
+fn lose_notes(root: &Root) {
     let voted = VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     voted.notes(voted.family.unwrap()).for_each(|note| note.remove());
 }
@@ -139,7 +174,7 @@ fn no_change_of_mode_owner_or_times_before_each_start_casts_doubt_or_ends_an_ope
             shell(&root, script);
             start(&root, views)
         };
-        assert_eq!(start_after_script(&[1, 2]), VoteRecord::Missing, "{script}");
+        assert_eq!(start_after_script(&[1, 2]), VoteRecord::Last(Step::default()), "{script}");
         assert_eq!(start_after_script(&[]), VoteRecord::Last(vote(2)), "{script}");
         assert_eq!(start_after_script(&[3]), VoteRecord::Last(vote(2)), "{script}");
 
@@ -176,7 +211,8 @@ fn a_folder_that_is_put_back_where_no_note_lasts_is_in_doubt_and_loses_its_bound
 fn a_folders_own_note_excuses_no_rename_that_its_parent_bears_out() {
     for folder in ["net", "net/server", "net/server/voted"] {
         let root = founded();
-        shell(&root, "chmod 700 net/server");
+        // A server that begins without a record leaves a note.
+        root.reboot();
         start(&root, &[1, 2]);
         shell(&root, &format!("mv {folder} old; mv old {folder}"));
         assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "{folder}");
@@ -186,7 +222,8 @@ fn a_folders_own_note_excuses_no_rename_that_its_parent_bears_out() {
 #[test]
 fn a_note_is_no_witness_for_a_folder_that_holds_it() {
     let root = founded();
-    shell(&root, "chmod 700 net/server");
+    // A server that begins without a record leaves a note.
+    root.reboot();
     start(&root, &[1]);
     let note = VoteRecordFolder::read(&root.path().join("net/server")).unwrap().note.unwrap();
     assert!(note.is_outside(root.path()));
@@ -208,10 +245,13 @@ fn a_known_takeover_outlasts_votes_and_the_data_and_is_no_ground_for_doubt() {
 }
 
 #[test]
-fn a_folder_that_is_copied_or_renamed_before_its_first_start_has_no_record() {
-    for script in ["mv net/server old; cp -a old net/server", "mv net old; mv old net", "rm -r net/server/voted"] {
+fn a_folder_that_is_taken_to_another_machine_before_its_first_start_has_no_record() {
+    for script in
+        ["true", "mv net/server old; cp -a old net/server", "mv net old; mv old net", "rm -r net/server/voted"]
+    {
         let root = founded();
         shell(&root, script);
+        root.reboot();
         assert_eq!(start(&root, &[]), VoteRecord::Missing, "{script}");
         // A crash in the middle of making the first mark.
         shell(&root, "mkdir -p net/server/voted/draft; touch net/server/voted/draft/identity");
@@ -225,7 +265,7 @@ fn where_every_start_is_a_restore_a_word_holds_for_one_start() {
     let dir = root.path().join("net/server");
     let start = || VoteRecordFolder::open(&dir, true).unwrap().1;
     assert_eq!(start(), VoteRecord::Doubtful);
-    VoteRecordFolder::read(&dir).unwrap().write(vote(5), true).unwrap();
+    vouch_for_view(&mut VoteRecordFolder::read(&dir).unwrap(), 5);
     assert_eq!([start(), start()], [VoteRecord::Last(vote(5)), VoteRecord::Doubtful]);
 }
 
@@ -234,7 +274,7 @@ fn a_bound_on_liars_lasts_until_the_next_vote_and_no_copy_keeps_it() {
     let root = founded();
     let read = || VoteRecordFolder::read(&root.path().join("net/server")).unwrap();
     start(&root, &[1, 2]);
-    read().write(vote(2), true).unwrap();
+    read().vouch(false).unwrap();
     [0, 1].into_iter().for_each(|liars| read().bound_liars(liars).unwrap());
     assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
     assert_eq!(read().liars_max(), Some(1));
@@ -322,9 +362,9 @@ fn where_every_start_is_a_restore_a_bound_holds_for_one_start() {
 }
 
 #[test]
-fn a_second_raises_the_record_and_ends_neither_a_doubt_nor_a_bound() {
+fn a_promise_is_recorded_beside_the_vote_and_ends_neither_a_doubt_nor_a_bound() {
     let stories = [
-        ("true", VoteRecord::Last(vote(7))),
+        ("true", VoteRecord::Last(vote(2))),
         ("touch net/server/voted/restored", VoteRecord::Doubtful),
         ("mv net/server old; cp -a old net/server", VoteRecord::Doubtful),
         ("rm -r net/server/voted", VoteRecord::Doubtful),
@@ -338,12 +378,12 @@ fn a_second_raises_the_record_and_ends_neither_a_doubt_nor_a_bound() {
         start(&root, &[]);
         read().bound_liars(0).unwrap();
         let mut voted = VoteRecordFolder::open(&dir, false).unwrap().0;
-        [6, 7, 6].into_iter().for_each(|view| voted.record_second(vote(view)).unwrap());
+        [6, 7, 6].into_iter().for_each(|view| voted.record_promise(vote(view)).unwrap());
         assert_eq!((start(&root, &[]), read().liars_max()), (record, Some(0)), "{loss}");
-        assert_eq!(read().genuine().map(|(_, mark)| mark.vote), Some(vote(7)), "{loss}");
+        assert_eq!(read().genuine().map(|(_, mark)| mark.promise), Some(vote(7)), "{loss}");
 
         voted.record(vote(9)).unwrap();
-        voted.record_second(vote(8)).unwrap();
+        voted.record_promise(vote(8)).unwrap();
         assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Last(vote(9)), None), "{loss}");
     }
 }
@@ -354,14 +394,16 @@ fn no_rollback_brings_back_a_word_that_a_start_has_used() {
     let root = founded();
     let dir = root.path().join("net/server");
     let mark = || VoteRecordFolder::read(&dir).unwrap().genuine().unwrap().0.to_owned();
-    VoteRecordFolder::read(&dir).unwrap().write(vote(5), true).unwrap();
+    vouch_for_view(&mut VoteRecordFolder::read(&dir).unwrap(), 5);
     let snapshot = mark();
     let (mut voted, found) = VoteRecordFolder::open(&dir, true).unwrap();
     assert_eq!(found, VoteRecord::Last(vote(5)));
     voted.record(vote(9)).unwrap();
     // Nor does a later word count for the older disk.
     for is_vouched_again in [false, true] {
-        VoteRecordFolder::read(&dir).unwrap().write(vote(9), is_vouched_again).unwrap();
+        if is_vouched_again {
+            vouch_for_view(&mut root.read(), 9);
+        }
         fs::rename(mark(), &snapshot).unwrap();
         assert_eq!(VoteRecordFolder::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
     }
@@ -384,20 +426,20 @@ fn give_key(dir: &Path) {
     fs::write(dir.join("key"), String::from_iter(seed.map(|byte| format!("{byte:02x}")))).unwrap();
 }
 
-fn founded_with_key() -> TempDir {
-    let root = TempDir::new().unwrap();
+fn founded_with_key() -> Root {
+    let root = Root::new();
     let dir = root.path().join("net/server");
     fs::create_dir_all(&dir).unwrap();
     give_key(&dir);
-    begin(&dir).unwrap();
+    allow_first_start(&dir).unwrap();
     root
 }
 
 #[test]
 fn an_unused_word_does_not_overrule_the_note_of_a_copy_that_has_run_since() {
-    let (root, elsewhere) = (founded_with_key(), TempDir::new().unwrap());
+    let (root, elsewhere) = (founded_with_key(), Root::new());
     start(&root, &[1, 2]);
-    VoteRecordFolder::read(&root.path().join("net/server")).unwrap().write(vote(2), true).unwrap();
+    VoteRecordFolder::read(&root.path().join("net/server")).unwrap().vouch(false).unwrap();
     shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
     start(&elsewhere, &[3]);
     assert_eq!(start(&root, &[]), VoteRecord::Doubtful);
@@ -407,6 +449,7 @@ fn an_unused_word_does_not_overrule_the_note_of_a_copy_that_has_run_since() {
 fn the_record_of_one_key_says_nothing_of_another() {
     let root = founded_with_key();
     start(&root, &[1, 2]);
+    root.reboot();
     give_key(&root.path().join("net/server"));
     assert_eq!([start(&root, &[1]), start(&root, &[])], [VoteRecord::Doubtful, VoteRecord::Last(vote(1))]);
 }
@@ -415,7 +458,7 @@ fn the_record_of_one_key_says_nothing_of_another() {
 #[test]
 fn what_root_says_of_a_server_is_left_to_the_servers_user() {
     if rustix::process::geteuid().is_root() {
-        let root = TempDir::new().unwrap();
+        let root = Root::new();
         shell(&root, "mkdir server; chown 65534 server");
         let dir = root.path().join("server");
         VoteRecordFolder::read(&dir).unwrap().bound_liars(0).unwrap();
@@ -430,11 +473,11 @@ fn nothing_in_shared_memory_can_block_a_vouching() {
     let root = founded();
     let dir = root.path().join("net/server");
     let mut voted = VoteRecordFolder::read(&dir).unwrap();
-    let token = voted.vouch_token.path.clone();
-    fs::create_dir(&token).unwrap();
-    voted.write(vote(5), true).unwrap();
+    let token = voted.copy.token.prefix.clone();
+    fs::create_dir_all(Path::new(&token).join("so that it cannot be removed")).unwrap();
+    vouch_for_view(&mut voted, 5);
     let found = VoteRecordFolder::open(&dir, true).unwrap().1;
-    fs::remove_dir(token).unwrap();
+    fs::remove_dir_all(token).unwrap();
     assert_eq!(found, VoteRecord::Last(vote(5)), "a stranger has blocked the vouching");
 }
 
@@ -444,12 +487,12 @@ fn no_link_brings_back_a_token_that_a_start_has_used() {
     let root = founded();
     let dir = root.path().join("net/server");
     let mut voted = VoteRecordFolder::read(&dir).unwrap();
-    voted.write(vote(5), true).unwrap();
+    vouch_for_view(&mut voted, 5);
     let snapshot = voted.genuine().unwrap().0.to_owned();
-    let prefix = voted.vouch_token.path.display().to_string();
-    let mut listed = fs::read_dir(SHARED_MEMORY).unwrap().map(|entry| entry.unwrap().path());
+    let prefix = voted.copy.token.prefix.clone();
+    let mut listed = fs::read_dir(shared_memory()).unwrap().map(|entry| entry.unwrap().path());
     let token = listed.find(|path| path.display().to_string().starts_with(&prefix)).unwrap();
-    let kept = TempDir::new_in(SHARED_MEMORY).unwrap();
+    let kept = tempfile::tempdir_in(shared_memory()).unwrap();
     drop(fs::hard_link(&token, kept.path().join("link")));
 
     let (mut voted, _) = VoteRecordFolder::open(&dir, true).unwrap();
@@ -466,7 +509,7 @@ fn a_word_becomes_a_takeover_before_it_is_used_up() {
     start(&root, &[1, 2]);
     // A second word must not raise it, or the folder would take its copy's next takeover for its own.
     for takeover in [2, 2] {
-        VoteRecordFolder::read(&dir).unwrap().write(vote(2), true).unwrap();
+        VoteRecordFolder::read(&dir).unwrap().vouch(false).unwrap();
         assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
         assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), Some(takeover));
     }
@@ -474,8 +517,8 @@ fn a_word_becomes_a_takeover_before_it_is_used_up() {
 
 #[test]
 fn of_the_copies_on_one_machine_only_the_last_to_start_may_sign() {
-    let (root, elsewhere) = (founded_with_key(), TempDir::new().unwrap());
-    let run = |root: &TempDir| {
+    let (root, elsewhere) = (founded_with_key(), Root::new());
+    let run = |root: &Root| {
         let mut voted = VoteRecordFolder::open(&root.path().join("net/server"), false).unwrap().0;
         voted.note_start().unwrap();
         voted
@@ -511,6 +554,7 @@ fn a_takeover_is_not_known_in_another_network_or_history() {
     let root = founded_with_key();
     let dir = root.path().join("net/server");
     VoteRecordFolder::read(&dir).unwrap().record_takeover(900).unwrap();
+    root.reboot();
     give_key(&dir);
     let mut voted = VoteRecordFolder::read(&dir).unwrap();
     assert_eq!(voted.takeover(), None);

@@ -27,6 +27,7 @@ struct Fixture {
     network: Network,
     peer_port: Option<TcpListener>,
     http_port: Option<TcpListener>,
+    _memory: InMemory,
     _claims: [UdpSocket; 2],
 }
 
@@ -45,12 +46,28 @@ fn free_port() -> (TcpListener, UdpSocket) {
     (0..1000).find_map(bind).expect("a free port")
 }
 
+/// Erases a network from the machine's memory when it is dropped.
+struct InMemory(troth_model::Hash);
+
+impl Drop for InMemory {
+    fn drop(&mut self) {
+        troth_server::erase_from_memory(self.0);
+    }
+}
+
 impl Fixture {
     fn new() -> Self {
         let (dir, (peer, peer_claim), (http, http_claim)) = (tempfile::tempdir().unwrap(), free_port(), free_port());
         let addresses = [&peer, &http].map(|port| port.local_addr().unwrap().to_string());
         let network = found(dir.path(), plan(&[(&addresses[0], &addresses[1])]), |_| Ok::<_, Error>(())).unwrap();
-        Self { dir, network, peer_port: Some(peer), http_port: Some(http), _claims: [peer_claim, http_claim] }
+        Self {
+            _memory: InMemory(network.id),
+            dir,
+            network,
+            peer_port: Some(peer),
+            http_port: Some(http),
+            _claims: [peer_claim, http_claim],
+        }
     }
 
     fn server(&self) -> PathBuf {
@@ -247,7 +264,9 @@ fn a_founding_that_fails_leaves_nothing_and_one_that_worked_is_never_overwritten
     assert!(matches!(found(&[], Ok(())), Err(Error::Node(NodeError::BadCommittee))));
     assert_eq!(entries(parent.path()), 0);
 
-    assert_eq!(found(&sound, Ok(())).unwrap().servers[1].url, "http://b:2");
+    let network = found(&sound, Ok(())).unwrap();
+    troth_server::erase_from_memory(network.id);
+    assert_eq!(network.servers[1].url, "http://b:2");
     assert!(matches!(found(&sound, Ok(())), Err(Error::NotEmpty(_))));
     assert_eq!((entries(parent.path()), entries(&dir)), (1, 4));
 }

@@ -339,8 +339,9 @@ fn servers_build_their_own_genesis_and_a_liar_speaks_tls() {
     std::fs::remove_dir_all(format!("{dir}/server-0/data")).unwrap();
     assert!(!genesis(2), "these are other rows");
     assert!(genesis(1));
-    let mut cluster =
-        troth_cli::cluster::local::Cluster::start(env!("CARGO_BIN_EXE_troth").as_ref(), dir.as_ref()).unwrap();
+    let mut cluster = troth_cli::cluster::local::Cluster::start(env!("CARGO_BIN_EXE_troth").as_ref(), dir.as_ref())
+        .unwrap()
+        .temporary();
     cluster.wait_until_ready(&Interrupt::default()).unwrap();
 
     let tls = format!("--tls-certificate {dir}/server-0/tls/certificate.pem --tls-key {dir}/server-0/tls/key.pem");

@@ -245,7 +245,7 @@ fn assert_home_refuses(archive: &str) {
 
 /// Also returns what the released binary said about the files.
 pub fn unpack(archive: &str) -> (Site, Value) {
-    let site = Site::new();
+    let site = Site::with_own_memory();
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(archive);
     let tar = Command::new("tar").args(["--no-same-owner", "-xJf"]).arg(archive).current_dir(site.path("")).status();
     assert!(tar.unwrap().success(), "unpacking needs tar and xz");

@@ -26,6 +26,8 @@ const BENCHMARK_SCHEMA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examp
 pub struct Site {
     pub ports: Ports,
     dir: TempDir,
+    /// What its servers use in place of the machine's shared memory.
+    own_memory: Option<TempDir>,
     processes: Vec<Child>,
 }
 
@@ -37,7 +39,39 @@ pub struct Output {
 
 impl Site {
     pub fn new() -> Self {
-        Self { ports: Ports::reserve().unwrap(), dir: TempDir::new().unwrap(), processes: Vec::new() }
+        Self { ports: Ports::reserve().unwrap(), dir: TempDir::new().unwrap(), own_memory: None, processes: Vec::new() }
+    }
+
+    /// For a network whose id and keys other tests use too.
+    pub fn with_own_memory() -> Self {
+        let mut site = Self::new();
+        site.own_memory = Some(TempDir::new_in(troth_server::shared_memory()).unwrap());
+        site
+    }
+
+    /// What the machine's memory holds of a stopped server.
+    pub fn memory_of(&self, server: usize) -> Vec<PathBuf> {
+        let key = SecretKey::from_hex(&self.read(&format!("net/server-{server}/key"))).unwrap().public().to_string();
+        let prefix = format!("troth-{:.16}-{key:.16}-", self.network().id.to_string());
+        let listed = fs::read_dir(self.memory()).unwrap().flatten();
+        listed
+            .filter(|found| found.file_name().to_string_lossy().starts_with(&prefix))
+            .map(|found| found.path())
+            .collect()
+    }
+
+    /// Kills the servers, and their machines lose their memory.
+    pub fn power_off(&self, servers: impl IntoIterator<Item = usize> + Clone) {
+        self.kill(servers.clone());
+        self.lose_memory(servers);
+    }
+
+    pub fn lose_memory(&self, servers: impl IntoIterator<Item = usize>) {
+        servers.into_iter().flat_map(|server| self.memory_of(server)).for_each(|token| fs::remove_dir(token).unwrap());
+    }
+
+    fn memory(&self) -> PathBuf {
+        self.own_memory.as_ref().map_or_else(troth_server::shared_memory, |own| own.path().into())
     }
 
     /// Openhand's tables, where charity 1 has fund 7 and charity 2 has fund 8.
@@ -73,7 +107,7 @@ impl Site {
 
     pub fn troth_as_typed(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_troth"));
-        command.args(args).current_dir(&self.dir).env_clear();
+        command.args(args).current_dir(&self.dir).env_clear().env("TROTH_MEMORY_DIR", self.memory());
         if let ["serve" | "disk", ..] | ["cluster", "up", ..] = args {
             command.env("XDG_STATE_HOME", self.path("operator"));
         }
@@ -206,6 +240,12 @@ impl Drop for Site {
         // A test that fails may leave a process paused, and the wait for it would never end.
         self.processes.iter().for_each(|process| signal(process.id(), Signal::CONT));
         self.processes.iter_mut().for_each(|process| drop(process.wait()));
+        for folder in fs::read_dir(&self.dir).into_iter().flatten().flatten() {
+            let file = fs::read(folder.path().join("network.json")).unwrap_or_default();
+            if let (Ok(network), None) = (serde_json::from_slice::<Network>(&file), &self.own_memory) {
+                troth_server::erase_from_memory(network.id);
+            }
+        }
     }
 }
 

@@ -28,6 +28,7 @@ mod faults;
 #[cfg(target_os = "linux")]
 mod faulty_machine;
 mod finding_peers;
+mod first_starts;
 mod following;
 mod forks;
 #[cfg(target_os = "linux")]
@@ -76,11 +77,13 @@ mod passing_faults;
 mod proposals;
 mod proxy;
 mod quotas;
+mod reboots;
 mod recipes;
 mod rejoining;
 mod relay;
 mod restores;
 mod retired_keys;
+mod rollbacks;
 mod salvage;
 mod sandbox;
 mod saved_answers;

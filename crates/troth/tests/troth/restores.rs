@@ -18,7 +18,7 @@ pub fn until_ready(site: &Site, server: u16) {
     until("the server is ready", || status(site, server)["ready"] == true);
 }
 
-fn until_advised(site: &Site, server: u16, restore: &str, command: &str) {
+pub fn until_advised(site: &Site, server: u16, restore: &str, command: &str) {
     let said = || site.read(&format!("said-{server}"));
     until("the server logs the command", || said().contains(&format!("`{command} net/server-{server}`")));
     let status = status(site, server);
