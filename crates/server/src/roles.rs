@@ -58,10 +58,8 @@ impl Operator<'_> {
             };
             loop {
                 tokio::task::block_in_place(|| {
-                    match candidate.as_ref().filter(|voted| is_suspect(voted, key.public(), &service)) {
-                        Some(voted) => voted.lock().candidacy().announce(&service, &key, &advertised, takeover),
-                        None => announcer::announce_if_due(&service, &key, &advertised, takeover),
-                    }
+                    candidate.iter().for_each(|voted| check_suspicion(voted, key.public(), &service));
+                    announcer::announce_if_due(&service, &key, &advertised, takeover);
                 });
                 // The runtime may have stopped meanwhile, and a timer would then panic.
                 tokio::task::yield_now().await;
@@ -81,18 +79,16 @@ pub fn is_admitted_by(epoch: u64, key: PublicKey, epochs: &Epochs) -> bool {
     epochs.proofs_after(0).iter().any(|proof| proof.next.number <= epoch && proof.next.committee.0.contains(&key))
 }
 
-/// Whether a candidate is still suspect, now that it has looked at its newest state.
-fn is_suspect(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) -> bool {
+/// Ends a candidate's suspicion if its newest state allows that.
+fn check_suspicion(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) {
     let mut voted = voted.lock();
     if let Ok(newest) = service.states.newest()
         && !is_admitted_by(newest.header.epoch, key, &service.states.epochs)
-        && let Err(cause) = voted.clear_if_announced(&newest.state)
+        && let Err(cause) = voted.clear_if_announced(key, &newest.state)
     {
-        tracing::error!("this server cannot keep a copy of its vote record: {cause}");
+        tracing::error!("this server stays suspect: {cause}");
     }
-    let is_suspect = voted.clearance().is_none();
-    service.status.note_suspect(is_suspect);
-    is_suspect
+    service.status.note_suspect(voted.clearance().is_none());
 }
 
 /// Returns the takeover that a candidate must announce, once it has caught up and could vote at once if it were admitted.

@@ -58,7 +58,7 @@ use moves::{Witness, change_time, is_moved, last_move, needs_note};
 use note::Note;
 use token::Token;
 pub use token::{erase_from_memory, shared_memory};
-use troth_node::{Clearance, Step, VoteRecord, announcer::Candidacy};
+use troth_node::{Clearance, Step, VoteRecord};
 
 const RESTORED: &str = "restored";
 const LIARS: &str = "liars-";
@@ -182,7 +182,8 @@ pub struct VoteRecordFolder {
     first_start_token: Token,
     bound_token: Token,
     takeover: Option<u64>,
-    candidacy: Candidacy,
+    /// The takeover that this process has drawn as a candidate, until the chain has it.
+    drawn_takeover: Option<u64>,
     /// This process began with an operator's word.
     was_vouched_for: bool,
     /// [`Self::take_vouching`] has been called.
@@ -562,7 +563,7 @@ impl VoteRecordFolder {
             family,
             server,
             takeover,
-            candidacy: Candidacy::new(rand::random()),
+            drawn_takeover: None,
             was_vouched_for: false,
             is_vouching_taken: false,
             has_voted: false,

@@ -4,12 +4,13 @@
 //! commits that takeover with the announcement that it is ready. Every folder that enters the epoch then finds one number in
 //! its row of `troth_servers`, and all but the folder that knows just that number begin in doubt. `docs/epochs.md` has the argument.
 //!
-//! A disk that has gone back to before the admission looks like a candidate's too. So a candidate is suspect until it has seen an
-//! announcement of this very process in a block from before its admission.
+//! A disk that has gone back to before the admission looks like a candidate's too. So a candidate is suspect until a state from
+//! before its admission holds a takeover that this very process has drawn.
 
 use std::io;
 use troth_database::State;
-use troth_node::{Clearance, Step, VoteRecord, announcer::Candidacy, consensus::takeover_of_candidate};
+use troth_model::PublicKey;
+use troth_node::{Clearance, Step, VoteRecord, consensus::takeover_of_candidate};
 
 use super::VoteRecordFolder;
 
@@ -18,29 +19,29 @@ impl VoteRecordFolder {
     /// Returns the takeover that it must announce.
     pub fn prepare_for_admission(&mut self, committed: Option<u64>) -> io::Result<Option<u64>> {
         let is_original = self.vote_record() == VoteRecord::Last(Step::default()) && !self.was_vouched_for;
-        if !is_original || self.takeover < committed {
-            // This comes first, so that no crash leaves a clean record without it.
-            self.record_takeover(takeover_of_candidate(self.takeover.max(committed), rand::random()))?;
+        let needs_proof = self.clearance.is_none() && self.drawn_takeover.is_none();
+        if !is_original || needs_proof || self.takeover < committed {
+            let drawn = takeover_of_candidate(self.takeover.max(committed), rand::random());
             self.set_clearance(None)?;
+            // This comes first, so that no crash leaves a clean record without it.
+            self.record_takeover(drawn)?;
             self.write(Step::default(), Step::default(), false)?;
+            // The highest number of all is not random.
+            self.drawn_takeover = Some(drawn).filter(|_| takeover_of_candidate(Some(drawn), 0) > drawn);
             // An operator's word would let it enter its epoch without comparing that takeover with its row.
             self.was_vouched_for = false;
         }
         Ok(self.takeover)
     }
 
-    /// The announcements that this process has made as a suspect.
-    pub fn candidacy(&mut self) -> &mut Candidacy {
-        &mut self.candidacy
-    }
-
-    /// Ends the suspicion if `state` holds one of those. It must be that of a final block from before the server's first epoch.
-    pub fn clear_if_announced(&mut self, state: &State) -> io::Result<()> {
-        if self.clearance.is_some() || !self.candidacy.is_cleared_by(state) {
-            return Ok(());
+    /// Ends the suspicion if `state` holds the takeover that this process has drawn. It must be the state of a final block from
+    /// before the first epoch of `key`.
+    pub fn clear_if_announced(&mut self, key: PublicKey, state: &State) -> io::Result<()> {
+        let Some(drawn) = self.drawn_takeover else { return Ok(()) };
+        if state.server(&key).map_err(io::Error::other)?.is_some_and(|row| row.announcement.takeover == Some(drawn)) {
+            self.set_clearance(Some(Clearance::default()))?;
+            self.drawn_takeover = None;
         }
-        // They must not end a later suspicion.
-        self.candidacy = Candidacy::new(rand::random());
-        self.set_clearance(Some(Clearance::default()))
+        Ok(())
     }
 }

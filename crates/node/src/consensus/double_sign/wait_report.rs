@@ -64,7 +64,8 @@ impl WaitReport {
             ),
             None => format!(
                 "the chain will not go on: with fewer than {}, a confirmed write may be gone from all of them. Vouch for \
-                 peers that have only rebooted, or put back the newest data of others",
+                 peers that have only rebooted, or put back the newest data of others. If the network has never run, run \
+                 `troth disk vouch` once on the folders of a quorum",
                 self.faults + 1
             ),
         };
