@@ -74,16 +74,10 @@ impl Operator<'_> {
     }
 }
 
-/// Whether `key` was added to the committee of `epoch`, or of an earlier one.
-pub fn is_admitted_by(epoch: u64, key: PublicKey, epochs: &Epochs) -> bool {
-    epochs.proofs_after(0).iter().any(|proof| proof.next.number <= epoch && proof.next.committee.0.contains(&key))
-}
-
 /// Ends a candidate's suspicion if its newest state allows that.
 fn check_suspicion(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) {
     let mut voted = voted.lock();
     if let Ok(newest) = service.states.newest()
-        && !is_admitted_by(newest.header.epoch, key, &service.states.epochs)
         && let Err(cause) = voted.clear_if_announced(key, &newest.state)
     {
         tracing::error!("this server stays suspect: {cause}");
@@ -96,7 +90,7 @@ async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, 
     let mut height = Height(0);
     loop {
         let newest = service.states.reached(height).await;
-        if is_admitted_by(u64::MAX, key, &service.states.epochs) {
+        if service.states.epochs.proofs_after(0).iter().any(|proof| proof.next.committee.0.contains(&key)) {
             return None;
         }
         let prepare = || {

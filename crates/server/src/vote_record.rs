@@ -182,8 +182,9 @@ pub struct VoteRecordFolder {
     first_start_token: Token,
     bound_token: Token,
     takeover: Option<u64>,
-    /// The takeover that this process has drawn as a candidate, until the chain has it.
+    /// The takeover that a candidate has drawn since its machine's last boot, until the chain has it.
     drawn_takeover: Option<u64>,
+    drawn_token: Token,
     /// This process began with an operator's word.
     was_vouched_for: bool,
     /// [`Self::take_vouching`] has been called.
@@ -230,6 +231,7 @@ impl VoteRecordFolder {
         let is_first_start = self.vote_record() == VoteRecord::Missing
             && self.entries.iter().any(|entry| self.first_start_token.names(&entry.path));
         self.first_start_token.erase()?;
+        self.recall_drawn_takeover(mark)?;
 
         let has_token = |entry: &Entry| entry.bound.is_none() || self.bound_token.names(&entry.path);
         let is_bound_stale = !self.entries.iter().all(has_token) || self.allows_second_history() && found.is_none();
@@ -309,7 +311,7 @@ impl VoteRecordFolder {
     }
 
     fn erase_tokens(&mut self) -> io::Result<()> {
-        [&mut self.copy.token, &mut self.first_start_token, &mut self.bound_token]
+        [&mut self.copy.token, &mut self.first_start_token, &mut self.bound_token, &mut self.drawn_token]
             .into_iter()
             .try_for_each(Token::erase)
     }
@@ -556,6 +558,7 @@ impl VoteRecordFolder {
             copy: MemoryCopy::of(&server, dir)?,
             clearance: None,
             first_start_token: Token::of("first-start", &server, dir)?,
+            drawn_token: Token::of("drawn", &server, dir)?,
             bound_token: Token::of("bound", &server, dir)?,
             note: Note::of(dir),
             path,
@@ -615,6 +618,7 @@ impl VoteRecordFolder {
 
     /// The grounds for a doubt go last, so that a crash before then leaves the doubt.
     fn write(&mut self, vote: Step, promise: Step, is_vouched: bool) -> io::Result<Mark> {
+        self.forget_drawn_takeover()?;
         let (old, identity) = match self.genuine() {
             Some((path, mark)) => (path.into(), mark.identity),
             None => self.draft()?,

@@ -4,15 +4,15 @@
 //! commits that takeover with the announcement that it is ready. Every folder that enters the epoch then finds one number in
 //! its row of `troth_servers`, and all but the folder that knows just that number begin in doubt. `docs/epochs.md` has the argument.
 //!
-//! A disk that has gone back to before the admission looks like a candidate's too. So a candidate is suspect until a state from
-//! before its admission holds a takeover that this very process has drawn.
+//! A disk that has gone back to before the admission looks like a candidate's too. So a candidate is suspect until it sees that a
+//! takeover which it has drawn was committed before its admission. Its machine's memory keeps that takeover through a crash.
 
 use std::io;
 use troth_database::State;
-use troth_model::PublicKey;
+use troth_model::{Announcement, PublicKey};
 use troth_node::{Clearance, Step, VoteRecord, consensus::takeover_of_candidate};
 
-use super::VoteRecordFolder;
+use super::{VoteRecordFolder, mark::Mark};
 
 impl VoteRecordFolder {
     /// Call it only if a recent header shows that this server has been in no committee. `committed` is the takeover in its row.
@@ -25,21 +25,41 @@ impl VoteRecordFolder {
             self.set_clearance(None)?;
             // This comes first, so that no crash leaves a clean record without it.
             self.record_takeover(drawn)?;
-            self.write(Step::default(), Step::default(), false)?;
+            let mark = self.write(Step::default(), Step::default(), false)?;
             // The highest number of all is not random.
-            self.drawn_takeover = Some(drawn).filter(|_| takeover_of_candidate(Some(drawn), 0) > drawn);
+            if takeover_of_candidate(Some(drawn), 0) > drawn {
+                self.drawn_takeover = Some(drawn);
+                // Without the token, the next start merely draws again.
+                drop(self.drawn_token.write(mark.fingerprint(), &drawn.to_string()));
+            }
             // An operator's word would let it enter its epoch without comparing that takeover with its row.
             self.was_vouched_for = false;
         }
         Ok(self.takeover)
     }
 
-    /// Ends the suspicion if `state` holds the takeover that this process has drawn. It must be the state of a final block from
-    /// before the first epoch of `key`.
+    /// Ends the suspicion if a final block's `state` shows that the drawn takeover was committed before `key` was admitted.
     pub fn clear_if_announced(&mut self, key: PublicKey, state: &State) -> io::Result<()> {
         let Some(drawn) = self.drawn_takeover else { return Ok(()) };
-        if state.server(&key).map_err(io::Error::other)?.is_some_and(|row| row.announcement.takeover == Some(drawn)) {
+        let Some(row) = state.server(&key).map_err(io::Error::other)? else { return Ok(()) };
+        // A key is admitted only once. That fills its allowance of announcements, and each later one leaves less.
+        let is_from_candidacy = !row.is_validator || row.announcements_left == Announcement::SAVED_MAX;
+        if is_from_candidacy && row.announcement.takeover == Some(drawn) {
             self.set_clearance(Some(Clearance::default()))?;
+            self.forget_drawn_takeover()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn recall_drawn_takeover(&mut self, mark: Option<Mark>) -> io::Result<()> {
+        self.drawn_takeover = mark.and_then(|mark| self.drawn_token.read(mark.fingerprint())?.parse().ok());
+        if self.drawn_takeover.is_none() { self.drawn_token.erase() } else { Ok(()) }
+    }
+
+    /// This must come before any later mark, or a disk that went back to the candidate's could be cleared again.
+    pub(super) fn forget_drawn_takeover(&mut self) -> io::Result<()> {
+        if self.drawn_takeover.is_some() {
+            self.drawn_token.erase()?;
             self.drawn_takeover = None;
         }
         Ok(())

@@ -206,3 +206,17 @@ fn a_chmod_after_a_reboot_needs_no_note_and_no_note_lets_it_hide_a_rename() {
         assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "{script}");
     }
 }
+
+#[test]
+fn a_candidates_takeover_outlasts_a_crash_and_neither_a_reboot_nor_a_vote() {
+    let root = founded();
+    root.reboot();
+    let first = open(&root).prepare_for_admission(None).unwrap();
+    assert_eq!([open(&root).drawn_takeover, open(&root).prepare_for_admission(first).unwrap()], [first; 2]);
+    root.reboot();
+    assert!(open(&root).prepare_for_admission(first).unwrap() > first);
+    let of_candidate = snapshot(&root);
+    run(&root, &[1]);
+    roll_back(&root, &of_candidate);
+    assert_eq!(open(&root).drawn_takeover, None);
+}
