@@ -40,6 +40,15 @@ pub fn same_rules() -> String {
 
 #[test]
 fn writes_and_queries_go_on_through_three_epochs_and_outlast_a_power_cut() {
+    three_epochs_outlast(|site| site.kill(0..SERVERS));
+}
+
+#[test]
+fn they_outlast_a_power_cut_that_erases_the_memory_too() {
+    three_epochs_outlast(|site| site.power_off(0..SERVERS));
+}
+
+fn three_epochs_outlast(cut_power: fn(&Site)) {
     let mut site = site();
     let outdated = propose(&site, &same_rules());
     let is_over = AtomicBool::new(false);
@@ -60,7 +69,7 @@ fn writes_and_queries_go_on_through_three_epochs_and_outlast_a_power_cut() {
     let shown = proposal(&site, &format!("show {outdated}")).stdout;
     assert!(shown.contains("1. Run version 3 of the rules") && shown.contains("can no longer be enacted"), "{shown}");
 
-    site.kill(0..SERVERS);
+    cut_power(&site);
     start(&mut site);
     for server in 0..SERVERS as u16 {
         assert_eq!(rows_from(&site, server, "SELECT count(*) FROM entries"), json!([[written]]));

@@ -461,12 +461,21 @@ fn the_record_alone_stops_a_server_whose_state_cannot_be_read_and_whose_log_is_g
 /// A new label makes the record incomplete, as a reboot does.
 #[test]
 fn a_server_mends_itself_after_each_of_many_power_cuts_and_keeps_only_one_compared_state() {
+    mends_itself_after_each(|site| site.kill([3]));
+}
+
+#[test]
+fn so_does_one_whose_power_cuts_erase_its_memory_too() {
+    mends_itself_after_each(|site| site.power_off([3]));
+}
+
+fn mends_itself_after_each(cut_power: fn(&Site)) {
     let mut site = Site::openhand(4);
     let data = site.path("net/server-3/data");
     fs::create_dir(data.join("kept-1.copy")).unwrap();
     for number in 1..=5 {
         wait_for_blocks(&site, 8);
-        site.kill([3]);
+        cut_power(&site);
         shell(&site, "cd net/server-3/data; touch label; mv label network-*");
         damage_all(&site, "net/server-3/data/log");
         site.serve_aloud(3);

@@ -70,7 +70,7 @@ impl Site {
         servers.into_iter().flat_map(|server| self.memory_of(server)).for_each(|token| fs::remove_dir(token).unwrap());
     }
 
-    fn memory(&self) -> PathBuf {
+    pub fn memory(&self) -> PathBuf {
         self.own_memory.as_ref().map_or_else(troth_server::shared_memory, |own| own.path().into())
     }
 

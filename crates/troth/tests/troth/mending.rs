@@ -187,6 +187,7 @@ fn a_full_disk_stops_the_server_with_one_error_and_it_resumes() {
         let script = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" serve net/server-0 --tethered");
         let mut serve = Command::new("sh");
         serve.args(["-c", &script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path("")).env_clear();
+        serve.env("TROTH_MEMORY_DIR", site.memory());
         let mut server = serve.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         until("server 0 stops", || {
             site.sql("UPDATE entries SET amount = amount + 1 WHERE id BETWEEN 2000 AND 2500").expect("committed");

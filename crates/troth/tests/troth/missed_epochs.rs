@@ -61,6 +61,15 @@ pub fn until_it_has_a_proof(site: &Site, server: usize) {
 /// Those that stay are left as by a power cut just before they saved the epoch's last state.
 #[test]
 fn validators_that_know_of_an_epoch_reach_it_from_their_own_logs() {
+    reach_an_epoch_from_their_own_logs(false);
+}
+
+#[test]
+fn so_do_validators_that_have_rebooted_and_they_then_wait_for_the_absent_one() {
+    reach_an_epoch_from_their_own_logs(true);
+}
+
+fn reach_an_epoch_from_their_own_logs(have_rebooted: bool) {
     let mut site = Site::openhand(4);
     pay(&site, 1);
     let id = ready_to_replace(&mut site, &[10]);
@@ -77,7 +86,13 @@ fn validators_that_know_of_an_epoch_reach_it_from_their_own_logs() {
     for server in [1, 2] {
         shell(&site, &format!("cp state-{server} net/server-{server}/data/state/segments"));
     }
+    site.lose_memory([1, 2].into_iter().filter(|_| have_rebooted));
     [1, 2, 10].into_iter().for_each(|server| site.serve_aloud(server));
+    if have_rebooted {
+        let awaits_one = |server| status(&site, server)["awaited"].as_array().is_some_and(|absent| absent.len() == 1);
+        until("they wait", || awaits_one(1) && awaits_one(2));
+        site.serve_aloud(3);
+    }
     pay(&site, 2);
     assert_eq!(rows_from(&site, 10, COUNT), json!([[2]]));
 }

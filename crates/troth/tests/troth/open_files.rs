@@ -28,6 +28,7 @@ fn with_files(site: &Site, files: u32, args: &str) -> Command {
     let mut serve = Command::new("sh");
     let script = format!("ulimit -n {files} && exec \"$0\" {args}");
     serve.args(["-c", &script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path("")).env_clear();
+    serve.env("TROTH_MEMORY_DIR", site.memory());
     serve
 }
 
