@@ -33,7 +33,10 @@ pub use load::{Load, LoadReport, Percentiles};
 pub use memory::{crashes_reboot, with_reboots};
 pub use network::NetworkFault;
 pub use speed::Speed;
-pub use storm::{Age, Counts, storm, storm_at_age, storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores};
+pub use storm::{
+    Age, Counts, RestartRule, storm, storm_at_age, storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores,
+    storm_of_rollbacks,
+};
 pub use watch::{LastVote, Violation};
 
 use commonware_p2p::{Receiver, Recipients, Sender, simulated::Link};

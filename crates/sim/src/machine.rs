@@ -284,6 +284,16 @@ impl Simulation {
         self.replace_disk(server, disk);
     }
 
+    /// Takes a stopped server back to a snapshot. That includes its memory, except within [`crate::with_reboots`].
+    pub fn roll_back(&mut self, server: usize, disk: Disk) {
+        if crashes_reboot() {
+            self.machines[server].memory = Memory::default();
+            self.replace_disk(server, disk);
+        } else {
+            self.replace_disk_and_memory(server, disk);
+        }
+    }
+
     /// Like [`Self::replace_disk`], for its blocks and votes alone.
     pub fn replace_log(&mut self, server: usize, disk: Disk) {
         let state = self.machines[server].disk.state.clone();
@@ -307,6 +317,11 @@ impl Simulation {
         let Machine { disk, memory, .. } = &mut self.machines[server];
         *disk = std::mem::take(disk).vouched_for();
         *memory = Memory::trusting(&disk.voted.lock());
+    }
+
+    /// Has a stopped server's record say that it has promised never to finalize this view of the first epoch.
+    pub fn record_promise(&mut self, server: usize, view: u64) {
+        self.machines[server].disk.voted.lock().promise = Step { epoch: 0, view, is_second: true };
     }
 
     /// Tells a stopped server that at most so many lie, as `troth disk recover` does.

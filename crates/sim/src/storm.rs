@@ -4,12 +4,14 @@
 //! lost part of a disk and not yet recovered. At most f more have a clock that is off by up to a month. Byzantine nodes go on
 //! lying to the end. Machines differ in speed, and some cannot keep up during their slow spells.
 //!
-//! In a storm of lost disks, all but f + 1 of the honest servers may have lost data at once.
+//! In a storm of lost disks, all but f + 1 of the honest servers may have lost data at once. A storm of
+//! [rollbacks] goes as far as the restart rule does.
 
 mod changes;
 mod clocks;
 mod faults;
 mod record;
+mod rollbacks;
 
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -25,6 +27,7 @@ use crate::network::USUAL_LINK;
 use changes::Changes;
 use clocks::Machines;
 use record::Record;
+pub use rollbacks::RestartRule;
 
 const STORM: Duration = Duration::from_secs(20);
 /// How soon after the storm every honest server must answer, vote, and get a write committed.
@@ -73,12 +76,16 @@ enum Losses {
     Many {
         whole_min: usize,
     },
+    /// See [`rollbacks`].
+    Rollbacks(RestartRule),
 }
 
 /// What the storm knows of one server.
 #[derive(Default)]
 struct Condition {
     backup: Option<(Disk, LastVote)>,
+    /// In a storm of rollbacks, whether its disk is one of those that can lose data.
+    may_go_back: bool,
     needs_snapshot: bool,
     /// Whether its disk has filled up since its last start.
     was_full: bool,
@@ -121,6 +128,14 @@ pub fn storm_at_age(seed: u64, servers: usize, age: Age) -> (Counts, Hash) {
     run(seed, Setup::plain(servers), many_losses(seed, servers), None, Some(age))
 }
 
+/// The same as [`storm`], but machines reboot, and the disks that go back are one short of a quorum together with the Byzantine
+/// nodes. Those claim to be trusted, and to have seen nothing. In every third network the members keep replacing validators.
+pub fn storm_of_rollbacks(seed: u64, servers: usize, rule: RestartRule) -> (Counts, Hash) {
+    let setup =
+        if seed % 3 == 2 { Setup::governed(servers, changes::SPARES, Rules::NEWEST) } else { Setup::plain(servers) };
+    run(seed, setup, Losses::Rollbacks(rule), Some(NetworkFault::TraitorsPassForWhole), None)
+}
+
 fn many_losses(seed: u64, servers: usize) -> Losses {
     let faults = (servers - 1) / 3;
     Losses::Many { whole_min: faults + 1 + seed as usize / (faults + 1) % (servers - 2 * faults - 1) }
@@ -151,8 +166,15 @@ fn run(
         };
         storm.begin(seed as usize).await;
         storm.rage().await;
+        if storm.lacks_restart_rule() {
+            return (storm.counts, Hash([0; 32]));
+        }
         if !storm.heal().await {
-            storm.count("waits safely, with too few whole disks");
+            storm.count(if storm.rolls_back_many() {
+                "waits safely for a liar"
+            } else {
+                "waits safely, with too few whole disks"
+            });
             return (storm.counts, Hash([0; 32]));
         }
         // The checks of clocks allow no time for slow disks.
@@ -185,6 +207,9 @@ impl Storm<'_> {
             self.count(format!("traitor: {misbehaviour:?}"));
             let other = self.draw(&Misbehaviour::ALL);
             misbehaviour = self.draw(&[misbehaviour, other]);
+        }
+        if self.rolls_back_many() {
+            self.choose_disks_that_go_back();
         }
         let row_time = self.draw(&ROW_TIMES);
         self.count(format!("a row takes {row_time:?}"));
@@ -220,13 +245,19 @@ impl Storm<'_> {
         if self.loses_many() {
             self.wait_for_saves().await;
         }
-        let end = self.simulation.now().after(if self.changes.is_some() { 2 * STORM } else { STORM });
+        let end = self.simulation.now().after(if self.changes.is_some() || self.rolls_back_many() {
+            2 * STORM
+        } else {
+            STORM
+        });
         let gap_max_ms = self.draw(&[500, 1500, 4000]);
         while self.simulation.now() < end {
             let gap = Duration::from_millis(self.simulation.runtime.random_range(0..gap_max_ms));
             self.write_for(gap).await;
             self.pardon().await;
-            self.strike().await;
+            if !(self.rolls_back_many() && self.strike_with_rollbacks().await) {
+                self.strike().await;
+            }
         }
     }
 
@@ -275,7 +306,9 @@ impl Storm<'_> {
             self.simulation.machines[server].disk.log.fail(None);
         }
         let faults_ended = self.simulation.now();
-        self.finish_changes().await;
+        if !self.finish_changes().await {
+            return false;
+        }
         let must_go_on = !self.loses_many() || self.recover().await;
         // The last change of epoch counts towards the time to recover.
         let healed = if self.changes.is_some() { faults_ended } else { self.simulation.now() };
@@ -287,7 +320,7 @@ impl Storm<'_> {
         let saved = Vec::from_iter((0..self.servers.len()).map(|server| self.saved_height_if_it_was_full(server)));
         while !waiting.is_empty() {
             let waited = self.simulation.now().since(healed);
-            if waited >= recovery_max && !must_go_on {
+            if waited >= recovery_max && (!must_go_on || self.waits_for_liars()) {
                 return false;
             }
             assert!(waited < recovery_max, "no progress after the faults healed: {waiting:?}\n{}", self.describe());
@@ -367,7 +400,7 @@ impl Storm<'_> {
                     self.count("retired");
                     self.servers[server].is_spare = true;
                 }
-                Some(Error::FarBehind(_)) if self.changes.is_some() => {
+                Some(Error::FarBehind(_)) if self.changes.is_some() || self.rolls_back_many() => {
                     self.servers[server].needs_snapshot = true;
                     self.start(server).await;
                 }
@@ -404,7 +437,9 @@ impl Storm<'_> {
             }
         }
         Box::pin(self.keep_changing()).await;
-        assert_eq!(self.simulation.violations(), [], "an honest server signed what it must not");
+        if !self.lacks_restart_rule() {
+            assert_eq!(self.simulation.violations(), [], "an honest server signed what it must not");
+        }
     }
 
     /// Whether `peer` is running, has executed the block after `height`, and cannot have trimmed it.
@@ -468,8 +503,8 @@ impl Storm<'_> {
                 .filter(|&(height, _)| height > Height(0))
         };
         let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
-        let is_due =
-            (self.loses_many() || self.changes.is_some()) && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
+        let is_due = (self.loses_many() || self.rolls_back_many() || self.changes.is_some())
+            && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
         offers.iter().max().filter(|_| is_due && offers.len() > self.faults()).map(|&(_, peer)| peer)
     }
 
@@ -484,7 +519,8 @@ impl Storm<'_> {
             let (has_lost, is_fetching) = (condition.forgetful_since.is_some(), condition.needs_snapshot);
             format!(
                 "server {server}: lost data {has_lost}, fetching {is_fetching}, {restore:?}, executed view {executed:?}, \
-                 offers {offer:?}\n"
+                 offers {offer:?}, {:?}\n",
+                self.wait_of(server)
             )
         };
         self.servers.iter().enumerate().map(describe).collect()
@@ -502,7 +538,9 @@ impl Storm<'_> {
     async fn pardon(&mut self) {
         let honest = self.honest();
         for [by, banned] in self.simulation.wires.pardon().await {
-            let is_innocent = honest.contains(&banned) && !self.simulation.watch().excused.contains(&banned);
+            let is_innocent = honest.contains(&banned)
+                && !self.simulation.watch().excused.contains(&banned)
+                && !self.lacks_restart_rule();
             assert!(!(honest.contains(&by) && is_innocent), "server {by} banned the honest server {banned}");
             self.count("traitors banned");
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use troth_model::{Ending, Hash, Receipt, Rules, SignedTransaction, Timestamp};
 
 use super::{RECOVERY_MAX, Storm};
+use crate::memory::Memory;
 
 /// How many machines wait to replace a validator.
 pub const SPARES: usize = 3;
@@ -51,8 +52,9 @@ impl Storm<'_> {
         }
     }
 
-    /// Lets the change that is under way take effect on every server, once the faults have healed.
-    pub(super) async fn finish_changes(&mut self) {
+    /// Lets the change that is under way take effect on every server, once the faults have healed. Returns false if the chain
+    /// waits for a liar instead.
+    pub(super) async fn finish_changes(&mut self) -> bool {
         let healed = self.simulation.now();
         while let Some(changes) = &mut self.changes {
             changes.is_over = true;
@@ -63,7 +65,10 @@ impl Storm<'_> {
                 self.simulation.machines[server].running.is_some() && self.simulation.epoch_of(server) == epoch
             };
             if is_settled && has_proposals && self.honest().into_iter().all(has_arrived) {
-                return;
+                break;
+            }
+            if self.simulation.now().since(healed) >= RECOVERY_MAX && self.waits_for_liars() {
+                return false;
             }
             assert!(self.simulation.now().since(healed) < RECOVERY_MAX, "the epoch does not end\n{}", self.describe());
             for server in 0..self.servers.len() {
@@ -71,6 +76,7 @@ impl Storm<'_> {
             }
             self.tick().await;
         }
+        true
     }
 
     fn propose(&mut self, changes: &mut Changes) {
@@ -93,7 +99,10 @@ impl Storm<'_> {
         let (Some(next), false) = (changes.unsettled.first().cloned(), answering.is_empty()) else { return };
         let server = self.draw(&answering);
         let announcer = changes.newcomer.filter(|&newcomer| self.simulation.key(newcomer).public() == next.signer());
-        if announcer.is_some_and(|newcomer| self.simulation.announced_at(server, newcomer).is_some()) {
+        if let Some(newcomer) = announcer.filter(|&newcomer| self.simulation.announced_at(server, newcomer).is_some()) {
+            // Its host would see that announcement too, and take a clearance.
+            let machine = &mut self.simulation.machines[newcomer];
+            machine.memory = Memory::trusting(&machine.disk.voted.lock());
             changes.unsettled.remove(0);
             changes.send_at = Timestamp(0);
             return;

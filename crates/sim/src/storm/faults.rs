@@ -5,7 +5,7 @@ use commonware_utils::probability;
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 
-use super::{super::LogFault, Disk, Losses, Storm};
+use super::{super::LogFault, Condition, Disk, Losses, RestartRule, Storm};
 use crate::network::USUAL_LINK;
 
 /// How wrong any number of clocks can be at once.
@@ -124,11 +124,14 @@ impl Storm<'_> {
             - honest.iter().filter(is_sound).count();
         let faulty_max = match self.losses {
             Losses::Many { whole_min } => self.servers.len() - whole_min,
-            Losses::Unnoticed | Losses::Noticed => self.faults(),
+            Losses::Unnoticed | Losses::Noticed | Losses::Rollbacks(_) => self.faults(),
         };
         let may_forget = honest.contains(&server) && faulty <= faulty_max;
+        let Condition { may_go_back, backup, .. } = &self.servers[server];
         match fault {
-            Fault::RollBack => may_forget && self.servers[server].backup.is_some(),
+            Fault::RollBack if self.rolls_back_many() => *may_go_back && honest.contains(&server) && backup.is_some(),
+            Fault::Wipe | Fault::LoseLog | Fault::LoseState if self.rolls_back_many() => *may_go_back && may_forget,
+            Fault::RollBack => may_forget && backup.is_some(),
             Fault::Wipe | Fault::LoseLog | Fault::LoseState => may_forget,
             Fault::ClockStep => self.may_step_clock(server),
             _ => true,
@@ -143,13 +146,18 @@ impl Storm<'_> {
     }
 
     /// By a kill, which loses no write, or by a power loss, which loses or tears those not synced.
-    async fn stop(&mut self, servers: &[usize]) {
+    pub(super) async fn stop(&mut self, servers: &[usize]) {
         let kept = self.draw(&[0.0, 0.5, 0.999, 1.0]);
-        self.simulation.crash(servers, kept).await;
+        if self.losses == Losses::Rollbacks(RestartRule::Kept) && self.simulation.runtime.random_bool(0.7) {
+            self.count("reboots");
+            self.simulation.cut_power(servers, kept).await;
+        } else {
+            self.simulation.crash(servers, kept).await;
+        }
         servers.iter().for_each(|&server| self.servers[server].fetching_since = None);
     }
 
-    async fn start_each(&mut self, servers: &[usize]) {
+    pub(super) async fn start_each(&mut self, servers: &[usize]) {
         for &server in servers {
             self.start(server).await;
         }
@@ -203,7 +211,9 @@ impl Storm<'_> {
     fn roll_back(&mut self, server: usize) {
         let (disk, remembered) = self.servers[server].backup.take().expect("there is a backup");
         self.servers[server].needs_snapshot = false;
-        if self.losses == Losses::Unnoticed {
+        if self.rolls_back_many() {
+            self.go_back(server, disk);
+        } else if self.losses == Losses::Unnoticed {
             self.simulation.replace_disk(server, disk);
             self.simulation.watch().rolled_back(server, remembered);
         } else if self.simulation.runtime.random() {

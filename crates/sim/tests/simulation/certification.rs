@@ -57,7 +57,7 @@ fn a_server_that_computes_another_header_stops_answering_and_recovers_by_state_s
 }
 
 #[test]
-fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
+pub fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
     Simulation::run(67, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.crash(&[0, 1, 2], 0.0).await;

@@ -264,7 +264,7 @@ fn clocks_that_are_all_set_back_make_no_old_header_look_new() {
 
 /// To every server and client, this is just what a quick restart with right clocks looks like.
 #[test]
-fn clocks_that_are_all_set_back_by_the_length_of_an_outage_make_no_old_header_look_new() {
+pub fn clocks_that_are_all_set_back_by_the_length_of_an_outage_make_no_old_header_look_new() {
     assert_no_time_is_lost(10 * SECOND, Some(30 * SECOND));
 }
 
@@ -275,7 +275,7 @@ fn clocks_that_are_all_set_back_deceive_no_client_with_a_longer_limit_on_age() {
 
 /// Server 3 is honest, and its clock was always right.
 #[test]
-fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_look_new() {
+pub fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_look_new() {
     Simulation::run(10, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.cut_off(3).await;
@@ -296,7 +296,7 @@ fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_loo
 
 /// Server 1 signed the headers of the spell, and then starts from a folder that it had left behind. Server 2 is the liar, and goes back too.
 #[test]
-fn nor_do_they_with_a_folder_that_was_left_behind_and_has_only_just_started() {
+pub fn nor_do_they_with_a_folder_that_was_left_behind_and_has_only_just_started() {
     for pause_ms in [0, 50, 100, 150] {
         Simulation::run(15, 4, async |simulation| {
             commit(simulation, 3, 1).await;

@@ -3,7 +3,10 @@
 use super::{SECOND, assert_kept, commit};
 use std::time::Duration;
 use troth_model::{Ending, Hash, Height, Reason, Receipt, Rules};
-use troth_node::Error;
+use troth_node::{
+    Error,
+    announcer::{Advertised, Candidacy},
+};
 use troth_sim::{NetworkFault, Simulation};
 
 const MOMENT: Duration = Duration::from_millis(5);
@@ -128,7 +131,7 @@ async fn bring_all_to(simulation: &mut Simulation, servers: usize, epoch: u64) {
 }
 
 #[test]
-fn power_cuts_around_the_boundary_lose_nothing() {
+pub fn power_cuts_around_the_boundary_lose_nothing() {
     let mut partly_crossed = 0;
     for seed in 0..24 {
         Simulation::run_governed(seed, (4, 0), Rules::NEWEST, async |simulation| {
@@ -208,7 +211,7 @@ fn new_rules_need_a_quorum_that_is_ready_and_a_server_that_lacks_them_stops_afte
 }
 
 #[test]
-fn a_server_whose_data_is_from_the_epoch_before_does_not_vote_there_again() {
+pub fn a_server_whose_data_is_from_the_epoch_before_does_not_vote_there_again() {
     Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
         start(simulation, 0..4).await;
         let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
@@ -221,6 +224,83 @@ fn a_server_whose_data_is_from_the_epoch_before_does_not_vote_there_again() {
         start(simulation, 0..4).await;
         simulation.wait(20 * SECOND).await;
         assert_eq!([0, 1, 2, 3].map(|server| simulation.votes_sent(server)), votes);
+    });
+}
+
+/// Server 3 restarts after the epoch's last block, and votes in the views that follow. Had its disk gone back, it could have voted
+/// in the next epoch before. Returns whether it votes there while server 0 is dead.
+fn votes_after_a_start_at_the_boundary(has_rebooted: bool) -> bool {
+    Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..4).await;
+        let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
+        simulation.wait(2 * SECOND).await;
+        simulation.meddle(Some(NetworkFault::NoHeaders));
+        simulation.service(0).intake.offer(simulation.enactment(proposal)).unwrap();
+        simulation.wait(2 * SECOND).await;
+        if has_rebooted {
+            simulation.cut_power(&[3], 0.0).await
+        } else {
+            simulation.kill(3).await
+        }
+        let last = simulation.last_vote(3);
+        simulation.start(3).await;
+        while simulation.last_vote(3) == last {
+            simulation.wait(MOMENT).await;
+        }
+        assert_eq!((simulation.epoch_of(3), simulation.service(3).status.is_suspect()), (0, false));
+
+        simulation.kill(0).await;
+        simulation.meddle(None);
+        simulation.wait(20 * SECOND).await;
+        assert_eq!(simulation.epoch_of(3), 1);
+        let has_voted = simulation.last_vote(3).view >> u32::BITS == 1;
+        join(simulation, 0).await;
+        assert_all_take_part(simulation, &[0, 1, 2, 3], 1).await;
+        has_voted
+    })
+}
+
+#[test]
+fn a_vote_after_an_epochs_last_block_ends_no_suspicion_for_the_next() {
+    assert!(!votes_after_a_start_at_the_boundary(true));
+}
+
+#[test]
+fn a_crash_after_an_epochs_last_block_causes_no_suspicion() {
+    assert!(votes_after_a_start_at_the_boundary(false));
+}
+
+#[test]
+fn only_an_announcement_of_its_present_run_clears_a_candidate() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..4).await;
+        simulation.agree_on(0, &[4], &[], None).await;
+        let (service, mut runs) = (simulation.service(0), [1, 2].map(|salt| Candidacy::new([salt; 16])));
+        let cleared = |runs: &[Candidacy]| {
+            runs.iter().filter(|run| run.is_cleared_by(&service.states.newest().unwrap().state)).count()
+        };
+        // Both announce the same from the same state, as a run that replays the chain would.
+        while cleared(&runs) == 0 {
+            runs.iter_mut().for_each(|run| run.announce(service, simulation.key(4), &Advertised::default(), None));
+            simulation.wait(SECOND / 2).await;
+        }
+        simulation.wait(5 * SECOND).await;
+        assert_eq!(cleared(&runs), 1);
+    });
+}
+
+#[test]
+fn a_newcomer_that_has_rebooted_since_its_announcement_is_suspect() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..4).await;
+        let proposal = simulation.agree_on(2, &[4], &[0], None).await;
+        simulation.cut_power(&[1, 4], 0.0).await;
+        enact(simulation, 2, proposal).await;
+        join(simulation, 4).await;
+        simulation.wait(20 * SECOND).await;
+        assert_eq!((simulation.votes_sent(4), simulation.service(4).status.wait().unwrap().absent), (0, vec![0]));
+        join(simulation, 1).await;
+        assert_all_take_part(simulation, &[1, 2, 3, 4], 1).await;
     });
 }
 

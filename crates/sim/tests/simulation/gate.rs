@@ -1,8 +1,10 @@
 //! What a server waits for before its first vote, and the edges of what that covers.
+//!
+//! A rollback here includes the machine's memory, unless a test says otherwise, so the restart rule does not notice it.
 
 use crate::{SECOND, commit};
 use std::time::Duration;
-use troth_sim::{LastVote, NetworkFault, Simulation, Violation};
+use troth_sim::{LastVote, NetworkFault, Simulation, Violation, with_reboots};
 
 async fn until_vote(simulation: &Simulation, server: usize, is_awaited: impl Fn(LastVote) -> bool) {
     while !is_awaited(simulation.last_vote(server)) {
@@ -46,7 +48,7 @@ fn misdeeds_after_an_unseen_vote(stall: Duration) -> Vec<Violation> {
         simulation.meddle(Some(NetworkFault::InquiriesOnly));
         until_vote(simulation, 3, |vote| vote.is_final).await;
         simulation.kill(3).await;
-        simulation.replace_disk_and_memory(3, old);
+        simulation.roll_back(3, old);
         simulation.start(3).await;
         simulation.wait(stall).await;
         simulation.meddle(None);
@@ -59,6 +61,13 @@ fn misdeeds_after_an_unseen_vote(stall: Duration) -> Vec<Violation> {
 fn a_lost_vote_needs_no_witness_unless_the_chain_stands_still() {
     assert_eq!(misdeeds_after_an_unseen_vote(Duration::from_millis(1800)), []);
     assert!(voted_twice(&misdeeds_after_an_unseen_vote(5 * SECOND)));
+}
+
+#[test]
+fn after_a_reboot_it_needs_none_however_long_the_chain_stands_still() {
+    for stall in [Duration::from_millis(1800), 5 * SECOND, 60 * SECOND] {
+        assert_eq!(with_reboots(|| misdeeds_after_an_unseen_vote(stall)), []);
+    }
 }
 
 /// Server 3 gives up a round that the others could finalise with its help. No certificate holds that vote. All lose power
@@ -77,7 +86,7 @@ fn misdeeds_after_a_lone_vote(delay: Duration, notebooks_are_lost: bool) -> Vec<
         simulation.wait(delay).await;
 
         simulation.crash(&[1, 2, 3], 0.0).await;
-        simulation.replace_disk_and_memory(3, old);
+        simulation.roll_back(3, old);
         if notebooks_are_lost {
             (1..3).for_each(|peer| simulation.lose_notebook(peer));
         }
@@ -108,13 +117,25 @@ fn peers_remember_a_lone_vote_across_their_restarts_unless_it_came_at_the_last_m
 }
 
 #[test]
-fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
+fn after_a_reboot_a_lone_vote_is_not_contradicted_even_if_nobody_remembers_it() {
+    let moments = (500..=750).step_by(25).flat_map(|ms| [(ms, false), (ms, true)]);
+    for (ms, notebooks_are_lost) in moments.chain((10..=200).step_by(10).map(|ms| (ms, false))) {
+        assert_eq!(
+            with_reboots(|| misdeeds_after_a_lone_vote(Duration::from_millis(ms), notebooks_are_lost)),
+            [],
+            "{ms} ms"
+        );
+    }
+}
+
+#[test]
+pub fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
     Simulation::run(34, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         let old = simulation.backup(3);
         simulation.wait(2 * SECOND).await;
         simulation.crash(&[0, 3], 0.0).await;
-        simulation.replace_disk_and_memory(3, old);
+        simulation.roll_back(3, old);
         let last = simulation.last_vote(3);
         for network_fault in [None, Some(NetworkFault::BlankInquiriesOnly)] {
             simulation.kill(3).await;
@@ -136,7 +157,7 @@ fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
 
 /// A second block for one round would be an equivocation, even with no vote beside it. The chain stops in each leader's turn.
 #[test]
-fn a_server_proposes_no_block_in_a_round_that_it_sits_out() {
+pub fn a_server_proposes_no_block_in_a_round_that_it_sits_out() {
     for turn in 0..4 {
         Simulation::run(35, 4, async |simulation| {
             commit(simulation, 3, 1).await;
@@ -146,7 +167,7 @@ fn a_server_proposes_no_block_in_a_round_that_it_sits_out() {
             until_vote(simulation, 3, |vote| vote.view % 4 == turn && vote.is_final).await;
             simulation.wait(SECOND / 10).await;
             simulation.crash(&[0, 3], 0.0).await;
-            simulation.replace_disk_and_memory(3, old);
+            simulation.roll_back(3, old);
             simulation.wait(3 * SECOND).await;
             let proposals = simulation.proposals();
             simulation.start(3).await;
@@ -159,7 +180,7 @@ fn a_server_proposes_no_block_in_a_round_that_it_sits_out() {
 }
 
 #[test]
-fn a_restart_of_all_does_not_wait_for_the_chain_to_move() {
+pub fn a_restart_of_all_does_not_wait_for_the_chain_to_move() {
     Simulation::run(33, 12, async |simulation| {
         commit(simulation, 0, 1).await;
         simulation.crash(&Vec::from_iter(0..12), 0.0).await;

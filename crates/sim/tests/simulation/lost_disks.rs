@@ -1,6 +1,6 @@
 //! So many servers lose their votes that the chain cannot pass the rounds that they sit out without them.
 
-use crate::{SECOND, assert_kept, commit, height};
+use crate::{SECOND, assert_kept, commit, height, reboots::vouch_after_wait};
 use std::ops::Range;
 use troth_model::{Height, Receipt};
 use troth_node::Error;
@@ -62,26 +62,27 @@ fn assert_outlives(lost: Range<usize>, loss: Loss) {
 }
 
 #[test]
-fn twelve_servers_go_on_after_four_are_restored_from_old_copies() {
+pub fn twelve_servers_go_on_after_four_are_restored_from_old_copies() {
     assert_outlives(8..12, OLD_DATA);
 }
 
 #[test]
-fn twelve_servers_go_on_after_four_disks_are_emptied() {
+pub fn twelve_servers_go_on_after_four_disks_are_emptied() {
     assert_outlives(8..12, EMPTIED);
 }
 
 #[test]
-fn twelve_servers_go_on_after_five_disks_are_lost_in_any_way() {
+pub fn twelve_servers_go_on_after_five_disks_are_lost_in_any_way() {
     [OLD_DATA, OLD_FOLDER, EMPTIED, ANY].into_iter().for_each(|loss| assert_outlives(7..12, loss));
 }
 
 /// Each case has just enough whole disks for the last word, and one too few for what came before.
 #[test]
-fn beyond_that_the_chain_waits_until_the_operators_rule_out_enough_liars() {
+pub fn beyond_that_the_chain_waits_until_the_operators_rule_out_enough_liars() {
     for (lost, first_word, last_word) in [(6..12, None, 2), (4..12, Some(1), 0), (2..4, None, 0)] {
         Simulation::run(68, lost.end, async |simulation| {
             let confirmed = lose(simulation, lost.clone(), ANY).await;
+            vouch_after_wait(simulation, 0..lost.start, 0..0).await;
             if let Some(liars) = first_word {
                 give_word(simulation, lost.clone(), liars).await;
             }
@@ -93,10 +94,11 @@ fn beyond_that_the_chain_waits_until_the_operators_rule_out_enough_liars() {
 }
 
 #[test]
-fn no_word_starts_the_chain_from_f_whole_disks() {
+pub fn no_word_starts_the_chain_from_f_whole_disks() {
     for (lost, loss) in [(3..12, ANY), (1..4, OLD_DATA), (1..4, EMPTIED)] {
         Simulation::run(69, lost.end, async |simulation| {
             lose(simulation, lost.clone(), loss).await;
+            vouch_after_wait(simulation, 0..lost.start, 0..0).await;
             give_word(simulation, lost, 0).await;
             assert_no_round_ends(simulation).await;
         });
@@ -113,7 +115,7 @@ async fn assert_no_round_ends(simulation: &Simulation) {
 
 /// Among four, the dead one may be only cut off, and one of the other two may lie.
 #[test]
-fn with_one_of_four_dead_a_server_that_has_lost_its_disk_gets_back_at_its_operators_word() {
+pub fn with_one_of_four_dead_a_server_that_has_lost_its_disk_gets_back_at_its_operators_word() {
     Simulation::run(65, 4, async |simulation| {
         let confirmed = commit(simulation, 0, 1).await;
         simulation.crash(&[2, 3], 0.0).await;
@@ -127,7 +129,7 @@ fn with_one_of_four_dead_a_server_that_has_lost_its_disk_gets_back_at_its_operat
 
 /// The first state has no certificate of its own. If empty disks could get no state, the chain would wait for them.
 #[test]
-fn peers_that_lose_power_before_their_first_save_offer_a_state() {
+pub fn peers_that_lose_power_before_their_first_save_offer_a_state() {
     Simulation::run(63, 4, async |simulation| {
         commit(simulation, 0, 1).await;
         simulation.crash(&[0, 1, 2, 3], 0.0).await;
@@ -146,7 +148,7 @@ fn peers_that_lose_power_before_their_first_save_offer_a_state() {
 
 /// Servers 0 and 1 have recovered from empty disks, so they lack the few blocks that server 3 needs. The chain waits for it.
 #[test]
-fn a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one_too() {
+pub fn a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one_too() {
     Simulation::run(76, 4, async |simulation| {
         let confirmed = commit(simulation, 0, 1).await;
         let old = simulation.backup(3);
@@ -252,10 +254,11 @@ fn a_server_is_not_banned_for_seconding_a_round_that_it_had_voted_to_finalise() 
 
 /// Whatever a seconder has made or been sent may reach nobody else the first time.
 #[test]
-fn the_chain_goes_on_wherever_a_partition_interrupts_the_recovery() {
+pub fn the_chain_goes_on_wherever_a_partition_interrupts_the_recovery() {
     for pause_ms in (2000..5000).step_by(250) {
         Simulation::run(71, 4, async |simulation| {
             let confirmed = lose(simulation, 2..4, ANY).await;
+            vouch_after_wait(simulation, 0..2, 0..0).await;
             give_word(simulation, 2..4, 0).await;
             simulation.wait(pause_ms * SECOND / 1000).await;
             for server in 0..2 {
@@ -273,7 +276,7 @@ fn the_chain_goes_on_wherever_a_partition_interrupts_the_recovery() {
 /// Servers 2 and 3 second several rounds and get their newest data back, which knows nothing of those. Server 1 has voted
 /// in the same rounds, loses that, and has only these two to tell it how far the chain had come. Nobody lies.
 #[test]
-fn a_server_that_has_seconded_does_not_pass_for_one_that_has_lost_nothing() {
+pub fn a_server_that_has_seconded_does_not_pass_for_one_that_has_lost_nothing() {
     Simulation::run(74, 4, async |simulation| {
         commit(simulation, 0, 1).await;
         let old = [2, 3].map(|server| (server, simulation.backup(server)));
@@ -285,6 +288,7 @@ fn a_server_that_has_seconded_does_not_pass_for_one_that_has_lost_nothing() {
         for server in 0..2 {
             simulation.start(server).await;
         }
+        vouch_after_wait(simulation, 0..2, 2..4).await;
         // Each restart makes them sit out one more round, so their engines never vote.
         let (first, sent) = (simulation.last_vote(1).view, [2, 3].map(|server| simulation.votes_sent(server)));
         for view in first + 2..first + 7 {
@@ -319,10 +323,11 @@ fn a_server_that_has_seconded_does_not_pass_for_one_that_has_lost_nothing() {
 
 /// Among 3f + 1 servers, 2f + 1 whole disks are a quorum, so one fewer already takes the operators' word.
 #[test]
-fn seven_and_thirteen_servers_have_the_same_thresholds() {
+pub fn seven_and_thirteen_servers_have_the_same_thresholds() {
     for (lost, first_word, last_word) in [(4..7, 2, 1), (3..7, 1, 0), (8..13, 4, 3)] {
         Simulation::run(75, lost.end, async |simulation| {
             let confirmed = lose(simulation, lost.clone(), ANY).await;
+            vouch_after_wait(simulation, 0..lost.start, 0..0).await;
             give_word(simulation, lost.clone(), first_word).await;
             assert_no_round_ends(simulation).await;
             give_word(simulation, lost.clone(), last_word).await;
@@ -333,7 +338,7 @@ fn seven_and_thirteen_servers_have_the_same_thresholds() {
 
 /// Server 0 has only followed the chain, so its engine has no journal. Every other disk is as it was before the first start.
 #[test]
-fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first() {
+pub fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first() {
     for restarts in [true, false] {
         Simulation::run_unstarted(76, 4, async |simulation| {
             let mut unused = Vec::from_iter((0..4).map(|server| simulation.backup(server)));
@@ -370,7 +375,7 @@ fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first
 
 /// Server 0 starts before its data is mounted, and so has only its record. Every other disk is as it was before the first start.
 #[test]
-fn new_folders_start_no_second_chain_beside_a_server_that_knows_that_it_has_voted() {
+pub fn new_folders_start_no_second_chain_beside_a_server_that_knows_that_it_has_voted() {
     Simulation::run_unstarted(78, 4, async |simulation| {
         let unused = Vec::from_iter((0..4).map(|server| simulation.backup(server)));
         for server in 0..4 {
@@ -414,18 +419,19 @@ fn recover_from_a_stop_in(view: u64) {
         for server in 0..4 {
             simulation.start(server).await;
         }
+        vouch_after_wait(simulation, 0..2, 0..0).await;
         assert!(crate::known_issues::commits_within(60 * SECOND, simulation, 1).await, "the chain still waits");
     });
 }
 
 #[test]
-fn two_servers_without_data_recover_soon_after_the_first_block() {
+pub fn two_servers_without_data_recover_soon_after_the_first_block() {
     recover_from_a_stop_in(12);
 }
 
 /// No peer has a finalization to give those two, so they must answer with another certificate.
 #[test]
-fn two_servers_without_data_recover_before_the_first_block() {
+pub fn two_servers_without_data_recover_before_the_first_block() {
     recover_from_a_stop_in(3);
 }
 

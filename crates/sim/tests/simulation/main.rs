@@ -13,6 +13,7 @@ mod load;
 mod log_failures;
 mod lost_disks;
 mod quotas;
+mod reboots;
 mod rejoining;
 mod relay;
 mod replay;
@@ -23,6 +24,7 @@ mod slowness;
 mod storms;
 mod strict;
 mod timeouts;
+mod twins;
 
 use std::time::Duration;
 use troth_model::{Ending, Header, Height, Receipt, SignedTransaction, Timestamp};

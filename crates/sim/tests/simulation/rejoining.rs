@@ -1,6 +1,6 @@
 //! Servers that come back with an old or empty disk, or after their peers have trimmed the blocks that they lack.
 
-use crate::{SECOND, assert_kept, commit, committed, height};
+use crate::{SECOND, assert_kept, commit, committed, height, reboots::vouch_after_wait};
 use std::time::Duration;
 use troth_model::Height;
 use troth_node::{Error, Limits, Refusal};
@@ -41,8 +41,8 @@ fn misdeeds_after(loss: Loss, meanwhile: NetworkFault) -> Vec<Violation> {
         simulation.meddle(Some(NetworkFault::InquiriesOnly));
         simulation.kill(3).await;
         match loss {
-            Loss::LastVote => simulation.replace_disk_and_memory(3, recent),
-            Loss::ManyRounds => simulation.replace_disk_and_memory(3, old),
+            Loss::LastVote => simulation.roll_back(3, recent),
+            Loss::ManyRounds => simulation.roll_back(3, old),
             Loss::Everything => {
                 simulation.replace_disk(3, Disk::default());
                 simulation.take_snapshot(3, 0);
@@ -73,7 +73,7 @@ fn misdeeds_after(loss: Loss, meanwhile: NetworkFault) -> Vec<Violation> {
 }
 
 #[test]
-fn a_server_that_has_forgotten_votes_never_contradicts_them() {
+pub fn a_server_that_has_forgotten_votes_never_contradicts_them() {
     for loss in [Loss::ManyRounds, Loss::Everything, Loss::LastVote] {
         assert_eq!(misdeeds_after(loss, NetworkFault::InquiriesOnly), [], "{loss:?}");
     }
@@ -90,8 +90,16 @@ fn with_its_gate_held_open_it_would() {
     }
 }
 
+/// All its peers lie here, which is too many for the restart rule too. But they do not claim to vote.
 #[test]
-fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
+fn after_a_reboot_blank_answers_open_no_gate() {
+    for loss in [Loss::ManyRounds, Loss::Everything, Loss::LastVote] {
+        assert_eq!(troth_sim::with_reboots(|| misdeeds_after(loss, NetworkFault::BlankInquiriesOnly)), [], "{loss:?}");
+    }
+}
+
+#[test]
+pub fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
     Simulation::run(26, 12, async |simulation| {
         let before = commit(simulation, 0, 1).await;
         simulation.crash(&[8, 9, 10, 11], 0.0).await;
@@ -100,7 +108,7 @@ fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
         let old = simulation.backup(0);
         simulation.wait(3 * SECOND).await;
         simulation.kill(0).await;
-        simulation.replace_disk_and_memory(0, old);
+        simulation.roll_back(0, old);
         simulation.start(0).await;
         simulation.wait(SECOND).await;
 
@@ -109,6 +117,7 @@ fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
         for server in 0..9 {
             simulation.start(server).await;
         }
+        vouch_after_wait(simulation, 1..9, 9..12).await;
         // It seconds the others in giving up the rounds that it sits out, but its engine sends no vote in those.
         while simulation.votes_sent(0) == sent {
             simulation.wait(Duration::from_millis(1)).await;
@@ -152,7 +161,7 @@ fn a_server_that_has_never_voted_is_not_silenced() {
 }
 
 #[test]
-fn restarts_while_the_chain_is_stopped_silence_nobody() {
+pub fn restarts_while_the_chain_is_stopped_silence_nobody() {
     Simulation::run(24, 12, async |simulation| {
         let before = commit(simulation, 0, 1).await;
         simulation.crash(&Vec::from_iter(0..12), 0.0).await;
@@ -166,6 +175,7 @@ fn restarts_while_the_chain_is_stopped_silence_nobody() {
         }
         simulation.wait(3 * SECOND).await;
         simulation.start(8).await;
+        vouch_after_wait(simulation, 0..9, 9..12).await;
         assert_kept(simulation, 0..9, &[before]).await;
         assert_eq!(simulation.violations(), []);
     });
@@ -198,7 +208,7 @@ fn a_whole_log_serves_a_server_however_far_behind() {
 }
 
 #[test]
-fn trimming_loses_no_row_version_receipt_or_header_and_a_server_further_behind_takes_a_snapshot() {
+pub fn trimming_loses_no_row_version_receipt_or_header_and_a_server_further_behind_takes_a_snapshot() {
     Simulation::run_unstarted(22, 4, async |simulation| {
         let early = long_absence(simulation, Some(0)).await;
         simulation.start(3).await;
@@ -211,6 +221,7 @@ fn trimming_loses_no_row_version_receipt_or_header_and_a_server_further_behind_t
         // Server 0 must start from its trimmed log, and server 3 must vote.
         simulation.crash(&[0, 1], 0.0).await;
         simulation.start(0).await;
+        vouch_after_wait(simulation, [0], 1..2).await;
         commit(simulation, 3, 3).await;
         let now = Height(height(simulation, 3));
         simulation.service(0).states.reached(now).await;

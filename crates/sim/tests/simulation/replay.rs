@@ -1,6 +1,6 @@
 //! Servers that have missed hundreds of blocks. Executing takes no simulated time, so only fetching is timed here.
 
-use crate::{SECOND, assert_kept, commit, height};
+use crate::{SECOND, assert_kept, commit, height, reboots::vouch_after_wait};
 use troth_model::Height;
 use troth_node::{Error, Limits};
 use troth_sim::{Misbehaviour, NetworkFault, Simulation};
@@ -106,7 +106,7 @@ fn a_server_that_is_cut_off_while_it_replays_goes_on_replaying() {
 
 /// Never more than one server is faulty, apart from a power loss on all.
 #[test]
-fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_after_a_power_loss() {
+pub fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_after_a_power_loss() {
     Simulation::run_unstarted(75, 4, async |simulation| {
         let limits = Limits { blocks_kept: Some(64), blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
         for server in 0..4 {
@@ -126,6 +126,7 @@ fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_a
         simulation.kill(3).await;
         simulation.take_snapshot(3, 1);
         simulation.start(3).await;
+        vouch_after_wait(simulation, 1..4, 0..1).await;
         assert_kept(simulation, 1..4, &[missed]).await;
         assert_eq!(simulation.violations(), []);
     });

@@ -1,7 +1,7 @@
 //! Restored servers beside liars. A liar here is a server that goes back to an old disk together with its machine's memory,
 //! so it votes again and claims to be trusted.
 
-use crate::{SECOND, assert_kept, commit};
+use crate::{SECOND, assert_kept, commit, reboots::vouch_after_wait};
 use std::{ops::Range, time::Duration};
 use troth_client::Restore;
 use troth_sim::{Disk, NetworkFault, Simulation, Violation};
@@ -117,10 +117,12 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         let shown = simulation.receipt(behind.start, confirmed.id).unwrap();
         let is_forked = shown.header().header().height >= confirmed.version.height() && shown.is_none();
         assert!(!is_forked, "the chain has forked: {way:?}");
-        if let Way::Undeclared = way {
-            return;
+        for status in restored.clone().map(|server| &simulation.service(server).status) {
+            assert!(
+                if let Way::Undeclared = way { status.is_suspect() } else { status.restore().is_some() },
+                "{way:?}"
+            );
         }
-        assert!(restored.clone().all(|server| simulation.service(server).status.restore().is_some()), "{way:?}");
 
         for server in ahead {
             simulation.start(server).await;
@@ -132,12 +134,12 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
 }
 
 #[test]
-fn a_restored_server_of_4_joins_no_liar_in_a_fork() {
+pub fn a_restored_server_of_4_joins_no_liar_in_a_fork() {
     NOTICED.into_iter().for_each(|way| stage_a_fork(4, 1..2, 2..3, way));
 }
 
 #[test]
-fn three_restored_servers_of_12_join_no_three_liars_in_a_fork() {
+pub fn three_restored_servers_of_12_join_no_three_liars_in_a_fork() {
     NOTICED.into_iter().for_each(|way| stage_a_fork(12, 3..6, 6..9, way));
 }
 
@@ -150,7 +152,7 @@ async fn until_just_before_its_proposal(simulation: &Simulation) -> u64 {
 
 /// The record is the same before and after that vote, so only its caution keeps it from proposing a second block.
 #[test]
-fn a_vote_to_notarize_that_no_peer_heard_is_not_contradicted_after_a_restore() {
+pub fn a_vote_to_notarize_that_no_peer_heard_is_not_contradicted_after_a_restore() {
     Simulation::run(75, 4, async |simulation| {
         let view = until_just_before_its_proposal(simulation).await;
         let copy = simulation.backup(3);
@@ -160,6 +162,7 @@ fn a_vote_to_notarize_that_no_peer_heard_is_not_contradicted_after_a_restore() {
         simulation.replace_data(3, copy);
         let sent = simulation.votes_sent(3);
         simulation.start(3).await;
+        vouch_after_wait(simulation, [3], 0..3).await;
         simulation.wait(10 * SECOND).await;
         assert!(simulation.votes_sent(3) > sent, "it must still help to end that view");
         assert_eq!((simulation.last_vote(3).view, simulation.violations()), (view, vec![]));
@@ -167,7 +170,7 @@ fn a_vote_to_notarize_that_no_peer_heard_is_not_contradicted_after_a_restore() {
 }
 
 #[test]
-fn records_that_are_a_vote_ahead_of_all_journals_do_not_pass_for_restores() {
+pub fn records_that_are_a_vote_ahead_of_all_journals_do_not_pass_for_restores() {
     Simulation::run(76, 4, async |simulation| {
         let view = until_just_before_its_proposal(simulation).await;
         simulation.meddle(Some(NetworkFault::NoVotes));
@@ -180,6 +183,7 @@ fn records_that_are_a_vote_ahead_of_all_journals_do_not_pass_for_restores() {
             simulation.wait(SECOND / 10).await;
             assert_eq!(simulation.service(server).status.restore(), None);
         }
+        vouch_after_wait(simulation, 0..3, 3..4).await;
         commit(simulation, 0, 2).await;
         assert_eq!(simulation.violations(), []);
     });
@@ -199,39 +203,39 @@ pub async fn move_away(simulation: &mut Simulation, server: usize, is_vouched_fo
 }
 
 #[test]
-fn a_folder_that_was_left_behind_on_another_machine_joins_no_liar_of_4_in_a_fork() {
+pub fn a_folder_that_was_left_behind_on_another_machine_joins_no_liar_of_4_in_a_fork() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehind);
 }
 
 #[test]
-fn nor_do_three_of_12_join_three_liars() {
+pub fn nor_do_three_of_12_join_three_liars() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehind);
 }
 
 /// The copy knew of its own takeover, and the old folder must not take that knowledge for its own.
 #[test]
-fn nor_does_one_that_is_given_a_backup_of_its_copys_data() {
+pub fn nor_does_one_that_is_given_a_backup_of_its_copys_data() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithNewerData);
 }
 
 #[test]
-fn a_folder_whose_copy_was_vouched_for_joins_no_liar_in_a_fork() {
+pub fn a_folder_whose_copy_was_vouched_for_joins_no_liar_in_a_fork() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindByAVouchedCopy);
 }
 
 #[test]
-fn nor_do_three_of_12_whose_copies_were_vouched_for() {
+pub fn nor_do_three_of_12_whose_copies_were_vouched_for() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehindByAVouchedCopy);
 }
 
 /// The two words must not lead to the same takeover, or the old folder would take the copy's for its own.
 #[test]
-fn a_folder_that_was_vouched_for_before_its_copy_joins_no_liar_in_a_fork() {
+pub fn a_folder_that_was_vouched_for_before_its_copy_joins_no_liar_in_a_fork() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithAWord);
 }
 
 #[test]
-fn nor_do_three_of_12_that_were_vouched_for_before_their_copies() {
+pub fn nor_do_three_of_12_that_were_vouched_for_before_their_copies() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehindWithAWord);
 }
 
@@ -270,7 +274,7 @@ fn old_folder_misses_a_vouched_copy(servers: usize, liars: Range<usize>, absent:
 
 /// With three absent the old folder hears too few, and with four the copy is not let vote.
 #[test]
-fn among_12_no_vouched_copy_votes_unknown_to_its_old_folder() {
+pub fn among_12_no_vouched_copy_votes_unknown_to_its_old_folder() {
     assert!(!old_folder_misses_a_vouched_copy(12, 6..9, 9..12));
     assert!(!old_folder_misses_a_vouched_copy(12, 5..8, 8..12));
 }
@@ -303,6 +307,7 @@ fn crash_once_ready(has_voted_before: bool) {
 
             simulation.crash(&[1, 3], 0.0).await;
             simulation.start(3).await;
+            vouch_after_wait(simulation, [3], 1..2).await;
             commit(simulation, 0, id).await;
             simulation.start(1).await;
             until(simulation, || !simulation.service(1).status.is_sitting_out()).await;
@@ -311,12 +316,12 @@ fn crash_once_ready(has_voted_before: bool) {
 }
 
 #[test]
-fn a_server_whose_data_was_replaced_is_ready_only_once_it_has_voted() {
+pub fn a_server_whose_data_was_replaced_is_ready_only_once_it_has_voted() {
     crash_once_ready(true);
 }
 
 #[test]
-fn a_server_that_joins_late_is_ready_only_once_it_has_voted() {
+pub fn a_server_that_joins_late_is_ready_only_once_it_has_voted() {
     crash_once_ready(false);
 }
 
@@ -440,7 +445,7 @@ fn a_paused_original_enters_no_round_of_a_copy_that_was_vouched_for() {
 
 /// With a server dead it cannot hear enough peers that vote. The takeover that put it in doubt must not do so again.
 #[test]
-fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vouched_for() {
+pub fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vouched_for() {
     Simulation::run(68, 4, async |simulation| {
         commit(simulation, 0, 1).await;
         let old = move_away(simulation, 3, false).await;
@@ -469,28 +474,42 @@ fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vou
 
 /// Those that are in doubt must not take each other's word for how far the chain has come.
 #[test]
-fn nor_do_six_without_any_liar() {
+pub fn nor_do_six_without_any_liar() {
     stage_a_fork(12, 3..3, 3..9, Way::CopiedOrDeclared);
 }
 
 #[test]
-fn twelve_servers_bear_two_undeclared_rollbacks_beside_three_liars() {
+pub fn twelve_servers_bear_two_undeclared_rollbacks_beside_three_liars() {
     stage_a_fork(12, 4..7, 7..9, Way::Undeclared);
 }
 
 #[test]
-fn twelve_servers_bear_three_undeclared_rollbacks_beside_three_liars() {
+pub fn twelve_servers_bear_three_undeclared_rollbacks_beside_three_liars() {
     stage_a_fork(12, 3..6, 6..9, Way::Undeclared);
 }
 
 #[test]
-fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
+pub fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
     stage_a_fork(4, 1..2, 2..3, Way::Undeclared);
+}
+
+#[test]
+fn undeclared_rollbacks_and_liars_that_are_one_short_of_a_quorum_fork_nothing() {
+    for (servers, liars, restored) in [(4, 1..1, 1..3), (12, 1..1, 1..9), (12, 1..4, 4..9)] {
+        stage_a_fork(servers, liars, restored, Way::Undeclared);
+    }
+}
+
+/// A known issue. The others see what they would see after a power cut, and after that they must go on by themselves.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn undeclared_rollbacks_and_liars_that_make_a_quorum_fork_nothing() {
+    stage_a_fork(4, 0..1, 1..3, Way::Undeclared);
 }
 
 /// Four servers that were rolled back and three that are behind must not pass for 2f + 1 trusted peers.
 #[test]
-fn four_undeclared_rollbacks_of_twelve_mislead_no_declared_restore() {
+pub fn four_undeclared_rollbacks_of_twelve_mislead_no_declared_restore() {
     Simulation::run(66, 12, async |simulation| {
         commit(simulation, 0, 1).await;
         simulation.crash(&[9, 10, 11], 0.0).await;
@@ -516,7 +535,7 @@ fn four_undeclared_rollbacks_of_twelve_mislead_no_declared_restore() {
 
 /// While no round has ended, nothing tells a server that has lost its record from one that is new.
 #[test]
-fn a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again() {
+pub fn a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again() {
     Simulation::run_unstarted(78, 4, async |simulation| {
         let unused = simulation.backup(1);
         for server in 0..4 {
@@ -575,7 +594,7 @@ fn a_vote_that_nobody_heard_is_not_contradicted() {
 /// Four are too many for the chain to move on without them, so they have begun to sit rounds out. With two more servers
 /// dead, too few are left for anyone to second them.
 #[test]
-fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
+pub fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
     Simulation::run(67, 12, async |simulation| {
         let before = commit(simulation, 0, 1).await;
         simulation.meddle(Some(NetworkFault::InquiriesOnly));
@@ -644,7 +663,7 @@ fn empty_disks_fork(servers: usize, liars: Range<usize>, emptied: Range<usize>) 
 }
 
 #[test]
-fn an_empty_disk_that_takes_an_old_snapshot_joins_no_fork() {
+pub fn an_empty_disk_that_takes_an_old_snapshot_joins_no_fork() {
     assert_eq!([empty_disks_fork(4, 2..3, 3..4), empty_disks_fork(12, 6..9, 9..12)], [false; 2]);
 }
 

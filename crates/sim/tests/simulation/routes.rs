@@ -1,6 +1,6 @@
 //! Links that are missing between servers which both still reach a third.
 
-use crate::{SECOND, commit, height, known_issues::commits_within};
+use crate::{SECOND, commit, height, known_issues::commits_within, reboots::vouch_after_wait};
 use std::time::Duration;
 use troth_model::Nonce;
 use troth_sim::{NetworkFault, Simulation};
@@ -53,7 +53,7 @@ fn one_honest_relay_among_liars_is_enough() {
 }
 
 #[test]
-fn a_bare_quorum_without_one_link_comes_back_from_power_cuts() {
+pub fn a_bare_quorum_without_one_link_comes_back_from_power_cuts() {
     for struck in [&[0][..], &[1], &[2], &[0, 1, 2]] {
         Simulation::run(92, 4, async |simulation| {
             commit(simulation, 0, 1).await;
@@ -64,6 +64,7 @@ fn a_bare_quorum_without_one_link_comes_back_from_power_cuts() {
             for &server in struck {
                 simulation.start(server).await;
             }
+            vouch_after_wait(simulation, struck.iter().copied(), 3..4).await;
             assert!(commits_within(15 * SECOND, simulation, 2).await, "{struck:?}");
             simulation.wait(5 * SECOND).await;
             assert_all_serve(simulation, 0..3).await;

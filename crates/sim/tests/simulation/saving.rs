@@ -1,6 +1,6 @@
 //! Which states a server saves, and how it goes on from them.
 
-use crate::{SECOND, assert_kept, commit, committed, height};
+use crate::{SECOND, assert_kept, commit, committed, height, reboots::vouch_after_wait};
 use troth_model::Height;
 use troth_node::{Error, Limits, Refusal};
 use troth_sim::{NetworkFault, Simulation};
@@ -8,7 +8,7 @@ use troth_trie::StoreError;
 
 /// If a block divides the executors, operators start a mended binary, which must meet that block again.
 #[test]
-fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
+pub fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
     for blocks_kept in [None, Some(64)] {
         Simulation::run_unstarted(60, 4, async |simulation| {
             let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
@@ -29,6 +29,7 @@ fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
             for server in 0..3 {
                 simulation.start(server).await;
             }
+            vouch_after_wait(simulation, 0..3, 3..4).await;
             let after = committed(simulation, 0, &note).await;
             assert_kept(simulation, 0..3, &[before, after]).await;
             assert_eq!(simulation.violations(), []);
@@ -38,7 +39,7 @@ fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
 
 /// The log holds every block that the state lacks, and all of this server's votes.
 #[test]
-fn a_state_that_is_older_than_its_log_is_brought_up_from_that_log() {
+pub fn a_state_that_is_older_than_its_log_is_brought_up_from_that_log() {
     Simulation::run(65, 4, async |simulation| {
         commit(simulation, 0, 1).await;
         let old = simulation.backup(2);
@@ -46,9 +47,10 @@ fn a_state_that_is_older_than_its_log_is_brought_up_from_that_log() {
         let confirmed = commit(simulation, 0, 2).await;
         simulation.crash(&[2, 3], 0.0).await;
         let log = simulation.backup(2);
-        simulation.replace_disk_and_memory(2, old);
+        simulation.roll_back(2, old);
         simulation.replace_log(2, log);
         simulation.start(2).await;
+        vouch_after_wait(simulation, [2], 3..4).await;
         commit(simulation, 0, 3).await;
         assert_kept(simulation, 0..3, &[confirmed]).await;
     });
@@ -112,7 +114,7 @@ fn a_late_certificate_leaves_no_executor_paused() {
 }
 
 #[test]
-fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
+pub fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
     Simulation::run(69, 4, async |simulation| {
         let confirmed = commit(simulation, 0, 1).await;
         simulation.wait(5 * SECOND).await;
@@ -127,6 +129,7 @@ fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
         for server in 1..3 {
             simulation.start(server).await;
         }
+        vouch_after_wait(simulation, 0..3, 3..4).await;
         assert_kept(simulation, 0..3, &[confirmed]).await;
         assert_eq!(simulation.violations(), []);
     });
@@ -149,7 +152,7 @@ fn a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum() {
 
 /// Server 3 stops in the middle of a replay. Afterwards its one peer gives it blocks, but no certificate.
 #[test]
-fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
+pub fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
     Simulation::run(90, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         simulation.kill(3).await;
@@ -171,6 +174,7 @@ fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
         simulation.meddle(None);
         simulation.take_snapshot(1, 3);
         simulation.start(1).await;
+        vouch_after_wait(simulation, [0, 1, 3], 2..3).await;
         commit(simulation, 1, 2).await;
         assert_eq!(simulation.violations(), []);
     });
@@ -218,7 +222,7 @@ fn the_block_log_stops_growing_while_no_certificate_comes() {
 
 /// The engine's own files must not grow in place of the blocks. The quorum that goes on has a server that missed them all.
 #[test]
-fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
+pub fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
     for restarted in [&[][..], &[1], &[0, 1]] {
         Simulation::run_unstarted(91, 4, async |simulation| {
             for server in 0..4 {
@@ -242,6 +246,7 @@ fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
             for &server in restarted.iter().chain(&[2]) {
                 simulation.start(server).await;
             }
+            vouch_after_wait(simulation, restarted.iter().copied(), 3..4).await;
             let during = committed(simulation, 0, &note).await;
             let after = commit(simulation, 2, 3).await;
             assert_kept(simulation, 2..3, &[before, during, after]).await;

@@ -1,6 +1,6 @@
 //! Honest servers whose disks or links are too slow for the usual timeouts.
 
-use crate::{SECOND, commit, height};
+use crate::{SECOND, commit, height, reboots::vouch_after_wait};
 use std::time::Duration;
 use troth_model::Nonce;
 use troth_sim::{NetworkFault, Simulation};
@@ -139,7 +139,7 @@ fn it_keeps_its_pace_between_two_distant_pairs() {
 
 /// All that are left are needed, and each waits for a round trip to all the others before it sees a vote.
 #[test]
-fn renewals_of_the_lease_alone_bring_the_chain_through_a_power_loss_with_f_dead() {
+pub fn renewals_of_the_lease_alone_bring_the_chain_through_a_power_loss_with_f_dead() {
     for servers in [1, 2, 3, 4, 7, 12] {
         Simulation::run(85, servers, async |simulation| {
             commit(simulation, 0, 1).await;
@@ -151,6 +151,7 @@ fn renewals_of_the_lease_alone_bring_the_chain_through_a_power_loss_with_f_dead(
                 for server in 0..left {
                     simulation.start(server).await;
                 }
+                vouch_after_wait(simulation, (0..left).filter(|_| left < servers), left..servers).await;
                 assert!(commits_within(60 * SECOND, simulation, id).await, "write {id} among {servers}");
             }
         });

@@ -4,8 +4,8 @@
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
 use troth_sim::{
-    Age, Counts, Misbehaviour, NetworkFault, storm, storm_at_age, storm_of_changes, storm_of_lost_disks,
-    storm_of_noticed_restores,
+    Age, Counts, Misbehaviour, NetworkFault, RestartRule, storm, storm_at_age, storm_of_changes, storm_of_lost_disks,
+    storm_of_noticed_restores, storm_of_rollbacks,
 };
 
 const STORMS_AT_ONCE: usize = 8;
@@ -76,6 +76,40 @@ fn with_trimmed_logs_and_slow_disks_among_4() {
 #[test]
 fn with_trimmed_logs_and_slow_disks_among_12() {
     weather("with_trimmed_logs_and_slow_disks_among_12", 1, |seed| storm_at_age(seed, 12, Age::Old).0);
+}
+
+#[test]
+fn with_rollbacks_and_reboots_among_4() {
+    weather("with_rollbacks_and_reboots_among_4", 24, |seed| storm_of_rollbacks(seed, 4, RestartRule::Kept).0);
+}
+
+#[test]
+fn with_rollbacks_and_reboots_among_12() {
+    weather("with_rollbacks_and_reboots_among_12", 4, |seed| storm_of_rollbacks(seed, 12, RestartRule::Kept).0);
+}
+
+/// Without `TROTH_SEEDS` it stops at the first fork. With that, it prints how many of those storms fork.
+fn assert_forks_without_the_restart_rule(servers: usize) {
+    let forks = |&seed: &u64| {
+        let failure = panic::catch_unwind(|| storm_of_rollbacks(seed, servers, RestartRule::TakenOut)).err();
+        failure.is_some_and(|cause| {
+            cause.downcast_ref().is_some_and(|text: &String| text.contains("two headers at one height"))
+        })
+    };
+    let (first, count) = (setting("TROTH_SEED", 0), setting("TROTH_SEEDS", 20));
+    let forked = Vec::from_iter((first..first + count).filter(forks).take(setting("TROTH_SEEDS", 1) as usize));
+    println!("{} storms forked: {forked:?}", forked.len());
+    assert_ne!(forked, [0; 0], "these storms would not notice if the rule were gone");
+}
+
+#[test]
+fn fork_4_servers_without_the_restart_rule() {
+    assert_forks_without_the_restart_rule(4);
+}
+
+#[test]
+fn fork_12_servers_without_the_restart_rule() {
+    assert_forks_without_the_restart_rule(12);
 }
 
 #[test]

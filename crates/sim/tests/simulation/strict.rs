@@ -74,7 +74,7 @@ fn servers_that_are_behind_and_liars_make_no_early_strict_bound() {
 
 /// Server 1 signed the header and restarts, server 2 lies, and server 3 is behind.
 #[test]
-fn a_server_that_has_restarted_makes_no_early_strict_bound_whatever_its_disk_holds() {
+pub fn a_server_that_has_restarted_makes_no_early_strict_bound_whatever_its_disk_holds() {
     for disk in ["whole", "old", "empty"] {
         Simulation::run_unstarted(75, 4, async |simulation| {
             let empty = simulation.backup(1);
@@ -91,8 +91,8 @@ fn a_server_that_has_restarted_makes_no_early_strict_bound_whatever_its_disk_hol
             set_clocks(simulation, 4, 0).await;
             simulation.crash(&[0, 1, 2], 0.0).await;
             match disk {
-                "old" => simulation.replace_disk_and_memory(1, old),
-                "empty" => simulation.replace_disk_and_memory(1, empty),
+                "old" => simulation.roll_back(1, old),
+                "empty" => simulation.roll_back(1, empty),
                 _ => {}
             }
             simulation.start(1).await;

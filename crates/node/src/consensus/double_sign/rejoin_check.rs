@@ -367,11 +367,11 @@ impl RejoinCheck {
         }
         for certificate in highest.iter().chain(&signed) {
             let step = certificate.step();
-            // No journal holds a second, so a signature that may be one shows no loss.
-            let may_be_second =
-                matches!(certificate, Certificate::Nullification(_)) && step.view <= self.disk.promised_view;
-            let own =
-                if certificate.signers().contains(&self.me) && !may_be_second { step.max(self.own) } else { self.own };
+            let own = if certificate.signers().contains(&self.me) && !self.may_hold_own_second(certificate) {
+                step.max(self.own)
+            } else {
+                self.own
+            };
             if (step.view > self.highest_view || own > self.own) && certificate.verify(random, scheme, &Sequential) {
                 (self.highest_view, self.own) = (self.highest_view.max(step.view), own);
             }
@@ -385,6 +385,13 @@ impl RejoinCheck {
         {
             self.own = vote.step();
         }
+    }
+
+    /// No journal holds a second, so such a signature does not show that a whole disk has lost anything.
+    fn may_hold_own_second(&self, certificate: &Certificate) -> bool {
+        matches!(certificate, Certificate::Nullification(_))
+            && certificate.step().view <= self.disk.promised_view
+            && self.restore().is_none()
     }
 
     /// Whether the engine may start, now that the log has the blocks up to the view `logged`, and those up to `executed`
