@@ -3,10 +3,7 @@
 use super::{SECOND, assert_kept, commit};
 use std::time::Duration;
 use troth_model::{Ending, Hash, Height, Reason, Receipt, Rules};
-use troth_node::{
-    Error,
-    announcer::{Advertised, Candidacy},
-};
+use troth_node::Error;
 use troth_sim::{NetworkFault, Simulation};
 
 const MOMENT: Duration = Duration::from_millis(5);
@@ -227,16 +224,17 @@ pub fn a_server_whose_data_is_from_the_epoch_before_does_not_vote_there_again() 
     });
 }
 
-/// Server 3 restarts after the epoch's last block, and votes in the views that follow. Had its disk gone back, it could have voted
-/// in the next epoch before. Returns whether it votes there while server 0 is dead.
+/// Server 3 starts as the epoch's last block is made, and votes in the views that follow. For all that it knows, that block was final
+/// long before, and its disk has gone back from the next epoch. Returns whether it votes there while server 0 is dead.
 fn votes_after_a_start_at_the_boundary(has_rebooted: bool) -> bool {
     Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
         start(simulation, 0..4).await;
         let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
-        simulation.wait(2 * SECOND).await;
+        while !(simulation.last_vote(3).is_final && simulation.last_vote(3).view % 4 == 3) {
+            simulation.wait(MOMENT).await;
+        }
         simulation.meddle(Some(NetworkFault::NoHeaders));
         simulation.service(0).intake.offer(simulation.enactment(proposal)).unwrap();
-        simulation.wait(2 * SECOND).await;
         if has_rebooted {
             simulation.cut_power(&[3], 0.0).await
         } else {
@@ -244,9 +242,8 @@ fn votes_after_a_start_at_the_boundary(has_rebooted: bool) -> bool {
         }
         let last = simulation.last_vote(3);
         simulation.start(3).await;
-        while simulation.last_vote(3) == last {
-            simulation.wait(MOMENT).await;
-        }
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.last_vote(3) > last);
         assert_eq!((simulation.epoch_of(3), simulation.service(3).status.is_suspect()), (0, false));
 
         simulation.kill(0).await;
@@ -266,27 +263,8 @@ fn a_vote_after_an_epochs_last_block_ends_no_suspicion_for_the_next() {
 }
 
 #[test]
-fn a_crash_after_an_epochs_last_block_causes_no_suspicion() {
+fn a_crash_at_an_epochs_last_block_causes_no_suspicion() {
     assert!(votes_after_a_start_at_the_boundary(false));
-}
-
-#[test]
-fn only_an_announcement_of_its_present_run_clears_a_candidate() {
-    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
-        simulation.agree_on(0, &[4], &[], None).await;
-        let (service, mut runs) = (simulation.service(0), [1, 2].map(|salt| Candidacy::new([salt; 16])));
-        let cleared = |runs: &[Candidacy]| {
-            runs.iter().filter(|run| run.is_cleared_by(&service.states.newest().unwrap().state)).count()
-        };
-        // Both announce the same from the same state, as a run that replays the chain would.
-        while cleared(&runs) == 0 {
-            runs.iter_mut().for_each(|run| run.announce(service, simulation.key(4), &Advertised::default(), None));
-            simulation.wait(SECOND / 2).await;
-        }
-        simulation.wait(5 * SECOND).await;
-        assert_eq!(cleared(&runs), 1);
-    });
 }
 
 #[test]

@@ -419,7 +419,7 @@ fn recover_from_a_stop_in(view: u64) {
         for server in 0..4 {
             simulation.start(server).await;
         }
-        vouch_after_wait(simulation, 0..2, 0..0).await;
+        vouch_after_wait(simulation, 2..4, 0..0).await;
         assert!(crate::known_issues::commits_within(60 * SECOND, simulation, 1).await, "the chain still waits");
     });
 }

@@ -126,7 +126,7 @@ pub fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quor
         simulation.kill(3).await;
         simulation.take_snapshot(3, 1);
         simulation.start(3).await;
-        vouch_after_wait(simulation, 1..4, 0..1).await;
+        vouch_after_wait(simulation, 1..3, 0..1).await;
         assert_kept(simulation, 1..4, &[missed]).await;
         assert_eq!(simulation.violations(), []);
     });
