@@ -1,5 +1,5 @@
-//! An exhaustive check of a proposed rule for when a restarted validator may vote. Validators do not follow it yet, and the
-//! model runs none of their code. `journal/2027-01-09-the-restart-rule.md` has the rule, and what the model leaves out.
+//! An exhaustive check of the rule for when a restarted validator may vote, on a model that runs none of the validators' code.
+//! `journal/2027-01-09-the-restart-rule.md` has the rule, and what the model leaves out.
 
 mod model;
 

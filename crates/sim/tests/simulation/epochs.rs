@@ -339,6 +339,26 @@ fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
     });
 }
 
+/// A known issue. Their earlier folders could enter the new epoch without hearing of them, so both begin it in doubt.
+#[test]
+#[should_panic(expected = "G4:")]
+fn two_copies_whose_takeovers_the_chain_lacks_do_not_halt_the_next_epoch() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..4).await;
+        let proposal = simulation.agree_on(0, &[4], &[1], None).await;
+        // This uses up their turns, so their takeovers must wait.
+        for server in 2..4 {
+            simulation.announce(0, server, Rules::NEWEST.version).await;
+        }
+        for server in 2..4 {
+            super::restores::move_away(simulation, server, false).await;
+        }
+        enact(simulation, 0, proposal).await;
+        join(simulation, 4).await;
+        assert!(super::known_issues::commits_within(30 * SECOND, simulation, 1).await, "G4: the chain waits");
+    });
+}
+
 /// An earlier folder would enter the epoch with the state that ended the last, and not with this snapshot.
 #[test]
 fn a_takeover_that_may_have_been_committed_after_the_boundary_does_not_count() {

@@ -18,6 +18,8 @@ enum Way {
     LogLost,
     /// Its whole disk is rolled back, and nobody says so.
     Undeclared,
+    /// The same, and its machine's memory goes back too.
+    UndeclaredWithMemory,
     /// It has moved to another machine with a copy of its folder, and the old folder is started again.
     LeftBehind,
     /// The same, after the old folder has been given a backup of the copy's `data`.
@@ -84,11 +86,12 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                 Way::Emptied => simulation.replace_disk(server, Disk::default()),
                 Way::LogLost => simulation.replace_log(server, Disk::default()),
                 Way::Undeclared => simulation.replace_disk(server, copy),
+                Way::UndeclaredWithMemory => simulation.replace_disk_and_memory(server, copy),
                 Way::LeftBehind | Way::LeftBehindByAVouchedCopy | Way::LeftBehindWithAWord => {
-                    simulation.replace_disk_and_memory(server, left_behind.remove(0))
+                    simulation.roll_back(server, left_behind.remove(0))
                 }
                 Way::LeftBehindWithNewerData => {
-                    simulation.replace_disk_and_memory(server, left_behind.remove(0));
+                    simulation.roll_back(server, left_behind.remove(0));
                     simulation.replace_data(server, copy);
                 }
             }
@@ -105,7 +108,7 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         }
         // Once it has heard them, the liars show true certificates for more rounds than it would sit out on their word.
         simulation.wait(5 * SECOND).await;
-        if !matches!(way, Way::Undeclared) {
+        if !matches!(way, Way::Undeclared | Way::UndeclaredWithMemory) {
             for (server, copy) in liars.clone().zip(later_copies) {
                 simulation.kill(server).await;
                 simulation.replace_disk_and_memory(server, copy);
@@ -260,7 +263,11 @@ fn old_folder_misses_a_vouched_copy(servers: usize, liars: Range<usize>, absent:
 
         simulation.crash(&Vec::from_iter(0..liars.end), 0.0).await;
         for (server, disk) in liars.zip(copies).chain([(0, old)]) {
-            simulation.replace_disk_and_memory(server, disk);
+            if server == 0 {
+                simulation.roll_back(server, disk)
+            } else {
+                simulation.replace_disk_and_memory(server, disk)
+            }
             simulation.start(server).await;
         }
         for server in absent {
@@ -284,6 +291,11 @@ pub fn among_12_no_vouched_copy_votes_unknown_to_its_old_folder() {
 #[should_panic(expected = "both folders have voted")]
 fn among_4_no_vouched_copy_votes_unknown_to_its_old_folder() {
     assert!(!old_folder_misses_a_vouched_copy(4, 2..3, 3..4), "both folders have voted");
+}
+
+#[test]
+fn among_4_an_old_folder_whose_machine_has_rebooted_does_not_vote_beside_a_vouched_copy() {
+    assert!(!troth_sim::with_reboots(|| old_folder_misses_a_vouched_copy(4, 2..3, 3..4)));
 }
 
 /// An operator goes by `ready` before taking the next server down. A server whose journal is still empty would sit rounds
@@ -505,6 +517,13 @@ fn undeclared_rollbacks_and_liars_that_are_one_short_of_a_quorum_fork_nothing() 
 #[should_panic(expected = "the chain has forked")]
 fn undeclared_rollbacks_and_liars_that_make_a_quorum_fork_nothing() {
     stage_a_fork(4, 0..1, 1..3, Way::Undeclared);
+}
+
+/// A known issue. Nothing on that machine differs from what it would hold if no time had passed.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn a_machine_that_goes_back_with_its_memory_joins_no_liar_in_a_fork() {
+    stage_a_fork(4, 1..2, 2..3, Way::UndeclaredWithMemory);
 }
 
 /// Four servers that were rolled back and three that are behind must not pass for 2f + 1 trusted peers.
