@@ -8,7 +8,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 use troth_database::StateBuilder;
 use troth_model::{Catalogue, Network, PublicKey, Rules};
@@ -117,8 +117,11 @@ fn use_up_key_file(path: &Path, network: &Network) -> io::Result<bool> {
     let changed = UNIX_EPOCH + Duration::new(before.ctime().max(0) as u64, before.ctime_nsec() as u32);
     let is_unused = before.created().unwrap_or(changed).max(before.modified()?) < founded;
     if is_unused {
-        // Some file systems keep only whole seconds.
-        file.set_modified(SystemTime::now().max(founded + Duration::from_secs(2)))?;
+        file.set_modified(founded)?;
+        if file.metadata()?.modified()? < founded {
+            // This file system keeps only whole seconds.
+            file.set_modified(founded + Duration::from_secs(2))?;
+        }
         file.sync_all()?;
     }
     Ok(is_unused)
