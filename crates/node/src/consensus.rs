@@ -281,7 +281,12 @@ impl ConsensusContext {
         let for_rejoin = fence.clone();
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
-            let Ok(decision) = decision.await else { return };
+            let decision = tokio::select! {
+                biased;
+                decision = decision => decision,
+                () = pacemaker::run_before_engine(runtime.child("early_pacemaker"), log.clone(), certificates.0.clone()) => return,
+            };
+            let Ok(decision) = decision else { return };
             let Decision {
                 highest_view,
                 silent_through,

@@ -35,6 +35,8 @@ pub enum LogFault {
     Sync,
     /// A sync never ends.
     Hang,
+    /// No sync ends from now on, even of those that run in the background.
+    HangAll,
     Read,
 }
 
@@ -172,6 +174,10 @@ impl OpenFile {
         self.next_fault.lock().take_if(|(journal, next)| *next == fault && self.partition.contains(*journal)).is_some()
     }
 
+    fn hangs_always(&self) -> bool {
+        matches!(*self.next_fault.lock(), Some((journal, LogFault::HangAll)) if self.partition.contains(journal))
+    }
+
     fn finish_sync(&self) -> Result<(), Error> {
         let mut file = self.file.lock();
         if self.strikes(LogFault::Sync) {
@@ -220,7 +226,7 @@ impl Blob for OpenFile {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        if self.strikes(LogFault::Hang) {
+        if self.strikes(LogFault::Hang) || self.hangs_always() {
             return future::pending().await;
         }
         let time = *self.drive.sync_time.lock();
@@ -229,6 +235,9 @@ impl Blob for OpenFile {
     }
 
     async fn start_sync(&self) -> Handle<()> {
+        if self.hangs_always() {
+            return Handle::from_future(future::pending());
+        }
         let (file, done) = (self.clone(), self.drive.context.sleep(*self.drive.sync_time.lock()));
         let sync = self.drive.context.child("sync").spawn(async move |_| {
             done.await;

@@ -27,6 +27,7 @@ pub const SHORT_LINK: Link = Link { latency: Duration::from_millis(1), jitter: D
 /// A restarted server's question is a number and a 0. Each answer begins with that number and a 1. A second has a 2 there,
 /// a takeover a 3, a reminder of takeovers a 4, a renewal of a lease a 5, a grant a 6, a whole disk's answer a 7, and a promise an 8.
 const NUMBER_BYTES: usize = 8;
+const SECOND_TAG: u8 = 2;
 const TAKEOVER_TAG: u8 = 3;
 const REMINDER_TAG: u8 = 4;
 /// An optional nonce follows, and then an optional takeover.
@@ -370,6 +371,9 @@ impl Tap<'_> {
             (None, Channel::HeaderSignatures) => watch.lock().saw_header_message(self.server, bytes),
             (None, Channel::Rejoin) if bytes[NUMBER_BYTES] == 0 => {
                 watch.lock().knowledge.asked(self.server, &bytes[..NUMBER_BYTES]);
+            }
+            (None, Channel::Rejoin) if tag == Some(SECOND_TAG) => {
+                watch.lock().saw_second(self.epoch, &bytes[NUMBER_BYTES + 1..])
             }
             (None, Channel::Stamps) => {
                 // Answers go to one.

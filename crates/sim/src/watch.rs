@@ -23,6 +23,9 @@ pub struct Watch {
     unheard: usize,
     /// How many honest servers are in any quorum.
     honest_in_quorum: usize,
+    quorum: usize,
+    /// The views whose nullification an honest server has seconded.
+    seconded: BTreeSet<u64>,
     /// The view of each block that has been proposed, by its height and time.
     proposals: BTreeMap<(Height, Timestamp), u64>,
     /// The honest servers that have voted to finalise, by view.
@@ -66,6 +69,10 @@ pub enum Violation {
         server: usize,
         view: u64,
     },
+    /// An honest server has seconded its nullification, and a quorum of honest servers have voted to finalise it.
+    SecondedFinalView {
+        view: u64,
+    },
     SignedBeforeFinal {
         server: usize,
         height: Height,
@@ -89,7 +96,7 @@ impl Watch {
     pub fn new(committee: &Committee) -> Self {
         let (peers, faults) = (committee.0.len() - 1, committee.faults());
         let unheard = peers.saturating_sub(2 * faults + 1).max(faults);
-        Self { unheard, honest_in_quorum: committee.quorum() - faults, ..Self::default() }
+        Self { unheard, quorum: committee.quorum(), honest_in_quorum: committee.quorum() - faults, ..Self::default() }
     }
 
     pub fn started(&mut self, server: usize, service: Service, now: Timestamp) {
@@ -128,6 +135,20 @@ impl Watch {
             self.finalisers.entry(view).or_default().insert(server);
         }
         earlier.push(Sent { step: step(epoch, &vote), vote, is_untraceable: false });
+        self.check_seconds(view);
+    }
+
+    pub fn saw_second(&mut self, epoch: u64, bytes: &[u8]) {
+        let second = types::Nullify::<Scheme>::decode(bytes.to_vec()).expect("an honest second is well formed");
+        let view = in_epoch(epoch, second.view().get());
+        self.seconded.insert(view);
+        self.check_seconds(view);
+    }
+
+    fn check_seconds(&mut self, view: u64) {
+        if self.seconded.contains(&view) && self.finalisers.get(&view).is_some_and(|all| all.len() >= self.quorum) {
+            self.violations.push(Violation::SecondedFinalView { view });
+        }
     }
 
     pub fn saw_proposal(&mut self, head: &Head) {

@@ -162,6 +162,25 @@ fn a_server_that_lacks_only_the_last_certificate_is_sent_it() {
     });
 }
 
+/// Server 3 has missed the last block. Two others restart before its header has a certificate, and the third is dead.
+#[test]
+fn servers_that_restart_after_the_last_block_bring_a_laggard_to_sign_it() {
+    Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
+        start(simulation, 0..4).await;
+        let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
+        simulation.cut_off(3).await;
+        simulation.meddle(Some(NetworkFault::NoHeaders));
+        simulation.service(0).intake.offer(simulation.enactment(proposal)).unwrap();
+        simulation.wait(5 * SECOND).await;
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.meddle(None);
+        simulation.reconnect(3).await;
+        start(simulation, 1..3).await;
+        simulation.wait(20 * SECOND).await;
+        assert_eq!([1, 2, 3].map(|server| simulation.epoch_of(server)), [1; 3]);
+    });
+}
+
 #[test]
 fn a_network_of_the_first_rules_closes_its_first_epoch_and_then_takes_proposals() {
     Simulation::run_governed(1, (4, 1), Rules::V1, async |simulation| {

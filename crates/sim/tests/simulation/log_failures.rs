@@ -15,7 +15,7 @@ fn assert_is_reported_as(fault: LogFault, failure: &Error) {
         LogFault::Full => matches!(cause, DiskError::Full(_)),
         LogFault::Sync => matches!(cause, DiskError::Sync(_)),
         LogFault::Read => matches!(cause, DiskError::Io(_)),
-        LogFault::Hang => false,
+        LogFault::Hang | LogFault::HangAll => false,
     };
     assert!(is_right, "{fault:?} was reported as: {failure}");
 }

@@ -2,7 +2,7 @@
 
 use crate::{SECOND, assert_kept, commit, known_issues::commits_within};
 use std::{collections::BTreeSet, ops::Range, time::Duration};
-use troth_sim::{LastVote, NetworkFault, Simulation};
+use troth_sim::{LastVote, LogFault, NetworkFault, Simulation};
 
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -68,7 +68,6 @@ fn machines_reboot_one_at_a_time_with_no_command() {
     }
 }
 
-/// With slow disks, some of these moments leave a notarization in a journal, and its block on no disk.
 #[test]
 fn the_chain_resumes_after_a_power_cut_on_all_at_any_moment_of_a_view() {
     for (sync_ms, moments) in [(2, (0..260).step_by(20)), (100, (0..900).step_by(30))] {
@@ -100,6 +99,84 @@ fn so_it_does_after_another_at_any_moment_of_that_recovery() {
             assert_eq!(simulation.violations(), []);
         });
     }
+}
+
+/// No disk finishes the sync of one block, so no engine gets past that block's notarization.
+#[test]
+fn the_chain_resumes_after_a_power_cut_that_leaves_a_notarized_block_on_no_disk() {
+    Simulation::run(49, 4, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        until_all_have_voted_to_finalize(simulation).await;
+        (0..4).for_each(|server| simulation.fail_log(server, "marshal-cache", LogFault::HangAll));
+        simulation.wait(4 * SECOND / 5).await;
+        assert!((0..4).all(|server| !simulation.last_vote(server).is_final));
+        reboot(simulation, 0..4).await;
+        assert!(commits_within(20 * SECOND, simulation, 2).await);
+        assert_kept(simulation, 0..4, &[confirmed]).await;
+    });
+}
+
+async fn until_all_have_voted_to_finalize(simulation: &Simulation) {
+    let next = LastVote { view: simulation.last_vote(0).view + 1, is_final: true };
+    while (0..4).any(|server| simulation.last_vote(server) < next) {
+        simulation.wait(MOMENT).await;
+    }
+}
+
+/// Servers 0 to 2 vote to finalize a block, and those votes are still on their way. Server 3 has missed the view.
+#[test]
+fn nobody_seconds_a_view_that_a_quorum_has_voted_to_finalize() {
+    Simulation::run(50, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.cut_off(3).await;
+        while simulation.last_vote(0).view % 4 != 1 || simulation.last_vote(0).is_final {
+            simulation.wait(MOMENT).await;
+        }
+        let view = simulation.last_vote(0).view;
+        while (0..3).any(|server| simulation.last_vote(server).view < view) {
+            simulation.wait(MOMENT).await;
+        }
+        simulation.meddle(Some(NetworkFault::NoVotes));
+        simulation.wait(SECOND / 8).await;
+        assert!((0..3).all(|server| simulation.last_vote(server) == LastVote { view, is_final: true }));
+        reboot(simulation, 0..4).await;
+        simulation.reconnect(3).await;
+        simulation.meddle(None);
+        assert!(commits_within(20 * SECOND, simulation, 2).await);
+        assert_eq!(simulation.violations(), []);
+    });
+}
+
+/// Server 3 alone sees a view end, and votes in the next. So its peers' newest certificate is two views before that vote.
+#[test]
+fn a_suspect_abstains_from_the_second_view_after_its_peers_newest_certificate() {
+    Simulation::run(51, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.meddle(Some(NetworkFault::NoVotes));
+        simulation.wait(3 * SECOND).await;
+        let (old, open) = (simulation.backup(3), simulation.last_vote(3).view);
+        for server in 0..3 {
+            simulation.deafen(server).await;
+        }
+        simulation.meddle(None);
+        while simulation.last_vote(3).view == open {
+            simulation.wait(MOMENT).await;
+        }
+        simulation.kill(3).await;
+        simulation.replace_disk(3, old);
+        simulation.meddle(Some(NetworkFault::NoVotes));
+        for server in 0..3 {
+            simulation.reconnect(server).await;
+        }
+        let sent = simulation.votes_sent(3);
+        simulation.start(3).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.meddle(None);
+        while simulation.votes_sent(3) == sent {
+            simulation.wait(MOMENT).await;
+        }
+        assert_eq!(simulation.last_vote(3).view, open + 2);
+    });
 }
 
 /// Neither their promises nor the seconds that their peers show them may keep the three silent.

@@ -343,13 +343,23 @@ impl RejoinCheck {
         self.announced.is_some() && !self.has_announced()
     }
 
-    /// Whose answers a suspect still needs to find M.
+    /// Whose answers a suspect still needs, to find M or to see that its takeover has been saved.
     pub fn wait(&self) -> Option<Wait> {
+        self.wait_for_answers().or_else(|| self.wait_for_holders())
+    }
+
+    fn wait_for_answers(&self) -> Option<Wait> {
         self.rule.wait(Standing::of_disk(self.restore().is_none()), &self.witnesses).filter(|_| self.is_suspect())
     }
 
+    fn wait_for_holders(&self) -> Option<Wait> {
+        let mut holders = self.witnesses.clone();
+        holders.retain(|peer, _| self.shown.get(peer).copied() >= self.announced);
+        (self.is_in_doubt() && self.is_announcing()).then(|| self.rule.shortfall(Standing::Restored, &holders))
+    }
+
     fn knows_its_past(&self) -> bool {
-        self.wait().is_none()
+        self.wait_for_answers().is_none()
     }
 
     /// If it is suspect and knows its past, it has cast no vote after this view.

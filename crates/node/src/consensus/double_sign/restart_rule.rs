@@ -57,14 +57,20 @@ impl RestartRule {
 
     /// Returns `None` if the word of `peers` is enough.
     pub fn wait(self, own: Standing, peers: &Witnesses) -> Option<Wait> {
+        let wait = self.shortfall(own, peers);
+        let is_enough = wait.trusted >= self.needed || wait.absent.is_empty() && !wait.needs_operators;
+        (!is_enough).then_some(wait)
+    }
+
+    /// How far `peers` are from either kind of group.
+    pub fn shortfall(self, own: Standing, peers: &Witnesses) -> Wait {
         let count = |least| peers.values().filter(|&&standing| standing >= least).count();
         let trusted = count(Standing::Trusted);
         let whole = count(Standing::Whole) + usize::from(own >= Standing::Whole);
         let is_absent = |&number: &u16| number != self.me && !peers.contains_key(&Participant::new(number.into()));
         let absent = Vec::from_iter((0..).take(self.validators).filter(is_absent));
-        let is_enough = trusted >= self.needed || absent.is_empty() && whole >= self.needed;
         let needs_operators = whole + absent.len() < self.needed;
-        (!is_enough).then_some(Wait { absent, trusted, trusted_needed: self.needed, needs_operators })
+        Wait { absent, trusted, trusted_needed: self.needed, needs_operators }
     }
 }
 
