@@ -34,9 +34,9 @@ pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]
 pub use native::{
-    Arriving, HTTP_PROTOCOL, HttpClient, LightClient, MOVED_HEADER, Native, Restore, ServerStatus, ServerVersions,
-    Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce, tls_provider,
-    tls_roots,
+    Abstention, Arriving, HTTP_PROTOCOL, HttpClient, LightClient, MOVED_HEADER, Native, Restore, ServerStatus,
+    ServerVersions, Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce,
+    tls_provider, tls_roots,
 };
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};

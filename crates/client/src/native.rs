@@ -20,6 +20,6 @@ mod versions;
 pub use hello::{HTTP_PROTOCOL, announced_nonce};
 pub use http::{HttpClient, tls_provider, tls_roots};
 pub use light_client::{LightClient, Native};
-pub use servers::{Arriving, MOVED_HEADER, Restore, ServerStatus, Servers, SetupError, Sighting};
+pub use servers::{Abstention, Arriving, MOVED_HEADER, Restore, ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};
 pub use versions::{ServerVersions, WIRE_VERSION_HEADER};

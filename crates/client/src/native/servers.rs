@@ -187,10 +187,19 @@ impl Restore {
     }
 }
 
-impl ServerStatus {
+/// The part of a validator's status that says why it does not vote.
+#[derive(Clone, Debug)]
+pub struct Abstention {
+    pub restore: Option<Restore>,
+    pub restore_stuck: bool,
+    pub suspect: bool,
+    pub awaited: Option<Vec<u16>>,
+}
+
+impl Abstention {
     /// Returns what to tell the operator of the validator in `folder`, if that does not vote because it may have lost votes.
-    pub fn advice(restore: Option<Restore>, is_stuck: bool, awaited: Option<&[u16]>, folder: &str) -> Option<String> {
-        let absent = awaited.filter(|absent| !absent.is_empty()).map(|absent| {
+    pub fn advice(&self, folder: &str) -> Option<String> {
+        let absent = self.awaited.as_ref().filter(|absent| !absent.is_empty()).map(|absent| {
             let numbers = Vec::from_iter(absent.iter().map(u16::to_string)).join(", ");
             format!("it waits for validator{} {numbers}", if absent.len() > 1 { "s" } else { "" })
         });
@@ -198,21 +207,27 @@ impl ServerStatus {
             "stop this one, run `troth disk vouch {folder}`, and start it again. Vouch only for a disk that was not rolled \
              back, or the chain can fork. See docs/halts.md"
         );
-        match (restore.map(|restore| restore.advice(folder, is_stuck)), absent) {
+        match (self.restore.map(|restore| restore.advice(folder, self.restore_stuck)), absent) {
             (Some(advice), Some(absent)) => Some(format!("{absent}; {advice}")),
             (Some(advice), None) => Some(advice),
+            (None, _) if !self.suspect => self.awaited.as_ref().map(|_| {
+                "it has cast votes that its disk lacks, and too few peers vote without it. See its log and docs/halts.md".into()
+            }),
             (None, Some(absent)) => Some(format!(
                 "{absent}, since it cannot tell a reboot from a rollback of its disk. If you cannot start the absent, {vouching}"
             )),
-            (None, None) => awaited.map(|_| {
+            (None, None) => self.awaited.as_ref().map(|_| {
                 format!("it cannot tell a reboot from a rollback of its disk, and too few peers' disks are intact. You can {vouching}")
             }),
         }
     }
+}
 
-    /// The same for this status.
+impl ServerStatus {
+    /// See [`Abstention::advice`].
     pub fn advice_for(&self, folder: &str) -> Option<String> {
-        Self::advice(self.restore, self.restore_stuck, self.awaited.as_deref(), folder)
+        let Self { restore, restore_stuck, suspect, .. } = *self;
+        Abstention { restore, restore_stuck, suspect, awaited: self.awaited.clone() }.advice(folder)
     }
 
     /// Returns what to tell an operator about a certificate with so many days left, if that is under two weeks.

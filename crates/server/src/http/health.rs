@@ -3,7 +3,7 @@
 use axum::{extract::State, http::StatusCode};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
-use troth_client::ServerStatus;
+use troth_client::Abstention;
 use troth_node::Service;
 
 use super::{Api, STALL_MAX, Status, openapi::Busy};
@@ -49,7 +49,8 @@ fn explain_readiness(service: &Service) -> Verdict {
 
 pub(super) fn advice(Service { status, .. }: &Service) -> Option<String> {
     let awaited = status.wait().map(|wait| wait.absent);
-    ServerStatus::advice(status.restore(), status.is_stuck(), awaited.as_deref(), "FOLDER")
+    Abstention { restore: status.restore(), restore_stuck: status.is_stuck(), suspect: status.is_suspect(), awaited }
+        .advice("FOLDER")
 }
 
 fn verdict(check: Result<(), &str>) -> Verdict {

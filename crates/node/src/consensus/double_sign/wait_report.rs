@@ -49,7 +49,7 @@ impl WaitReport {
             }
             (false, false) => format!("It waits for the validators {absent:?}. Start those that are down"),
         };
-        if self.status.restore().is_none() {
+        if self.status.is_suspect() && self.status.restore().is_none() {
             return format!(
                 "this server cannot rule out that it has forgotten votes, as after a reboot, so it needs every peer, or \
                  {trusted_needed} that vote, of which it hears {trusted}. {awaited}. If the wait cannot end so, stop this \
