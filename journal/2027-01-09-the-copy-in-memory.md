@@ -19,6 +19,11 @@ A mark's name gained three numbers: a promise's epoch and view, and the hash. Ma
 
 The notes, the traces of renames and the takeovers all still decide some case. An old folder matches the memory of a machine that has not rebooted. And after a reboot, a doubt keeps a quorum of old folders from going on, where suspicion alone would not.
 
+## What a review found
+
+An independent review halted seven real validators for good. Three candidates rebooted, and were admitted before their new takeovers were committed. They took those for lost, and entered the epoch in doubt, so too few disks were whole.
+A takeover that is drawn only as a proof now keeps the committed one beside it. A row that holds exactly that one causes no doubt.
+
 ## What it costs
 
 - Each record takes one more rename, in memory. That was not measured.

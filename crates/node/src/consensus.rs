@@ -396,7 +396,8 @@ impl ConsensusContext {
         }
         let (record, known) = (runtime.machine().vote_record(), runtime.known_takeover());
         let committed = self.committed_takeover.filter(|_| !self.is_row_of_this_epoch);
-        if is_takeover_lost(&self.epoch, record, known, committed) && fence.is_open() {
+        let is_settled = runtime.machine().has_committed_takeover(self.committed_takeover);
+        if is_takeover_lost(&self.epoch, record, known, committed) && !is_settled && fence.is_open() {
             tracing::warn!(
                 "the committee changed before the chain had noted this folder's takeover, so it sits some rounds out"
             );

@@ -155,6 +155,10 @@ impl Machine for RealMachine {
         *self.takeover.lock()
     }
 
+    fn has_committed_takeover(&self, committed: Option<u64>) -> bool {
+        self.voted.lock().has_committed_takeover(committed)
+    }
+
     fn record_takeover(&self, view: u64) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record_takeover(view)).map_err(unrecorded)?;
         *self.takeover.lock() = Some(view);

@@ -26,7 +26,8 @@
 //! A new folder has no genuine mark, since it would look the same long after the network's first start. Its founding leaves
 //! a token instead, and the start that uses that up writes the first mark.
 //!
-//! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
+//! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt. If a
+//! candidate drew that takeover only to end its suspicion, the name also holds the one that it had committed before, or 0.
 
 mod candidate;
 mod claim;
@@ -52,7 +53,7 @@ use super::{
 };
 use crate::Error;
 pub use claim::Claim;
-use mark::{Fingerprint, Mark, family_of, numbers};
+use mark::{Fingerprint, Mark, all_numbers, family_of, numbers};
 use memory_copy::MemoryCopy;
 use moves::{Witness, change_time, is_moved, last_move, needs_note};
 use note::Note;
@@ -182,6 +183,8 @@ pub struct VoteRecordFolder {
     first_start_token: Token,
     bound_token: Token,
     takeover: Option<u64>,
+    /// See [`Self::has_committed_takeover`].
+    earlier_takeover: Option<u64>,
     /// The takeover that a candidate has drawn since its machine's last boot, until the chain has it.
     drawn_takeover: Option<u64>,
     drawn_token: Token,
@@ -415,17 +418,31 @@ impl VoteRecordFolder {
         self.takeover
     }
 
+    /// Whether `committed` was this candidate's own takeover, and it has drawn later ones only to end a suspicion.
+    pub fn has_committed_takeover(&self, committed: Option<u64>) -> bool {
+        self.earlier_takeover == Some(committed.unwrap_or(0))
+    }
+
     /// Replaces the view of the highest takeover that this folder knows of, durably.
     pub fn record_takeover(&mut self, view: u64) -> io::Result<()> {
-        let path = |view| self.path.join(format!("{TAKEOVER}{view}"));
+        self.write_takeover(view, self.earlier_takeover.filter(|_| self.takeover == Some(view)))
+    }
+
+    fn write_takeover(&mut self, view: u64, earlier: Option<u64>) -> io::Result<()> {
+        let path = self.takeover_path(view, earlier);
         self.create()?;
-        let mut file = File::create(path(view))?;
+        let mut file = File::create(&path)?;
         file.write_all(self.server.as_bytes())?;
         file.sync_all()?;
-        self.takeover.filter(|&old| old != view).map_or(Ok(()), |old| remove(&path(old)))?;
+        let old = self.takeover.map(|old| self.takeover_path(old, self.earlier_takeover));
+        old.filter(|old| *old != path).map_or(Ok(()), |old| remove(&old))?;
         sync(&self.path)?;
-        self.takeover = Some(view);
+        (self.takeover, self.earlier_takeover) = (Some(view), earlier);
         Ok(())
+    }
+
+    fn takeover_path(&self, view: u64, earlier: Option<u64>) -> PathBuf {
+        self.path.join(format!("{TAKEOVER}{view}{}", earlier.map(|earlier| format!("-{earlier}")).unwrap_or_default()))
     }
 
     pub fn liars_max(&self) -> Option<usize> {
@@ -497,7 +514,8 @@ impl VoteRecordFolder {
 
     /// The views of the first history say nothing of takeovers in the second.
     fn begin_second_history(&mut self) -> io::Result<()> {
-        self.takeover.take().map_or(Ok(()), |view| remove(&self.path.join(format!("{TAKEOVER}{view}"))))?;
+        let earlier = self.earlier_takeover.take();
+        self.takeover.take().map_or(Ok(()), |view| remove(&self.takeover_path(view, earlier)))?;
         self.write_bound(SECOND_HISTORY)
     }
 
@@ -534,10 +552,11 @@ impl VoteRecordFolder {
         let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
         for entry in listed.into_iter().flatten() {
             let entry = entry?;
-            if let Some([view]) = entry.file_name().to_str().and_then(|name| numbers(name.strip_prefix(TAKEOVER)?)) {
+            let as_takeover = entry.file_name().to_str().and_then(|name| all_numbers(name.strip_prefix(TAKEOVER)?));
+            if let Some([view, earlier @ ..]) = as_takeover.as_deref() {
                 // One of another key or network does not count. To know of too few takeovers can only cause a wait.
                 let is_own = fs::read(entry.path()).is_ok_and(|of| of == server.as_bytes());
-                takeover = takeover.max(is_own.then_some(view));
+                takeover = takeover.max(is_own.then_some((*view, earlier.first().copied())));
                 continue;
             }
             // An older mark names no server.
@@ -565,7 +584,8 @@ impl VoteRecordFolder {
             entries,
             family,
             server,
-            takeover,
+            takeover: takeover.map(|(view, _)| view),
+            earlier_takeover: takeover.and_then(|(_, earlier)| earlier),
             drawn_takeover: None,
             was_vouched_for: false,
             is_vouching_taken: false,

@@ -82,6 +82,12 @@ pub trait Machine: Send + Sync + 'static {
     /// Raises that, in the record and then in its copy. It leaves the last vote as it is, and ends no doubt or bound.
     fn record_promise(&self, promise: Step) -> io::Result<()>;
 
+    /// Whether `committed` was this newcomer's own takeover, and it has drawn later ones only to end a suspicion. Those replace no
+    /// other folder, so it does no harm if its row lacks them.
+    fn has_committed_takeover(&self, _committed: Option<u64>) -> bool {
+        false
+    }
+
     /// Puts the record in doubt, durably, until the next vote. That ends its clearance.
     fn record_doubt(&self) -> io::Result<()>;
 

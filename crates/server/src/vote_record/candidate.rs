@@ -22,9 +22,10 @@ impl VoteRecordFolder {
         let needs_proof = self.clearance.is_none() && self.drawn_takeover.is_none();
         if !is_original || needs_proof || self.takeover < committed {
             let drawn = takeover_of_candidate(self.takeover.max(committed), rand::random());
+            let replaces_nobody = is_original && (self.takeover == committed || self.has_committed_takeover(committed));
             self.set_clearance(None)?;
             // This comes first, so that no crash leaves a clean record without it.
-            self.record_takeover(drawn)?;
+            self.write_takeover(drawn, replaces_nobody.then(|| committed.unwrap_or(0)))?;
             let mark = self.write(Step::default(), Step::default(), false)?;
             // The highest number of all is not random.
             if takeover_of_candidate(Some(drawn), 0) > drawn {

@@ -86,6 +86,6 @@ pub fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
     all_numbers(name)?.try_into().ok()
 }
 
-fn all_numbers(name: &str) -> Option<Vec<u64>> {
+pub fn all_numbers(name: &str) -> Option<Vec<u64>> {
     name.split('-').map(|number| number.parse().ok()).collect()
 }

@@ -1,7 +1,8 @@
 //! A machine that has lost its memory cannot tell that from a rollback of its disk. These tests show when that causes a wait.
 
 use crate::{
-    following::{enact_when_ready, key_of, make_newcomer, pay, until_voting},
+    following::{enact_when_ready, join, key_of, make_newcomer, pay, until_voting},
+    governance::{propose, relay},
     harness::{Site, payment, until},
     mirrors::{said, status},
     restores::{shell, until_ready},
@@ -139,6 +140,24 @@ fn a_candidate_that_has_rebooted_completes_a_quorum() {
     enact_when_ready(&site, &changes);
     until_voting(&site, 10);
     pay(&site, 1);
+}
+
+/// A candidate may announce itself only every ten seconds, so the `ENACT` usually comes while they are still suspect.
+#[test]
+fn candidates_that_are_admitted_just_after_a_power_cut_need_no_command() {
+    let mut site = paid(1);
+    let changes = [10, 11].map(|server| format!("ADD SERVER '{}'", join(&mut site, server)));
+    let id = propose(&site, &changes.join("; "));
+    site.sql(&relay(&site, &id, 27)).expect("committed");
+    let announced = "SELECT count(announced_at) FROM troth_servers WHERE NOT is_validator";
+    until("the newcomers are ready", || site.rows(announced) == json!([[2]]));
+    site.power_off(10..12);
+    (10..12).for_each(|server| site.serve_aloud(server));
+    (10..12).for_each(|server| until_ready(&site, server));
+    site.sql(&format!("ENACT '{id}'")).expect("committed");
+    (10..12).for_each(|server| until_voting(&site, server));
+    assert!((10..12).all(|server| !said(&site, server).contains("before the chain had noted")), "they were in doubt");
+    pay(&site, 2);
 }
 
 #[test]

@@ -215,6 +215,10 @@ fn a_candidates_takeover_outlasts_a_crash_and_neither_a_reboot_nor_a_vote() {
     assert_eq!([open(&root).drawn_takeover, open(&root).prepare_for_admission(first).unwrap()], [first; 2]);
     root.reboot();
     assert!(open(&root).prepare_for_admission(first).unwrap() > first);
+    root.reboot();
+    let mut voted = open(&root);
+    let (second, _) = (voted.takeover(), voted.prepare_for_admission(first).unwrap());
+    assert_eq!([None, first, second].map(|row| open(&root).has_committed_takeover(row)), [false, true, false]);
     let of_candidate = snapshot(&root);
     run(&root, &[1]);
     roll_back(&root, &of_candidate);
