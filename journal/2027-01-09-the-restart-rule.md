@@ -1,17 +1,16 @@
-# The restart rule, and its model
+# The restart rule
 
-**Nothing here is built yet.** Validators still follow [the rejoin check](../docs/consensus.md#a-validator-that-has-lost-votes).
+An old disk now catches up before it votes, by default. [Consensus](../docs/consensus.md#a-validator-that-has-lost-votes) has the rule as it is built, and why it is safe.
+This entry has its model, its reviews, its tests and its cost. [The copy in memory](2027-01-09-the-copy-in-memory.md) has the real server's part.
 
 ## The problem
 
 A disk that goes back to a snapshot carries a genuine vote record, so its validator votes again in views that it has forgotten. An independent test lost a confirmed write that way within 7 s, with no liar (K3).
-It proposed a strict rule, which it had checked for one view and one epoch. This entry states that rule, with the amendments that a model of several views and a change of epoch called for.
+It proposed a strict rule, which it had checked for one view and one epoch.
 
-Let q = n - f. Of an epoch's committee, b ≤ f lie, and r have had a disk rolled back, restored or lost. The rule is meant to be safe while r + b < q.
+Let q = n - f. Of an epoch's committee, b ≤ f lie, and r have had a disk rolled back, restored or lost. The rule is safe while r + b < q.
 
-## The rule
-
-These are the steps that the model checks. **Build them only together with [the review's amendments](#what-a-review-found).**
+## The rule as it was modelled
 
 1. **A copy in memory.** A validator writes its vote record to the disk, then to its machine's memory, and only then sends the vote. At a start it is *trusted* if the record equals that copy or is one write ahead. Otherwise it is *suspect*.
 2. **Finding M.** A suspect asks its peers with a new nonce. It needs 2f + 1 answers from trusted peers, or an answer from every peer. Only answers about its own epoch count. M is the highest certified view among them and on its own disk.
@@ -19,13 +18,6 @@ These are the steps that the model checks. **Build them only together with [the 
 4. **Ending the views in between.** It may *promise* never to finalize such a view v, if it holds a certificate for v - 1 and its journal has no vote to finalize v. It *seconds* the nullification of v once 2f + 1 peers have voted for that, or once every validator has voted for it or promised. Both are synced before they are sent, and neither ends the suspicion.
 5. **A boundary.** A suspect stays suspect in the next epoch, and finds M again there. A trusted validator stays trusted **only if the epoch's last block is of a later view than any that it abstained from.** The copy in memory therefore holds that view too.
 6. **A newcomer** is suspect like any other, unless it has seen an announcement of its present run committed before its admission.
-
-## Why it is safe
-
-The invariant is that a trusted honest validator has sent nothing in a later view than its disk shows. So it answers with at least v - 2 if it ever signed a certificate for v - 1.
-
-A lost vote in view v needed a certificate for v - 1, which q validators signed. Of 2f + 1 trusted peers, f + 1 are honest, so one of those signed it. If every peer answers, one signer is neither a liar nor rolled back, since r + b < q. Either way M ≥ v - 2.
-A view that f + 1 honest trusted validators have nullified cannot be final. Nor can one that everyone has nullified or promised, since q votes to finalize include one from an honest, intact journal.
 
 ## What the model found
 
@@ -68,35 +60,69 @@ A first version looked for both conflicts at once, and let any disk go back to a
 
 ## What it leaves out
 
-- It runs none of the validator's code, and has at most five validators. Twelve rest on the argument above, until storms test the real rule.
+- It runs none of the validator's code, and has at most five validators. Twelve rest on the argument, and on [the storms](#storms).
 - It has no copies of folders, takeovers, vouching, or snapshots that include memory. A restore that is noticed counts as a rollback, so it does not check that a second history needs an operator's word.
 - It has no blocks to fetch and no headers to sign. Suspects must still sign headers, or an epoch's last one may get no certificate.
 - Its liars never stay silent for good. One that does makes the chain wait after a power cut on all, which is the rule's known cost.
 
-## What a review found
+## What the model's review found
 
 An independent review could not fork steps 1 to 5 as modelled, checked the counting for twelve, and found no rule that waits less. It also ran n = 7 with b = r = 2 in one view, which holds in 550,392 states.
-But on today's engine and server the steps would fork or halt in ways that the model hides. *Modelled* below means in the review's own changed copy of the model, which is not kept. Nothing ran on real servers.
+But on the real engine and server the steps would have forked or halted in thirteen ways that the model hides.
 
-| What would go wrong | Seen | Amendment |
-|---|---|---|
-| **A power cut on all halts the chain for good.** A journal can hold the notarization of view u while no disk holds its block. All promise and second u + 1, every engine moves to u + 2, and u is never certified or nullified, so no later block has a parent. | read | Promise v only once the validator's own engine has entered v. Go on promising and seconding a notarized u until it ends. Keep peers' promises and seconds by view, where `Seconds` keeps only the last. Test this in the simulator. |
-| Only `data` is restored on all, and they reboot. Every record is genuine, so they second their way past confirmed writes with no flag. Today they wait. | read | Answers from every peer count only if 2f + 1 records are genuine **and match their journals.** A mismatch lasts until the first real vote. Promises and seconds neither cure nor cause one, as `record_second` does today. |
-| A validator that has lost only its `data` is trusted, and shows no certificate. It forks five validators at b = 1, r = 2. | modelled | A peer counts in step 2 only if it is trusted and says that it votes, as today. M also covers finalizations. |
-| A true vouching lets a validator finalize a view that it has promised not to. It forks four at r = b = 1. | modelled | A promise raises the stored gate or the record. Only `--despite-lost-votes` lifts it. |
-| Announcements have no salt, so a rolled-back newcomer that replays the chain sees "its own" committed. | modelled | A suspect candidate always announces, with a random salt, and is cleared only by that id in a final block before its admission. After a state sync past that block it announces again. Rules 2 cannot enforce this at `ENACT`, so `troth status` shows it. |
-| A power cut loses messages, and a suspect cannot sign its journalled vote again. That deadlocks with no rollback and no liar. | modelled | Every abstainer promises even after a vote to nullify, and repeats its promises and seconds until the view ends. |
-| A run that votes without updating this copy in memory leaves it matching an older snapshot. Such a run is an earlier release, has another `/dev/shm`, or fails to write. | read | Send no vote if the copy can be neither written nor erased. Earlier releases must refuse or doubt a new folder. Another `/dev/shm` stays a limit. "One write ahead" needs a counter in the record. |
-| A plain restart during an epoch's void views counts as an abstention in step 5, and beside f dead the chain waits. | read | Only abstentions as a suspect count. Store the epoch with the view, and make the same test when following as a mirror. |
-| A restart of a newcomer's process makes it suspect again. | read | Being cleared writes the copy in memory. |
-| Peers of earlier releases send no flag, so in a rolling upgrade beside one dead validator nobody is cleared. | read | Use a new tag for the answer. Tell old askers "voting" only if trusted, and count an old peer that votes as trusted. A rolled-back old validator then counts among the b. |
-| A founding has no copy in memory, so its first start would need all n. | read | The word for a first start (K33) must write the copy. |
-| A kill in the middle of a write, or logind's `RemoveIPC`, turns a crash into a reboot. | read | Write the copy atomically and by path, name it by network and key, and check its owner. |
-| Seconding waits two ticks of 500 ms in each view, so three views miss today's limits of time. | read | Drive it by events. |
+| What would have gone wrong | What was built |
+|---|---|
+| A power cut on all leaves the notarization of view u in a journal, and its block on no disk. If all second u + 1, no later block has a parent. | A validator promises only a view that its own engine has entered, and goes on with a notarized view until that ends. Peers' promises and seconds are kept by view. |
+| Only `data` is restored on all. Every record is genuine, so they would second their way past confirmed writes. | All peers' answers, and all peers' promises, count only with 2f + 1 whole disks. A promise is a number of its own in the record, so it neither cures nor causes a mismatch. |
+| A validator that has lost only its `data` has a clearance, and shows no certificate. | It says that it is trusted only once it holds the certificate of its record's view. M also covers finalizations. |
+| A true vouching lets a validator finalize a view that it has promised. | The signing guard refuses that vote. Only `--despite-lost-votes` erases a promise. |
+| A rolled-back newcomer replays the chain, and sees "its own" announcement. | It is cleared only by a random takeover that it has drawn since, in a state from before its admission. |
+| A power cut loses messages, and a suspect cannot sign its journalled vote again. | It promises even after a vote to nullify, and repeats its promises and seconds. |
+| A run that votes without updating the copy leaves it matching an older snapshot. | No vote leaves if the copy can be neither written nor erased. Earlier releases doubt a new folder. |
+| A plain restart at an epoch's end counts as an abstention in step 5. | A clearance names only the views of a suspicion, and is checked as each epoch's engine starts. |
+| A restart of a newcomer's process makes it suspect again. | Being cleared writes the copy. |
+| Peers of earlier releases send no flag. | The old flag now means "trusted", and a new tag is for a whole disk that is not. |
+| A founding would need all n. | The word for a first start writes the copy. |
+| A kill in the middle of a write turns a crash into a reboot. | The copy is replaced atomically. |
+| Seconding waited a second in each view. | It is driven by events. |
 
-These parts of today's design must stay.
+## What building it showed
 
-- A matching copy does not show a whole journal, since the record of a vote to finalize covers the next vote to notarize. So the cases of the rejoin check for a genuine record stay.
-- A suspect neither stamps nor counts the time. Strict reads rely on that.
-- Peers save takeovers on disks that may go back, so a second copy of a folder counts among the b once r + b > f. Storms must keep to that bound.
-- "A vote in v needs a certificate for v - 1" holds only with terms of one view and `Handoff::Wait`. The engine can also finalize a view below its last vote, which the model cannot, so a second is still judged by the last vote.
+- **A promise cannot simply raise the gate,** as the review had proposed. If one of four dies after all have promised a view, the other three could then never end it, even if vouched for. So a promise bars only votes to finalize.
+- **A validator's own second looked like a forgotten vote,** since peers show it in a certificate and no journal holds it. That too kept three vouched validators silent. A whole disk now ignores nullifications of views that it has promised.
+- **Promises need the 2f + 1 whole disks too.** Validators whose `data` is restored without a reboot are not suspect, and never look for M.
+- **An announcement gets no receipt,** so the proposed salt could not be found in any state. The takeover in the candidate's row serves instead, at the price of a false match once in 65,536 times.
+- **A network's only validator** has no peer to hand its own certificate back to its engine.
+- A storm found [an older halt](bugs/2027-01-09-bug-RS1-restarts-after-the-last-block-left-an-epoch-open.md) at the end of an epoch.
+
+Three mechanisms were deleted: taking a folder without a record for a new one, the answers that kept such a folder from beginning a second chain, and raising the record's vote for a second.
+The peers' notes of lone votes, and the stored gate, stay. They are the last defence against a wrong vouching and against a snapshot that includes the memory, and earlier releases ask for them.
+
+## Tests
+
+The simulator's machines have a memory, which `crash` keeps and `cut_power` loses. Every story in which servers crash and start again has a [twin](../crates/sim/tests/simulation/twins.rs) that loses it.
+Where the rule makes the chain wait, the twin checks for 10 s that no suspect votes and that each names the absent. It then vouches for them, and the story goes on under its old limits. No seed, limit or timing of an original changed.
+
+The staged liars go back together with their memory, so they still vote and claim to be trusted. So do the rollbacks that test the last defence.
+
+Seven parts of the built rule were taken out in turn. Four of those changes passed the first tests of reboots: M + 1 for M + 2, seconds without promises, a promise after a vote to finalize, and a promise for a view that the engine has not entered.
+Each now fails a test of its own in [reboots.rs](../crates/sim/tests/simulation/reboots.rs).
+
+### Storms
+
+A [storm of rollbacks](../crates/sim/src/storm/rollbacks.rs) has up to f liars, twins among them, and q - 1 - b disks that go back undeclared. Seven in ten of its crashes are reboots, and every third network keeps changing its validators.
+Faults that are drawn singly seldom line up for a fork, so it also stages the whole attack at random moments.
+
+With the rule taken out, the same storms fork both four and twelve validators.
+
+## The review of the code
+
+An independent review checked the thirteen amendments against the code, and each original test against its twin. It ran repeated power cuts, rollbacks, changes of validators and upgrades from all three releases on real servers, and found no fork within the bound.
+It found one halt, in how a rebooted candidate was cleared, and that was fixed. It also read that a validator whose clock is slow after a power cut cannot enter the next view, and is then awaited although it is up.
+
+## What it cost
+
+- **The chain waits for an absent or silent validator** whenever fewer than 2f + 1 are trusted, until that one returns or operators vouch. Among four with one dead, one reboot is enough. Among twelve with one, two or three dead, it takes five, four or three at once.
+  One liar can thus hold up the restart after a power cut on all. [No rule with this bound waits less.](../docs/consensus.md#the-bound-and-its-cost)
+- After a power cut on all, two or three views are nullified before the first block. Each costs every validator two syncs and two messages to each peer.
+- A suspect with a whole disk sends each answer twice, once in the form that earlier releases read.

@@ -151,6 +151,10 @@ impl Simulation {
         let (database, saved) = Database::open(store, Limits::default().memory_budget()).expect("the store opens");
         let header = database.header().unwrap_or_else(|| founding.header());
         epochs.recall(founding, &header, &saved, database.certificate()).expect("the store is sound");
+        // A server can crash between saving an epoch's last certificate and telling anyone of it.
+        if epochs.newest_number() > self.wires.shared.newest_epoch() {
+            self.wires.shared.sources_of_epochs.lock().push(epochs.clone());
+        }
         (database, saved, header, epochs.newest_number())
     }
 

@@ -114,10 +114,18 @@ impl Storm<'_> {
             self.wait_of(server).is_some_and(|wait| {
                 let validators = self.simulation.validators(self.simulation.epoch_of(server));
                 let is_liar = |&number: &u16| self.liars().contains(&validators[usize::from(number)]);
-                !wait.absent.is_empty() && wait.absent.iter().all(is_liar)
+                !wait.needs_operators && !wait.absent.is_empty() && wait.absent.iter().all(is_liar)
             })
         };
-        self.rolls_back_many() && self.honest().into_iter().any(awaits_only_liars)
+        let votes = |&server: &usize| {
+            self.simulation.machines[server]
+                .running
+                .as_ref()
+                .is_some_and(|(service, _)| !service.status.is_sitting_out())
+        };
+        self.rolls_back_many()
+            && self.honest().into_iter().filter(votes).count() <= 2 * self.faults()
+            && self.honest().into_iter().any(awaits_only_liars)
     }
 
     pub(super) fn wait_of(&self, server: usize) -> Option<troth_node::Wait> {

@@ -164,7 +164,7 @@ fn a_server_that_lacks_only_the_last_certificate_is_sent_it() {
 
 /// Server 3 has missed the last block. Two others restart before its header has a certificate, and the third is dead.
 #[test]
-fn servers_that_restart_after_the_last_block_bring_a_laggard_to_sign_it() {
+pub fn servers_that_restart_after_the_last_block_bring_a_laggard_to_sign_it() {
     Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
         start(simulation, 0..4).await;
         let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;

@@ -688,7 +688,7 @@ pub fn an_empty_disk_that_takes_an_old_snapshot_joins_no_fork() {
 
 /// It gets a state, and must sit out rounds that cannot end without it.
 #[test]
-fn twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk() {
+pub fn twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk() {
     Simulation::run(64, 12, async |simulation| {
         let confirmed = commit(simulation, 0, 1).await;
         simulation.crash(&[8, 9, 10, 11], 0.0).await;
