@@ -24,6 +24,8 @@ The notes, the traces of renames and the takeovers all still decide some case. A
 An independent review halted seven real validators for good. Three candidates rebooted, and were admitted before their new takeovers were committed. They took those for lost, and entered the epoch in doubt, so too few disks were whole.
 A takeover that is drawn only as a proof now keeps the committed one beside it. A row that holds exactly that one causes no doubt.
 
+The review read each pair of a test and its twin, and found them as strict as before. It also noted that an earlier release leaves the copy in memory as it is, so the guide now says to erase that before going back.
+
 ## What it costs
 
 - Each record takes one more rename, in memory. That was not measured.
