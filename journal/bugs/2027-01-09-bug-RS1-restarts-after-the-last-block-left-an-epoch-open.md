@@ -8,8 +8,11 @@ It needs no rollback and no reboot: among four, two crashes beside one dead vali
 **Cause.** The engine runs on for some views after the last block, and nobody executes those. A validator that restarts then is shown a final view that it can never execute, so its engine never starts.
 Only a running engine's pacemaker repeated the newest finalization, and a laggard that has not restarted asks nobody for one.
 
-**Fix.** A validator repeats its newest finalization from its start, and not only once its engine runs.
+**Fix.** A starting validator that makes no progress towards a final block repeats the newest finalization too.
 
 **Test.** `servers_that_restart_after_the_last_block_bring_a_laggard_to_sign_it` fails without the fix.
 
-**Cost.** One certificate a second to each peer, while a validator waits to vote and the chain stands still.
+**Cost.** One certificate every 2 s to each peer, while that lasts.
+
+**Wrong guess.** A first version ran the pacemaker's repetition from every start. Its timer changed the order of events in every simulated story, and `large_blocks_get_around_a_missing_link`, in which nobody restarts, then took 90 s against its limit of 48 s.
+The present fix does nothing in an ordinary start. But that run shows that large blocks can be twice as slow around a missing link as the test's own seed suggests, and the cause of that has not been looked for.

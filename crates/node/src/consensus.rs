@@ -278,15 +278,10 @@ impl ConsensusContext {
             status: status.clone(),
         };
 
-        let for_rejoin = fence.clone();
+        let (for_rejoin, to_engines) = (fence.clone(), certificates.0.clone());
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
-            let decision = tokio::select! {
-                biased;
-                decision = decision => decision,
-                () = pacemaker::run_before_engine(runtime.child("early_pacemaker"), log.clone(), certificates.0.clone()) => return,
-            };
-            let Ok(decision) = decision else { return };
+            let Ok(decision) = decision.await else { return };
             let Decision {
                 highest_view,
                 silent_through,
@@ -372,8 +367,9 @@ impl ConsensusContext {
                 () = seconding, if silent_through >= highest_view.max(1) => {}
             }
         });
-        let rejoining =
-            runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, rejoin_check, decide, for_rejoin));
+        let rejoining = runtime
+            .child("rejoin")
+            .spawn(|runtime| rejoin.run(runtime, inquiries, to_engines, rejoin_check, decide, for_rejoin));
         let log_failure = runtime.log_failure().clone();
         let noting = runtime.child("noting").spawn(async move |runtime| {
             let (seat, takeovers, lease, wal) = for_grants;

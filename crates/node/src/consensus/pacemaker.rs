@@ -13,10 +13,7 @@ use std::time::Duration;
 
 use crate::{
     PeerKey,
-    consensus::{
-        Log,
-        double_sign::vote_tracker::{Certificate, Finalization},
-    },
+    consensus::{Log, double_sign::vote_tracker::Certificate},
 };
 use timeouts::Timeouts;
 
@@ -34,31 +31,11 @@ pub async fn run(clock: impl Clock, timeouts: Timeouts, log: Log, mut to_engines
     loop {
         clock.sleep(TICK).await;
         timeouts.check_round(log.wal().sync_time());
-        repeat_if_stalled(&log, &mut previous, &mut to_engines).await;
-        log.prepare_files(previous.as_ref().map_or(0, |newest| newest.view().get()));
+        let newest = log.newest_finalization().await;
+        log.prepare_files(newest.as_ref().map_or(0, |newest| newest.view().get()));
+        if let Some(stalled) = newest.clone().filter(|_| newest == previous) {
+            to_engines.send(Recipients::All, Certificate::Finalization(stalled).encode(), true);
+        }
+        previous = newest;
     }
-}
-
-/// Only repeats the finalization, for a validator whose engine has not started. It never returns.
-///
-/// One that restarts after its epoch's last block starts no engine in that epoch, since it cannot execute the later blocks.
-/// Peers that lag must still hear of the last, or too few may sign its header.
-pub async fn run_before_engine(clock: impl Clock, log: Log, mut to_engines: impl Sender<PublicKey = PeerKey>) {
-    let mut previous = None;
-    loop {
-        clock.sleep(TICK).await;
-        repeat_if_stalled(&log, &mut previous, &mut to_engines).await;
-    }
-}
-
-async fn repeat_if_stalled(
-    log: &Log,
-    previous: &mut Option<Finalization>,
-    to_engines: &mut impl Sender<PublicKey = PeerKey>,
-) {
-    let newest = log.newest_finalization().await;
-    if let Some(stalled) = newest.clone().filter(|_| newest == *previous) {
-        to_engines.send(Recipients::All, Certificate::Finalization(stalled).encode(), true);
-    }
-    *previous = newest;
 }

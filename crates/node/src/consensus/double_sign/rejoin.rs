@@ -3,6 +3,7 @@
 //! The block log takes their certificates as it would the engine's, so blocks are fetched and executed while nothing
 //! can be signed. The [`RejoinCheck`] says when that has gone far enough.
 
+use commonware_codec::Encode;
 use commonware_consensus::Viewable;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_p2p::{Receiver, Recipients, Sender};
@@ -22,7 +23,7 @@ use super::{
     rejoin_check::{Decision, RejoinCheck},
     restart_rule::Standing,
     takeovers::{TakeoverKey, Takeovers},
-    vote_tracker::VoteTracker,
+    vote_tracker::{Certificate, VoteTracker},
     wait_report::WaitReport,
 };
 use crate::{
@@ -35,6 +36,11 @@ use crate::{
 const FOLLOW_PATIENCE: Duration = Duration::from_secs(5);
 /// A wait for a final block is logged once it has lasted this long without progress.
 const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
+/// While such a wait makes no progress, the newest finalization is sent to the peers' engines this often.
+///
+/// A server that restarts after its epoch's last block waits until the epoch ends, since it cannot execute the later blocks. Peers
+/// that lag must still hear of the last, or too few may sign its header.
+const REPEAT_FINALIZATION_EVERY: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Tells each peer of this server's takeover, in case it has missed or lost that, and shows it its own.
@@ -73,6 +79,7 @@ impl Rejoin {
         self,
         mut runtime: Context<impl Engine, impl Machine>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+        mut to_engines: impl Sender<PublicKey = PeerKey>,
         rejoin_check: RejoinCheck,
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
@@ -81,7 +88,7 @@ impl Rejoin {
         let (mut asking, mut next_question) = (Some((rejoin_check, decide)), runtime.current());
         let (mut this_start, mut wait_report) = (runtime.random(), WaitReport::new(self.status.clone(), self.faults));
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
-        let (mut last_executed, mut stuck_since) = (0, runtime.current());
+        let (mut last_executed, mut stuck_since, mut repeated_at) = (0, runtime.current(), runtime.current());
         loop {
             let (peer, message) = tokio::select! {
                 biased;
@@ -113,6 +120,10 @@ impl Rejoin {
                              that may have it. If none has, as after a start from backups, see docs/restoring.md"
                         );
                         stuck_since = now;
+                    }
+                    if now >= stuck_since.max(repeated_at) + REPEAT_FINALIZATION_EVERY && let Some(newest) = recalled.clone() {
+                        to_engines.send(Recipients::All, Certificate::Finalization(newest).encode(), true);
+                        repeated_at = now;
                     }
                     next_question = now + ASK_EVERY;
                     continue;
