@@ -118,7 +118,8 @@ With the rule taken out, the same storms fork both four and twelve validators.
 ## The review of the code
 
 An independent review checked the thirteen amendments against the code, and each original test against its twin. It ran repeated power cuts, rollbacks, changes of validators and upgrades from all three releases on real servers, and found no fork within the bound.
-It found one halt, in how a rebooted candidate was cleared, and that was fixed. It also read that a validator whose clock is slow after a power cut cannot enter the next view, and is then awaited although it is up.
+It found two halts, and both were fixed. One was in how a rebooted candidate was cleared. In the other, a validator whose clock was slow after a power cut could not check a notarized block, so it never promised the next view.
+It now also promises a view that 2f + 1 peers have entered, since they hold that block.
 
 ## What it cost
 

@@ -124,8 +124,8 @@ async fn until_all_have_voted_to_finalize(simulation: &Simulation) {
 }
 
 /// Servers 0 to 2 vote to finalize a block, and those votes are still on their way. Server 3 has missed the view.
-#[test]
-fn nobody_seconds_a_view_that_a_quorum_has_voted_to_finalize() {
+/// All lose power, and its clock is then this far ahead.
+fn cut_power_before_a_finalization(ahead_ms: i64) {
     Simulation::run(50, 4, async |simulation| {
         commit(simulation, 0, 1).await;
         simulation.cut_off(3).await;
@@ -139,12 +139,24 @@ fn nobody_seconds_a_view_that_a_quorum_has_voted_to_finalize() {
         simulation.meddle(Some(NetworkFault::NoVotes));
         simulation.wait(SECOND / 8).await;
         assert!((0..3).all(|server| simulation.last_vote(server) == LastVote { view, is_final: true }));
+        simulation.set_clock(3, ahead_ms);
         reboot(simulation, 0..4).await;
         simulation.reconnect(3).await;
         simulation.meddle(None);
         assert!(commits_within(20 * SECOND, simulation, 2).await);
         assert_eq!(simulation.violations(), []);
     });
+}
+
+#[test]
+fn nobody_seconds_a_view_that_a_quorum_has_voted_to_finalize() {
+    cut_power_before_a_finalization(0);
+}
+
+/// To server 3 the block is from the future, so its engine never enters the next view.
+#[test]
+fn one_slow_clock_does_not_hold_up_the_recovery_from_a_power_cut_on_all() {
+    cut_power_before_a_finalization(-3_600_000);
 }
 
 /// Server 3 alone sees a view end, and votes in the next. So its peers' newest certificate is two views before that vote.

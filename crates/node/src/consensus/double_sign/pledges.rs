@@ -11,7 +11,7 @@ use super::{
     vote_tracker::Nullify,
 };
 
-/// An honest peer repeats those of two views at most, and may be a little ahead.
+/// An honest peer repeats those of three views at most, and may be a little ahead.
 const VIEWS_PER_PEER_MAX: usize = 4;
 
 #[derive(Default)]

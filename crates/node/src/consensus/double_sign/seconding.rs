@@ -27,7 +27,7 @@ use super::{
     loopback::LoopbackSender,
     messages::Message,
     pledges::Pledges,
-    restart_rule::{RestartRule, Standing},
+    restart_rule::{RestartRule, Standing, Witnesses},
     vote_tracker::{Certificate, Nullify, Signed, Vote, VoteTracker},
     wait_report::WaitReport,
 };
@@ -67,7 +67,7 @@ impl<S: Sender<PublicKey = PeerKey>> Seconding<S> {
         let mut report = WaitReport::new(self.status.clone(), self.rule.faults);
         let (mut sent, mut repeat_at) = (BTreeMap::new(), runtime.current() + REPEAT_EVERY);
         loop {
-            // Only the engine's own progress counts. If all went past a notarized block that none of them holds, no later
+            // Only an engine's progress counts. If all went past a notarized block that none of them holds, no later
             // block could have a parent. A notarized view stays open, since peers may be unable to leave it.
             let entry = self.vote_tracker.entry().as_ref().map(Signed::step);
             let (first_open, entered) =
@@ -77,7 +77,9 @@ impl<S: Sender<PublicKey = PeerKey>> Seconding<S> {
                 return future::pending().await;
             }
             let mut wait = None;
-            for view in first_open..=entered.min(self.silent_through) {
+            let of_peers = self.view_of_peers(entered, &mut runtime);
+            let open = (first_open..=entered).chain(of_peers).filter(|&view| view <= self.silent_through);
+            for view in Vec::from_iter(open) {
                 if self.may_promise(view) && self.record_promise(view, &runtime).await {
                     wait = self.help_to_end(view, sent.entry(view).or_default(), &mut runtime);
                 }
@@ -93,6 +95,20 @@ impl<S: Sender<PublicKey = PeerKey>> Seconding<S> {
                 () = self.pledges.until_news() => {}
             }
         }
+    }
+
+    /// The view after its highest certificate, if its own engine is not there yet but f + 1 honest peers are, and so hold the block.
+    /// This server may be unable to check that block, as when its clock is slow.
+    fn view_of_peers(&self, entered: u64, random: &mut impl Runtime) -> Option<u64> {
+        let view = Some(self.vote_tracker.certified_view() + 1).filter(|&view| view > entered)?;
+        (self.witnesses(view, &self.votes_to_nullify(view, random)).len() >= self.rule.needed).then_some(view)
+    }
+
+    /// The peers that have promised `view`, or have cast one of these `votes` to nullify it.
+    fn witnesses(&self, view: u64, votes: &BTreeMap<Participant, Nullify>) -> Witnesses {
+        let mut witnesses = self.pledges.promises(view);
+        witnesses.extend(votes.keys().map(|&peer| (peer, Standing::Trusted)));
+        witnesses
     }
 
     /// Returns false if its journal has, or may have, a vote to finalise that view.
@@ -119,9 +135,8 @@ impl<S: Sender<PublicKey = PeerKey>> Seconding<S> {
             self.to_seconders.send(Recipients::All, Message::Promise(view, standing).encode(), true);
             *sent = Sent::Promise;
         }
-        let (mut votes, mut witnesses) = (self.votes_to_nullify(view, random), self.pledges.promises(view));
-        witnesses.extend(votes.keys().map(|&peer| (peer, Standing::Trusted)));
-        if let Some(wait) = self.rule.wait(standing, &witnesses) {
+        let mut votes = self.votes_to_nullify(view, random);
+        if let Some(wait) = self.rule.wait(standing, &self.witnesses(view, &votes)) {
             return Some(wait);
         }
         let own = Nullify::sign::<Digest>(&self.scheme, round(view)).expect("the gate is open");
