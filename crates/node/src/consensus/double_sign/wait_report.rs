@@ -15,28 +15,31 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 pub struct WaitReport {
     status: Arc<Status>,
     faults: usize,
-    /// When the present wait is next to be logged.
-    log_at: Option<SystemTime>,
+    /// When the present wait began, and when it is next to be logged.
+    times: Option<(SystemTime, SystemTime)>,
 }
 
 impl WaitReport {
     pub fn new(status: Arc<Status>, faults: usize) -> Self {
-        Self { status, faults, log_at: None }
+        Self { status, faults, times: None }
     }
 
     pub fn update(&mut self, wait: Option<Wait>, now: SystemTime) {
         let Some(wait) = wait else { return self.end() };
-        if now >= *self.log_at.get_or_insert(now + REPORT_AFTER) {
+        // A restored server first follows its peers, and its advice is riskier, so it does not give that as soon.
+        let patience = if self.status.restore().is_some() { LOG_EVERY } else { REPORT_AFTER };
+        let (began, log_at) = *self.times.get_or_insert((now, now + patience));
+        if now >= log_at {
             tracing::warn!("{}. See docs/halts.md", self.explain(&wait));
-            self.log_at = Some(now + LOG_EVERY);
-        } else if self.status.wait().is_none() {
-            return;
+            self.times = Some((began, now + LOG_EVERY));
         }
-        self.status.note_wait(Some(wait));
+        if now >= began + REPORT_AFTER {
+            self.status.note_wait(Some(wait));
+        }
     }
 
     fn end(&mut self) {
-        if self.log_at.take().is_some() {
+        if self.times.take().is_some() {
             self.status.note_wait(None);
         }
     }
