@@ -233,7 +233,6 @@ impl VoteRecordFolder {
         let found = mark.and_then(|mark| self.copy.clearance_of(mark));
         let is_first_start = self.vote_record() == VoteRecord::Missing
             && self.entries.iter().any(|entry| self.first_start_token.names(&entry.path));
-        self.first_start_token.erase()?;
         self.recall_drawn_takeover(mark)?;
 
         let has_token = |entry: &Entry| entry.bound.is_none() || self.bound_token.names(&entry.path);
@@ -270,6 +269,8 @@ impl VoteRecordFolder {
             }
             None => {}
         }
+        // This follows the first mark, so that no crash leaves the folder with neither.
+        self.first_start_token.erase()?;
         if every_start_is_a_restore {
             // It holds for this start alone.
             self.remove_bounds()?;
