@@ -3,6 +3,7 @@
 use crate::{
     governance::{pass, proposal, propose, rows_from},
     harness::{Output, Site, until},
+    restores::until_ready,
 };
 use serde_json::json;
 use std::fs;
@@ -65,6 +66,8 @@ fn a_crash_a_state_sync_a_new_mirror_and_a_rebuild_all_work_in_the_middle_of_a_b
     (0..4).for_each(|server| site.serve(server));
     site.mirror(4, &[]);
     (0..5).for_each(|server| assert_eq!(rows_from(&site, server, progress), json!([["pending", true, true]])));
+    // Server 3 answers before it votes again, and until then it counts as the one that may be down.
+    until_ready(&site, 3);
     site.kill([2]);
     fs::rename(site.path("net/server-2/data"), site.path("later-backup")).unwrap();
     let rebuilt = site.run(&["disk", "rebuild", "net/server-2", "--from", "later-backup"]);
