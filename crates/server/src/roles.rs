@@ -18,7 +18,7 @@ use tokio::{
 use troth_client::{LightClient, Limits};
 use troth_model::{Height, PublicKey, SecretKey};
 use troth_node::{
-    Epochs, Error as NodeError, Server, Service,
+    Error as NodeError, Server, Service,
     announcer::{self, Advertised},
     history::FinalBlock,
 };
