@@ -118,6 +118,20 @@ fn a_reboot_beside_a_dead_validator_waits_through_a_restart_until_its_operator_v
     assert_goes_on(&site, 0..3, 2);
 }
 
+/// This wait is the price of bearing a rollback beside a liar.
+#[test]
+#[should_panic(expected = "K4:")]
+fn one_reboot_beside_a_dead_validator_needs_no_command() {
+    let mut site = paid(4);
+    site.power_off([0, 3]);
+    site.serve_aloud(0);
+    let is_ready = || status(&site, 0)["ready"] == true;
+    until("it is ready or has waited for long", || {
+        is_ready() || said(&site, 0).matches("troth disk vouch").count() >= 2
+    });
+    assert!(is_ready(), "K4: it waits for the dead one, or for its operator");
+}
+
 #[test]
 fn vouching_for_a_quorum_ends_the_wait_after_a_power_cut_on_all() {
     let mut site = paid(4);

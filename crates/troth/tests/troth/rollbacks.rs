@@ -168,3 +168,20 @@ fn two_machines_that_go_back_with_their_memory_lose_no_confirmed_write() {
     (0..2).for_each(|server| fs::rename(site.memory_of(server).remove(0), &memories[server]).unwrap());
     assert!(payments_after_a_start(&mut site, 0..3).is_none_or(|count| count == 1), "K12: a confirmed row is absent");
 }
+
+/// The old machines have not rebooted, and every peer that knew of the move has moved too.
+#[test]
+#[should_panic(expected = "G1:")]
+fn folders_that_were_left_behind_on_running_machines_lose_no_confirmed_write() {
+    let (mut site, mut elsewhere) = (Site::openhand(4), Site::with_own_memory());
+    site.kill(0..4);
+    shell(&elsewhere, &format!("cp -a '{}' net", site.path("net").display()));
+    for server in 0..4 {
+        assert_eq!(elsewhere.run(&["disk", "vouch", &format!("net/server-{server}")]).code, 0);
+        elsewhere.serve(server);
+    }
+    (0..4).for_each(|server| until_ready(&site, server));
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+    elsewhere.kill(0..4);
+    assert!(payments_after_a_start(&mut site, 0..4).is_none_or(|count| count == 1), "G1: a confirmed row is absent");
+}
