@@ -113,7 +113,20 @@ Each now fails a test of its own in [reboots.rs](../crates/sim/tests/simulation/
 A [storm of rollbacks](../crates/sim/src/storm/rollbacks.rs) has up to f liars, twins among them, and q - 1 - b disks that go back undeclared. Seven in ten of its crashes are reboots, and every third network keeps changing its validators.
 Faults that are drawn singly seldom line up for a fork, so it also stages the whole attack at random moments.
 
-With the rule taken out, the same storms fork both four and twelve validators.
+| Code | Among 4 | Among 12 | Forks | Other failures |
+|---|--:|--:|--:|--:|
+| While the rule was being built | 1,760 | 90 | 0 | 6 |
+| The finished rule, from seeds 6000 and 12000 | 1,800 | 99 | 0 | 7 |
+| The rule taken out, from seed 6000 | 100 | 20 | 42 and 9 | not counted |
+
+A storm passes if it ends in a wait for nobody but a liar. The seven failures were all among four, and all were of progress. None has been fixed.
+
+- In 6173, two validators were vouched for just before a change of validators, which is [G4](bugs/2027-01-09-bug-G4-a-restore-just-before-a-change-of-validators.md). The rule calls for more vouchings, so that is now likelier.
+- In 6604, 6730 and 6970, a validator lost its state before the first block, and the rebooted others waited for it. The storm's host never fetches a state of height 0. A real validator can, but that case was not run on real servers.
+- In 6987 and 7147, beside a liar that stalls, a validator missed the limit of 5 s after its clock's correction. In an earlier storm that failed so, the validator had only crashed, and was not suspect.
+- In 7007, beside the same liar, one validator got no blocks for over 30 s. Views were ending again when the limit of 60 s ran out. The cause is not known.
+
+The six earlier ones were the older halt above, three waits for a liar that G4 caused, that earlier miss of 5 s, and a fault of the simulator.
 
 ## The review of the code
 
