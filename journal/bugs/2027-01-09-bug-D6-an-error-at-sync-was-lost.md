@@ -16,9 +16,10 @@
 
 **What is left.** Rules over sums are checked after the guard, and another write can come between the trial and the commit. Those errors still come at the Sync, as deferred constraints and serialization failures do in PostgreSQL.
 
-## The second fix
+## A second fix, which was undone
 
-Under rules 3, validators check the rules over sums just before the guard that ends a dry run. The test above has such a rule now. A client cannot do this under rules 2, since it does not know which groups an `UPDATE` touches.
+For a while, rules 3 checked the rules over sums just before the guard that ends a dry run. That [rejected sound transactions](2027-01-09-bug-DF5-a-dry-run-rejected-a-double-entry.md), so dry runs are now the same under rules 2 and 3.
+`a_flushed_write_that_breaks_a_rule_over_sums_gets_its_rejection_in_place_of_its_rows` is expected to fail.
 
 Dry runs have caused four bugs of their own, so we looked again for a design without them. Committing at the Flush would store the first half of a pipeline whose second half fails.
 Predicting rejections from proven rows would implement every rule a second time. Closing the connection at the Sync would come after `pg-cursor` has returned its rows.

@@ -8,6 +8,6 @@
 
 **The fix.** It also looks at what waits in the socket.
 
-**Test.** `troth: proxy::by_hand::a_lone_write_is_one_wherever_the_proxys_buffer_ends`.
+**Test.** `troth-proxy: wire::a_sync_that_has_arrived_is_seen_wherever_the_buffer_ends`. A Sync that has not arrived is [DF8](2027-01-09-bug-DF8-a-late-sync-fails-a-lone-write.md).
 
 **Cost.** Three system calls for an Execute that is followed by a Flush or a Close.

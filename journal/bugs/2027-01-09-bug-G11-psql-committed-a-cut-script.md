@@ -8,6 +8,8 @@
 
 **The fix.** psql's own statements have no `;`. So a bare `COMMIT` is refused if the script has sent a `BEGIN;` inside psql's transaction. The data of a `COPY` that psql has read from a script must end in `\.`.
 
+[DF1](2027-01-09-bug-DF1-a-backslash-copy-with-a-semicolon-was-refused.md) and [DF3](2027-01-09-bug-DF3-psql-committed-a-cut-second-transaction.md) correct both parts.
+
 **Tests.** In `troth: proxy::damaged_scripts`, `a_single_transaction_of_psql_does_not_commit` and `a_dump_that_is_cut_off_between_rows_stores_none`.
 
 **Cost.** A script that ends in rows without the marker is refused, with the hint to add it.

@@ -50,8 +50,6 @@ pub struct Rules {
     pub has_revoked_writes: bool,
     /// Whether a schema file gets exact periods beyond the calendar, and is refused for a date without quotes.
     pub binds_schema_in_dialect_4: bool,
-    /// Whether the rules over sums are checked before the guard that ends a dry run.
-    pub checks_sums_in_dry_runs: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -98,7 +96,6 @@ impl Rules {
         has_text_rules: false,
         has_revoked_writes: false,
         binds_schema_in_dialect_4: false,
-        checks_sums_in_dry_runs: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -139,7 +136,6 @@ impl Rules {
         staff_quota_percent: Some(50),
         announcements_per_proposal_max: 18_000,
         binds_schema_in_dialect_4: true,
-        checks_sums_in_dry_runs: true,
         ..*Self::V2
     };
 

@@ -1,7 +1,7 @@
 //! Refuses the writes at which a script of psql's seems to be cut off.
 //!
 //! psql sends each statement of a script with its `;`, and then whatever is left. Drivers and `psql -c` need no `;`, and
-//! the protocol does not tell `-c` from a script. psql's command line does, where the system shows it.
+//! the protocol does not tell `-c` from a script. Nor does it tell a cut from `\gset` or `\gexec`, which send no `;`.
 
 use crate::{
     peer::{Peer, Program},
@@ -17,18 +17,21 @@ pub struct PsqlScript {
     peer: Peer,
     program: OnceCell<Option<Program>>,
     has_sent_semicolon: bool,
-    /// Whether the latest statement had its `;`. Those that psql makes itself, as for `\copy` or `-1`, have none.
+    /// Whether the latest statement is the script's own and had its `;`. psql makes those of `\copy` and `-1` itself.
     is_terminated: bool,
     /// Whether the latest statement is a COPY whose data must end in `\.`.
     needs_marker: bool,
-    /// Whether the script has begun a transaction inside one that was open, as that of `psql -1` is.
+    /// Whether a bare BEGIN, as that of `psql -1`, still awaits its bare COMMIT.
+    is_wrapped: bool,
+    /// Whether the script has begun the open transaction itself although it is wrapped.
     has_begun_again: bool,
 }
 
 impl PsqlScript {
     pub fn new(peer: Peer) -> Self {
-        let (program, has_sent_semicolon, is_terminated, needs_marker, has_begun_again) = Default::default();
-        Self { peer, program, has_sent_semicolon, is_terminated, needs_marker, has_begun_again }
+        let (program, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again) =
+            Default::default();
+        Self { peer, program, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again }
     }
 
     /// Takes the only statement of a simple query from psql.
@@ -37,6 +40,7 @@ impl PsqlScript {
         splitter.push(sql);
         self.is_terminated = splitter.next_statement().is_some();
         self.has_sent_semicolon |= self.is_terminated;
+        self.is_terminated &= !is_from_backslash_copy(sql);
         let is_copy = sql.trim_start().get(..4).is_some_and(|word| word.eq_ignore_ascii_case("copy"));
         self.needs_marker = self.is_terminated
             && is_copy
@@ -47,15 +51,21 @@ impl PsqlScript {
         if self.is_terminated {
             return Ok(());
         }
+        match sql {
+            "BEGIN" => self.is_wrapped = true,
+            "COMMIT" | "ROLLBACK" => self.is_wrapped = false,
+            _ => {}
+        }
         if self.has_begun_again && sql == "COMMIT" {
             return Err(Problem::new("2D000", "the script ends inside its own transaction, so it may be cut off")
                 .hint("if it is whole, end it with `COMMIT;`"));
         }
         // A write that may have lost its whole WHERE needs its `;` even after `-c`.
-        let is_suspect = || may_sign && (troth_sql::changes_every_row(sql) || self.reader_of(sql).is_some());
+        let is_suspect = || may_sign && troth_sql::changes_every_row(sql);
         if troth_sql::is_write(sql) && (self.has_sent_semicolon || is_suspect()) {
-            return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off")
-                .hint("if it is whole, add `;`"));
+            return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off").hint(
+                r"if it is whole, add `;`. Write `\; \gset` for `\gset`, and end each text for `\gexec` in `;`",
+            ));
         }
         Ok(())
     }
@@ -73,9 +83,9 @@ impl PsqlScript {
         }
     }
 
-    /// Call it for a BEGIN inside a transaction.
-    pub fn note_nested_begin(&mut self) {
-        self.has_begun_again |= self.is_terminated;
+    /// Call it for each BEGIN.
+    pub fn note_begin(&mut self) {
+        self.has_begun_again |= self.is_wrapped && self.is_terminated;
     }
 
     pub fn note_end_of_transaction(&mut self) {
@@ -87,6 +97,11 @@ impl PsqlScript {
         let psql = self.program.get_or_init(|| self.peer.program("psql")).as_ref();
         psql.filter(|psql| !psql.arguments.iter().any(|argument| argument.contains(sql.trim())))
     }
+}
+
+/// psql spaces the statement for a `\copy` in this way, and appends the rest of the line with any `;`.
+fn is_from_backslash_copy(sql: &str) -> bool {
+    sql.starts_with("COPY  ") && sql.contains(" FROM STDIN ")
 }
 
 /// Packages install psql in a folder that names its version, such as `postgresql/15`, `postgresql15` or `pgsql-15`.

@@ -124,3 +124,21 @@ impl Wire {
         if self.is_broken { Err(Problem::protocol("the client has gone")) } else { Ok(()) }
     }
 }
+
+#[test]
+fn a_sync_that_has_arrived_is_seen_wherever_the_buffer_ends() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let flush_and_sync = b"H\0\0\0\x04S\0\0\0\x04";
+    for buffered in 0..=flush_and_sync.len() {
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut wire = Wire::new(listener.accept().unwrap().0);
+        let length = wire.socket.capacity() - buffered - 1;
+        let sent = [&b"Q"[..], &(length as u32).to_be_bytes(), &vec![b' '; length - 5], b"\0", flush_and_sync].concat();
+        client.write_all(&sent).unwrap();
+        while wire.socket().peek(&mut vec![0; sent.len()]).unwrap() < sent.len() {
+            std::thread::yield_now();
+        }
+        assert!(wire.receive().is_ok());
+        assert!(wire.is_at_sync(), "{buffered}");
+    }
+}

@@ -18,10 +18,7 @@ use troth_model::{
     row,
 };
 
-pub fn check_guard(tables: &mut Tables, guard @ Guard { figures, claim }: &Guard) -> Result<(), Failure> {
-    if tables.parent.rules().checks_sums_in_dry_runs && guard.ends_dry_run() {
-        tables.balances.check_and_forget(tables.parent, &mut tables.work)?;
-    }
+pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
     tables.work.charge((claim.left.size() + claim.right.size()) as u64 / 8)?;
     let tally = |(table, figure): &(TableId, Figure)| {
         // A search has to apply the transaction's waiting changes first, which costs far more than a look-up.
@@ -125,20 +122,6 @@ impl Balances {
 
     /// Checks every group that the transaction touched. Only if all hold are its changes kept.
     pub fn settle(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
-        self.check_changes(parent, work).map(|changed| self.committed.extend(changed))
-    }
-
-    /// Like [`Self::settle`], for a transaction that is about to be rolled back.
-    pub fn check_and_forget(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
-        self.check_changes(parent, work).map(drop)
-    }
-
-    /// Returns the new figures of the groups that the transaction touched.
-    fn check_changes(
-        &mut self,
-        parent: &State,
-        work: &mut Work,
-    ) -> Result<SmallVec<[(GroupName, Figures); 1]>, Failure> {
         let mut changed = SmallVec::<[_; 1]>::from_iter(self.changes.drain());
         self.forget_changes();
         // The first group that fails is named in the receipt.
@@ -190,7 +173,8 @@ impl Balances {
                 }));
             }
         }
-        Ok(changed)
+        self.committed.extend(changed);
+        Ok(())
     }
 }
 

@@ -46,10 +46,6 @@ impl Guard {
     pub fn of_dry_run(table: TableId) -> Self {
         Self::of_count(table, Condition::Or(Vec::new()), Self::COUNT_MAX)
     }
-
-    pub fn ends_dry_run(&self) -> bool {
-        self.figures.first().is_some_and(|&(table, _)| *self == Self::of_dry_run(table))
-    }
 }
 
 /// A rule that the claim is true of each group of a table's rows, after every transaction that touches the group.

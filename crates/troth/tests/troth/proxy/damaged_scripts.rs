@@ -5,12 +5,7 @@ use crate::{
     damaged_scripts::{ROLLED_BACK, TRIAL, assert_nothing_was_sent},
     harness::Site,
 };
-use std::{
-    io,
-    net::{TcpListener, TcpStream},
-    process::Command,
-    thread,
-};
+use std::process::Command;
 
 fn psql_file(site: &Site, proxy: &Proxy, script: &str) -> Said {
     site.write("script.sql", script);
@@ -98,17 +93,41 @@ fn funds_left_by(options: &[&str], script: &str) -> serde_json::Value {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn a_file_that_is_cut_off_inside_a_connections_first_write_changes_no_row() {
+fn writes_by_gset_and_gexec_run() {
     let site = Site::openhand(1);
     let proxy = Proxy::start(&site, &KEY);
-    for start in ["", "SELECT 1;\n\\connect\n", "SELECT 1 AS one \\gset\n"] {
-        for write in ["DELETE FROM funds WHERE id = 7", "INSERT INTO funds (id, charity) VALUES (900, 1)"] {
-            assert!(psql_file(&site, &proxy, &[start, write].concat()).err.contains("cut off"), "{start}{write}");
-        }
+    let insert = |id| format!("INSERT INTO funds (id, charity) VALUES ({id}, 1)");
+    for script in [
+        format!("{} RETURNING id \\gset\n", insert(900)),
+        format!("SELECT '{}' \\gexec\n", insert(901)),
+        format!("SELECT 1;\n{} RETURNING id \\; \\gset\n", insert(902)),
+        format!("SELECT 1;\nSELECT '{};' \\gexec\n", insert(903)),
+    ] {
+        assert!(!psql_file(&site, &proxy, &script).err.contains("ERROR"), "{script}");
     }
-    assert_nothing_was_sent(&site);
-    assert_eq!(proxy.psql("\n-- Zoë's\nDELETE FROM funds /* one */\r\nWHERE id = 7 -- only\n").ok(), "DELETE 1\n");
+    assert_eq!(proxy.psql("SELECT count(*) FROM funds WHERE id >= 900").ok(), "4\n");
+}
+
+#[test]
+#[should_panic(expected = "DF2:")]
+fn a_write_by_gset_runs_after_another_statement() {
+    let script = "SELECT 1;\nDELETE FROM funds WHERE id = 7 RETURNING id \\gset\n";
+    let site = Site::openhand(1);
+    let said = psql_file(&site, &Proxy::start(&site, &KEY), script);
+    assert!(!said.err.contains("cut off"), "DF2: a whole script was taken for a cut one");
+}
+
+#[test]
+fn a_backslash_copy_may_end_in_a_semicolon() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    for (rows, options) in [("900,1\n", " CSV"), ("901,1", " with (format csv)"), ("902\t1\n", "")] {
+        let copy = format!("\\copy funds (id, charity) from '{}'{options};", site.path("rows").display());
+        site.write("rows", rows);
+        assert_eq!(psql_file(&site, &proxy, &format!("SELECT 1;\n{copy}\n")).ok(), "1\nCOPY 1\n");
+        site.write("rows", format!("1{rows}"));
+        assert_eq!(proxy.psql(&copy).ok(), "COPY 1\n");
+    }
 }
 
 #[test]
@@ -133,21 +152,18 @@ fn a_single_transaction_of_psql_does_not_commit_a_file_that_ends_inside_its_own(
     assert_eq!(funds_left_by(&["-1"], write), 1);
 }
 
-/// The relay hides psql's command line, as systems other than Linux do.
+#[test]
+fn a_single_transaction_of_psql_does_not_commit_a_file_that_ends_inside_its_second() {
+    let script = "BEGIN;\nSELECT 1;\nCOMMIT;\nBEGIN;\nDELETE FROM funds WHERE id = 7;\n";
+    assert_eq!(funds_left_by(&["-1"], script), 2);
+    assert_eq!(funds_left_by(&["-1"], &format!("{script}COMMIT;\n")), 1);
+}
+
 #[test]
 #[should_panic(expected = "G10:")]
-fn a_cut_off_first_write_changes_no_row_although_psql_is_out_of_sight() {
+fn a_cut_off_first_write_changes_no_row() {
     let site = Site::openhand(1);
-    let mut proxy = Proxy::start(&site, &KEY);
-    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-    let port = std::mem::replace(&mut proxy.port, relay.local_addr().unwrap().port());
-    thread::spawn(move || {
-        let ends = [relay.accept().unwrap().0, TcpStream::connect(("127.0.0.1", port)).unwrap()];
-        thread::scope(|scope| {
-            scope.spawn(|| io::copy(&mut &ends[0], &mut &ends[1]));
-            scope.spawn(|| io::copy(&mut &ends[1], &mut &ends[0]));
-        });
-    });
+    let proxy = Proxy::start(&site, &KEY);
     // `AND budget = 10;` is missing.
     let said = psql_file(&site, &proxy, "DELETE FROM funds WHERE id = 7");
     assert_ne!(said.out, "DELETE 1\n", "G10: the cut statement has run");

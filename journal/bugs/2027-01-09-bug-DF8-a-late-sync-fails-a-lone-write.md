@@ -1,0 +1,11 @@
+# DF8: a lone write fails if its Sync is late
+
+**Found by** an independent test of the proxy's fixes.
+
+**How it showed.** After DB9's fix, pg8000 still got `0A000` for statements of 8,152 or 8,153 bytes, in two of three runs.
+
+**Cause.** The proxy looks for the Sync without waiting. Probably pg8000's own buffer sends it separately at those lengths, but that was not traced.
+
+**Not fixed.** A short wait would only narrow the race, and would delay each driver that awaits the replies to a Flush.
+
+**Tests.** `a_lone_write_returns_its_uuid_although_its_sync_is_late` is expected to fail. DB9's test relied on all its bytes arriving together. It now waits until they have, and so runs on the proxy's socket alone.
