@@ -17,7 +17,8 @@ That kept the chain going, but a new client asks every address for proofs, and t
 
 **Servers without a state.** A late validator or mirror whose `servers.json` or `network.json` had those proofs never joined. While it waits for a state, it now asks each address by itself for a recent header (`roster/given_up.rs`).
 It forgets its epochs if that header's history goes on after one of their ends, and over f of its own newest committee have signed it within 30 s. Retired keys cannot make such a header, and an old one cannot be replayed.
-At first only the roster was compared. In one run of three, two late servers then handed the proofs back to each other's connections, and both waited.
+The new test failed in about one run of five. The first guess was that late servers handed the proofs back to each other's connections, which are now checked too.
+The logs pointed elsewhere: a validator of the second history had stopped answering. Its roster looks at its newest header only once a second, so a proof that came in its first second could make it leave its epoch. It now looks again before it leaves.
 The tests are `late_servers_whose_files_prove_epochs_of_the_first_history_join_the_second` and `only_a_recent_header_that_todays_validators_have_signed`.
 
 **What is left.** If f or fewer of that committee take part, the second history looks just like an attack by retired keys, so the files must be prepared as the guide says.

@@ -170,6 +170,10 @@ pub async fn missed_boundary(roster: Roster, service: Service) {
         }
         if is_behind() {
             sleep(CROSSING_TIME).await;
+            // The proof may be of a history that was given up, and have come before the roster's first look at this one.
+            if let Ok(newest) = states.newest() {
+                roster.note_own_header(&newest.header);
+            }
             if is_behind() {
                 return tracing::warn!(
                     "epoch {} has begun without this server, so it catches up",
