@@ -8,7 +8,7 @@ Three tests of cf1274bb, each of under an hour on real processes, found 17 bugs.
 | Clients and connectors | DB5 | DB3, DB4, DB8, DB10 | | DB1, DB2, DB6, DB7, DB9 |
 | The operator's tools | | | DC1 to DC4 | |
 
-Nine of the ten in clients lay in or beside earlier fixes. Reviews and tests of the next fixes found more, most of them caused by those fixes: DR in the restart rule, DG in recovery and imports, and DF in the proxy, imports and the app. DL1 and DL2 came from the project's own tests.
+Nine of the ten in clients lay in or beside earlier fixes. Reviews and tests of the next fixes found more, most of them caused by those fixes: DR in the restart rule, DG in recovery and imports, DF in the proxy, imports and the app, and DM where the restart rule meets recovery. DL1 and DL2 came from the project's own tests.
 
 ## What held
 
