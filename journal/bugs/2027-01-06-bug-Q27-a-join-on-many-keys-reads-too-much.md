@@ -10,4 +10,4 @@ The documents had promised more, and now state both bounds. It is listed with [Q
 
 **The tests.** `a_row_between_33_keys` is expected to fail, and `a_row_between_32_keys` passes.
 
-**Later,** [keys were grouped](2027-01-09-bug-W4-a-write-aborted-without-a-conflict.md#the-second-fix-also-for-joins), which fixed this in part.
+**Later,** [keys were grouped](2027-01-09-bug-W4-a-write-aborted-without-a-conflict.md#the-second-fix-also-for-joins), which fixed this in part. The case of 33 keys now passes, and that of 64 is expected to fail.

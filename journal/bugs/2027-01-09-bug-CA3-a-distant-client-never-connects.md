@@ -1,11 +1,15 @@
-# CA3: a native client over 1.9 s away never connects
+# CA3: a distant client never connected
 
-**Found by** an independent test with delayed links.
+**Found by** an independent test of links with delay.
 
-**How it showed.** At a round trip of 2 s, every server "did not reply in time", even with `--timeout 60`. At 1.7 s the query took 3 s.
+**How it showed.** At a round trip of 2 s, every server "did not reply in time", whatever the timeout.
 
-**Cause.** `Call::CONNECT_TIME_MAX` is fixed, and does not grow when every server has run out of it.
+**Cause.** TCP's handshake had a fixed 1.9 s, so that a crowd does not repeat attempts that an overloaded server drops.
 
-**Not fixed.** There was no time to try. Doubling it once all attempts have timed out should do.
+**Fix.** After four such timeouts in a row, one attempt at a time may take 7 s. Later attempts get one and a half times as long as the last that succeeded, if that is over 1.9 s. The same query is now answered after 8 s.
 
-**Test.** None. Delaying a TCP handshake takes a network namespace, and so root.
+**Test.** `after_four_timeouts_one_attempt_waits_longer_and_its_time_sets_the_limit`, in the client. A real handshake can be delayed only with the rights of root, so that was run by hand.
+
+**Cost.** While no server can be reached, each client's kernel repeats one attempt for 7 s in place of 1.9 s. That was not measured under an overload.
+
+**Rejected.** Doubling the limit for all attempts would about double a crowd's packets on a full link.

@@ -8,6 +8,6 @@
 
 **Fix.** The source of a made id and a `UNIQUE` count too. A date or an amount alone does not, since rows of totals have those. A dated line with a key is never left out.
 
-**Test.** `a_key_or_a_reference_shows_a_line_to_be_data_unless_it_holds_a_sum`, and the ledgers with references in `import_ledgers`.
+**Test.** `a_key_or_a_reference_shows_a_line_to_be_data_unless_it_holds_a_sum`, and the ledgers with references in `import_statements`.
 
 **Cost, and what is left.** Some banks number their `Closing balance` too, so such a line is refused, and needs `[except]`.

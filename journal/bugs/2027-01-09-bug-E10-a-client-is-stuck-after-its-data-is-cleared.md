@@ -1,11 +1,13 @@
-# E10: a client is stuck after the site's data is cleared
+# E10: a storage that was cleared during a request stopped a client for good
 
-**Found by** an independent test of browsers.
+**Found by** an independent test of what lies between a phone and the validators.
 
-**How it showed.** After a clearing during a request, every later request timed out.
+**How it showed.** Every later request said that another tab kept the home locked.
 
-**Cause.** Chromium fires `error` and `close` but no `abort`, so `transact` never settles.
+**Cause.** Chromium closes the database and aborts no transaction, so the update never ended. Every later update waited behind it.
 
-**Not fixed.** There was no time to try. It should reject on those events too.
+**Fix.** The closing of the database fails its unfinished transactions. Whatever the storage, later updates wait at most 20 s for a write of advice.
 
-**Test.** `an update of the storage ends`, which is expected to fail. It uses a stand-in for IndexedDB.
+**Test.** The last test of `js/troth/test/interruptions.test.ts`.
+
+**Cost.** None.

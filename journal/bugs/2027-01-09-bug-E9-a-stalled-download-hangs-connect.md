@@ -1,11 +1,15 @@
-# E9: one stalled download hangs every `connect`
+# E9: a stalled download hung `connect`
 
-**Found by** an independent test of browsers.
+**Found by** an independent test of what lies between a phone and the validators.
 
-**How it showed.** With a timeout of 3 s, `connect` had not ended after 30 s, and nor did a second one.
+**How it showed.** If the download of the core or of the worker stalled, `connect` never ended. Nor did any later one on that page.
 
-**Cause.** `browser.ts` caches the downloads, which have no deadline.
+**Cause.** The page kept the promises of those downloads, and they had no deadline.
 
-**Not fixed.** There was no time to try. They need a deadline, after which they are forgotten.
+**Fix.** `connect` fails as a timeout once nothing has arrived for its timeout, or for 4 s if that is longer. It then ends the downloads, and the next call begins afresh. A fixed deadline would have shut out links that are merely slow.
 
-**Test.** `connect ends by its timeout`, which is expected to fail.
+**Test.** `js/troth/test/interruptions.test.ts`.
+
+**Cost.** The page reads a copy of each download to see its progress. Chromium holds a second request for `worker.js` behind a stalled one for a while, so a `connect` that follows at once can time out too.
+
+**Wrong guess.** Returning the worker's engine from an `async` function hung every `connect`. It is a proxy with every method, and so it had a `then`.

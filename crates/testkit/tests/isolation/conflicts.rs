@@ -160,6 +160,11 @@ fn a_row_between_many_keys_that_share_their_first_columns_is_no_conflict() {
     }
 }
 
+#[test]
+fn a_row_between_33_keys_of_two_columns_is_no_conflict() {
+    join_at_keys_of_two_columns(33);
+}
+
 /// A known issue. The transaction reports neighbouring keys together, and so every pair of their values, as read.
 #[test]
 #[should_panic(expected = "reader: COMMIT")]

@@ -66,7 +66,6 @@ fn a_server_that_starts_with_a_wrong_clock_says_so_and_votes_once_it_is_correcte
     }
 }
 
-/// It is paused until its peers have dropped its connections and forgotten its clock, and wakes with a fast one.
 #[test]
 fn a_jump_of_the_clock_is_noticed_although_the_server_was_not_serving_then() {
     let mut site = Site::openhand(4);
@@ -79,6 +78,7 @@ fn a_jump_of_the_clock_is_noticed_although_the_server_was_not_serving_then() {
     until("it doubts its clock", || said(&site, 3).contains("has jumped"));
 }
 
+/// It is paused until its peers have dropped its connections and forgotten its clock, and wakes with a fast one.
 #[test]
 fn a_paused_server_votes_again() {
     let site = site_without_a_spare_vote();

@@ -45,6 +45,7 @@ mod import_order;
 mod import_overlaps;
 mod import_records;
 mod import_spellings;
+mod import_statements;
 mod import_times;
 mod import_whole;
 mod isolation;
