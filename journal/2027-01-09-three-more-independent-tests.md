@@ -26,6 +26,7 @@ One machine cannot check 22, which needs twelve quiet ones. Nor can an unchanged
 
 ## Leads that were not followed
 
+- **One restart from copies lacked three confirmed rows.** Its only intact disk was that of a newcomer, killed a second after its admission and before it had caught up. It probably never had them, but that disk was not read. Fifteen like runs kept every row.
 - A silenced twin logs "do not vouch for it", and then also the usual advice to vouch if its folder was only moved.
 - By the code, `watch --cursor` stores only a height. After a second history, or on another network, it would skip the changes up to that height.
 - A backup's `network.json` is not brought up to date after moves, yet the guide hands it to all validators.
