@@ -42,3 +42,14 @@ Relays in front of four validators counted HTTP's bytes in both directions, with
 | A write now | 2 | 6 | 3,658 to 4,109 |
 
 The further calls are the survey, one for each address, and they run beside the first request. The check of the catalogue adds none while the schema is the founding's.
+
+## With the restart rule and rules 3
+
+The first benchmark ran again in the same way, with both merged. No request failed, and no answer was wrong. The machine was again under 20% busy.
+
+| | 0bbf725c | After |
+|---|--:|--:|
+| Query p99, ms | 26.4, 26.8, 26.6 | 26.6, 26.6, 26.7 |
+| Write p50, ms | 164, 166, 167 | 166, 165, 166 |
+| Write p99, ms | 293, 295, 295 | 297, 297, 295 |
+| Servers' CPU, s | 76.6, 84.1, 82.9 | 83.2, 80.8, 85.6 |
