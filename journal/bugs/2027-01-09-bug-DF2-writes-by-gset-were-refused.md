@@ -12,4 +12,6 @@
 
 **Cost.** G10 is open on Linux again.
 
-**What is left.** The older refusal stays, because without it any cut `WHERE` would run. `a_write_by_gset_runs_after_another_statement` is expected to fail. Reading the file that psql has open could tell the two apart, though not for a pipe. That was not tried.
+**The second fix.** The proxy now [reads psql's file](2027-01-09-bug-G10-a-cut-first-statement-of-psql.md). If that has such a command and is not cut off, a write without `;` runs. That mends G10 too. The test is `a_write_by_gset_runs_after_another_statement`, which was the expected failure.
+
+**What is left.** In a pipe the older refusal stays, because without it any cut `WHERE` would run. `a_write_by_gset_runs_in_a_pipe_after_another_statement` is expected to fail.

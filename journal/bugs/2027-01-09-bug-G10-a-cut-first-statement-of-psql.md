@@ -12,4 +12,11 @@
 
 **A wrong guess.** We thought that a script sends a statement without `;` only at its end.
 
-**What is left.** The bug is open. `a_cut_off_first_write_changes_no_row` is expected to fail.
+**The fix.** The bytes on the wire cannot tell, but the file can. The proxy finds the files that psql has open in `/proc`, and reads each once as psql would, with its commands and the data of each `COPY`.
+A write without `;` is refused if such a file ends in one, unless it is among psql's arguments. That also covers `\i`, a redirected input and `\connect`.
+
+**Tests.** In `troth: proxy::damaged_scripts`, `a_cut_off_first_write_changes_no_row`, which was the expected failure, and `a_damaged_file_changes_no_row_however_psql_is_given_it`.
+
+**Cost.** A file whose only statement is a write now needs its `;`. A script with writes is parsed once more, and each lone write lists psql's open files.
+
+**What is left.** A pipe cannot be read twice, other systems have no `/proc`, and files of over 32 MiB are not read. `echo ... | psql` without a `;` is too common to refuse. `a_cut_off_first_write_in_a_pipe_changes_no_row` is expected to fail.

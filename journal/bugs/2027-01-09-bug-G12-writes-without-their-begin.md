@@ -12,4 +12,8 @@
 
 **Cost.** A piped write that is followed by a needless `ROLLBACK` is now refused. That `ROLLBACK` was an error before too.
 
-**What cannot be fixed.** psql drops a leading comment, and sends a statement only once the one before is answered. So when the proxy must answer the `DELETE`, it has seen exactly what a sound script of that one statement sends. The same holds for a pipe that is fed line by line. Holding the write back would make its reply untrue. The proxy could read psql's file itself, but would have to follow its variables, conditions and included files, and could not read a pipe at all. `a_begin_that_has_fallen_into_a_comment_lets_nothing_commit` stays an expected failure.
+**What cannot be fixed.** psql drops a leading comment, and sends a statement only once the one before is answered. So when the proxy must answer the `DELETE`, it has seen exactly what a sound script of that one statement sends. The same holds for a pipe that is fed line by line. Holding the write back would make its reply untrue. `a_begin_that_a_pipe_has_lost_lets_nothing_commit` is expected to fail.
+
+**The second fix.** The proxy now [reads psql's file](2027-01-09-bug-G10-a-cut-first-statement-of-psql.md), and outside a transaction refuses the writes before a `ROLLBACK` that has no `BEGIN`. A needless `ROLLBACK` after a write therefore fails that write. The test is `a_begin_that_has_fallen_into_a_comment_lets_nothing_commit`, which was the expected failure.
+
+**A wrong guess.** We thought that the proxy would have to follow psql's variables, conditions and included files. It is enough to look only at runs of statements that have none of those between them.

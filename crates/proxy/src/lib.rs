@@ -18,6 +18,7 @@ mod opening;
 mod peer;
 mod prepared;
 mod problem;
+mod psql_file;
 mod psql_script;
 mod session;
 mod settings;

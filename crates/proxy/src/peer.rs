@@ -26,6 +26,18 @@ pub struct Peer {
 pub struct Program {
     pub path: PathBuf,
     pub arguments: Vec<String>,
+    /// Its folder in `/proc`.
+    process: PathBuf,
+}
+
+impl Program {
+    /// The regular files that it now has open only to read them.
+    pub fn inputs(&self) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
+        let links = fs::read_dir(self.process.join("fd")).into_iter().flatten().flatten();
+        // The mode of such a link says how its file was opened.
+        let links = links.filter(|link| link.metadata().is_ok_and(|link| link.permissions().readonly()));
+        links.filter_map(|link| Some((link.path(), fs::metadata(link.path()).ok().filter(fs::Metadata::is_file)?)))
+    }
 }
 
 impl Peer {
@@ -51,7 +63,8 @@ impl Peer {
             let mut files = fs::read_dir(process.join("fd")).ok()?.flatten();
             files.find(|file| fs::read_link(file.path()).is_ok_and(|target| target == socket))?;
             let line = fs::read(process.join("cmdline")).ok()?;
-            Some(Program { path, arguments: String::from_utf8_lossy(&line).split('\0').map(String::from).collect() })
+            let arguments = String::from_utf8_lossy(&line).split('\0').map(String::from).collect();
+            Some(Program { path, arguments, process })
         })
     }
 

@@ -2,20 +2,29 @@
 //!
 //! psql sends each statement of a script with its `;`, and then whatever is left. Drivers and `psql -c` need no `;`, and
 //! the protocol does not tell `-c` from a script. Nor does it tell a cut from `\gset` or `\gexec`, which send no `;`.
+//! So where the system shows which files psql is reading, those decide.
 
 use crate::{
     peer::{Peer, Program},
     problem::{Checked, Problem},
+    psql_file::PsqlFile,
 };
-use std::{cell::OnceCell, path::Path};
+use std::{cell::OnceCell, collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path};
 use troth_sql::Splitter;
 
 /// Later versions of psql do not pass on the `\.` that ends the data of a COPY.
 const LAST_VERSION_TO_SEND_MARKER: u32 = 17;
+/// A longer file is not read, and so counts as a pipe.
+const FILE_BYTES_MAX: u64 = 32 << 20;
+
+/// A file's device, inode and length, and the time of its last change.
+type FileVersion = (u64, u64, u64, i64, i64);
 
 pub struct PsqlScript {
     peer: Peer,
     program: OnceCell<Option<Program>>,
+    /// The files that psql had open at its latest write.
+    files: HashMap<FileVersion, PsqlFile>,
     has_sent_semicolon: bool,
     /// Whether the latest statement is the script's own and had its `;`. psql makes those of `\copy` and `-1` itself.
     is_terminated: bool,
@@ -29,13 +38,13 @@ pub struct PsqlScript {
 
 impl PsqlScript {
     pub fn new(peer: Peer) -> Self {
-        let (program, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again) =
+        let (program, files, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again) =
             Default::default();
-        Self { peer, program, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again }
+        Self { peer, program, files, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again }
     }
 
     /// Takes the only statement of a simple query from psql.
-    pub fn check_statement(&mut self, sql: &str, may_sign: bool) -> Checked<()> {
+    pub fn check_statement(&mut self, sql: &str, may_sign: bool, is_in_transaction: bool) -> Checked<()> {
         let mut splitter = Splitter::new();
         splitter.push(sql);
         self.is_terminated = splitter.next_statement().is_some();
@@ -48,6 +57,15 @@ impl PsqlScript {
                 .reader_of(sql)
                 .and_then(|psql| version_at(&psql.path))
                 .is_some_and(|version| version <= LAST_VERSION_TO_SEND_MARKER);
+        let needs_files = may_sign && !(self.is_terminated && is_in_transaction) && troth_sql::is_write(sql);
+        let has_files = needs_files && self.read_files(sql);
+        let files = || self.files.values().filter(|_| has_files);
+        if !is_in_transaction && files().any(|file| file.rolls_back(sql)) {
+            return Err(Problem::new("25P01", "a ROLLBACK follows this write in the script, so its BEGIN may be lost")
+                .hint("add the `BEGIN;`, or remove the `ROLLBACK;`"));
+        }
+        let is_cut_off = files().any(|file| file.is_cut_off);
+        let is_whole = files().any(|file| file.sends_bare_statements);
         if self.is_terminated {
             return Ok(());
         }
@@ -62,9 +80,9 @@ impl PsqlScript {
         }
         // A write that may have lost its whole WHERE needs its `;` even after `-c`.
         let is_suspect = || may_sign && troth_sql::changes_every_row(sql);
-        if troth_sql::is_write(sql) && (self.has_sent_semicolon || is_suspect()) {
+        if is_cut_off || !is_whole && troth_sql::is_write(sql) && (self.has_sent_semicolon || is_suspect()) {
             return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off").hint(
-                r"if it is whole, add `;`. Write `\; \gset` for `\gset`, and end each text for `\gexec` in `;`",
+                r"if it is whole, add `;`. In a pipe, write `\; \gset` for `\gset`, and end each text for `\gexec` in `;`",
             ));
         }
         Ok(())
@@ -90,6 +108,18 @@ impl PsqlScript {
 
     pub fn note_end_of_transaction(&mut self) {
         self.has_begun_again = false;
+    }
+
+    /// Brings `files` up to date. It returns false if `sql` is not known to come from a script.
+    fn read_files(&mut self, sql: &str) -> bool {
+        let Some(inputs) = self.reader_of(sql).map(Program::inputs) else { return false };
+        let mut known = std::mem::take(&mut self.files);
+        for (path, about) in inputs.filter(|(_, about)| about.len() <= FILE_BYTES_MAX) {
+            let version = (about.dev(), about.ino(), about.len(), about.ctime(), about.ctime_nsec());
+            let read = || Some(PsqlFile::read(&String::from_utf8_lossy(&fs::read(&path).ok()?)));
+            self.files.extend(known.remove(&version).or_else(read).map(|file| (version, file)));
+        }
+        true
     }
 
     /// The psql at the other end, if it is known to have read `sql` from a file or from its standard input.

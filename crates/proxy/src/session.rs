@@ -146,7 +146,11 @@ impl<'a> Session<'a> {
     /// Takes the only statement of a simple query, and refuses it if it looks like a write at which a file was cut off.
     pub fn check_not_cut_off(&mut self, sql: &str) -> Checked<()> {
         let is_psql = self.settings.get("application_name").is_ok_and(|name| name == "psql");
-        if is_psql { self.script.check_statement(sql, self.ledger.key().is_ok()) } else { Ok(()) }
+        if is_psql {
+            self.script.check_statement(sql, self.ledger.key().is_ok(), self.transaction.is_block)
+        } else {
+            Ok(())
+        }
     }
 
     /// Starts the statement's timeout, and forgets earlier cancellations.

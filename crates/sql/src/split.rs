@@ -85,6 +85,11 @@ impl Splitter {
         matches!(self.within, Within::Quotes(_) | Within::EscapeQuotes(_) | Within::DollarQuotes)
     }
 
+    /// Whether the text so far ends outside all quotes and comments.
+    pub fn is_in_code(&self) -> bool {
+        matches!(self.within, Within::Code | Within::CodeAfter(_) | Within::CodeAfterEscapeQuotes)
+    }
+
     /// The input has ended: a last statement that lacks its `;` becomes the last of [`Self::next_statement`].
     pub fn finish(&mut self) {
         let unfinished = self.is_mid_statement();

@@ -12,6 +12,11 @@ fn psql_file(site: &Site, proxy: &Proxy, script: &str) -> Said {
     said(Command::new("psql").args(["-XAt", &proxy.url(), "-f"]).arg(site.path("script.sql")))
 }
 
+fn psql_pipe(site: &Site, proxy: &Proxy, script: &str) -> Said {
+    site.write("script.sql", script);
+    said(Command::new("sh").args(["-c", "cat script.sql | psql -XAt \"$0\"", &proxy.url()]).current_dir(site.path("")))
+}
+
 #[test]
 fn a_transaction_after_a_cut_at_any_letter_is_still_rolled_back() {
     let site = Site::openhand(1);
@@ -109,12 +114,12 @@ fn writes_by_gset_and_gexec_run() {
 }
 
 #[test]
-#[should_panic(expected = "DF2:")]
+#[cfg(target_os = "linux")]
 fn a_write_by_gset_runs_after_another_statement() {
     let script = "SELECT 1;\nDELETE FROM funds WHERE id = 7 RETURNING id \\gset\n";
     let site = Site::openhand(1);
     let said = psql_file(&site, &Proxy::start(&site, &KEY), script);
-    assert!(!said.err.contains("cut off"), "DF2: a whole script was taken for a cut one");
+    assert!(!said.err.contains("cut off"), "a whole script was taken for a cut one");
 }
 
 #[test]
@@ -160,13 +165,13 @@ fn a_single_transaction_of_psql_does_not_commit_a_file_that_ends_inside_its_seco
 }
 
 #[test]
-#[should_panic(expected = "G10:")]
+#[cfg(target_os = "linux")]
 fn a_cut_off_first_write_changes_no_row() {
     let site = Site::openhand(1);
     let proxy = Proxy::start(&site, &KEY);
     // `AND budget = 10;` is missing.
     let said = psql_file(&site, &proxy, "DELETE FROM funds WHERE id = 7");
-    assert_ne!(said.out, "DELETE 1\n", "G10: the cut statement has run");
+    assert_ne!(said.out, "DELETE 1\n", "the cut statement has run");
 }
 
 #[test]
@@ -178,8 +183,60 @@ fn a_file_without_begin_that_is_cut_off_between_statements_commits_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "G12:")]
+#[cfg(target_os = "linux")]
 fn a_begin_that_has_fallen_into_a_comment_lets_nothing_commit() {
     let script = "-- a trial BEGIN;\nDELETE FROM funds WHERE id = 7;\nROLLBACK;\n";
-    assert_eq!(funds_left_by(&[], script), 2, "G12: the write has committed by itself");
+    assert_eq!(funds_left_by(&[], script), 2, "the write has committed by itself");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_damaged_file_changes_no_row_however_psql_is_given_it() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    let psql = |arguments: &[&str]| {
+        let input = std::fs::File::open(site.path("inner.sql")).unwrap();
+        said(Command::new("psql").args(["-XAt", &proxy.url()]).args(arguments).stdin(input).current_dir(site.path("")))
+    };
+    let scripts = [
+        "DELETE FROM funds WHERE id = 7\r\n",
+        "\\set id 7\n\\connect\nDELETE FROM funds WHERE id = :id",
+        "SELECT 7 AS id \\gset\nUPDATE funds SET budget = 0 -- it is closed\nWHERE id = :id",
+        "DELETE FROM funds -- a trial\r\n\r\nWHERE id = 7;\r\nSELECT 1;\r\nROLLBACK;\r\n",
+    ];
+    for script in scripts {
+        site.write("inner.sql", script);
+        for arguments in [&[][..], &["-f", "inner.sql"], &["-c", "\\i inner.sql"]] {
+            assert!(psql(arguments).err.contains("the script"), "{script} {arguments:?}");
+        }
+    }
+    assert_nothing_was_sent(&site);
+    // A shell that reads statements from a file passes that file on.
+    site.write("inner.sql", scripts[0]);
+    assert_eq!(psql(&["-c", scripts[0]]).ok(), "DELETE 1\n");
+}
+
+#[test]
+#[should_panic(expected = "G10:")]
+fn a_cut_off_first_write_in_a_pipe_changes_no_row() {
+    let site = Site::openhand(1);
+    let said = psql_pipe(&site, &Proxy::start(&site, &KEY), "DELETE FROM funds WHERE id = 7");
+    assert_ne!(said.out, "DELETE 1\n", "G10: the cut statement has run");
+}
+
+#[test]
+#[should_panic(expected = "G12:")]
+fn a_begin_that_a_pipe_has_lost_lets_nothing_commit() {
+    let site = Site::openhand(1);
+    let said = psql_pipe(&site, &Proxy::start(&site, &KEY), "DELETE FROM funds WHERE id = 7;\nROLLBACK;\n");
+    assert!(!said.out.contains("DELETE 1"), "G12: the write has committed by itself");
+}
+
+#[test]
+#[should_panic(expected = "DF2:")]
+fn a_write_by_gset_runs_in_a_pipe_after_another_statement() {
+    let site = Site::openhand(1);
+    let script = "SELECT 1;\nDELETE FROM funds WHERE id = 7 RETURNING id \\gset\n";
+    let said = psql_pipe(&site, &Proxy::start(&site, &KEY), script);
+    assert!(!said.err.contains("cut off"), "DF2: a whole script was taken for a cut one");
 }
