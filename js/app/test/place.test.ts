@@ -79,3 +79,13 @@ test("a link with a filter opens with its answer on the first screen", async ({ 
   await expect(page.locator(".entries a").first()).toBeInViewport({ ratio: 1 });
   await look(page, "shared-filter");
 });
+
+test("Back closes a sheet although it changes only the filter", async ({ page }) => {
+  await page.goto(`${site}/app/#/fund/7`);
+  await expectChecked(page);
+  await page.goto(`${site}/app/#/fund/7?kind=payment`);
+  await page.getByRole("button", { name: "Share" }).press("Enter");
+  await expect(page.getByRole("dialog")).toHaveCount(1);
+  await page.goBack();
+  await expect(page.getByRole("dialog")).toHaveCount(0);
+});

@@ -23,7 +23,6 @@ test("an entry's text survives Back and the app's closing, and is recorded once"
   await enrol(page, 3);
   await begin(page, "Tents for the camp");
   await page.goBack();
-  await expect(page.getByRole("dialog")).toHaveCount(0);
   await page.goForward();
   await press(page, "Record a payment");
   await expect(page.getByLabel("Memo")).toHaveValue("Tents for the camp");
@@ -41,6 +40,20 @@ test("an entry's text survives Back and the app's closing, and is recorded once"
     await expect(tab.locator(".unfinished")).toHaveCount(0);
   }
   expect(await recorded(3)).toEqual(["payment,1250,Tents for the camp"]);
+});
+
+test("a form closes and keeps its text if the page is left and reached again before it is redrawn", async ({
+  page,
+}) => {
+  await enrol(page, 3);
+  await begin(page, "Blankets");
+  await page.evaluate(() => {
+    location.hash = "#/";
+    location.hash = "#/staff";
+  });
+  await expect(page.getByRole("dialog")).toHaveCount(0);
+  await enter(page, "Record a payment");
+  await expect(page.getByLabel("Memo")).toHaveValue("Blankets");
 });
 
 test("an entry's text survives its key's revocation, and is recorded with the next key", async ({ page }) => {

@@ -10,6 +10,11 @@ export function Sheet({ title, onClose, children }: { title: string; onClose(): 
     element?.showModal();
     return () => element?.close();
   }, []);
+  // Its page stays mounted if only the filter changes, or if Forward follows Back before the page is redrawn.
+  useLayoutEffect(() => {
+    addEventListener("popstate", onClose);
+    return () => removeEventListener("popstate", onClose);
+  }, [onClose]);
   return (
     <dialog ref={dialog} aria-labelledby={id} onClose={onClose}>
       <div class="heading">
