@@ -404,6 +404,13 @@ impl Storm<'_> {
                     self.servers[server].needs_snapshot = true;
                     self.start(server).await;
                 }
+                // It drops its own requests for blocks.
+                Some(Error::FarBehind(_))
+                    if self.simulation.machines[server].misbehaviour == Some(Misbehaviour::Stalls) =>
+                {
+                    self.servers[server].needs_snapshot = true;
+                    self.start(server).await;
+                }
                 // Its peers have trimmed those blocks, or have lost them.
                 Some(Error::FarBehind(height)) if self.loses_many() => {
                     // A Byzantine node's twin may miss the replies to its own requests.

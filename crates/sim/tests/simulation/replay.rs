@@ -164,6 +164,28 @@ fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() 
     });
 }
 
+/// It drops its own requests for blocks too. So the storms must let it stop for lack of them, as no honest server may.
+#[test]
+fn only_a_validator_that_stalls_gives_up_on_blocks_that_its_peers_have() {
+    for stalls in [false, true] {
+        Simulation::run_unstarted(1, 4, async |simulation| {
+            for server in 0..4 {
+                if stalls && server == 3 {
+                    simulation.start_as(server, troth_sim::Misbehaviour::Stalls).await;
+                } else {
+                    simulation.start(server).await;
+                }
+            }
+            commit(simulation, 0, 1).await;
+            simulation.cut_off(3).await;
+            simulation.wait(5 * SECOND).await;
+            simulation.reconnect(3).await;
+            simulation.wait(90 * SECOND).await;
+            assert_eq!(matches!(simulation.take_failure(3), Some(Error::FarBehind(_))), stalls);
+        });
+    }
+}
+
 /// The state sync took as long as 450 blocks, and so would another. Old blocks then come at a quarter over the chain's pace,
 /// as over a slow link. Only server 2 has them.
 #[test]
