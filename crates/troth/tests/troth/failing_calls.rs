@@ -11,16 +11,23 @@ use crate::{
 };
 use rustix::io::Errno;
 use serde_json::json;
+use std::path::PathBuf;
 
 const KILL: i32 = 0;
 const TAKE: &[&str] = &["backup", "take", "backup", "--network", "net/network.json"];
 const CHECK: &[&str] = &["backup", "check", "backup", "--network", "net/network.json"];
 
+/// Returns the path to give as `LD_PRELOAD`.
+pub fn build_library(site: &Site) -> PathBuf {
+    site.write("failing_calls.c", include_str!("failing_calls.c"));
+    shell(site, "cc -shared -fPIC -o failing_calls.so failing_calls.c -ldl");
+    site.path("failing_calls.so")
+}
+
 /// One validator with one payment, and a backup of that in `earlier`.
 fn site() -> Site {
     let site = Site::openhand(1);
-    site.write("failing_calls.c", include_str!("failing_calls.c"));
-    shell(&site, "cc -shared -fPIC -o failing_calls.so failing_calls.c -ldl");
+    build_library(&site);
     pay(&site, 1);
     assert_eq!(site.run(TAKE).code, 0);
     shell(&site, "mv backup earlier");
@@ -81,34 +88,53 @@ fn an_update_of_a_backup() {
     });
 }
 
-/// `command` makes the data of the folder `new` from `source`. An empty `data` stands for a mount point.
-fn assert_makes_data(site: &Site, source: &str, command: &[&str]) {
+/// `command` makes the data of the folder `new` from `source`. The `folders` are there before it runs.
+fn assert_makes_data(site: &Site, source: &str, command: &[&str], folders: &str) {
     shell(site, &format!("cp -a {source} unread"));
-    for data in ["", "new/data"] {
-        let prepare =
-            format!("rm -rf new; mkdir new {data}; cd net/server-0; cp key settings.toml network.json ../../new");
-        at_chosen_calls(site, &prepare, command, 5, |has_succeeded| {
-            let again = (!has_succeeded).then(|| site.run(command));
-            if let Some(refused) = again.filter(|output| output.code != 0) {
-                refused.expect_complaint(&["move it away"]);
-                shell(site, "mv new/data new/data.kept");
-                assert_succeeds(site, command);
-            }
-            assert_eq!(read(site, "new", COUNT)["rows"], json!([[1]]));
-            shell(site, &format!("diff -r {source} unread; cmp new/key net/server-0/key"));
-        });
-    }
+    let prepare = format!("rm -rf new; mkdir {folders}; cd net/server-0; cp key settings.toml network.json ../../new");
+    at_chosen_calls(site, &prepare, command, 5, |has_succeeded| {
+        let again = (!has_succeeded).then(|| site.run(command));
+        if let Some(refused) = again.filter(|output| output.code != 0) {
+            refused.expect_complaint(&["move it away"]);
+            shell(site, "mv new/data new/data.kept");
+            assert_succeeds(site, command);
+        }
+        assert_eq!(read(site, "new", COUNT)["rows"], json!([[1]]));
+        shell(site, &format!("diff -r {source} unread; cmp new/key net/server-0/key"));
+    });
+}
+
+const WITHOUT_DATA: &str = "new";
+/// An empty `data` stands for a mount point.
+const WITH_A_MOUNT_POINT: &str = "new new/data";
+
+fn restore(folders: &str) {
+    assert_makes_data(&site(), "earlier", &["backup", "restore", "--lose-later-writes", "earlier", "new"], folders);
 }
 
 #[test]
 fn a_restore() {
-    assert_makes_data(&site(), "earlier", &["backup", "restore", "--lose-later-writes", "earlier", "new"]);
+    restore(WITHOUT_DATA);
+}
+
+#[test]
+fn a_restore_into_a_mount_point() {
+    restore(WITH_A_MOUNT_POINT);
+}
+
+fn rebuild(folders: &str) {
+    let site = site();
+    wait_for_blocks(&site, 4);
+    site.kill([0]);
+    assert_makes_data(&site, "net/server-0/data", &["disk", "rebuild", "--from", "net/server-0/data", "new"], folders);
 }
 
 #[test]
 fn a_rebuild() {
-    let site = site();
-    wait_for_blocks(&site, 4);
-    site.kill([0]);
-    assert_makes_data(&site, "net/server-0/data", &["disk", "rebuild", "--from", "net/server-0/data", "new"]);
+    rebuild(WITHOUT_DATA);
+}
+
+#[test]
+fn a_rebuild_into_a_mount_point() {
+    rebuild(WITH_A_MOUNT_POINT);
 }

@@ -225,6 +225,17 @@ impl Site {
         SecretKey::from_hex(&self.read("net/keys/charity-1.key")).unwrap()
     }
 
+    /// The folder is about to go, and a failure that comes by chance may never come again.
+    fn print_logs(&self) {
+        let files = fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        for file in files.filter(|file| file.file_name().to_string_lossy().starts_with("said-")) {
+            let log = fs::read_to_string(file.path()).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            let end = lines[lines.len().saturating_sub(60)..].join("\n");
+            eprintln!("The end of {}:\n{end}", file.file_name().display());
+        }
+    }
+
     /// The status line of server 0's reply.
     pub fn post(&self, path: &str, body: &[u8]) -> String {
         let mut socket = TcpStream::connect(("127.0.0.1", self.ports.first())).unwrap();
@@ -236,6 +247,9 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
+        if thread::panicking() {
+            self.print_logs();
+        }
         self.processes.iter().for_each(|process| signal(process.id(), Signal::TERM));
         // A test that fails may leave a process paused, and the wait for it would never end.
         self.processes.iter().for_each(|process| signal(process.id(), Signal::CONT));
