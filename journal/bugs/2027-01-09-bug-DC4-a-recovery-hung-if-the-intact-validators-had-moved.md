@@ -8,6 +8,6 @@
 
 **Fix.** It now answers them during the sync, which also fixed CC10.
 
-**Test.** CC10's, in `finding_peers`. The case with `disk recover` was run again by hand.
+**Test.** `recipes::a_recovery_goes_on_although_all_intact_validators_have_moved`, which fails with the program of cf1274bb.
 
 **Cost.** Such a validator answers clients with 503, where it refused their connections.

@@ -8,6 +8,6 @@
 
 **Fix.** The recipe now says to vouch for it too. The chain then resumed within 4 s, with every row.
 
-**Test.** None in `./check`.
+**Test.** `recipes::starting_again_from_copies_beside_an_intact_validator_that_has_rebooted`. It fails if that step is left out, or if the guide lacks it.
 
 **Cost.** One more command.

@@ -54,6 +54,25 @@ fn new_folders_on_other_machines_begin_once_a_quorum_is_vouched_for() {
     site.sql(&payment(1, 1, 7, 5)).expect("committed");
 }
 
+/// Each start gets one call further, so the last is killed just after it has erased the word from the machine's memory.
+#[test]
+fn kills_during_the_first_start_leave_no_need_for_a_command() {
+    let mut site = founded();
+    let library = crate::failing_calls::build_library(&site);
+    for server in 0..4 {
+        let [word] = &site.memory_of(server)[..] else { panic!("a new folder has one word") };
+        for call in (0..).take_while(|_| word.exists()) {
+            assert!(call < 200, "the word is never used up");
+            let mut serve = site.troth(&["serve", &format!("net/server-{server}")]);
+            serve.env("LD_PRELOAD", &library).env("FAIL_AT", call.to_string()).env("FAIL_WITH", "0");
+            assert_eq!(serve.output().unwrap().status.code(), None, "it was not killed");
+        }
+    }
+    (0..4).for_each(|server| site.serve_aloud(server));
+    (0..4).for_each(|server| until_ready(&site, server));
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+}
+
 /// `script` runs once the keys are made, and before the founding. The chain has begun, and its servers have stopped.
 fn founded_by_parties(script: &str) -> Site {
     let mut site = Site::new();

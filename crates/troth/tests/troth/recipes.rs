@@ -1,6 +1,7 @@
 //! The recipes of `docs/backups.md`, `docs/restoring.md` and `docs/halts.md`, each after no, one and two replacements of a validator.
 
 use crate::{
+    finding_peers::{relocate, until_announced},
     following::{COUNT, pay, replace, until_voting},
     governance::rows_from,
     harness::{Site, until},
@@ -71,6 +72,16 @@ impl Story {
         shell(&self.site, &format!("mkdir copy-{server} && cp -aLT net/server-{server} copy-{server}"));
         self.start(&[server]);
         self.until_all_are_ready();
+    }
+
+    /// They must have stopped.
+    fn recover_without_disks(&mut self, lost: &[u16]) {
+        for server in lost {
+            let copy = "cp $old/key $old/settings.toml $old/network.json $new";
+            shell(&self.site, &format!("old=lost-{server} new=net/server-{server}; mv $new $old; mkdir $new; {copy}"));
+            self.troth(&format!("disk recover --liars 0 net/server-{server}"));
+        }
+        self.start(lost);
     }
 
     fn stop(&self, servers: &[u16]) {
@@ -193,12 +204,44 @@ fn recovering_from_two_lost_disks(epochs: u16) {
     story.change_epochs(epochs);
     let lost = [2, story.validators[3]];
     story.stop(&lost);
-    for server in lost {
-        let copy = "cp $old/key $old/settings.toml $old/network.json $new";
-        shell(&story.site, &format!("old=lost-{server} new=net/server-{server}; mv $new $old; mkdir $new; {copy}"));
-        story.troth(&format!("disk recover --liars 0 net/server-{server}"));
+    story.recover_without_disks(&lost);
+    story.assert_goes_on_with_every_payment();
+}
+
+/// The files of those that have lost their disks name no address at which an intact validator listens.
+#[test]
+fn a_recovery_goes_on_although_all_intact_validators_have_moved() {
+    let mut story = Story::new();
+    for server in [0, 1] {
+        story.stop(&[server]);
+        relocate(&story.site, server, 20 + server);
+        story.start(&[server]);
+        until_announced(&story.site, 20 + server);
     }
-    story.start(&lost);
+    story.stop(&[2, 3]);
+    story.recover_without_disks(&[2, 3]);
+    story.validators = vec![20, 21, 2, 3];
+    story.assert_goes_on_with_every_payment();
+}
+
+/// Server 3 stays absent, and only server 0 has the last payment.
+#[test]
+fn starting_again_from_copies_beside_an_intact_validator_that_has_rebooted() {
+    let step = "also run plain `troth disk vouch FOLDER` on each intact one whose machine has rebooted";
+    assert!(include_str!("../../../../docs/restoring.md").contains(step), "the guide lacks a step of this test");
+    let mut story = Story::new();
+    (1..3).for_each(|server| story.copy_folder(server));
+    story.pay();
+    story.site.power_off(0..4);
+    story.validators.pop();
+    for server in 1..3 {
+        shell(&story.site, &format!("rm -r net/server-{server}; cp -a copy-{server} net/server-{server}"));
+        story.troth(&format!("disk vouch --despite-lost-votes net/server-{server}"));
+    }
+    story.troth("disk vouch net/server-0");
+    story.start(&[0]);
+    until("the intact validator runs", || !status(&story.site, 0).is_null());
+    story.start(&[1, 2]);
     story.assert_goes_on_with_every_payment();
 }
 
