@@ -22,6 +22,7 @@ WRITERS = 3
 SCHEMA = "CREATE TABLE notes (id BIGINT PRIMARY KEY); CREATE TABLE big (id BIGINT PRIMARY KEY, n BIGINT);"
 # Updating all of these is over the limit on work, so the replay must reject that again.
 BIG_ROWS = 12_000
+DOUBT = "may have been restored"
 
 
 def until(what: str, is_so: Callable[[], bool]) -> None:
@@ -140,16 +141,18 @@ def check_doubt(network: Network, old: Path) -> None:
     log = network.folder / "log-0"
     log.unlink()
     network.start(old, 0)
-    until("it stops or doubts", lambda: bool(network.servers[0].poll()) or "may have been restored" in log.read_text())
+    until("it stops or doubts", lambda: network.servers[0].poll() is not None or DOUBT in log.read_text())
+    assert network.servers[0].poll() is None, f"it has ended, where it should wait in doubt: {log.read_text()}"
 
 
 def check_refusals(network: Network, old: Path, new: Path) -> None:
     assert network.sql(new, "SELECT rules FROM troth_epochs ORDER BY number").stdout.split()[1:] == ["1", "2"]
     old_client = network.sql(old, "SELECT count(*) FROM notes", "--timeout", "3", home="stale")
     assert old_client.returncode != 0 and not old_client.stdout, "an old client was answered"
+    assert "version 1 of the protocol" in old_client.stderr, old_client.stderr
     network.stop(range(1), signal.SIGTERM)
     old_server = network.run(old, "serve", "net/server-0")
-    assert old_server.returncode != 0 and "another version" in old_server.stderr, old_server.stderr
+    assert old_server.returncode == 1 and "another version" in old_server.stderr, old_server.stderr
 
 
 def check(network: Network, old: Path, new: Path, way: str) -> None:
