@@ -1,5 +1,5 @@
 """Scenarios of `troth import`. The files go into the table `notes`, which is then compared with them."""
-import re, subprocess, threading, time
+import itertools, re, subprocess, threading, time
 from cluster import HUB, sh
 from common import now
 from scenarios import LIGHT, cut_power, kill, part, pause, restore, scenario, shuffled
@@ -12,10 +12,10 @@ def line(id, memo, amount=1, at=DAY):
     return f"{id},{amount},{at}," + ('"' + memo.replace('"', '""') + '"' if re.search(r'[",\r\n]|^\s|\s$', memo) else memo)
 
 
-def begin(run, options, name, prefix=()):
+def begin(run, options, name, prefix=(), skips=True):
     with open(run.root / f"{name}.out", "a") as out, open(run.root / f"{name}.err", "w") as err:
         return subprocess.Popen([*prefix, run.troth, "import", "notes", run.root / name, "--network", run.out / "network.json", "--home", run.root / f"home-{name}",
-                                 "--key", run.root / "net/keys/charity-38.key", "--timeout=30", "--skip-bad-lines", *options], stdin=subprocess.DEVNULL, stdout=out, stderr=err)
+                                 "--key", run.root / "net/keys/charity-38.key", "--timeout=30", *["--skip-bad-lines"] * skips, *options], stdin=subprocess.DEVNULL, stdout=out, stderr=err)
 
 
 def end(process, seconds):
@@ -55,7 +55,8 @@ def damaged_imports(run):
     """Files with every kind of line end, and with one damaged line. Each record is stored unchanged, or is named with a failing exit code."""
     run.start()
     taps, files = run.taps(), []
-    for number, (ending, harm) in enumerate([(ending, None) for ending in ("\n", "\r\n", "\r")] + [(ending, harm) for harm in DAMAGE for ending in ("\n", "\r\n")]):
+    cases = [(ending, None) for ending in ("\n", "\r\n", "\r")] + [(ending, harm) for harm in DAMAGE for ending in ("\n", "\r\n")]
+    for number, (skips, (ending, harm)) in enumerate(itertools.product([True, False], cases)):
         first, place = number * 1000, run.rng.randrange(10, 150)
         memos = [run.rng.choice(WORDS + ['a "b"', "c, d", " e\u00a0"]) for _ in range(200)]
         memos[place:place + 4] = "first second", "plain", "plain", "quoted, too"
@@ -63,10 +64,16 @@ def damaged_imports(run):
         if harm:
             lines[place] = DAMAGE[harm](lines[place])
         (run.root / (name := f"file-{number}.csv")).write_bytes(ending.join([HEADER, *lines, ""]).encode(errors="surrogateescape"))
-        files.append((name, f"{harm or 'no damage'}, in lines that end in {ending!r}", harm, first, place, memos, begin(run, taps, name)))
-    for name, what, harm, first, place, memos, process in files:
+        files.append((name, f"{harm or 'no damage'}, in lines that end in {ending!r}{', skipping' * skips}", harm, skips, first, place, memos, begin(run, taps, name, skips=skips)))
+    for name, what, harm, skips, first, place, memos, process in files:
         code, (bad, err), found = end(process, 120), said(run, name), stored(run, first, 1000)
         wanted = {first + i: (1, DAY, memo) for i, memo in enumerate(memos)}
+        if harm and not skips:
+            # The first release took the lines before the damage by default too. That is expected to fail.
+            run.record.probe(34, "by default an import of a damaged file stores no row, as expected", not found, [what, f"{len(found)} rows"])
+            named = bad | set(map(int, re.findall(r"line (\d+)", err)))
+            run.record.probe(34, "it names the damaged line, and fails", code == 1 and place + 2 in named, [what, f"exit code {code}", err[-200:]])
+            continue
         stop = min(map(int, re.findall(r"line (\d+)", err)), default=10**9)
         is_named = lambda id: code == 1 and (id - first + 2 in bad or id - first + 2 >= stop)
         changed, lost = [(id, row) for id, row in found.items() if wanted.get(id) != row], [id for id in wanted if id not in found and not is_named(id)]

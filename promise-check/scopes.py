@@ -1,5 +1,6 @@
 """Staff keys try every kind of write, while their scopes change and expire. judges.py works out which must be rejected."""
 
+import math
 import random
 import re
 import threading
@@ -13,6 +14,7 @@ from scenarios import LIGHT, cut_power, kill, restore, scenario
 from workload import ROWS_EACH, entry, insert
 
 if TYPE_CHECKING:
+    from check import Findings
     from run import Run
 
 MEMBER, QUOTA_MB, VALID_S = 33, 200, 40
@@ -31,7 +33,7 @@ def attempt(rng: random.Random, memo_bytes: int) -> tuple[str, str]:
     return rng.choice(list(statements.items())[: 1 if memo_bytes else None])
 
 
-def key_scopes(run: "Run") -> None:
+def key_scopes(run: "Run", rejections_max: float = 20) -> None:
     """Staff keys write within and beyond their tables, their expiry and their share of the quota. One is narrowed, and one revoked."""
     run.start()
     member, done, until = run.client("normal", MEMBER), threading.Event(), int(time.time()) + VALID_S
@@ -60,7 +62,7 @@ def key_scopes(run: "Run") -> None:
         client = client_of(name, "hog", 5) if name == "leaver" else client_of(name, "normal")  # a revoked key gets no receipt
         codes: list[str | None] = []
         # After 4 MB of such rejections, the member's expired keys get no more receipts either. See docs/sql.md.
-        while codes.count("key_over_quota") < 20 and not done.wait(rng.expovariate(5)):
+        while codes.count("key_over_quota") < rejections_max and not done.wait(rng.expovariate(5)):
             needs, statements = zip(*(attempt(rng, 1000 * (name == "importer")) for _ in range(rng.choice([1, 1, 2]))), strict=True)
             codes.append(client.commit(["BEGIN", *statements, "COMMIT"], sql=statements, key=name, needs=needs).get("code"))
         client.stop()
@@ -90,4 +92,16 @@ def key_scopes(run: "Run") -> None:
     member.stop()
 
 
+def key_scopes_unbounded(run: "Run") -> None:
+    """As `key-scopes`, but a key that has used up its share goes on writing. It is expected to fail."""
+    key_scopes(run, math.inf)
+
+
+def lacks_only_receipts(found: "Findings") -> bool:
+    """The known issue G85. Refused writes stay outstanding, which may also swell their clients' homes."""
+    unfinished = [case for (promise, _), cases in found.broken.items() if promise == 10 for case in cases]
+    return set(found.promises()) - {20} == {10} and all("has used up its share" in str(case) for case in unfinished)
+
+
 scenario("features", **LIGHT, quota_mb=QUOTA_MB)(key_scopes)
+scenario("features", **LIGHT, quota_mb=QUOTA_MB, fails_so=lacks_only_receipts)(key_scopes_unbounded)
