@@ -10,4 +10,4 @@
 
 **Test.** `troth: proxy::by_hand::a_dry_run_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipts`.
 
-**What is left.** If the session's default is `REPEATABLE READ`, the later read shows the first height, so the dry run does conflict with it.
+**What is left.** If the session's default is `REPEATABLE READ`, the later read shows the first height, so the dry run does conflict with it. `a_dry_run_aborts_no_repeatable_read_of_the_receipts` is expected to fail.

@@ -13,3 +13,5 @@ The test then showed the same crash as soon as the liar closed its socket, so th
 **Tests.** `js/troth/test/hostile-replies.test.ts` puts 16 hostile replies beside an honest server.
 
 **Cost.** A global dispatcher, as for an HTTP proxy, no longer applies unless the program gives `fetch`.
+
+**What is left** has the expected failure "nor does one end a program that passes Node's own fetch".

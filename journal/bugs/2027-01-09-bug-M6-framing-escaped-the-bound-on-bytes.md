@@ -13,3 +13,5 @@ The libraries read ahead of their callers, so a native read is limited to 64 KiB
 **Tests.** `troth-client: tests::framing`, and the last three in `js/troth/test/hostile-replies.test.ts`. No test sends TLS padding or tickets.
 
 **Cost.** A liar can still add 512 KiB and a sixteenth to each reply. A browser shows a page none of these bytes, so nothing changes there.
+
+**What is left** has the expected failure "nor are they by a program that passes Node's own fetch".

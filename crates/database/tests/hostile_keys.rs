@@ -135,5 +135,8 @@ fn no_choice_of_keys_takes_much_more_memory_than_ordinary_rows_may() {
             let most = FIXED_BYTES_PER_ROW_AND_INDEX_MAX * f64::from(indexes);
             assert!(per_row <= most, "{name}: {per_row:.1} bytes a row in {indexes} indexes");
         }
+        // The first release allowed Openhand's schema 25 bytes in all. With nine indexes that is expected to fail.
+        let keeps_first_limit = measured.iter().all(|&(_, per_row)| per_row <= 25.0);
+        assert_eq!(keeps_first_limit, indexes == 3, "G86 in docs/known-issues.md is out of date: {measured:?}");
     }
 }

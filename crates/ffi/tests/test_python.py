@@ -379,6 +379,16 @@ class Cancelling(WithPhone):
             await self.refuses(credit(), "has ended")
         await self.refuses(commit, "has ended")
 
+    async def test_so_does_a_task_that_is_cancelled_before_it_calls_run(self):
+        """The known issue G18. No line of the task runs, so to the library the statement was left out."""
+        transaction, credit = await self.half_a_transfer(37)
+        task = asyncio.create_task(credit())
+        task.cancel()
+        await asyncio.wait([task])
+        # An expected failure. unittest's own mark would accept any other failure too.
+        with self.assertRaisesRegex(AssertionError, "not raised"):
+            await self.refuses(transaction.sign(self.key), "has ended")
+
     async def test_a_statement_from_another_task_or_thread_always_fails_and_spoils_the_transaction(self):
         def in_a_task(transaction, credit):
             return asyncio.create_task(credit())

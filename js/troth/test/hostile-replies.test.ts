@@ -1,11 +1,13 @@
 // A server that does not even speak HTTP properly. Vitest fails the run if any error goes unhandled.
 
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { type AddressInfo, createServer, type Socket } from "node:net";
-import { sql } from "troth";
+import { type Options, sql } from "troth";
 import { expect, onTestFinished, test } from "vitest";
 import { fetchTrusting } from "../src/node-fetch.js";
-import { HONEST, phone } from "./phones.js";
+import { knownIssue } from "./known-issue.js";
+import { HONEST, NETWORK, phone } from "./phones.js";
 
 const OK = "HTTP/1.1 200 OK\r\n";
 const CHUNKED = `${OK}transfer-encoding: chunked\r\n\r\n`;
@@ -54,7 +56,18 @@ test.each([
   "\0\xff\r\n\r\n",
 ])("hostile reply %# keeps no query from its answer", (reply) => expectAnswerBeside(reply));
 
-test("a liar's interim responses are not read without end", async () => {
+knownIssue("M5", "nor does one end a program that passes Node's own fetch", async () => {
+  const liar = await server((socket) => socket.end(SIX_ENCODINGS));
+  const program = `
+    import { connect, memoryStorage, sql } from "troth";
+    const options = { storage: memoryStorage(), servers: ["${liar}"], timeoutMs: 50_000, fetch };
+    const phone = await connect(${JSON.stringify(NETWORK)}, options);
+    await phone.query(sql\`SELECT id FROM lines\`).catch(() => {});`;
+  const node = spawn(process.execPath, ["--input-type=module", "--eval", program]);
+  expect(String(Buffer.concat(await node.stderr.toArray())), "M5").not.toContain("Unhandled 'error' event");
+});
+
+async function interimBytesTaken(options: Options = {}) {
   let sent = 0;
   const some = Buffer.from(`HTTP/1.1 102 Processing\r\nx: ${"x".repeat(8000)}\r\n\r\n`.repeat(8));
   const ending = new AbortController();
@@ -66,10 +79,18 @@ test("a liar's interim responses are not read without end", async () => {
     };
     send();
   });
-  const mine = await phone({ servers: [liar] });
+  const mine = await phone({ servers: [liar], ...options });
   await expect(mine.query(sql`SELECT id FROM lines WHERE id = 7`, { signal: ending.signal })).rejects.toThrow();
+  return sent;
+}
+
+test("a liar's interim responses are not read without end", async () => {
   // The kernel's buffers take some.
-  expect(sent).toBeLessThan(20 << 20);
+  expect(await interimBytesTaken()).toBeLessThan(20 << 20);
+});
+
+knownIssue("M6", "nor are they by a program that passes Node's own fetch", async () => {
+  expect(await interimBytesTaken({ fetch, timeoutMs: 50_000 }), "M6").toBeLessThan(20 << 20);
 });
 
 const bodyLength = async (url: string) => (await (await fetchTrusting([])(url)).arrayBuffer()).byteLength;

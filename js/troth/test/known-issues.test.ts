@@ -1,13 +1,9 @@
 // Open bugs of docs/known-issues.md. Each test asserts what should hold, and is expected to fail with its bug's id.
 
 import { sql } from "troth";
-import { expect, test } from "vitest";
+import { expect } from "vitest";
+import { knownIssue } from "./known-issue.js";
 import { charity, HONEST, phone } from "./phones.js";
-
-/** Unlike `test.fails`, this accepts no other failure than the bug's. */
-function knownIssue(id: string, name: string, body: () => Promise<void>) {
-  test(`${name} (expected to fail)`, () => expect(body()).rejects.toThrow(`${id}:`));
-}
 
 knownIssue("G18", "a transaction does not commit without a statement that comes late", async () => {
   const client = await phone();

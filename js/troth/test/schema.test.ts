@@ -2,12 +2,12 @@
 
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { connect, importKey, memoryStorage, sql } from "troth";
+import { connect, importKey, memoryStorage, type Options, sql } from "troth";
 import { expect, onTestFinished, test } from "vitest";
 import { freePorts, startTroth } from "../../testing/troth.js";
 import { folder } from "./phones.js";
 
-test("phones that know only the first schema follow a change of it", async () => {
+test.each([false, true])("phones that know only the first schema follow a change of it, strict: %s", async (strict) => {
   const dir = folder();
   const shape = ["--servers", "4", "--port", `${await freePorts()}`];
   const cluster = await startTroth(["cluster", "up", join(dir, "net"), ...shape], /ready:/);
@@ -15,8 +15,8 @@ test("phones that know only the first schema follow a change of it", async () =>
   const network = join(dir, "net/network.json");
   const keyFile = (member: number) => join(dir, `net/keys/charity-${member}.key`);
   const key = (member: number) => importKey(readFileSync(keyFile(member), "utf8"));
-  // Only a strict phone is sure to see what another has just enacted.
-  const phone = () => connect(readFileSync(network, "utf8"), { storage: memoryStorage(), strict: true });
+  const phone = (options: Options = { strict }) =>
+    connect(readFileSync(network, "utf8"), { storage: memoryStorage(), ...options });
   const mine = await phone();
   const own = await key(0);
   await mine.write(own, sql`INSERT INTO funds VALUES (100, 0, 'Wells')`);
@@ -29,6 +29,10 @@ test("phones that know only the first schema follow a change of it", async () =>
   const approve = async (member: number) => mine.write(await key(member), sql`APPROVE ${id}`);
   await Promise.all(Array.from({ length: 27 }, (_, member) => approve(member)));
   expect((await mine.write(own, sql`ENACT ${id}`)).status).toBe("committed");
+  // A server that lags shows an ordinary phone the old schema, which is the known issue G83. So wait for each.
+  for (const { url } of strict ? [] : JSON.parse(readFileSync(network, "utf8")).servers) {
+    await (await phone({ servers: [url], strict: true })).query(sql`SELECT id FROM funds`);
+  }
 
   expect((await (await phone()).write(own, sql`UPDATE funds SET goal = 50`)).status).toBe("committed");
   const reader = await phone();

@@ -3,6 +3,7 @@ import { fileURLToPath } from "node:url";
 import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "vite";
 import { beforeAll, describe, expect, test } from "vitest";
+import { knownIssue } from "./known-issue.js";
 
 const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
 const rolldownOptions = { input, preserveEntrySignatures: "strict" as const };
@@ -26,19 +27,24 @@ test("a bundler emits the worker and both parts of the core", () => {
   for (const wasm of [first, rest]) expect(files.some((file) => wasm.equals(file))).toBe(true);
 });
 
+const sizes = { first: 0, rest: 0 };
+beforeAll(() => {
+  const others = files.filter((file) => !rest.equals(file));
+  sizes.first = brotliBytes("the first download", others);
+  sizes.rest = brotliBytes("the rest", [rest]);
+}, 240_000);
+
 // js/app/test/download.test.ts shows that a donor needs nothing more. crates/wasm/README.md says how to defer code.
 // The rules of the time zones take 32 KB of the rest.
 describe.each([
-  { part: "the first download", isRest: false, target: 250_000, ceiling: 254_000 },
-  { part: "the rest", isRest: true, target: 420_000, ceiling: 430_000 },
-])("$part", ({ part, isRest, target, ceiling }) => {
-  let bytes: number;
-  beforeAll(() => {
-    const own = files.filter((file) => rest.equals(file) === isRest);
-    bytes = brotliBytes(part, own);
-  }, 120_000);
-
-  test(`is at most ${ceiling} bytes in Brotli`, () => expect(bytes).toBeLessThanOrEqual(ceiling));
+  { part: "first" as const, target: 250_000, ceiling: 254_000 },
+  { part: "rest" as const, target: 420_000, ceiling: 430_000 },
+])("$part", ({ part, target, ceiling }) => {
+  test(`is at most ${ceiling} bytes in Brotli`, () => expect(sizes[part]).toBeLessThanOrEqual(ceiling));
   // docs/known-issues.md lists this under G86.
-  test.fails(`meets its target of ${target} bytes`, () => expect(bytes).toBeLessThanOrEqual(target));
+  test.fails(`meets its target of ${target} bytes`, () => expect(sizes[part]).toBeLessThanOrEqual(target));
+});
+
+knownIssue("G86", "both downloads together are at most 285,000 bytes, as in the first release", async () => {
+  expect(sizes.first + sizes.rest, "G86").toBeLessThanOrEqual(285_000);
 });

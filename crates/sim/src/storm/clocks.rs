@@ -40,7 +40,7 @@ impl Storm<'_> {
             self.step_clock(server);
             if self.simulation.runtime.random_bool(0.3) {
                 self.count("starts with a wrong clock");
-                replays.push((server, self.end_of_log(server)));
+                replays.push((server, self.simulation.service(server).status.executed_view()));
                 self.simulation.crash(&[server], 1.0).await;
                 self.start(server).await;
             }
@@ -58,14 +58,7 @@ impl Storm<'_> {
         self.await_return(stepped, machines).await;
     }
 
-    /// The newest final view in the log of a server that votes. On a slow machine, its own execution can be far behind that.
-    fn end_of_log(&self, server: usize) -> u64 {
-        let executed = |server| self.simulation.service(server).status.executed_view();
-        let voted = self.simulation.last_vote(server).view;
-        self.honest().into_iter().map(executed).filter(|&view| view <= voted).fold(executed(server), u64::max)
-    }
-
-    /// Waits until each server has executed all that its log held before its restart, which is given as a view.
+    /// Waits until each server has executed again all that it had before its restart, which is given as a view.
     async fn await_replays(&mut self, replays: &[(usize, u64)]) {
         let began = self.simulation.now();
         while replays.iter().any(|&(server, view)| self.simulation.service(server).status.executed_view() < view) {

@@ -2,6 +2,7 @@
 
 use crate::{known_issues::commits_within, *};
 use troth_model::{Coverage, Nonce, TimeReading};
+use troth_sim::Speed;
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -87,6 +88,38 @@ fn a_server_that_starts_with_a_wrong_clock_catches_up_before_it_answers_and_says
             assert_back_in_5_s(simulation, 3, 3).await;
         });
     }
+}
+
+/// Its log is far ahead of its execution. The 5 s begin once it has executed again what it had, as in the storms.
+#[test]
+#[should_panic(expected = "G78:")]
+fn a_slow_server_that_restarts_with_a_wrong_clock_votes_within_5_s_of_the_correction() {
+    Simulation::run(4, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.set_speed(3, Speed { row_time: SECOND, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        simulation.kill(3).await;
+        simulation.start(3).await;
+        simulation.wait(2 * SECOND).await;
+        for id in 2..42 {
+            simulation.service(0).intake.offer(simulation.note(id)).unwrap();
+            simulation.wait(SECOND / 4).await;
+        }
+        let executed = simulation.service(3).status.executed_view();
+        simulation.set_clock(3, DAY_MS);
+        simulation.kill(3).await;
+        simulation.start(3).await;
+        simulation.wait(SECOND).await;
+        simulation.set_clock(3, 0);
+        while simulation.service(3).status.executed_view() < executed {
+            simulation.wait(SECOND / 100).await;
+        }
+        let (began, corrected_in) = (simulation.now(), simulation.last_vote(0).view);
+        while !(simulation.last_vote(3).is_final && simulation.last_vote(3).view > corrected_in) {
+            simulation.wait(SECOND / 100).await;
+        }
+        let took = simulation.now().since(began);
+        assert!(took <= 5 * SECOND, "G78: it executes its whole log first, and votes after {took:?}");
+    });
 }
 
 #[test]
@@ -197,6 +230,17 @@ fn a_jump_stays_out_of_the_chain_although_the_clocks_were_behind_it() {
         assert_no_block_is_dated_ahead(simulation);
         (0..4).for_each(|server| simulation.set_clock(server, 0));
         assert_back_in_5_s(simulation, 0, 2).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "G32:")]
+fn reads_resume_within_a_minute_after_all_machines_were_frozen_for_a_day() {
+    Simulation::run(8, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        (0..4).for_each(|server| simulation.set_clock(server, DAY_MS));
+        simulation.wait(60 * SECOND).await;
+        assert!(read_time(simulation).await.is_some(), "G32: no server signs the time");
     });
 }
 

@@ -27,6 +27,19 @@ async fn assert_all_serve(simulation: &Simulation, servers: impl Iterator<Item =
 }
 
 #[test]
+#[should_panic(expected = "G35:")]
+fn the_chain_goes_on_although_its_validators_are_linked_only_in_a_line() {
+    Simulation::run(90, 7, async |simulation| {
+        commit(simulation, 0, 1).await;
+        for server in 0..5 {
+            simulation.cut_between(&[server], &Vec::from_iter(server + 2..7)).await;
+        }
+        simulation.wait(SECOND).await;
+        assert!(commits_within(30 * SECOND, simulation, 2).await, "G35: no message takes two relays");
+    });
+}
+
+#[test]
 fn a_lost_route_between_two_of_three_sites_stops_nothing() {
     for sites in ["ABCABCABCABC", "AAAABBBBCCCC", "ABABABABABAC", "ABCA"] {
         Simulation::run(90, sites.len(), async |simulation| {

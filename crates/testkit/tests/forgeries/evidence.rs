@@ -37,11 +37,18 @@ fn a_fork_names_its_headers_and_those_who_signed_both() {
     }
 }
 
+fn is_too_long(length: usize) -> bool {
+    TEST_CHAIN.verifier.check_fork(&vec![0; length]).unwrap_err() == Malformed("evidence: it is too long").into()
+}
+
+#[test]
+#[should_panic(expected = "G86:")]
+fn evidence_is_no_longer_than_in_the_first_release() {
+    assert!(is_too_long((1072 << 10) + 1), "G86: it may be longer");
+}
+
 #[test]
 fn evidence_has_room_for_a_catalogue_a_lineage_the_proofs_of_epochs_and_two_certificates_and_no_more() {
-    let is_too_long = |length| {
-        TEST_CHAIN.verifier.check_fork(&vec![0; length]).unwrap_err() == Malformed("evidence: it is too long").into()
-    };
     let most = (1024 + 16 + 4096 + 32) << 10;
     assert_eq!([most, most + 1].map(is_too_long), [false, true]);
 }

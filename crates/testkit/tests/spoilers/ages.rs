@@ -88,6 +88,13 @@ fn nor_does_it_lengthen_the_usual_life() {
     assert!(life_after_a_slow_reading(None) <= Limits::default().life() + SECOND, "E8: the write lives longer");
 }
 
+/// A known issue. Here the reply takes all of the eight seconds, and the client cannot tell that.
+#[test]
+#[should_panic(expected = "CD3:")]
+fn a_slow_reply_does_not_use_up_the_life_that_a_write_was_given() {
+    assert!(life_after_a_slow_reading(Some(3 * SECOND)) > 8 * SECOND, "CD3: it has expired before it is signed");
+}
+
 /// Runs a script on a chain that has a block every second, and checks the age of each answer as it is handed over.
 /// Returns how many steps the client took, and whether every query was answered.
 fn check_ages(states: &Chain, limits: Limits, script: &[&str], delay: Option<Delay>) -> (u32, bool) {

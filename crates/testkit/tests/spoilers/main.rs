@@ -16,3 +16,4 @@ mod scripted;
 mod second_opinions;
 mod slow_cursors;
 mod slow_schema;
+mod subscribers;

@@ -158,6 +158,17 @@ fn v1_state_sync_that_was_interrupted_is_finished() {
     assert_state_sync_is_finished("v1/folders/syncing.tar.xz");
 }
 
+/// It may give up its plan for one of another height, since its peers are still starting.
+#[test]
+fn v1_state_sync_that_was_interrupted_ends_although_all_start_together() {
+    let (mut site, expected) = unpack("v1/folders/syncing.tar.xz");
+    start_validators(&mut site, &expected);
+    site.mirror(MIRROR, &[]);
+    assert_has_every_row(&site, 3, &expected);
+    assert!(said(&site, 3).contains("installed the snapshot"));
+    assert_chain_goes_on(&site);
+}
+
 /// Returns the log of the server that has finished it.
 fn assert_state_sync_is_finished(archive: &str) -> String {
     let (mut site, expected) = unpack(archive);

@@ -5,3 +5,4 @@ mod founding;
 mod recovery;
 mod restarts;
 mod sql;
+mod vouching;

@@ -1,6 +1,6 @@
 //! Queries, writes and transactions.
 
-use crate::harness::Site;
+use crate::{harness::Site, mirrors::url, relay::relay, restores::until_ready};
 use serde_json::json;
 
 /// One validator, with the table `t` and these lines of CSV in it.
@@ -20,6 +20,44 @@ fn a_row_can_be_added_although_unique_values_begin_alike() {
     let site = site_with("id BIGINT PRIMARY KEY, url TEXT NOT NULL UNIQUE, body TEXT", &format!("id,url,body\n{rows}"));
     let outcome = site.sql(&format!("INSERT INTO t VALUES (9999, '{}', '')", url(9999))).lines().remove(0);
     assert_ne!(outcome["code"], "too_much_work", "W5: it has read the whole table");
+}
+
+#[test]
+#[should_panic(expected = "G83:")]
+fn a_new_client_sees_a_column_that_was_just_added_although_its_server_lags() {
+    let mut site = site_with("id BIGINT PRIMARY KEY", "id\n1\n");
+    let (upstream, lag) = (url(&site, 0), site.path("lag"));
+    let feed = relay(move |exchange| {
+        exchange.pass_to(&upstream).filter(|_| !lag.exists() || exchange.target.starts_with("/v1/time"))
+    });
+    site.mirror(4, &[feed]);
+    until_ready(&site, 4);
+    site.write("lag", "");
+    crate::governance::pass(&site, "ALTER TABLE t ADD goal BIGINT");
+    let new = ["--home", "new", "--server", &url(&site, 4), "--max-age", "600"];
+    let answer = site.sql_with(&new, "SELECT * FROM t").expect("verified");
+    assert_eq!(answer["rows"], json!([[1, null]]), "G83: it is shown an earlier height");
+}
+
+#[test]
+#[should_panic(expected = "PR3:")]
+fn one_transaction_inserts_5000_of_openhands_payments() {
+    let site = Site::openhand(1);
+    let row = |id: u64| format!("({id}, 1, 7, 'payment', {id}, '2026-03-14', {id}, {}, {}, 'pumps')", id % 20, id % 50);
+    site.write("many.sql", format!("INSERT INTO entries VALUES {};", Vec::from_iter((1..=5000).map(row)).join(",")));
+    let outcome = site.run(&Site::sql_args(&["-f", "many.sql"])).lines().remove(0);
+    assert_ne!(outcome["code"], "too_much_work", "PR3: each lies in nine indexes");
+}
+
+/// 8 MiB is the default budget in browsers and on phones.
+#[test]
+#[should_panic(expected = "G50:")]
+fn a_phone_gets_a_short_answer_that_no_index_serves() {
+    let rows = String::from_iter((0..2400).map(|n| format!("{n},{}{n}\n", "text ".repeat(1600))));
+    let site = site_with("id BIGINT PRIMARY KEY, body TEXT", &format!("id,body\n{rows}"));
+    let query = "SELECT count(*) FROM t WHERE body LIKE '%2399%'";
+    assert_eq!(site.rows(query), json!([[1]]));
+    assert_ne!(site.sql_with(&["--max-proof", "8"], query).statuses(), ["refused"], "G50: its proof has every row");
 }
 
 #[test]

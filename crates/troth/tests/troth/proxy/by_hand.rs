@@ -296,6 +296,19 @@ fn every_write_of_a_long_pipeline_gets_its_rejection_in_place_of_its_rows() {
     assert_eq!(told.matches("C(INSERT").count(), 6, "D6: the repeated key was answered as if it were stored");
 }
 
+#[test]
+#[should_panic(expected = "DB6:")]
+fn a_dry_run_aborts_no_repeatable_read_of_the_receipts() {
+    let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
+    let proxy = Proxy::start(&site, &KEY);
+    let mut messages = vec![query("SET default_transaction_isolation = 'repeatable read'")];
+    for sql in ["SELECT id FROM t", "INSERT INTO t VALUES (1) RETURNING id", "SELECT member FROM troth_receipts"] {
+        messages.extend([parse("", sql), bind("", ""), execute("", 0), message(b'H', &[])]);
+    }
+    messages.extend([parse("", ""), sync()]);
+    assert!(!story(&proxy, &messages).contains("E(40001)"), "DB6: it conflicts with its own dry run");
+}
+
 /// A proxy whose key may use one percent of its member's quota.
 fn with_staff_key(site: &Site) -> Proxy {
     let key = site.run(&["key", "new", "ana.key"]).stdout;
