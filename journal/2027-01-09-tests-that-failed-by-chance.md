@@ -5,7 +5,7 @@ Nine kinds of chance failure were on record, and most had been put down to a bus
 ## Measuring a crowded machine
 
 The checker now reads each server's times from the kernel's scheduler. Its column `crowded` divides the time for which the worst served machine's threads wanted a core by the time for which they had one.
-It was 22 to 77 in the runs below that have it. No run on free cores was possible, so there is no figure for those.
+It was 22 to 92 in the runs below that have it. No run on free cores was possible, so there is no figure for those.
 
 ## The failures
 
@@ -51,6 +51,8 @@ The first eleven are those that the last check had skipped (G90). No run lost a 
 | `key-scopes` with its first workload | 551470 | 19,593 | 5,387 | **10 and 20,** which is [G85](bugs/2027-01-09-bug-G85-one-key-uses-up-the-receipts-of-others.md) |
 | `byzantine-evolution` | 611189 | 52,503 | 12,763 | **64.** Writes paused for 11 s at a crowding of 58, as in G41 |
 | `damaged-imports` | 624561 | 7,921 | 1,969 | **10 and 11,** since one client died |
+| The same again, for the reason below | 624561 | 8,210 | 2,186 | none |
+| `partitions` | 629781 | 21,100 | 4,574 | none |
 
 **FT1** is the failure of `grown-timeouts`. The chain made 16 and 18 blocks in 10 s, where 30 are asked, and the crowding was 74 in the second run. A control left the clocks alone, and made 13, 18, 18, 21 and 27.
 So the pace was not the fault's doing. In the first run one call of 8,018 also ended 8 s after its timeout, which was not traced.
@@ -63,4 +65,4 @@ It used to take any failing exit of the old program for a refusal. It now demand
 ## Two leads
 
 - **G88,** mirrors that crawled in several runs at once. The checker pins each machine to three cores by its number, so the mirrors of all runs share theirs. That would explain why they crawled together, but it did not recur.
-- **G97,** a snapshot in place of a short replay. The choice counts only rows, and leaves out the stop, the checks with peers and the new start (*read*). So it can lose time.
+- **G97,** a snapshot in place of a short replay. The choice counts only rows, and leaves out the stop, the checks with peers and the new start (*read*). So it can lose time. In `partitions` no validator took a snapshot, and all machines were current within 26 s.

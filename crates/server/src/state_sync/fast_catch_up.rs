@@ -174,3 +174,14 @@ fn a_snapshot_is_chosen_only_where_it_saves_time() {
     assert!(!is_chosen(100_000_000, 20_000, 10), "the count was cut short");
     assert!(is_chosen(1_000_000, 20_000, 1_020_000), "even empty blocks add up");
 }
+
+#[tokio::test]
+async fn a_server_replays_after_all_although_its_abandoned_snapshot_cannot_be_removed() {
+    let (dir, mut network) = (tempfile::tempdir().unwrap(), troth_testkit::TestChain::new("").network);
+    network.servers = vec![troth_model::ServerAddress { url: "http://127.0.0.1:1".into() }];
+    let attempts = Attempts::new(dir.path(), network.id).unwrap();
+    // Nothing below a file can be read or removed.
+    let file = tempfile::NamedTempFile::new().unwrap();
+    assert!(remove(&file.path().join(SHORTCUT)).is_err());
+    take(file.path(), &Servers::new(&network).unwrap(), &Limits::default(), PATIENCE, &attempts).await.unwrap();
+}
