@@ -49,6 +49,7 @@ The first eleven are those that the last check had skipped (G90). No run lost a 
 | `grown-timeouts` | 646337 | 5,747 | 1,510 | **11 and 12** |
 | The same, to measure the crowding | 646337 | 7,393 | 1,824 | **12** |
 | `key-scopes` with its first workload | 551470 | 19,593 | 5,387 | **10 and 20,** which is [G85](bugs/2027-01-09-bug-G85-one-key-uses-up-the-receipts-of-others.md) |
+| `key-scopes-unbounded`, which is that workload | 330408 | 8,911 | 2,384 | **10,** as expected |
 | `byzantine-evolution` | 611189 | 52,503 | 12,763 | **64.** Writes paused for 11 s at a crowding of 58, as in G41 |
 | `damaged-imports` | 624561 | 7,921 | 1,969 | **10 and 11,** since one client died |
 | The same again, for the reason below | 624561 | 8,210 | 2,186 | none |

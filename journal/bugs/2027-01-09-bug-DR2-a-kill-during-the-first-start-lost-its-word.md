@@ -8,6 +8,6 @@
 
 **Fix.** It is erased afterwards.
 
-**Test.** `first_starts::kills_during_the_first_start_leave_no_need_for_a_command` kills each of four new validators at each of its calls, until its word is gone. It was written later, and has not run on a build without the fix. The review's own case failed on that build, and passed with the fix.
+**Test.** `first_starts::kills_during_the_first_start_leave_no_need_for_a_command` kills each of four new validators at each of its calls, until its word is gone. It fails once the fix is taken back.
 
 **Cost.** None.
