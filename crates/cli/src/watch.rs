@@ -1,14 +1,16 @@
 //! `troth watch`.
 
+mod cursor;
+
 use crate::{
     connect,
     show::{self, Format, Report, Sheet, Style},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use cursor::Cursor;
 use std::{
-    fs,
-    io::{self, Write},
-    path::{Path, PathBuf},
+    io,
+    path::PathBuf,
     process::ExitCode,
     time::{Duration, Instant},
 };
@@ -30,7 +32,7 @@ pub struct Args {
     /// Begin with the changes above this height, and not with those from now on
     #[arg(long, value_name = "HEIGHT")]
     after: Option<u64>,
-    /// Keep the last height that was printed in this file. If the file exists, resume after its height
+    /// Keep the last height that was printed in this file. If the file exists, resume after its height. FILE.header records whose height it is
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     #[command(flatten)]
@@ -52,12 +54,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Returns why it cannot go on.
 async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
-    let cursor = args.cursor.as_deref();
-    let after = cursor.map(read_cursor).transpose()?.flatten().or(args.after).map(Height);
+    let cursor = args.cursor.as_deref().map(Cursor);
+    let cursor = cursor.as_ref();
+    let known = cursor.map(Cursor::header).transpose()?.flatten();
+    let after = cursor.map(Cursor::height).transpose()?.flatten().or(args.after).map(Height);
     let mut has_waited = false;
     let mut subscription = loop {
-        match light_client.watch(&args.sql, &[], after).await {
-            Ok(subscription) => break subscription,
+        let resumed = async {
+            let subscription = light_client.watch(&args.sql, &[], after).await?;
+            let Some((height, hash)) = known.clone() else { return Ok((subscription, true)) };
+            let found = light_client.reached_header(height).await?;
+            Ok((subscription, found.value.as_ref().is_some_and(|header| header.hash().to_string() == hash)))
+        };
+        match resumed.await {
+            Ok((subscription, is_same_history)) => {
+                ensure!(
+                    is_same_history,
+                    "the cursor is of another network, or of blocks that this one has given up; read the rows anew, \
+                     delete the cursor, and watch after the height of that answer"
+                );
+                break subscription;
+            }
             Err(Unsent::Unanswered(error)) if is_outage(&error) => {
                 // A height that the chain has not reached, such as another network's, is no outage.
                 if after.is_some() && light_client.refresh_catalogue().await.is_ok_and(|present| Some(present) < after)
@@ -73,7 +90,7 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
             Err(invalid) => return Ok(Report::invalid(invalid.to_string())),
         }
     };
-    let keep = |height| cursor.map_or(Ok(()), |path| write_cursor(path, height));
+    let keep = |height| cursor.map_or(Ok(()), |cursor| cursor.store(height, light_client.newest_header()));
     keep(subscription.height())?;
     show::note(&format!("Watching for changes after height {}.", subscription.height()));
     let (mut is_cut_off, mut kept_at) = (false, Instant::now());
@@ -114,25 +131,4 @@ fn print(change: &Change, subscription: &Subscription, format: Format) -> io::Re
         rows.iter().try_for_each(|row| sheet.push(&[&prefix[..], row].concat()))?;
     }
     sheet.print(Style::default())
-}
-
-fn read_cursor(path: &Path) -> Result<Option<u64>> {
-    let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        text => text.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    text.trim().parse().map(Some).with_context(|| format!("{} does not hold a height", path.display()))
-}
-
-/// Replaces the file in one step, so that a crash leaves the old height or the new one.
-fn write_cursor(path: &Path, height: Height) -> Result<()> {
-    let write = || {
-        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        writeln!(file, "{height}")?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        fs::File::open(dir)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -70,6 +70,12 @@ impl<D: Platform> LightClientOn<D> {
         self.for_write_since(self.write_began.unwrap_or(self.now().steady))
     }
 
+    /// The same, for a write that has `waited` so long already.
+    #[must_use]
+    pub fn for_write_after(&self, waited: Duration) -> Self {
+        self.for_write_since(self.now().steady.saturating_sub(waited))
+    }
+
     /// The same, for a write that `began` then by the device's monotonic clock.
     #[must_use]
     pub fn for_write_since(&self, began: Duration) -> Self {
@@ -220,6 +226,11 @@ impl<D: Platform> LightClientOn<D> {
     /// See [`Limits::max_proof_bytes`]. A saved answer records it, since it decides what a compound query asks.
     pub fn max_proof_bytes(&self) -> u64 {
         self.limits().max_proof_bytes
+    }
+
+    /// The newest header that it has accepted.
+    pub fn newest_header(&self) -> Option<Header> {
+        self.client().memory().newest_header()
     }
 
     /// The header at `height`, or the proof that there is no such block yet.

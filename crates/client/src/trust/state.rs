@@ -64,6 +64,10 @@ impl TrustedState {
         self.newest.as_ref().map_or(Height(0), |newest| newest.header().height)
     }
 
+    pub(crate) fn newest_header(&self) -> Option<Header> {
+        self.newest.as_ref().map(|newest| newest.header().clone())
+    }
+
     /// The newest epoch whose committee it knows.
     pub fn epoch(&self) -> u64 {
         self.epoch
