@@ -35,6 +35,7 @@ const DEFAULT_TABLES: &str = concat!(
     include_str!("../../../examples/openhand/closed-books.sql"),
 );
 const DEFAULT_NAMES: &str = include_str!("../../../examples/openhand/names.sql");
+const DEFAULT_NAME_INDEXES: &str = include_str!("../../../examples/openhand/name-indexes.sql");
 const DEFAULT_SCHEMA_OF_RULES_1: &str = include_str!("cluster/default_schema_of_rules_1.sql");
 /// A test in `troth-lab` keeps this list true.
 pub const LIAR_KINDS: &str =
@@ -289,8 +290,13 @@ impl Contents {
 pub fn catalogue(rules: &'static Rules, schema_files: &[PathBuf]) -> Result<Catalogue> {
     let mut schema = Schema::with_rules(rules);
     if schema_files.is_empty() {
-        let parts: &[&str] =
-            if rules == Rules::V1 { &[DEFAULT_SCHEMA_OF_RULES_1] } else { &[DEFAULT_TABLES, DEFAULT_NAMES] };
+        let parts: &[&str] = if rules == Rules::V1 {
+            &[DEFAULT_SCHEMA_OF_RULES_1]
+        } else if rules == Rules::V2 {
+            &[DEFAULT_TABLES, DEFAULT_NAMES]
+        } else {
+            &[DEFAULT_TABLES, DEFAULT_NAMES, DEFAULT_NAME_INDEXES]
+        };
         schema.read(&parts.concat())?;
     }
     for path in schema_files {

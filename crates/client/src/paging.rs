@@ -156,12 +156,19 @@ impl PagedQuery {
         Self::of(Answer::explaining(plan, AnswerBudget::default(), catalogue))
     }
 
+    /// For a caller that has spent a part of the statement's timeout on [`crate::LightClientOn::refresh_catalogue`].
+    #[must_use]
+    pub fn after_waiting(self, waited: Duration) -> Self {
+        Self { time: TimeBudget::after(waited), ..self }
+    }
+
     fn of(answer: Answer) -> Self {
+        let waited = answer.whole_plan().provenance.as_ref().map_or(Duration::ZERO, |provenance| provenance.waited);
         Self {
             shared: Attempt { answer, dated: None, catalogue: None, replies: Vec::new(), bytes: 0 }.into(),
             attempts: Vec::new(),
             shares: ByteBudget::default(),
-            time: TimeBudget::default(),
+            time: TimeBudget::after(waited),
             requests: Vec::new(),
             page: Page::default(),
             page_bytes: 0,

@@ -8,7 +8,7 @@ use super::{
     types::Field,
 };
 use futures_util::future::OptionFuture;
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 use troth_client::{Error, Outcome, PagedQuery, TransactionBody, Warrant, words};
 use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
@@ -28,12 +28,14 @@ pub struct Ledger<'a> {
     settled: Vec<TransactionId>,
     /// How long to wait before the last transaction is tried again, if it aborted.
     retry_after: Duration,
+    /// How long it took to learn of a new catalogue. The statement that needed it has that much less time.
+    waited: Cell<Duration>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(proxy: &'a Proxy, may_sign: bool, is_cancelled: watch::Sender<bool>) -> Self {
-        let (notices, warrant, deadline, has_committed, settled, retry_after) = Default::default();
-        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, has_committed, settled, retry_after }
+        let (notices, warrant, deadline, has_committed, settled, retry_after, waited) = Default::default();
+        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, has_committed, settled, retry_after, waited }
     }
 
     pub fn catalogue(&self) -> Arc<Catalogue> {
@@ -43,7 +45,11 @@ impl<'a> Ledger<'a> {
     /// Asks the servers whether the schema has changed. Returns false if it is still the first one. The outer error is a
     /// cancellation.
     pub fn refresh_catalogue(&self) -> Checked<Result<bool, Error>> {
+        let (began, known) = (Instant::now(), self.catalogue().hash());
         let refreshed = self.wait(self.proxy.light_client.refresh_catalogue())?;
+        if self.catalogue().hash() != known {
+            self.waited.set(began.elapsed());
+        }
         Ok(refreshed.map(|_| self.catalogue().hash() != self.proxy.light_client.first_catalogue()))
     }
 
@@ -71,7 +77,7 @@ impl<'a> Ledger<'a> {
 
     /// All the rows, or none. `finish` takes the complete reading.
     pub fn read(&mut self, reading: PagedQuery, finish: impl FnOnce(PagedQuery) -> Warrant) -> Checked<Rows> {
-        let mut reading = reading.with_fixed_columns();
+        let mut reading = reading.with_fixed_columns().after_waiting(self.waited.take());
         let (light_client, mut spool, mut held) = (&self.proxy.light_client, Spool::new(), Held::default());
         let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
         while !reading.is_complete() {
@@ -109,7 +115,7 @@ impl<'a> Ledger<'a> {
 
     /// Succeeds only with the proof that it committed.
     pub fn commit(&mut self, intent: TransactionBody) -> Checked<Version> {
-        let light_client = self.proxy.light_client.for_one_write();
+        let light_client = self.proxy.light_client.for_write_after(self.waited.take());
         let signed = self.wait(light_client.sign(self.key()?, intent))??;
         let id = signed.id();
         // Not 40003, since many programs try again after any error of class 40.

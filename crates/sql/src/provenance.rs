@@ -3,7 +3,7 @@
 //! A client learns the network's catalogue only from a reply. So its plans keep their SQL, and are made again if the first
 //! reply proves another catalogue.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use troth_model::{Catalogue, Datum, Hash};
 
@@ -33,6 +33,8 @@ pub struct Planned {
 pub struct Provenance {
     sql: Arc<Sql>,
     catalogue: Hash,
+    /// How long the statement has waited for that catalogue, which counts towards its timeout.
+    pub waited: Duration,
 }
 
 impl Sql {
@@ -49,7 +51,7 @@ impl Sql {
                 Ok(bound) => bound,
                 Err(error) => return Planned { needs_newest_catalogue: error.may_be_outdated, command: Err(error) },
             };
-        let provenance = Some(Provenance { sql: self.clone(), catalogue: catalogue.hash() });
+        let provenance = Some(Provenance { sql: self.clone(), catalogue: catalogue.hash(), waited: Duration::ZERO });
         let needs_newest_catalogue = match &mut command {
             Command::Select(plan) | Command::Explain(plan) => {
                 plan.provenance = provenance;

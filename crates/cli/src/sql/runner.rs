@@ -7,7 +7,12 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
-use std::{cell::RefCell, io, sync::Arc};
+use std::{
+    cell::RefCell,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     runtime::Runtime,
     signal::unix::{Signal, SignalKind, signal},
@@ -31,6 +36,8 @@ pub struct Runner {
     session: Session,
     /// The rows that the last write returns. They are read once its outcome has been reported.
     returning: Option<PagedQuery>,
+    /// How long the present statement has waited for the catalogue.
+    waited: Duration,
     runtime: Runtime,
     /// Present if Ctrl-C ends only the statement, and not the process.
     ctrl_c: RefCell<Option<Signal>>,
@@ -40,8 +47,8 @@ impl Runner {
     pub fn new(light_client: LightClient, format: Format) -> Result<Self> {
         // A worker notices connections closing while this thread waits for input.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let (key, parameters, archive, session, returning, ctrl_c) = Default::default();
-        Ok(Self { format, key, parameters, archive, light_client, session, returning, runtime, ctrl_c })
+        let (key, parameters, archive, session, returning, waited, ctrl_c) = Default::default();
+        Ok(Self { format, key, parameters, archive, light_client, session, returning, waited, runtime, ctrl_c })
     }
 
     /// From now on Ctrl-C cancels a statement. Any that came before this call is forgotten.
@@ -94,7 +101,9 @@ impl Runner {
     fn run(&mut self, sql: &str) -> Result<Report> {
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
         let was_in_transaction = self.is_in_transaction();
+        let began = Instant::now();
         let parsed = self.wait(self.light_client.parse(sql, &parameters));
+        self.waited = began.elapsed();
         if !matches!(parsed, Some(Ok(_))) {
             self.session.refuse(sql);
         }
@@ -230,7 +239,7 @@ impl Runner {
             None if intent.statements.is_empty() => return Report::Ok,
             None => return Report::invalid(NO_KEY),
         };
-        let light_client = self.light_client.for_one_write();
+        let light_client = self.light_client.for_write_after(self.waited);
         let (signed, offline) = match self.wait(light_client.sign(key, intent.clone())) {
             Some(Err(Unsent::Unanswered(error @ (Error::Timeout(_) | Error::Busy(_) | Error::Refused(_))))) => {
                 (self.light_client.sign_offline(key, intent).map_err(Unsent::from), Some(error))

@@ -4,9 +4,9 @@
 //! reads SQL by an older catalogue. A statement that reads is planned again when its first reply comes. Any other result that
 //! depends on the schema waits here for the newest catalogue.
 
-use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent};
+use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent, trust::question::Reached};
 use std::time::Duration;
-use troth_model::{Datum, Hash, Height, PublicKey, Signer};
+use troth_model::{Datum, Hash, Height, PublicKey, Rules, Signer};
 use troth_sql::{Command, Planned, Sql};
 
 /// A write can be signed while the device is offline, so it must not wait a whole timeout for the catalogue.
@@ -18,12 +18,18 @@ impl<D: Platform> LightClientOn<D> {
         let sql = Sql::new(sql, parameters);
         let Planned { mut command, needs_newest_catalogue } = sql.plan(&self.catalogue());
         if needs_newest_catalogue {
+            let began = self.now().steady;
             let timeout = self.limits().timeout.min(if command.is_ok() { WRITE_WAIT_MAX } else { Duration::MAX });
             match self.refresh_catalogue_within(timeout).await {
                 Ok(_) => command = sql.plan(&self.catalogue()).command,
                 // Validators reject such a write if a change of the schema bears on it.
                 Err(_) if command.is_ok() => {}
                 Err(error) => return Err(error.into()),
+            }
+            if let Ok(Command::Select(plan) | Command::Explain(plan)) = &mut command
+                && let Some(provenance) = &mut plan.provenance
+            {
+                provenance.waited = self.now().steady.saturating_sub(began);
             }
         }
         Ok(command.map_err(Invalid::from)?)
@@ -41,6 +47,14 @@ impl<D: Platform> LightClientOn<D> {
 
     async fn refresh_catalogue_within(&self, timeout: Duration) -> Result<Height, Error> {
         let task = RequestTask::within(timeout, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
-        Ok(self.run(task).await?.value.as_of)
+        let deadline = task.deadline();
+        let found = self.run(task).await?.value;
+        // Rules that an epoch's last block has enacted enter the catalogue only with the next block.
+        if found.header().ends_epoch() && self.catalogue().rules() != Rules::NEWEST {
+            let (next, now) = (Reached(found.as_of.next()), self.now());
+            let task = RequestTask::within(deadline.saturating_sub(now.steady) / 2, next, &self.client(), now);
+            _ = self.run(task).await;
+        }
+        Ok(found.as_of)
     }
 }

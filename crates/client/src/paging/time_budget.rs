@@ -53,6 +53,10 @@ pub(super) struct Timing {
 }
 
 impl TimeBudget {
+    pub fn after(waited: Duration) -> Self {
+        Self { used: waited, waited, ..Self::default() }
+    }
+
     /// Returns how long the page may take.
     pub fn begin_page(&mut self, timeout: Duration, servers: usize, is_link_slow: bool) -> Result<Duration, Error> {
         self.servers = servers as u32;

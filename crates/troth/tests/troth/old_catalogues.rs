@@ -3,6 +3,7 @@
 use crate::{
     governance::pass,
     harness::{Output, Site, until},
+    relay::relay,
     watch::Watcher,
 };
 use serde_json::json;
@@ -126,4 +127,32 @@ fn the_rows_of_a_stall_have_the_columns_of_its_height() {
     assert_eq!(stalled["rows"], json!([[1, "north", 7]]));
     let write = site.sql("UPDATE funds SET goal = 8 RETURNING 56 / goal").expect("timeout");
     assert!(write["stalled"]["rows"].is_null(), "{write}");
+}
+
+#[test]
+fn the_wait_for_a_new_catalogue_counts_towards_the_statements_timeout() {
+    let site = site("1");
+    pass(&site, "ALTER TABLE funds ADD COLUMN size BIGINT");
+    let upstream = site.network().servers[0].url.clone();
+    let slow = relay(move |exchange| {
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        exchange.pass_to(&upstream)
+    });
+    let within = |seconds| from_new_home(&site, &["--server", &slow, "--timeout", seconds], "SELECT size FROM funds");
+    within("3").expect("timeout");
+    within("55").expect("verified");
+}
+
+#[test]
+fn one_charitys_names_do_not_inflate_a_search_under_the_default_schema() {
+    let mut site = Site::new();
+    let server = format!("127.0.0.1:{}", site.ports.first());
+    assert_eq!(Output::of(&mut site.troth_as_typed(&["cluster", "init", "net", "--server", &server])).code, 0);
+    site.serve(0);
+    let rows = Vec::from_iter((1..=1000).map(|id| format!("(1, {id}, '{}')", ["A", "Z"][id % 2].repeat(60))));
+    for table in ["payees", "categories"] {
+        site.sql(&format!("INSERT INTO {table} VALUES {}", rows.join(","))).expect("committed");
+        let found = site.sql(&format!("SELECT * FROM {table} WHERE name = 'Mill'")).expect("verified");
+        assert!(found["bytes"].as_u64().unwrap() < 10_000, "{found}");
+    }
 }

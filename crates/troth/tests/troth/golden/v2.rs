@@ -33,6 +33,7 @@ test_both_releases! {
     home_that_has_seen_a_fork_still_refuses,
     saved_proposal_gets_the_same_approval_offline,
     network_comes_to_rules_3_under_writes_and_keeps_every_header,
+    statement_after_the_vote_is_read_by_the_new_rules,
 }
 
 fn servers_that_were_stopped_keep_everything_and_go_on(archives: &str) {
@@ -116,6 +117,16 @@ fn saved_proposal_gets_the_same_approval_offline(archives: &str) {
     let id = expected["proposal"].as_str().unwrap();
     let signed = proposal(&site, &format!("sign {id} --from proposal.json --key net/keys/charity-1.key"));
     assert!(signed.stdout.trim() == expected["approval"] && signed.stderr.contains("validator"), "{}", signed.stderr);
+}
+
+fn statement_after_the_vote_is_read_by_the_new_rules(archives: &str) {
+    let (mut site, expected) = unpack(&format!("{archives}/killed.tar.xz"));
+    start_validators(&mut site, &expected);
+    let all_know = "SELECT min(rules) >= 3 FROM troth_servers WHERE is_validator";
+    until("all know the rules", || rows_from(&site, 0, all_know) == json!([[true]]));
+    let other = crate::governance::propose(&site, "ALTER MEMBER 0 QUOTA 3 GB PLUS 1 MB PER DAY");
+    pass(&site, "SET RULES 3");
+    site.sql(&format!("REVOKE APPROVAL '{other}'")).expect("committed");
 }
 
 fn network_comes_to_rules_3_under_writes_and_keeps_every_header(archives: &str) {

@@ -1,0 +1,13 @@
+# FA2: the statement after `SET RULES 3` was read by rules 2
+
+**Found by** an independent test of the core against the promises.
+
+**How it showed.** Just after `ENACT` had committed, the same client called `REVOKE APPROVAL` invalid, and its `PROPOSE` was rejected.
+
+**Cause.** New rules enter the catalogue with the first block of the next epoch. The client asked for the newest catalogue, and was content with that of the last block before.
+
+**Fix.** On a network with older rules, a client that is given the last header of an epoch waits for the next, for up to half of the time that it has left.
+
+**Test.** `troth: golden::v2`, `statement_after_the_vote_is_read_by_the_new_rules`.
+
+**Cost.** One more request, at a boundary only.
