@@ -154,3 +154,10 @@ impl Rules {
         Self::ALL.iter().copied().find(|rules| rules.version == version).ok_or(UnknownRules(version))
     }
 }
+
+#[test]
+fn the_protocol_lists_every_version_of_the_rules() {
+    let (_, section) = include_str!("../../../docs/protocol.md").split_once("### Versions of the rules").unwrap();
+    let (section, _) = section.split_once("\n###").unwrap();
+    assert!((1..=Rules::ALL.len()).all(|version| section.contains(&format!("\n| {version} |"))));
+}

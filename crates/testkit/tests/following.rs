@@ -376,3 +376,12 @@ fn a_home_of_version_1_opens_and_follows() {
     select(&mut client, &chain).unwrap();
     assert_eq!((client.requests[0].floor, client.stored()[0]), (Height(1), TrustedState::VERSION));
 }
+
+#[test]
+#[should_panic(expected = "G47:")]
+fn a_client_keeps_the_proofs_of_any_number_of_epochs() {
+    let proof = chain().end_epoch(1);
+    let count = (5 << 20) / wire::encode(&proof).len();
+    let stored = EpochProof::encode_all(&vec![proof; count]);
+    assert!(EpochProof::decode_all(&stored).is_ok(), "G47: the proofs of {count} epochs cannot be read");
+}

@@ -146,8 +146,15 @@ fn new_table(table: &Table, tables: &[Table]) -> Vec<String> {
     for rule in &table.rules {
         lines.push(format!("Constraint {}: {}", quoted_name(&rule.name), describe::rule(rule, table, tables)));
     }
-    if !table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::OwnedBy(_))) {
-        lines.push("Any member can change or delete any of its rows.".into());
+    let has = |is_kind: fn(&RuleKind) -> bool| table.rules.iter().any(|rule| is_kind(&rule.kind));
+    if !has(|kind| matches!(kind, RuleKind::OwnedBy(_))) {
+        let acts = match (has(|kind| *kind == RuleKind::NoUpdate), has(|kind| *kind == RuleKind::NoDelete)) {
+            (false, false) => "change or delete any of its rows",
+            (false, true) => "change any of its rows",
+            (true, false) => "delete any of its rows",
+            (true, true) => "add any row to it",
+        };
+        lines.push(format!("Any member can {acts}."));
     }
     lines
 }

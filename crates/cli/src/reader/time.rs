@@ -79,6 +79,10 @@ pub fn is_away_from_utc(text: &str) -> bool {
 
 /// Returns `None` if the text is no such time.
 fn read_iso(text: &str, kind: &Type, options: &Options) -> Result<Option<Value>> {
+    // In a file, what follows the date in `2026-03-01 -12:00` may be a time of day.
+    if text.split_once(' ').is_some_and(|(date, rest)| !date.contains(':') && rest.starts_with(['+', '-'])) {
+        return Ok(None);
+    }
     let Some(zone) = options.time_zone.as_ref().filter(|_| is_instant(kind) && !has_offset(text)) else {
         return Ok(kind.parse_literal(text));
     };

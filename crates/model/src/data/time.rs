@@ -152,7 +152,7 @@ pub struct WrittenTime {
 }
 
 impl WrittenTime {
-    /// Reads `2026-03-01` or `20260301`, then optionally `12:00[:00[.25]]`, then optionally `Z`, `UTC` or `+01[:00]`.
+    /// Reads `2026-03-01` or `20260301`, then optionally `12:00[:00[.25]]`, then optionally `Z`, `UTC` or `+01[:00[:00]]`.
     ///
     /// A general ISO 8601 parser accepts forms that PostgreSQL refuses or reads differently, so this accepts only those.
     pub fn parse(text: &str) -> Option<Self> {
@@ -163,7 +163,11 @@ impl WrittenTime {
         let day = (rest.skip("-") == has_dashes).then(|| rest.digits(2))??;
         let mut local = seconds_at(civil::Date::new(year as i16, month as i8, day as i8).ok()?);
         let (mut micros, mut offset) = (0, 0);
-        if rest.skip(" ") || rest.skip("t") {
+        let has_space = rest.skip(" ");
+        // JDBC writes a date with an offset.
+        if has_space && rest.0.starts_with(['+', '-']) {
+            offset = rest.offset()?;
+        } else if has_space || rest.skip("t") {
             local += rest.digits(2).filter(|hours| *hours < 24)? * HOUR + rest.after_colon()? * 60;
             if let Some(seconds) = rest.after_colon() {
                 local += seconds;
@@ -227,8 +231,9 @@ impl Scanner<'_> {
             return (self.0.is_empty() || self.skip("z") || self.skip("utc")).then_some(0);
         }
         let hours = self.digits(2).filter(|hours| *hours < 16)?;
-        let minutes = self.after_colon().or_else(|| self.digits(2)).unwrap_or(0);
-        let seconds = hours * HOUR + minutes * 60;
+        let (minutes, seconds) = (self.after_colon(), self.after_colon());
+        let minutes = minutes.or_else(|| self.digits(2)).unwrap_or(0);
+        let seconds = hours * HOUR + minutes * 60 + seconds.unwrap_or(0);
         (minutes < 60).then_some(if is_west { -seconds } else { seconds })
     }
 }
@@ -286,6 +291,16 @@ mod tests {
         for text in ["", "March", "2026-02-30", "2026-03-01T00:00:00.5Z", "99999999999999"] {
             assert_eq!(parse(text), None, "{text}");
         }
+    }
+
+    #[test]
+    fn offsets_are_read_as_drivers_write_them() {
+        for text in ["2026-03-01 +00", "2026-02-28 20:00:00-04:00:00", "2026-03-01 00:19:32+00:19:32"] {
+            assert_eq!(parse(text), Some(1_772_323_200), "{text}");
+        }
+        assert_eq!(parse("2026-03-01 -05"), parse("2026-03-01 05:00"));
+        assert_eq!(WrittenTime::parse("2026-03-01 +05:30").unwrap().date(), 1_772_323_200);
+        assert_eq!([parse("2026-03-01 +"), parse("2026-03-01 ")], [None; 2]);
     }
 
     #[test]

@@ -284,3 +284,16 @@ fn an_upsert_of_many_keys_that_share_their_first_columns_reads_only_those() {
     commit(&mut chain, 1, "INSERT INTO jars VALUES (1000, 'owner 1', 2)");
     assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed);
 }
+
+#[test]
+#[should_panic(expected = "FA5:")]
+fn upserts_that_add_to_one_row_do_not_abort_each_other() {
+    let mut chain = TestChain::new(SCHEMA);
+    commit(&mut chain, 0, "INSERT INTO jars (id, coins) VALUES (1, 10)");
+    let upsert = "INSERT INTO jars (id, coins) VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET coins = jars.coins + 5";
+    let mut sessions = [begin(&chain), begin(&chain)];
+    sessions.iter_mut().for_each(|session| drop(rows(&chain, session, upsert)));
+    for session in sessions {
+        assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed, "FA5: plain updates would commit");
+    }
+}

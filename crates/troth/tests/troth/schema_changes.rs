@@ -139,3 +139,14 @@ fn a_proposal_shows_each_column_whose_updates_it_revokes() {
         assert!(shown.contains(&words), "{words} is not in {shown}");
     }
 }
+
+#[test]
+fn a_proposal_says_that_rows_can_be_changed_only_if_they_can() {
+    let site = Site::openhand(1);
+    for (revoked, words) in
+        [("UPDATE, DELETE", "can add any row"), ("UPDATE", "can delete any"), ("DELETE", "can change any")]
+    {
+        let id = propose(&site, &format!("CREATE TABLE g (id BIGINT PRIMARY KEY); REVOKE {revoked} ON g FROM PUBLIC"));
+        assert!(proposal(&site, &format!("show {id}")).stdout.contains(words), "{revoked}");
+    }
+}

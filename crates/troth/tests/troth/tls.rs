@@ -321,3 +321,16 @@ fn a_visit_sends_only_its_hello_and_one_packet_with_its_request() {
     let visits = Vec::from_iter((0..20).map(|_| pieces_sent()));
     assert!(visits.contains(&2), "{visits:?}");
 }
+
+#[test]
+#[should_panic(expected = "G63:")]
+fn a_client_whose_date_is_a_year_behind_gets_an_answer() {
+    let mut site = site_with_tls(&["--servers", "1"]);
+    site.set_fault(1, crate::faulty_machine::Fault::ClockAheadMs, -365 * 24 * HOUR.as_millis() as i64);
+    site.start_on_faulty_machine(
+        1,
+        &Site::sql_args(&["--timeout", "5", "--format", "table", "-c", "SELECT id FROM funds"]),
+    );
+    until("it has ended", || site.read("said-1").ends_with('\n'));
+    assert!(site.read("said-1").contains("verified"), "G63: {}", site.read("said-1"));
+}
