@@ -153,6 +153,6 @@ fn one_charitys_names_do_not_inflate_a_search_under_the_default_schema() {
     for table in ["payees", "categories"] {
         site.sql(&format!("INSERT INTO {table} VALUES {}", rows.join(","))).expect("committed");
         let found = site.sql(&format!("SELECT * FROM {table} WHERE name = 'Mill'")).expect("verified");
-        assert!(found["bytes"].as_u64().unwrap() < 10_000, "{found}");
+        assert!(found["wire_bytes"].as_u64().unwrap() < 10_000, "{found}");
     }
 }
