@@ -13,3 +13,5 @@
 **Cost.** One more synced file for each poll that brings changes, and one more request at a start.
 
 **What is left.** `--after` and the SDKs' `after` are bare heights, which say nothing of their history. `a_bare_height_of_another_history_is_refused` is expected to fail.
+
+The test's own script waits for the watcher to start, so it now ends at the refusal without a verdict.
