@@ -4,13 +4,15 @@
 //! reads SQL by an older catalogue. A statement that reads is planned again when its first reply comes. Any other result that
 //! depends on the schema waits here for the newest catalogue.
 
-use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent, trust::question::Reached};
+use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent};
 use std::time::Duration;
 use troth_model::{Datum, Hash, Height, PublicKey, Rules, Signer};
 use troth_sql::{Command, Planned, Sql};
 
 /// A write can be signed while the device is offline, so it must not wait a whole timeout for the catalogue.
 const WRITE_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Between two requests for the first header of an epoch.
+const EPOCH_PAUSE: Duration = Duration::from_millis(250);
 
 impl<D: Platform> LightClientOn<D> {
     /// Reads one statement by the network's catalogue. It calls no name unknown unless a reply has proven that.
@@ -46,15 +48,20 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     async fn refresh_catalogue_within(&self, timeout: Duration) -> Result<Height, Error> {
-        let task = RequestTask::within(timeout, Signer::query(PublicKey([0; 32])), &self.client(), self.now());
-        let deadline = task.deadline();
-        let found = self.run(task).await?.value;
-        // Rules that an epoch's last block has enacted enter the catalogue only with the next block.
-        if found.header().ends_epoch() && self.catalogue().rules() != Rules::NEWEST {
-            let (next, now) = (Reached(found.as_of.next()), self.now());
-            let task = RequestTask::within(deadline.saturating_sub(now.steady) / 2, next, &self.client(), now);
-            _ = self.run(task).await;
+        let (began, mut waited) = (self.now().steady, Duration::ZERO);
+        loop {
+            let (left, query) = (timeout.saturating_sub(waited), Signer::query(PublicKey([0; 32])));
+            let task = RequestTask::within(left, query, &self.client(), self.now());
+            let found = self.run(task).await?.value;
+            // Rules that an epoch's last block has enacted enter the catalogue only with the next block.
+            let may_change = found.header().ends_epoch() && self.catalogue().rules().version < Rules::NEWEST.version;
+            let now = self.now().steady;
+            waited = now.saturating_sub(began) + EPOCH_PAUSE;
+            if !may_change || waited > timeout / 2 {
+                return Ok(found.as_of);
+            }
+            drop(found);
+            self.platform.sleep_until(now + EPOCH_PAUSE).await;
         }
-        Ok(found.as_of)
     }
 }
