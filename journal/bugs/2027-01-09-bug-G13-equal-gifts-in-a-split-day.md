@@ -15,3 +15,5 @@
 **Review.** An independent review found that the first fix refused whole days whose unstored date of export or balances had changed. A column that is the same on all lines is now no sign, and neither is any column if several different lines overlap together.
 
 **A further fix.** A changed label cannot be told from another account with equal gifts. A note, also in a dry run, now counts the new lines that equal rows under other labels.
+
+**A third fix.** Two accounts do not share a run of five different lines over three days, so such a file now needs `--lookalikes`. The test is `a_statement_under_another_label_or_reference_needs_an_answer`. Shorter runs still get only the note.

@@ -15,3 +15,5 @@
 **Review.** An independent review ran 23 sequences of imports with this and earlier builds. A line is still stored again if its row was updated and the next file also spells it differently.
 
 **A further fix.** The history holds what an updated row once was, so the import now pairs lines with those versions too, if the row still exists. That is a second scan of the period. Imports of one home and label take turns. The tests are in `import_spellings`. From two homes at once, both can still store a line. The validators see two different keys, and only an id made from the meaning could stop that, which earlier releases would not find. `imports_that_run_at_once_from_two_homes_store_each_line_once` is expected to fail.
+
+**A third fix.** A run of lines whose references have an unknown spelling needs `--lookalikes`, as in G13. Texts that differ in their zeros need `--leading-zeros` where the files seem unrelated, and get a note elsewhere. The test is `texts_that_differ_in_their_zeros_are_not_taken_for_one_in_unrelated_files`.

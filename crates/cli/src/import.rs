@@ -8,7 +8,9 @@ mod compare;
 mod gather;
 mod groups;
 mod history;
+mod keyless;
 mod ledger;
+mod lookalikes;
 mod migration;
 mod overlap;
 mod overtaken;
@@ -36,6 +38,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use history::History;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lookalikes::Lookalikes;
 use pairing::LeadingZeros;
 use progress::{BadLine, Progress};
 use recognise::Recognised;
@@ -95,6 +98,10 @@ pub struct Args {
     /// [default: refuse the file]
     #[arg(long, value_enum, value_name = "WHAT")]
     leading_zeros: Option<LeadingZeros>,
+    /// What the lines are that look like stored rows which the file lacks, or that equal stored rows and have an empty key
+    /// [default: refuse the file]
+    #[arg(long, value_enum, value_name = "WHAT")]
+    lookalikes: Option<Lookalikes>,
     #[command(flatten)]
     connect: connect::Args,
     #[command(flatten)]

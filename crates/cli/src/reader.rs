@@ -8,9 +8,12 @@ mod against_postgres;
 mod compact_times;
 mod counters;
 mod csv;
+mod currency_columns;
 mod doubts;
 mod field;
+mod filter;
 pub mod fuzzing;
+mod half_converted;
 mod header_signs;
 mod id_formula;
 mod ids;
@@ -19,6 +22,7 @@ mod layout;
 mod line_list;
 mod mapping;
 pub mod meaning;
+mod mojibake;
 mod number;
 mod options;
 mod record;
@@ -35,8 +39,10 @@ pub use ids::Origin;
 pub use mapping::Mapping;
 pub use options::Options;
 pub use spellings::Style;
+pub use time::local_seconds;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use currency_columns::CurrencyColumns;
 use field::Field;
 use ids::Ids;
 use input::Input;
@@ -67,6 +73,10 @@ pub struct Rows<'a> {
     flaw: Option<anyhow::Error>,
     tally: Tally<'a>,
     endings: Endings,
+    currency_columns: CurrencyColumns,
+    /// The file has the table's own columns, and its writer does not quote everything, so quotes around a blank are meant.
+    may_have_blank_rows: bool,
+    quoted_empty_lines: LineList,
     /// How many the mapping's filters have left out.
     lines_left_out: u64,
     lines_of_totals: LineList,
@@ -119,7 +129,7 @@ impl<'a> Rows<'a> {
     /// Reads up to the header. Scratch files are made in `dir`.
     pub fn open(bytes: impl Read + 'a, table: &'a Table, mapping: &'a Mapping, dir: &Path) -> Result<Self> {
         let options = &mapping.options;
-        let mut input = Input::open(bytes, &mapping.expected_names(table), options, dir)?;
+        let input = Input::open(bytes, &mapping.expected_names(table), options, dir)?;
         let in_header = || format!("line {}", input.header.line);
         let layout = Layout::bind(&input, table, mapping).with_context(in_header)?;
         let formula = IdFormula::new(&layout, table, mapping)?;
@@ -127,26 +137,29 @@ impl<'a> Rows<'a> {
         let mut read_places = Vec::from_iter(layout.fields.iter().map(|field| field.place));
         read_places.sort_unstable();
         let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
-        let mut next = Record::default();
-        let has_next = input.read(&mut next);
-        Ok(Self {
+        let mut rows = Self {
             identifying_texts: layout.identifying_texts(table, ids.is_some()),
             tally: Tally::new(table, &layout),
             endings: Endings::new(&layout.fields, input.width),
+            currency_columns: CurrencyColumns::new(&input.header),
+            may_have_blank_rows: mapping.columns.is_empty() && !input.header.has_quotes,
+            quoted_empty_lines: LineList::default(),
             input,
             layout,
             ids,
             table,
             options,
             record: Record::default(),
-            next: (next, has_next),
+            next: (Record::default(), Ok(false)),
             row,
             read_places,
             flaw: None,
             lines_left_out: 0,
             lines_of_totals: LineList::default(),
             repeated_lines: LineList::default(),
-        })
+        };
+        rows.read_ahead();
+        Ok(rows)
     }
 
     /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
@@ -225,6 +238,10 @@ impl<'a> Rows<'a> {
             field.check_column(self.input.is_comma_separated()).with_context(|| format!("column {}", field.column.name))
         };
         self.layout.fields.iter().try_for_each(check)?;
+        if !self.options.verbatim {
+            self.input.check_encoding()?;
+            self.currency_columns.check(&self.input.header, &self.layout, self.table, self.options)?;
+        }
         if self.totals_action() == Some(Action::Keep) { Ok(()) } else { self.tally.check_ends() }
     }
 
@@ -241,6 +258,7 @@ impl<'a> Rows<'a> {
             let lines = crate::show::count(self.lines_left_out, "line");
             notes.push(format!("Left out by the mapping: {lines}."));
         }
+        notes.extend(self.quoted_empty_lines.note("Left out as empty rows, which --verbatim would store"));
         notes.extend(self.lines_of_totals.note("Left out as totals"));
         notes.extend(self.repeated_lines.note("Left out, since an earlier line has the same reference and values"));
         notes
@@ -253,9 +271,20 @@ impl<'a> Rows<'a> {
         }
         if matches!(has_next, Ok(true)) {
             self.next.0.line = self.record.line;
-            self.next.1 = self.input.read(&mut self.next.0);
+            self.read_ahead();
         }
         has_next
+    }
+
+    fn read_ahead(&mut self) {
+        let width = self.input.width;
+        self.next.1 = self.input.read(&mut self.next.0, |blank| {
+            let fits = blank.len() == width && self.layout.fits_blank(blank);
+            if fits && !self.may_have_blank_rows {
+                self.quoted_empty_lines.push(blank.line);
+            }
+            fits && self.may_have_blank_rows
+        });
     }
 
     /// Returns false if the record is left out.
@@ -278,6 +307,7 @@ impl<'a> Rows<'a> {
             return Ok(false);
         }
         read?;
+        self.layout.check_merged(&self.record, self.table)?;
         if !self.options.verbatim {
             self.endings.check(&self.layout.fields, &self.record)?;
             self.identifying_texts.iter().try_for_each(|&source| number::check_unrounded(self.record.bytes(source)))?;
@@ -326,6 +356,7 @@ impl<'a> Rows<'a> {
         self.layout.fields.iter_mut().for_each(|field| field.accept(&self.record, &self.row[field.place]));
         self.tally.add(&self.layout.fields, &self.record);
         self.endings.see(&self.layout.fields, &self.record);
+        self.currency_columns.see(&self.record);
         self.flaw = None;
         Ok(())
     }

@@ -1,32 +1,54 @@
 //! Gives each line that the table holds the key that it has there, and each other line a key that is free.
 
 use super::{
+    lookalikes::{Copies, Leftovers, Lookalikes, QUESTION},
     overlap::Overlap,
     pairing::{Identity, LeadingZeros, Matcher, Pairing},
+    repeats,
     scratch::{Run, Sorter, Spool},
+    snapshot::values_in,
     source::Line,
 };
 use crate::{
-    reader::meaning::{Fingerprint, Likeness, fingerprint},
+    reader::{
+        self,
+        meaning::{Likeness, fingerprint},
+    },
     show,
 };
 use anyhow::{Result, bail};
+use itertools::Itertools;
 use std::{
     collections::{HashMap, HashSet},
     io,
     path::Path,
 };
+use troth_model::{Datum, Value};
 
 /// So many spellings are tried, over all the new lines, for references that the table holds with other values.
 const GUESSES_MAX: usize = 1 << 17;
+/// A refusal shows so many of the lines that look like stored rows.
+const EXAMPLES_MAX: usize = 10;
+/// So many lines do not by chance equal stored rows but for their zeros.
+const TELLING_TWINS: u64 = 3;
 
 #[derive(Default)]
 pub struct Findings {
     /// The lines that were paired although their reference or key is spelt differently.
     respelt: Lines,
     with_other_zeros: Lines,
+    /// If ids are made from values, the lines whose texts write a number otherwise than their rows do.
+    with_other_numerals: Lines,
+    /// One of those differs in its decimals, as the items 1.1 and 1.10 do.
+    has_other_decimals: bool,
+    has_exact_twins: bool,
+    has_spare_rows: bool,
     /// The new lines that equal rows whose ids were not made from them.
-    lookalikes: Lines,
+    under_other_ids: Lines,
+    /// The lines that the user has said are the stored rows that they look like.
+    changed: Lines,
+    /// Names the lines that look like stored rows, if the user has not said what they are.
+    doubt: Option<String>,
 }
 
 /// How many there are, and the first.
@@ -37,7 +59,8 @@ struct Lines(Option<(u64, u64)>);
 pub fn adopt(
     overlap: &Overlap,
     matcher: &mut Matcher,
-    revise: impl Fn(Fingerprint, &mut Pairing),
+    revise: impl Fn(&mut Pairing),
+    lookalikes: Option<Lookalikes>,
     dir: &Path,
 ) -> io::Result<(Run<Line>, Findings)> {
     let (source, mut sorter, mut findings) = (matcher.source, Sorter::new(dir)?, Findings::default());
@@ -49,21 +72,27 @@ pub fn adopt(
     // A refund that stands above its gift and bears its reference would get the gift's id. It takes the id that the
     // gift's line has given up.
     let mut vacated = HashMap::new();
-    let (mut all_strangers, mut new_lines) = (HashSet::new(), 0);
-    overlap.for_each(|meaning, equals| {
-        if equals.lines.is_empty() && by_reference.is_none() {
+    let (mut all_strangers, mut new_lines, mut copies) = (HashSet::new(), 0, Copies::default());
+    let mut leftovers = Leftovers::new(matcher.table, source, dir)?.filter(|_| lookalikes != Some(Lookalikes::New));
+    overlap.for_each(|_, equals| {
+        if equals.lines.is_empty() && formula.is_none() {
             return Ok(());
         }
         let mut pairing = matcher.pair(equals);
         let had_twins = Vec::from_iter(pairing.pairs.iter().map(|(_, twin)| twin.is_some()));
-        revise(meaning, &mut pairing);
-        let Pairing { pairs, mut strangers, ids, .. } = pairing;
+        leftovers.iter_mut().try_for_each(|leftovers| leftovers.add(&pairing))?;
+        revise(&mut pairing);
+        let Pairing { pairs, spare_rows, mut strangers, ids } = pairing;
+        findings.has_spare_rows |= !spare_rows.is_empty();
         all_strangers.extend(strangers.iter().filter(|_| by_reference.is_some()).map(fingerprint));
         let mut free_occurrences = 0..;
         for ((mut line, twin), had_twin) in pairs.into_iter().zip(had_twins) {
             let row = line.row.as_mut().ok().expect("only sound lines are paired");
             if let Some(twin) = twin {
                 twin.likeness.inspect(|&likeness| findings.add_respelt(line.number, likeness));
+                if formula.is_some() && by_reference.is_none() {
+                    findings.add_twin_by_values(matcher, line.number, row, &twin.row);
+                }
                 if let Some((origin, formula)) = line.origin.take().zip(by_reference)
                     && twin.occurrence != origin.occurrence
                 {
@@ -76,15 +105,41 @@ pub fn adopt(
                     free.find(|(_, id)| !ids.contains(id)).expect("the ids do not end");
             } else {
                 new_lines += 1;
-                strangers.pop().inspect(|_| findings.lookalikes.add(line.number));
+                strangers.pop().into_iter().for_each(|id| copies.add(matcher, line.number, row, id));
             }
             sorter.push(line)?;
         }
         Ok(())
     })?;
 
+    let mut matches = leftovers.map(Leftovers::matches).transpose()?.unwrap_or_default();
+    if lookalikes.is_none() && !matches.is_empty() {
+        let examples = matches.iter().take(EXAMPLES_MAX);
+        let mut examples = examples.map(|(line, row)| format!("line {line} looks like ({})", describe(matcher, row)));
+        let count = show::count(matches.len() as u64, "stored row");
+        findings.doubt =
+            Some(format!("the file lacks {count} that it may have in another form: {}", examples.join(", ")));
+    }
+    if let (true, None, Some(line)) = (copies.are_an_export(), lookalikes, copies.ids.keys().next()) {
+        findings.doubt = Some(format!(
+            "{}, starting with line {line}, equal rows that were stored under another label, mapping or reference",
+            show::count(copies.ids.len() as u64, "line")
+        ));
+    }
+    if !copies.are_an_export() || lookalikes != Some(Lookalikes::Same) {
+        std::mem::take(&mut copies.ids).into_keys().for_each(|line| findings.under_other_ids.add(line));
+    }
+    let key = repeats::lookup_key(matcher.table, &source.filled_places).filter(|_| !overlap.moves.is_empty());
     let (mut sorted, mut spool) = (sorter.finish()?, Spool::new(dir)?);
     while let Some(mut line) = sorted.read()? {
+        if let (Some(stored), Ok(row)) = (matches.remove(&line.number), &mut line.row) {
+            source.filled_places.iter().for_each(|&place| row[place] = stored[place].clone());
+            line.origin = None;
+            findings.changed.add(line.number);
+        } else if let (Some((id, formula)), Ok(row)) = (copies.ids.remove(&line.number).zip(formula), &mut line.row) {
+            (row[formula.place], line.origin) = (id, None);
+            findings.changed.add(line.number);
+        }
         if let Some(formula) = by_reference.filter(|_| line.origin.is_some()) {
             let is_taken = |id: &_| all_strangers.contains(&fingerprint(id));
             let search = || matcher.taken_id(formula, &line, GUESSES_MAX / new_lines, is_taken);
@@ -96,19 +151,36 @@ pub fn adopt(
             // The servers reject it, as they would if it were spelt as before.
             taken.inspect(|taken| id.clone_from(taken));
         }
+        if let (Some(key), Ok(row)) = (key, &mut line.row)
+            && let Some(present) = overlap.moves.get(&values_in(key, row))
+        {
+            key.iter().zip(present).for_each(|(&column, value)| row[reader::place(column)] = value.clone());
+        }
         spool.push(&line)?;
     }
     Ok((spool.end_run()?, findings))
 }
 
+fn describe(Matcher { table, source, .. }: &Matcher, row: &[Value]) -> String {
+    let places = source.compared_places.iter().filter(|place| !source.constant_places.contains(place));
+    let values = places.map(|&place| Datum::new(&table.declared()[place].kind, row[place].cell()).to_string());
+    values.map(|value| value.escape_debug().to_string()).join(", ")
+}
+
 impl Findings {
     /// Fails if a line may as well be a new row, and the user has not said which it is.
     pub fn check(&self, zeros: Option<LeadingZeros>) -> Result<()> {
-        let (Some((_, line)), None) = (self.with_other_zeros.0, zeros) else { return Ok(()) };
+        if let Some(doubt) = &self.doubt {
+            bail!("{doubt}; {QUESTION}");
+        }
+        // Other lines in common show that the file is another export of the stored rows.
+        let is_doubtful = !self.has_exact_twins && (self.has_spare_rows || self.has_other_decimals);
+        let numerals = self.with_other_numerals.0.filter(|&(count, _)| is_doubtful && count < TELLING_TWINS);
+        let (Some((_, line)), None) = (self.with_other_zeros.0.or(numerals), zeros) else { return Ok(()) };
         bail!(
-            "line {line} equals a row that the table holds, except that their keys or references write one number in \
+            "line {line} equals a row that the table holds, except that their keys or texts write one number in \
              two ways, as 007 and 7 do; give --leading-zeros same if a spreadsheet has changed it, or --leading-zeros \
-             new if these are different keys"
+             new if they are different"
         )
     }
 
@@ -118,11 +190,25 @@ impl Findings {
                 self.respelt,
                 "Taken for stored rows whose references differ in spaces, accents, formats or leading zeros",
             ),
-            (self.lookalikes, "Taken for new, although the table has equal rows under other references or labels"),
+            (self.with_other_numerals, "Taken for stored rows whose texts write a number in another way"),
+            (self.changed, "Taken for the stored rows that they look like"),
+            (self.under_other_ids, "Taken for new, although the table has equal rows under other references or labels"),
         ];
         all.into_iter().filter_map(|(Lines(lines), what)| {
             lines.map(|(count, first)| format!("{what}: {}, starting with line {first}.", show::count(count, "line")))
         })
+    }
+
+    fn add_twin_by_values(&mut self, Matcher { source, .. }: &Matcher, line: u64, row: &[Value], twin: &[Value]) {
+        let pairs = source.compared_places.iter().map(|&place| (&row[place], &twin[place]));
+        let unlike = Vec::from_iter(pairs.filter(|&pair| Likeness::of_values([pair].into_iter()) != Likeness::Same));
+        let has_point = |value: &Value| matches!(value, Value::Bytes(text) if text.contains(&b'.'));
+        self.has_other_decimals |= unlike.iter().any(|(own, stored)| has_point(own) && has_point(stored));
+        if unlike.is_empty() {
+            self.has_exact_twins = true;
+        } else {
+            self.with_other_numerals.add(line);
+        }
     }
 
     pub fn add_respelt(&mut self, line: u64, likeness: Likeness) {

@@ -3,6 +3,8 @@
 use super::{
     Import,
     adoption::adopt,
+    keyless,
+    lookalikes::Lookalikes,
     overlap::{Overlap, Search},
     pairing::{LeadingZeros, Matcher},
     plan::Plan,
@@ -16,6 +18,13 @@ use super::{
 use crate::show;
 use anyhow::{Context, Result};
 
+/// What is known about the lines that may or may not be stored rows.
+struct Answers {
+    split_day: Option<SplitDay>,
+    zeros: Option<LeadingZeros>,
+    lookalikes: Option<Lookalikes>,
+}
+
 impl Import<'_> {
     /// If the import has ended, returns the first line whose row is not in the table.
     pub async fn first_missing_line(&self, source: &Source, progress: &Progress) -> Result<Option<u64>> {
@@ -25,12 +34,14 @@ impl Import<'_> {
         let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
             let zeros = self.args.leading_zeros.or(Some(LeadingZeros::Same));
-            let lines = self.as_stored(source, snapshot, &Cells::new(), Some(SplitDay::Same), zeros).await?;
+            let lookalikes = self.args.lookalikes.or(Some(Lookalikes::New));
+            let answers = Answers { split_day: Some(SplitDay::Same), zeros, lookalikes };
+            let lines = self.as_stored(source, snapshot, &Cells::new(), answers).await?;
             return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
         }
         let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
         let places = &source.compared_places;
-        let search = Search { meaningful: places.clone(), bounded: places.clone(), after, key: None };
+        let search = Search::new(places.clone(), places.clone(), after);
         let overlap = Overlap::find(snapshot, &source.lines, search, self.home).await?;
         Ok(overlap.first_missing_line()?.filter(|&line| line <= last_line))
     }
@@ -49,8 +60,13 @@ impl Import<'_> {
         let snapshot = self.snapshot_of(progress);
         let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
         let split_day = self.args.split_day.or(progress.has_begun().then_some(SplitDay::Same));
-        let lines =
-            self.as_stored(source, snapshot, remembered, split_day, self.args.leading_zeros).await.context(refusal)?;
+        let (zeros, lookalikes) = (self.args.leading_zeros, self.args.lookalikes);
+        let answers = Answers { split_day, zeros, lookalikes };
+        let mut lines = self.as_stored(source, snapshot, remembered, answers).await.context(refusal)?;
+        // The rows that version 1 stored from this very file may equal its other lines.
+        if progress.settled_by_v1.up_to == 0 {
+            lines = self.without_stored_keyless(source, snapshot, lines).await.context(refusal)?;
+        }
         // Without a mapping, stored lines are passed over only by a plan that tries rejected ones again.
         let is_retry = !is_resumed && progress.imported > 0 && progress.settled_by_v1.up_to == 0;
         let mut plan = self.plan_of(source, lines.clone(), snapshot, is_retry).await.context(refusal)?;
@@ -84,14 +100,27 @@ impl Import<'_> {
         Snapshot { light_client: self.light_client, table: self.table, height: progress.planned_at }
     }
 
+    async fn without_stored_keyless(
+        &self,
+        source: &Source,
+        snapshot: Snapshot<'_>,
+        lines: Run<Line>,
+    ) -> Result<Run<Line>> {
+        let (lines, stored) = keyless::without_stored(snapshot, source, lines, self.args.lookalikes, self.home).await?;
+        if let Some(first) = stored.first() {
+            let count = show::count(stored.len() as u64, "line");
+            self.note(&format!("Taken for equal stored rows, for lack of a key: {count}, starting with line {first}."));
+        }
+        Ok(lines)
+    }
+
     /// The lines. With a mapping, those that the table holds get the keys that they have there.
     async fn as_stored(
         &self,
         source: &Source,
         snapshot: Snapshot<'_>,
         remembered: &Cells,
-        split_day: Option<SplitDay>,
-        zeros: Option<LeadingZeros>,
+        Answers { split_day, zeros, lookalikes }: Answers,
     ) -> Result<Run<Line>> {
         let mut matcher = match self.matcher(source, zeros) {
             Some(matcher) if !snapshot.is_empty().await? => matcher,
@@ -99,12 +128,12 @@ impl Import<'_> {
         };
         let overlap = Overlap::find(snapshot, &source.lines, matcher.search(None), self.home).await?;
         let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same)) {
-            None => adopt(&overlap, &mut matcher, |_, _| {}, self.home)?,
+            None => adopt(&overlap, &mut matcher, |_| {}, lookalikes, self.home)?,
             Some(edges) => {
                 let ruling = edges.rule(&overlap, &mut matcher, remembered, split_day)?;
                 ruling.notes.iter().for_each(|note| self.note(note));
-                let revise = |meaning, pairing: &mut _| edges.revise(&ruling, remembered, meaning, pairing);
-                adopt(&overlap, &mut matcher, revise, self.home)?
+                let revise = |pairing: &mut _| edges.revise(&ruling, remembered, pairing);
+                adopt(&overlap, &mut matcher, revise, lookalikes, self.home)?
             }
         };
         findings.check(zeros)?;

@@ -7,7 +7,7 @@
 use super::{
     repeats,
     scratch::{Run, Sorter, Spool},
-    snapshot::{Snapshot, written_after},
+    snapshot::{Snapshot, holding_any, keys_per_query, values_in, written_after},
     source::{Line, Source},
 };
 use crate::reader::{
@@ -16,11 +16,19 @@ use crate::reader::{
 };
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{collections::BTreeMap, io, path::Path};
-use troth_model::{ColumnId, Comparison, Condition, Height, Table, Value};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    path::Path,
+};
+use troth_model::{ColumnId, Comparison, Condition, Height, Table, Type, Value, time::DAY};
 
 /// The file's sound lines and the stored rows that may be theirs, in the order of their meanings.
-pub struct Overlap(Run<(Fingerprint, Entry)>);
+pub struct Overlap {
+    entries: Run<(Fingerprint, Entry)>,
+    /// The present keys of the rows that have kept their made ids under other keys, by their former keys.
+    pub moves: HashMap<Vec<Value>, Vec<Value>>,
+}
 
 #[derive(BorshSerialize, BorshDeserialize, PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
@@ -39,6 +47,15 @@ pub struct Search<'a> {
     pub after: Option<Height>,
     /// If rows have a key, those that have been updated are also found by what they once were.
     pub key: Option<&'a [ColumnId]>,
+    /// If this is only a part of the key, or none of it, a row is followed when its key changes.
+    pub made_id: Option<ColumnId>,
+}
+
+impl Search<'_> {
+    /// It finds only the present versions of rows.
+    pub fn new(meaningful: Vec<usize>, bounded: Vec<usize>, after: Option<Height>) -> Self {
+        Self { meaningful, bounded, after, key: None, made_id: None }
+    }
 }
 
 /// Rows and lines with one meaning.
@@ -79,20 +96,49 @@ impl Overlap {
             });
             sorter.push((meaning(row), Entry::Line(line)))?;
         }
-        let bounds = ranges.into_iter().flat_map(|(place, range)| within(reader::column_at(place), range));
+        let bounds = ranges.into_iter().flat_map(|(place, (least, greatest))| {
+            // Another export may have had a line's time with more or less precision.
+            let kind = &snapshot.table.declared()[place].kind;
+            let has_margin = search.made_id.is_some() && kind.is_time() && *kind != Type::Date && least <= greatest;
+            let margin = has_margin.then(|| kind.fit(i128::from(DAY - 1).into())?.cell().int()).flatten().unwrap_or(0);
+            within(reader::column_at(place), (least.saturating_sub(margin), greatest.saturating_add(margin)))
+        });
         let condition = Condition::And(bounds.chain(search.after.map(written_after)).collect());
         snapshot.for_each_row(condition.clone(), |row| sorter.push((meaning(&row), Entry::Stored(row)))).await?;
+        let mut moves = HashMap::new();
         if let Some(key) = search.key {
             let mut ended = Spool::new(dir)?;
             snapshot.for_each_ended_row(condition, |row| ended.push(&row)).await?;
-            let push = |row: Vec<Value>| sorter.push((meaning(&row), Entry::Former(row)));
-            repeats::for_each_with_stored_key(snapshot, key, ended.end_run()?.items(), push).await?;
+            let mut push = |row: Vec<Value>| sorter.push((meaning(&row), Entry::Former(row)));
+            let id = search.made_id.map(|id| [id]).filter(|id| id != key);
+            let mut gone = HashMap::<_, Vec<_>>::new();
+            let sort = |row: Vec<Value>, is_held| match id {
+                _ if is_held => push(row),
+                Some(id) => {
+                    gone.entry(values_in(&id, &row)).or_default().push(row);
+                    Ok(())
+                }
+                None => Ok(()),
+            };
+            repeats::look_up_keys(snapshot, key, ended.end_run()?.items(), sort).await?;
+            if let Some(id) = id.filter(|_| !gone.is_empty()) {
+                // The id may have no index of its own, so the table is read only once.
+                let are_few = gone.len() <= keys_per_query(&id);
+                let sought = if are_few { holding_any(&id, gone.keys().cloned()) } else { Condition::TRUE };
+                let follow = |present: Vec<Value>| {
+                    gone.remove(&values_in(&id, &present)).into_iter().flatten().try_for_each(|former| {
+                        moves.insert(values_in(key, &former), values_in(key, &present));
+                        push(former)
+                    })
+                };
+                snapshot.for_each_row(sought, follow).await?;
+            }
         }
-        Ok(Self(sorter.into_run(dir)?))
+        Ok(Self { entries: sorter.into_run(dir)?, moves })
     }
 
     pub fn for_each(&self, mut visit: impl FnMut(Fingerprint, Equals) -> io::Result<()>) -> io::Result<()> {
-        let mut entries = self.0.items();
+        let mut entries = self.entries.items();
         let mut next = entries.read()?;
         while let Some(&(meaning, _)) = next.as_ref() {
             let mut equals = Equals::default();

@@ -54,9 +54,9 @@ pub struct Matcher<'a> {
 /// Lines with one meaning, each with a stored row if one is left for it.
 pub struct Pairing {
     pub pairs: Vec<(Line, Option<Twin>)>,
-    /// Whether rows are left over whose ids were made from their values under the label.
-    pub has_spare_rows: bool,
-    /// The made ids of the other rows that are left over.
+    /// The rows that are left over and may have been stored under the label. With a reference, any may have been.
+    pub spare_rows: Vec<Vec<Value>>,
+    /// The made ids of the rows that are left over and are not known to be of the label.
     pub strangers: Vec<Value>,
     /// The made ids of all the stored rows and all the lines.
     pub ids: HashSet<Value>,
@@ -88,7 +88,8 @@ impl<'a> Matcher<'a> {
             Identity::TextKey(key) => key.iter().map(|&column| reader::place(column)).sorted().collect(),
         };
         let key = repeats::lookup_key(table, &source.filled_places);
-        Search { meaningful, bounded: overlap::period_places(table, source), after, key }
+        let made_id = source.formula.as_ref().map(|formula| reader::column_at(formula.place));
+        Search { key, made_id, ..Search::new(meaningful, overlap::period_places(table, source), after) }
     }
 
     pub fn pair(&mut self, equals: Equals) -> Pairing {
@@ -109,7 +110,7 @@ impl<'a> Matcher<'a> {
             let twin = free.remove(&row[formula.place]).map(|row| Twin::new(row, occurrence));
             (line, twin)
         }));
-        let mut has_spare_rows = false;
+        let mut spare_rows = Vec::new();
         if formula.has_reference() {
             // Exports overlap at one of their ends.
             let middle = pairs.len() / 2;
@@ -117,11 +118,12 @@ impl<'a> Matcher<'a> {
             for (line, twin) in first.iter_mut().interleave(last.iter_mut().rev()).filter(|(_, twin)| twin.is_none()) {
                 *twin = self.take_by_reference(formula, line, &mut free);
             }
+            spare_rows.extend(free.values().cloned());
         } else if !free.is_empty() {
-            has_spare_rows = self.pair_by_values(formula, &versions, &mut pairs, &mut free);
+            spare_rows = self.pair_by_values(formula, &versions, &mut pairs, &mut free);
         }
         strangers.retain(|id| free.contains_key(id));
-        Pairing { pairs, has_spare_rows, strangers, ids }
+        Pairing { pairs, spare_rows, strangers, ids }
     }
 
     /// For a line that has no twin: the id under which the table has its reference with other values, if the line's own
@@ -200,14 +202,14 @@ impl<'a> Matcher<'a> {
         Some(twin)
     }
 
-    /// A row was made under the label if its id can be made again from its own spelling. Says whether any are left over.
+    /// A row was made under the label if its id can be made again from its own spelling. Returns those left over.
     fn pair_by_values(
         &self,
         formula: &IdFormula,
         versions: &[Vec<Value>],
         pairs: &mut [(Line, Option<Twin>)],
         free: &mut BTreeMap<Value, Vec<Value>>,
-    ) -> bool {
+    ) -> Vec<Vec<Value>> {
         let last_occurrence = pairs.iter().map(|(line, _)| line.made().1.occurrence).max().unwrap_or(0);
         let occurrences = versions.len() as u64 + last_occurrence + 1 + SPARE_OCCURRENCES;
         let rows = versions.iter().map(Vec::as_slice).chain(pairs.iter().map(|(line, _)| line.made().0));
@@ -218,11 +220,11 @@ impl<'a> Matcher<'a> {
         for (line, twin) in pairs.iter_mut().filter(|(_, twin)| twin.is_none()) {
             let is_alike = |twin: &Twin| {
                 let values = self.source.compared_places.iter().map(|&n| (&line.made().0[n], &twin.row[n]));
-                Likeness::of_values(values) != Likeness::Different
+                self.likenesses().contains(&Likeness::of_values(values))
             };
             *twin = twins.iter().position(is_alike).and_then(|place| twins.remove(place));
         }
-        !twins.is_empty()
+        twins.into_iter().map(|twin| twin.row).collect()
     }
 
     /// Here it is only the keys that mean the same.
@@ -250,7 +252,7 @@ impl<'a> Matcher<'a> {
                 *twin = Some(Twin { row, occurrence: 0, likeness: Some(likeness), is_equal });
             }
         }
-        Pairing { pairs, has_spare_rows: false, strangers: Vec::new(), ids: HashSet::new() }
+        Pairing { pairs, spare_rows: Vec::new(), strangers: Vec::new(), ids: HashSet::new() }
     }
 }
 

@@ -69,7 +69,7 @@ impl Import<'_> {
         let old_record =
             if same_file.is_none() { self.old_record(old_records, input, mapping, &source).await? } else { None };
         // Rows with a key are found in the table. Others are known only here, also in a file that was saved again.
-        let has_key = repeats::lookup_key(self.table, &source.filled_places).is_some();
+        let has_key = repeats::key_of_all(self.table, &source)?.is_some();
         let is_twin = |other: &Subject| !has_key && other.file != file && other.rows == rows;
         let twin = history.find(self.home, member, is_twin)?.filter(|_| same_file.is_none() && old_record.is_none());
         let name = match same_file.or(twin).map(|(name, _)| name.clone()).or(old_record) {

@@ -26,21 +26,27 @@ pub fn lookup_key<'a>(table: &'a Table, filled_places: &[usize]) -> Option<&'a [
 /// The key that tells of every sound line whether the table holds it, if there is one.
 pub fn key_of_all<'a>(table: &'a Table, source: &Source) -> io::Result<Option<&'a [ColumnId]>> {
     let Some(key) = lookup_key(table, &source.filled_places) else { return Ok(None) };
-    let has_key = |line: Line| line.row.is_err() || row_with_key(table, key, &line).is_some();
-    source.lines.items().process_results(|mut lines| lines.all(has_key).then_some(key))
+    Ok((!any_lacks_key(table, key, &source.lines)?).then_some(key))
 }
 
-/// Visits those of the `rows` whose keys the table holds.
-pub async fn for_each_with_stored_key(
+pub fn any_lacks_key(table: &Table, key: &[ColumnId], lines: &Run<Line>) -> io::Result<bool> {
+    let mut columns = key.iter().map(|column| &table.columns[column.index()]);
+    let lacks_key = |line: Line| line.row.is_ok() && row_with_key(table, key, &line).is_none();
+    Ok(columns.any(|column| column.nullable || column.has_generated_default())
+        && lines.items().process_results(|mut lines| lines.any(lacks_key))?)
+}
+
+/// Visits each of the `rows`, with whether the table holds its key.
+pub async fn look_up_keys(
     snapshot: Snapshot<'_>,
     key: &[ColumnId],
     rows: Items<Vec<Value>>,
-    mut visit: impl FnMut(Vec<Value>) -> io::Result<()>,
+    mut visit: impl FnMut(Vec<Value>, bool) -> io::Result<()>,
 ) -> Result<()> {
     let lines = rows.map_ok(|row| Line { group: 0, number: 0, stage: 0, row: Ok(row), origin: None });
     let mut looked_up = pin!(look_up(snapshot, key, lines));
     while let Some((line, held)) = looked_up.try_next().await? {
-        line.row.into_iter().filter(|_| held.is_some_and(|held| held != Held::Nothing)).try_for_each(&mut visit)?;
+        line.row.into_iter().try_for_each(|row| visit(row, held.is_some_and(|held| held != Held::Nothing)))?;
     }
     Ok(())
 }
@@ -158,7 +164,7 @@ fn look_up(
     lookups.buffered(QUERIES_AT_ONCE).try_flatten()
 }
 
-fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&'l [Value]> {
+pub fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&'l [Value]> {
     let row = line.row.as_deref().ok()?;
     let is_known = |&column: &ColumnId| {
         let value = &row[place(column)];

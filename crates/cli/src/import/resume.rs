@@ -111,7 +111,7 @@ impl Import<'_> {
         let snapshot = Snapshot::newest(self.light_client, self.table).await?;
         let (meaningful, bounded) =
             (source.compared_places.clone(), Vec::from_iter(reader::owners(self.table).map(reader::place)));
-        let search = Search { meaningful, bounded, after: Some(progress.planned_at), key: None };
+        let search = Search::new(meaningful, bounded, Some(progress.planned_at));
         let mut has_others = false;
         Overlap::find(snapshot, &source.lines, search, self.home).await?.for_each(|_, equals| {
             has_others |= equals.stored.len() as u64 > progress.imported.min(equals.lines.len() as u64);

@@ -167,8 +167,8 @@ impl Source {
             unreadable_lines += u64::from(row.is_err());
             let origin = rows.origin().cloned();
             if let Ok(row) = &row {
-                let reference = origin.iter().flat_map(|origin| &origin.reference).map(|text| meaning::of_text(text));
-                let line = (meaning::of_row(table, &rows.read_places, row), Vec::from_iter(reference));
+                let reference = origin.iter().flat_map(|origin| &origin.reference).map(|text| meaning::unpadded(text));
+                let line = (meaning::as_recorded(table, &rows.read_places, row), Vec::from_iter(reference));
                 sum = sum.wrapping_add(u128::from_le_bytes(fingerprint(&line)));
                 compared_places.retain(|&place| !table.declared()[place].is_placeholder(row[place].cell()));
                 let repeat = origin.iter().filter(|origin| origin.occurrence > 0 && !origin.reference.is_empty());

@@ -119,7 +119,7 @@ impl<'a> Edges<'a> {
         for line in self.source.lines.items() {
             let Line { row: Ok(row), origin: Some(origin), .. } = line? else { continue };
             if let Some(cells) = cells.get_mut(&self.day(&row)).filter(|cells| cells.len() < CELLS_MAX / 2) {
-                let meaning = meaning::of_row(self.table, &self.source.compared_places, &row);
+                let meaning = meaning::as_recorded(self.table, &self.source.compared_places, &row);
                 cells.extend(origin.figures.iter().map(|&(name, value)| (self.cell_key(meaning, name), value)));
             }
         }
@@ -173,9 +173,9 @@ impl<'a> Edges<'a> {
     }
 
     /// On a day that is ruled new, leaves twins only to the lines that this home has imported before.
-    pub fn revise(&self, ruling: &Ruling, remembered: &Cells, meaning: Fingerprint, pairing: &mut Pairing) {
-        if ruling.new_days.contains(&self.day(pairing.pairs[0].0.made().0)) {
-            let memories = pairing.pairs.iter().map(|(line, _)| self.recall(remembered, meaning, line));
+    pub fn revise(&self, ruling: &Ruling, remembered: &Cells, pairing: &mut Pairing) {
+        if pairing.pairs.first().is_some_and(|(line, _)| ruling.new_days.contains(&self.day(line.sound()))) {
+            let memories = pairing.pairs.iter().map(|(line, _)| self.recall(remembered, line));
             let known = memories.filter(|&memory| memory == Memory::Agrees).count();
             pairing.pairs.iter_mut().filter(|(_, twin)| twin.is_some()).skip(known).for_each(|(_, twin)| *twin = None);
         }
@@ -186,18 +186,18 @@ impl<'a> Edges<'a> {
         let mut tallies = BTreeMap::from_iter(days.map(|day| (day, Tally::default())));
         let is_text = |&place: &usize| self.table.declared()[place].kind.is_text();
         let text_places = Vec::from_iter(self.source.compared_places.iter().copied().filter(is_text));
-        overlap.for_each(|meaning, equals| {
+        overlap.for_each(|_, equals| {
             let Some(tally) = tallies.get_mut(&self.day(equals.row())) else { return Ok(()) };
             let texts = meaning::of_row(self.table, &text_places, equals.row());
-            let Pairing { pairs, has_spare_rows, .. } = matcher.pair(equals);
-            tally.has_spare_rows |= has_spare_rows;
+            let Pairing { pairs, spare_rows, .. } = matcher.pair(equals);
+            tally.has_spare_rows |= !spare_rows.is_empty();
             for (Line { number, .. }, twin) in &pairs {
                 let span = if twin.is_some() { &mut tally.held } else { &mut tally.new };
                 *span = Some(span.map_or((*number, *number), |(first, last)| (first.min(*number), last.max(*number))));
             }
             // The stored rows are taken to be those lines that are most likely to be them.
             let mut memories =
-                Vec::from_iter(pairs.iter().map(|(line, _)| (self.recall(remembered, meaning, line), line.number)));
+                Vec::from_iter(pairs.iter().map(|(line, _)| (self.recall(remembered, line), line.number)));
             memories.sort_unstable();
             for (memory, number) in memories.into_iter().take(pairs.iter().filter(|(_, twin)| twin.is_some()).count()) {
                 tally.texts.extend((tally.texts.len() < 2).then_some(texts));
@@ -213,7 +213,8 @@ impl<'a> Edges<'a> {
         Ok(tallies)
     }
 
-    fn recall(&self, remembered: &Cells, meaning: Fingerprint, line: &Line) -> Memory {
+    fn recall(&self, remembered: &Cells, line: &Line) -> Memory {
+        let meaning = meaning::as_recorded(self.table, &self.source.compared_places, line.sound());
         let mut memory = Memory::Silent;
         for &(name, value) in &line.made().1.figures {
             let key = self.cell_key(meaning, name);

@@ -19,6 +19,8 @@ const STRAY_QUOTE: &str =
     "a quote stands in a field that does not start with one; quote the field, and double the quote";
 const TEXT_AFTER_QUOTE: &str = "text follows a closing quote; is a quote left open, or not doubled?";
 const STRAY_RETURN: &str = "a carriage return stands within the line; quote its field, or remove it";
+const JOINED_LINES: &str = "two quotes make one field of what look like several rows; if they are ditto marks, write the \
+    values out, and if the field is meant, give --verbatim";
 const EMPTY_LINE: &str = "the line is empty; remove it, or write \"\" for empty text";
 
 pub struct Records<R> {
@@ -67,10 +69,32 @@ impl<R: Read> Records<R> {
                 }
                 record.flaw = Some(EMPTY_LINE);
             }
+            if !self.is_verbatim && record.last_line > record.line && self.joins_rows(record) {
+                record.flaw = Some(JOINED_LINES);
+            }
             self.layout.get_or_insert(Layout { has_one_column: record.len() == 1, has_bare_returns });
             return Ok(true);
         }
         Ok(false)
+    }
+
+    /// Whether the record's first and last lines would be whole rows, if the quotes of some field were plain characters.
+    fn joins_rows(&self, record: &Record) -> bool {
+        let is_figure = |text: &str| text.contains(char::is_numeric) && !text.contains(char::is_alphabetic);
+        (0..record.len()).any(|field| {
+            let text = String::from_utf8_lossy(record.bytes(field));
+            let ends = text.split_once(['\r', '\n']).zip(text.rsplit_once(['\r', '\n']));
+            let Some(((first, _), (_, last))) = ends.filter(|_| record.len() > 1) else { return false };
+            let [first, last] = [first, last].map(|line| Vec::from_iter(line.split(char::from(self.separator))));
+            if first.len() != record.len() - field || last.len() != field + 1 {
+                return false;
+            }
+            // An address may have just as many commas, but it has no bare figures where the row has them.
+            let others = last[..field].iter().chain(&first).enumerate().filter(|&(n, _)| n != field);
+            let figures = Vec::from_iter(others.map(|(n, text)| (is_figure(text), record.str(n).is_ok_and(is_figure))));
+            first[0].trim().is_empty() && last[field].trim().is_empty()
+                || figures.contains(&(true, true)) && figures.iter().all(|(inner, outer)| inner == outer)
+        })
     }
 
     /// Returns whether the record ended in a carriage return alone.
@@ -78,7 +102,7 @@ impl<R: Read> Records<R> {
         record.text.clear();
         record.fields.clear();
         (record.flaw, record.line, record.last_line) = (None, self.next_line, self.next_line);
-        record.is_unterminated = false;
+        (record.is_unterminated, record.has_quotes) = (false, false);
         self.next_line += 1;
         let has_bare_returns = self.layout.map(|layout| layout.has_bare_returns);
         let (mut start, mut place) = (0, Place::Start);
@@ -103,7 +127,7 @@ impl<R: Read> Records<R> {
                         Place::Closed => _ = record.flaw.get_or_insert(TEXT_AFTER_QUOTE),
                         _ => {}
                     }
-                    place = Place::InQuotes;
+                    (place, record.has_quotes) = (Place::InQuotes, true);
                 }
                 (_, Some(byte)) if byte == self.separator => {
                     self.end_field(record, start, place);

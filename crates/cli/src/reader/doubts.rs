@@ -3,6 +3,7 @@
 use super::{
     Options,
     number::{Amount, Point, Sign, code_of},
+    time::seconds_of,
 };
 use anyhow::{Result, bail};
 use std::fmt;
@@ -71,11 +72,7 @@ impl Doubts {
     pub fn see_time(&mut self, line: u64, text: &str, value: &Datum) {
         /// The mean length of a Gregorian year. The ranges below need not be exact to the day.
         const YEAR: i64 = 146_097 * time::DAY / 400;
-        let seconds = match *value {
-            Datum::Time(seconds) | Datum::Date(seconds) => seconds,
-            Datum::PreciseTime(microseconds) => microseconds / 1_000_000,
-            _ => return,
-        };
+        let Some(seconds) = seconds_of(value) else { return };
         let other = match 1970 + seconds.div_euclid(YEAR) {
             1300..1500 => "a date of the Hijri or the Persian calendar",
             2400..2700 => "a date of the Thai calendar",

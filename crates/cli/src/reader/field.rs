@@ -4,9 +4,10 @@ use super::{
     Options,
     compact_times::CompactTimes,
     doubts::Doubts,
+    half_converted::HalfConverted,
     mapping::{Rule, Text},
     number::{self, Amount, Numbers, Sign, absolute},
-    options::CreditSign,
+    options::{CreditSign, Dates},
     record::{Form, Record, find_name},
     time,
 };
@@ -22,6 +23,7 @@ pub struct Field<'a> {
     pub sources: Vec<usize>,
     compact_times: CompactTimes,
     doubts: Doubts,
+    half_converted: HalfConverted,
     rule: &'a Rule,
     options: &'a Options,
     numbers: Numbers,
@@ -52,6 +54,7 @@ impl<'a> Field<'a> {
             sources,
             compact_times: CompactTimes::default(),
             doubts: Doubts::default(),
+            half_converted: HalfConverted::default(),
             rule,
             options,
             numbers: Numbers::new(&column.kind, rule.multiply, options),
@@ -72,6 +75,11 @@ impl<'a> Field<'a> {
         self.positive.is_some()
             || self.negative.is_some()
             || self.column.kind.is_number() && self.translations.is_empty()
+    }
+
+    /// How it would read amounts under other options.
+    pub fn numbers_under(&self, options: &Options) -> Numbers {
+        Numbers::new(&self.column.kind, self.rule.multiply, options)
     }
 
     pub fn is_filled(&self, record: &Record) -> bool {
@@ -95,6 +103,7 @@ impl<'a> Field<'a> {
         let text = |source| record.str(source).unwrap_or_default().trim();
         for (&source, amount) in self.sources.iter().zip(&self.amounts) {
             self.doubts.see_amount(record.line, text(source), amount, self.rule.minus.is_none());
+            self.half_converted.see_amount(record.line, text(source), record.form(source), amount.number);
             if record.form(source) == Form::Number && amount.number.digits != 0 && !self.options.verbatim {
                 // Where each line names its currency, the formats only repeat that.
                 let is_currency = |n| record.str(n).is_ok_and(|text| number::currency_in(text) == Some(text));
@@ -104,6 +113,9 @@ impl<'a> Field<'a> {
         }
         if let Some(&source) = self.sources.first().filter(|_| self.column.kind.is_time() && self.is_filled(record)) {
             self.doubts.see_time(record.line, text(source), &Datum::new(&self.column.kind, value.cell()));
+            if let Some(seconds) = time::local_seconds(value, &self.column.kind, self.options) {
+                self.half_converted.see_time(record.line, text(source), record.form(source), seconds);
+            }
             if self.has_clock_without_zone(record) {
                 self.doubts.see_local_time(record.line, text(source), false);
             } else if self.sources.iter().any(|&source| time::is_away_from_utc(text(source))) {
@@ -115,6 +127,7 @@ impl<'a> Field<'a> {
     /// Call it after the last row. It fails for a doubt that only the whole column raises.
     pub fn check_column(&self, is_comma_separated: bool) -> Result<()> {
         self.compact_times.check()?;
+        self.half_converted.check()?;
         self.doubts.check(self.options, is_comma_separated)
     }
 
@@ -125,10 +138,7 @@ impl<'a> Field<'a> {
 
     /// The same for a record that is no row, and so must leave no trace. What cannot be read counts as 0.
     pub fn peek_sides(&self, record: &Record) -> [Decimal; 2] {
-        let read = |&source: &usize| match record.form(source) {
-            Form::Number => self.numbers.parse_cell(record.str(source)?),
-            _ => self.numbers.clone().parse(record.str(source)?.trim()),
-        };
+        let read = |&source: &usize| self.numbers.clone().read(record, source);
         self.sides_of(&Vec::from_iter(self.sources.iter().map(|n| read(n).unwrap_or_else(|_| Decimal::from(0).into()))))
     }
 
@@ -182,6 +192,11 @@ impl<'a> Field<'a> {
         } else {
             if kind.is_time() && !self.options.unix_seconds {
                 self.compact_times.see(text.trim());
+                ensure!(
+                    !(record.has_other_epoch && self.options.dates == Some(Dates::Serial) && time::is_serial(&text)),
+                    "the workbook does not count days from 1900, so {text:?} may be either of two dates; give the cell \
+                     the format of a date, and check what it shows"
+                );
             }
             parse(&text, kind, self.options)?
         };
@@ -212,11 +227,10 @@ impl<'a> Field<'a> {
         for &source in &self.sources {
             self.amounts.push(match record.str(source)?.trim() {
                 "" if self.rule.minus.is_some() => Decimal::from(0).into(),
-                text if record.form(source) == Form::Number => self.numbers.parse_cell(text)?,
                 text if self.options.verbatim && Decimal::parse(text).is_none() => {
                     bail!("{text:?} is not a number as SQL writes them, which --verbatim requires")
                 }
-                text => self.numbers.parse(text)?,
+                _ => self.numbers.read(record, source)?,
             });
         }
         match self.amounts.get(1).filter(|debit| debit.number.digits != 0) {

@@ -17,6 +17,20 @@ static SMALL_UNIT: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)pence|penn|cent|minor|micro|paise|¥|JPY|KRW").expect("the pattern is sound"));
 static UTC: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)^(etc/)?(utc|gmt|z)?[-+0:]*$").expect("the pattern is sound"));
+/// A zone other than UTC, by its abbreviation, its name or its offset.
+static ZONE: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x) (?: ^ | [\W_] ) (?:
+          (?: [PMCE]T | EST | WEST | [ECW]AT | IST | [AHN][SD]T | ICT | PHT | WIB )
+        | (?i: [PMC][SD]T | EDT | AK[SD]T | BST | [CE]ES?T | MES?Z | MSK | SAST | [JK]ST | SGT | HKT | PKT | BRT
+            | A[ECW][SD]T | NZ[SD]T | (?: pacific | mountain | central | eastern ) (?: \ \w+ )? (?: \ time | \) )
+            | (?: africa | america | asia | atlantic | australia | europe | indian | pacific | us ) / \w+
+            | (?: utc | gmt ) \ ? [-+−] \ ? [0:]* [1-9] [0-9]* )
+        | [-+] (?: 0[1-9] | 1[0-4] ) :? [0-9]{2}
+        ) (?: $ | [\W_] )";
+    Regex::new(pattern).expect("the pattern is sound")
+});
+static WORD_FOR_ZONE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)zon|tz|fuseau|fuso|strefa|offset").expect("the pattern is sound"));
 
 pub fn check(names: &[String], first_rows: &[Record], layout: &Layout, table: &Table, mapping: &Mapping) -> Result<()> {
     if mapping.options.verbatim {
@@ -37,12 +51,19 @@ pub fn check(names: &[String], first_rows: &[Record], layout: &Layout, table: &T
     }
     let is_skipped = |name: &str| mapping.options.skip_column.iter().any(|skipped| is_alike(skipped, name));
     let has_clock = |field: &Field| first_rows.iter().any(|row| field.has_clock_without_zone(row));
+    let clocks = layout.fields.iter().filter(|field| has_clock(field)).flat_map(|field| &field.sources);
+    let headings = Vec::from_iter(clocks.map(|&source| &names[source]));
+    if let Some(name) = headings.iter().find(|name| ZONE.is_match(name)) {
+        bail!("times with no offset are read as UTC, but {name:?} names a zone; give --time-zone, even if it is UTC");
+    }
+    let are_called_utc = headings.iter().all(|name| name.to_uppercase().contains("UTC"));
     for (source, name) in names.iter().enumerate().filter(|(_, name)| !is_skipped(name)) {
         let mut zones = first_rows.iter().filter_map(|row| row.str(source).ok()).filter(|zone| !UTC.is_match(zone));
-        if ["time zone", "timezone", "tz"].iter().any(|usual| is_alike(usual, name))
+        let is_usual = ["time zone", "timezone", "tz"].iter().any(|usual| is_alike(usual, name));
+        if (is_usual || WORD_FOR_ZONE.is_match(name) && !are_called_utc)
             && !layout.stores(source)
-            && layout.fields.iter().any(has_clock)
-            && let Some(zone) = zones.next()
+            && !headings.is_empty()
+            && let Some(zone) = zones.find(|zone| is_usual || ZONE.is_match(zone))
         {
             bail!(
                 "times with no offset are read as UTC, but {name:?} says {zone}; give --time-zone, even if it is UTC"

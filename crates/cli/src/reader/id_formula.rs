@@ -15,6 +15,8 @@ pub struct IdFormula {
     pub place: usize,
     pub label: String,
     pub speller: Speller,
+    /// Whether an id is made from the stored values, or from a reference with a stored time or amount.
+    pub depends_on_values: bool,
     kind: Type,
     /// The place of the column that the table is `OWNED BY`.
     owner: Option<usize>,
@@ -58,8 +60,9 @@ impl IdFormula {
             fields
                 .any(|field| field.column.kind.is_time() || field.reads_amounts() && !is_identifier(table, field.place))
         };
-        let are_typed = layout.id_sources.iter().map(is_typed).collect();
+        let are_typed = Vec::from_iter(layout.id_sources.iter().map(is_typed));
         Ok(Some(Self {
+            depends_on_values: are_typed.is_empty() || are_typed.contains(&true),
             speller: Speller { options: mapping.options.clone(), are_typed },
             place: place(id),
             label: label.clone(),

@@ -4,6 +4,7 @@
 
 use super::{
     Options, csv,
+    mojibake::Mojibake,
     record::{Form, Record, is_alike},
     workbook::{self, Sheet},
 };
@@ -38,7 +39,11 @@ pub struct Input<'a> {
 }
 
 enum Source<'a> {
-    Csv { records: csv::Records<Box<dyn Read + 'a>>, is_transcoded: bool },
+    /// It has `mojibake` unless it is read as UTF-8.
+    Csv {
+        records: csv::Records<Box<dyn Read + 'a>>,
+        mojibake: Option<Mojibake>,
+    },
     Sheet(Sheet),
 }
 
@@ -90,9 +95,16 @@ impl<'a> Input<'a> {
     }
 
     /// Reads the next record, and says whether there was one. After an error, nothing more can be read.
-    pub fn read(&mut self, record: &mut Record) -> Result<bool> {
+    ///
+    /// A record of blanks is passed over, unless it has quotes and `is_row` accepts it.
+    pub fn read(&mut self, record: &mut Record, mut is_row: impl FnMut(&Record) -> bool) -> Result<bool> {
         while self.read_any(record)? {
-            if self.is_verbatim || !(record.is_blank() || self.repeats_header(record)) {
+            let is_empty = !self.is_verbatim && record.is_blank() && !(record.has_quotes && is_row(record));
+            if self.is_verbatim || !(is_empty || self.repeats_header(record)) {
+                ensure!(
+                    self.is_verbatim || !self.reorders_header(record),
+                    "this is a header with its columns in other places; import the lines below it from a file of their own"
+                );
                 record.part = self.part;
                 return Ok(true);
             }
@@ -109,11 +121,22 @@ impl<'a> Input<'a> {
         matches!(&self.source, Source::Csv { records, .. } if records.separator == b',')
     }
 
+    /// Whether a number such as 1.250 is taken to have a decimal point, in a column with room for its places.
+    pub fn has_decimal_points(&self) -> bool {
+        self.is_comma_separated() || matches!(self.source, Source::Sheet(_))
+    }
+
+    /// Call it after the last record.
+    pub fn check_encoding(&self) -> Result<()> {
+        if let Source::Csv { mojibake: Some(mojibake), .. } = &self.source { mojibake.check() } else { Ok(()) }
+    }
+
     fn read_any(&mut self, record: &mut Record) -> Result<bool> {
         match &mut self.source {
-            Source::Csv { records, is_transcoded } => {
+            Source::Csv { records, mojibake } => {
                 let has_more = records.read(record)?;
-                if *is_transcoded && String::from_utf8_lossy(&record.text).contains(char::REPLACEMENT_CHARACTER) {
+                mojibake.iter_mut().filter(|_| has_more).for_each(|mojibake| mojibake.see(record));
+                if mojibake.is_some() && String::from_utf8_lossy(&record.text).contains(char::REPLACEMENT_CHARACTER) {
                     record.flaw = Some("some bytes mean nothing in the file's encoding; is --encoding right?");
                 }
                 Ok(has_more)
@@ -121,6 +144,9 @@ impl<'a> Input<'a> {
             Source::Sheet(sheet) => {
                 let has_more = self.ahead.pop_front().map(|next| *record = next).is_some() || sheet.read(record)?;
                 workbook::pad(record, self.width);
+                if !record.is_blank() {
+                    record.fill_merged(self.header.line);
+                }
                 Ok(has_more)
             }
         }
@@ -129,7 +155,7 @@ impl<'a> Input<'a> {
     fn read_header(&mut self, line: u64) -> Result<()> {
         let mut record = Record::default();
         loop {
-            if !self.read(&mut record).with_context(|| format!("line {}", record.line))? {
+            if !self.read(&mut record, |_| false).with_context(|| format!("line {}", record.line))? {
                 ensure!(self.titles.is_empty(), "the file ends before line {line}, where its header should be");
                 bail!("line 1: the file is empty; it needs a line that names the columns");
             }
@@ -166,6 +192,17 @@ impl<'a> Input<'a> {
         }
     }
 
+    /// Whether the record has no figure and most of the header's names, with some in other places.
+    fn reorders_header(&self, record: &Record) -> bool {
+        if record.filled_fields().any(|n| record.is_figure(n) && !self.header.is_figure(n)) {
+            return false;
+        }
+        let is_at = |name, n| self.header.bytes(name).trim_ascii().eq_ignore_ascii_case(record.bytes(n).trim_ascii());
+        let names =
+            Vec::from_iter(self.header.filled_fields().filter(|&name| (0..record.len()).any(|n| is_at(name, n))));
+        names.len() > 1.max(self.header.filled_fields().count() / 2) && names.iter().any(|&name| !is_at(name, name))
+    }
+
     /// As it does where exports were joined, or at the top of each page of a report.
     fn repeats_header(&self, record: &Record) -> bool {
         let count = self.header.filled_len();
@@ -199,7 +236,7 @@ fn open_csv<'a>(
     let best = samples.min_by_key(|(_, sample)| Reverse(best_header(sample, names).map(|(score, _)| score)));
     let (separator, sample) = best.expect("there is a separator");
     let records = csv::Records::new(Box::new(text) as Box<dyn Read>, separator, options.verbatim);
-    Ok((Source::Csv { records, is_transcoded: encoding.is_some() }, sample))
+    Ok((Source::Csv { records, mojibake: encoding.map(Mojibake::new) }, sample))
 }
 
 /// Returns up to `count` bytes from the start, and the whole input.

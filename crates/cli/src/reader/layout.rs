@@ -3,15 +3,16 @@
 use super::{
     column_at,
     field::{self, Field},
+    filter::Filter,
     header_signs,
     input::Input,
-    keys,
+    is_identifier, keys,
     mapping::{Choices, Mapping, Rule, column_names},
     record::{Form, NOT_UTF_8, Record, find_name, is_alike},
 };
 use anyhow::{Context, Result, bail, ensure};
 use std::{collections::BTreeMap, sync::LazyLock};
-use troth_model::{Column, Decimal, Table, Value};
+use troth_model::{Column, Table, Value};
 
 static AS_IT_IS: LazyLock<Rule> = LazyLock::new(Rule::default);
 
@@ -27,12 +28,6 @@ pub struct Layout<'a> {
     may_be_filled: Vec<bool>,
     /// The fields with no name that are not stored, until one has had a value and is among the unused names.
     unnamed: Vec<usize>,
-}
-
-struct Filter<'a> {
-    name: &'a str,
-    field: usize,
-    choices: &'a Choices,
 }
 
 /// The names in the header.
@@ -92,6 +87,9 @@ impl<'a> Layout<'a> {
             }
             layout.unused_names.push(name.clone());
         }
+        for filter in layout.only.iter_mut().chain(&mut layout.except).chain(&mut layout.require) {
+            filter.bind(&layout.fields, &mapping.options, input.has_decimal_points());
+        }
         header_signs::check(&names.0, &input.first_rows, &layout, table, mapping)?;
         match unfilled.iter().find(|column| !column.nullable && column.default == Value::Null) {
             None => Ok(layout),
@@ -110,14 +108,26 @@ impl<'a> Layout<'a> {
         texts.flat_map(|field| &field.sources).chain(&self.id_sources).copied().collect()
     }
 
+    /// Whether a record of blanks is a row of the table, with quotes around nothing but the texts that it stores.
+    pub fn fits_blank(&self, record: &Record) -> bool {
+        let is_quoted = |source: usize| record.form(source) != Form::Nothing;
+        let fits = |Field { column, sources, .. }: &Field| match sources.iter().copied().any(is_quoted) {
+            true => column.kind.parse_literal("").is_some(),
+            false => column.nullable,
+        };
+        self.fields.iter().all(fits) && (0..record.len()).all(|source| self.stores(source) || !is_quoted(source))
+    }
+
     /// It fails if that depends on a field that cannot be read.
     pub fn is_excepted(&self, record: &Record) -> Result<bool> {
         let mut verdict = Ok(false);
         for filter in self.except.iter().filter(|filter| filter.field < record.len()) {
             // In whatever encoding it is, a field with an accent equals no text without one.
-            let may_match =
-                || record.form(filter.field) == Form::Error || !filter.choices.texts.iter().all(|text| text.is_ascii());
-            match self.matches(filter, record) {
+            let may_match = || {
+                str::from_utf8(record.bytes(filter.field)).is_ok()
+                    || !filter.choices.texts.iter().all(|text| text.is_ascii())
+            };
+            match filter.matches(record) {
                 Ok(true) => return Ok(true),
                 Err(error) if may_match() => verdict = Err(error),
                 _ => {}
@@ -139,13 +149,13 @@ impl<'a> Layout<'a> {
         let newly_filled = self.unnamed.extract_if(.., |&mut n| record.is_filled(n));
         self.unused_names.extend(newly_filled.map(|n| format!("#{} (no name)", n + 1)));
         for filter in &self.only {
-            if !self.matches(filter, record)? {
+            if !filter.matches(record)? {
                 return Ok(false);
             }
         }
-        for filter @ Filter { name, field, choices } in &self.require {
+        for filter @ Filter { name, field, choices, .. } in &self.require {
             ensure!(
-                self.matches(filter, record)?,
+                filter.matches(record)?,
                 "{name} is {:?}, but the mapping requires {}",
                 record.str(*field)?,
                 choices.texts.join(" or ")
@@ -164,15 +174,20 @@ impl<'a> Layout<'a> {
         outcome
     }
 
-    /// Amounts are compared by their values, since a spreadsheet saves 1.00 as 1.
-    fn matches(&self, &Filter { name, field, choices }: &Filter, record: &Record) -> Result<bool> {
-        let found = record.str(field).with_context(|| format!("column {name}"))?;
-        let is_amount = record.form(field) == Form::Number
-            || self.fields.iter().any(|stored| stored.reads_amounts() && stored.sources.contains(&field));
-        let quoted = choices.texts.iter().filter(|_| is_amount).filter_map(|text| Decimal::parse(text));
-        let is_found = |number| Decimal::parse(found.trim()).is_some_and(|found| found.compare(number).is_eq());
-        Ok(choices.texts.iter().any(|text| is_alike(text, found))
-            || quoted.chain(choices.numbers.iter().copied()).any(is_found))
+    /// An amount that spans several rows may be that of each, or their total.
+    pub fn check_merged(&self, record: &Record, table: &Table) -> Result<()> {
+        for cell in &record.merged {
+            let mut fields = self.fields.iter().filter(|field| field.sources.contains(&cell.field));
+            if let Some(field) = fields.find(|field| field.reads_amounts() && !is_identifier(table, field.place)) {
+                bail!(
+                    "column {}: the cell is merged with that of line {}, so its number may count once or for each \
+                     line; unmerge it, and fill in each line",
+                    field.column.name,
+                    cell.line
+                );
+            }
+        }
+        Ok(())
     }
 
     fn bind_rules(&mut self, names: &Names, table: &'a Table, mapping: &'a Mapping) -> Result<()> {
@@ -247,6 +262,6 @@ impl Names {
     }
 
     fn filters<'a>(&self, section: &'a BTreeMap<String, Choices>) -> Result<Vec<Filter<'a>>> {
-        section.iter().map(|(name, choices)| Ok(Filter { name, field: self.find(name)?, choices })).collect()
+        section.iter().map(|(name, choices)| Ok(Filter::new(name, self.find(name)?, choices))).collect()
     }
 }

@@ -51,8 +51,10 @@ pub struct Texts(pub Vec<String>);
 /// What a filter compares a field with.
 pub struct Choices {
     pub texts: Vec<String>,
-    /// Those that have decimals and no quotes. TOML does not keep how they were written.
+    /// Those that are numbers with no quotes. TOML does not keep how they were written.
     pub numbers: Vec<Decimal>,
+    /// The others.
+    pub quoted: Vec<String>,
 }
 
 impl Mapping {
@@ -184,8 +186,15 @@ impl<'de> Deserialize<'de> for Texts {
 impl<'de> Deserialize<'de> for Choices {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let values = one_or_more(deserializer)?;
-        let numbers = values.iter().filter_map(|value| Decimal::parse(&value.as_float()?.to_string())).collect();
-        Ok(Self { texts: Texts::deserialize(toml::Value::Array(values)).map_err(D::Error::custom)?.0, numbers })
+        let texts = Texts::deserialize(toml::Value::Array(values.clone())).map_err(D::Error::custom)?.0;
+        let (mut numbers, mut quoted) = (Vec::new(), Vec::new());
+        for (value, text) in values.iter().zip(&texts) {
+            match Decimal::parse(text).filter(|_| !value.is_str()) {
+                Some(number) => numbers.push(number),
+                None => quoted.push(text.clone()),
+            }
+        }
+        Ok(Self { texts, numbers, quoted })
     }
 }
 

@@ -2,6 +2,8 @@
 
 use super::{Options, number::Numbers};
 use borsh::BorshSerialize;
+use regex::Regex;
+use std::sync::LazyLock;
 use troth_model::{Table, Type, Value, wire};
 use unicode_normalization::UnicodeNormalization;
 
@@ -18,10 +20,25 @@ pub fn tidy(text: &str) -> String {
 }
 
 /// The same, and without the zeros that a spreadsheet drops from the front of a text of digits.
-pub fn of_text(text: &str) -> String {
+pub fn unpadded(text: &str) -> String {
     let text = tidy(text);
     let is_digits = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     if is_digits { format!("{:0>1}", text.trim_start_matches('0')) } else { text }
+}
+
+/// The same, and without the plus sign and the last zeros that a spreadsheet drops from a text that reads as a number.
+pub fn of_text(text: &str) -> String {
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^(?:\+|(-))?0*([0-9]+)(?:\.0+|(\.[0-9]*[1-9])0*)?$").expect("the pattern is sound")
+    });
+    NUMBER.replace(&tidy(text), "$1$2$3").into()
+}
+
+/// The words of a text, without their case, their accents and the marks between them. Texts that share it may still differ.
+pub fn outline(text: &str) -> String {
+    let letters = text.nfkd().filter(|letter| !matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '’'));
+    tidy(&String::from_iter(letters.map(|letter| if letter.is_ascii_punctuation() { ' ' } else { letter })))
+        .to_uppercase()
 }
 
 /// How sure it is that two texts are one key.
@@ -57,6 +74,15 @@ impl Likeness {
 
 /// Of the values at these places, which are in rising order. Empty text means the same as NULL.
 pub fn of_row(table: &Table, places: &[usize], row: &[Value]) -> Fingerprint {
+    of_values(table, places, row, of_text)
+}
+
+/// The narrower meaning by which imports' records know a row.
+pub fn as_recorded(table: &Table, places: &[usize], row: &[Value]) -> Fingerprint {
+    of_values(table, places, row, unpadded)
+}
+
+fn of_values(table: &Table, places: &[usize], row: &[Value], of_text: fn(&str) -> String) -> Fingerprint {
     let values = places.iter().map(|&place| match &row[place] {
         Value::Bytes(text) if table.declared()[place].kind.is_text() => {
             let text = of_text(&String::from_utf8_lossy(text));

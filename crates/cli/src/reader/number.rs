@@ -1,6 +1,9 @@
 //! Numbers as people and banks write them: `-1,250.00`, `1.250,00 €`, `(£25)`, `25.00 DR`.
 
-use super::options::{CreditSign, DecimalMark, Options};
+use super::{
+    options::{CreditSign, DecimalMark, Options},
+    record::{Form, Record},
+};
 use anyhow::{Result, anyhow, bail, ensure};
 use regex::Regex;
 use std::{num::NonZeroI64, sync::LazyLock};
@@ -34,7 +37,7 @@ pub struct Numbers {
     /// How many of the column's units make one of the file's, if the mapping says.
     factor: Option<NonZeroI64>,
     mark: Option<DecimalMark>,
-    is_credit_negative: bool,
+    credit: Option<CreditSign>,
     /// The stated one, or else that of the first amount that named one.
     currency: Option<String>,
 }
@@ -73,14 +76,39 @@ impl From<Decimal> for Amount {
 
 impl Numbers {
     pub fn new(kind: &Type, factor: Option<NonZeroI64>, options: &Options) -> Self {
-        let is_credit_negative = options.cr == Some(CreditSign::Negative);
         Self {
             kind: kind.clone(),
             factor,
             mark: options.decimal,
-            is_credit_negative,
+            credit: options.cr,
             currency: options.currency.clone(),
         }
+    }
+
+    /// Reads a field, whether it is a text or a sheet's number.
+    pub fn read(&mut self, record: &Record, field: usize) -> Result<Amount> {
+        let text = record.str(field)?.trim();
+        if record.form(field) != Form::Number {
+            return self.parse(text);
+        }
+        let amount = self.parse_cell(text)?;
+        let mark = record.marks.iter().find(|(marked, _)| *marked == field && amount.number.digits != 0);
+        let Some(&(_, sign)) = mark else { return Ok(amount) };
+        if self.is_negative(sign) == (amount.number.digits < 0) {
+            return Ok(Amount { sign, ..amount });
+        }
+        ensure!(
+            self.credit.is_some(),
+            "the cell holds {text}, but its format shows {}; give --cr positive if DR is negative, or --cr negative if \
+             CR is",
+            if sign == Sign::Credit { "CR" } else { "DR" }
+        );
+        Ok(Amount { sign, number: Decimal { digits: -amount.number.digits, ..amount.number }, ..amount })
+    }
+
+    /// For CR or DR.
+    fn is_negative(&self, mark: Sign) -> bool {
+        (mark == Sign::Credit) == (self.credit == Some(CreditSign::Negative))
     }
 
     pub fn parse(&mut self, text: &str) -> Result<Amount> {
@@ -109,8 +137,8 @@ impl Numbers {
             "" => (Sign::Absent, false),
             "+" => (Sign::Plus, false),
             "-" | "−" | "–" | "()" => (Sign::Minus, true),
-            "CR" => (Sign::Credit, self.is_credit_negative),
-            "DR" => (Sign::Debit, !self.is_credit_negative),
+            "CR" => (Sign::Credit, self.is_negative(Sign::Credit)),
+            "DR" => (Sign::Debit, self.is_negative(Sign::Debit)),
             _ => return Err(self.no_number(text)),
         };
         let digits = &parts["digits"];
@@ -126,7 +154,7 @@ impl Numbers {
     }
 
     /// Reads a sheet's number. Binary arithmetic leaves noise in a difference: 70 - 68.82 is saved as 1.18000000000001.
-    pub fn parse_cell(&self, text: &str) -> Result<Amount> {
+    fn parse_cell(&self, text: &str) -> Result<Amount> {
         /// The noise of a difference of amounts below a hundred million lies beyond so many places.
         const SURE_PLACES: u8 = 7;
         let number = Decimal::parse(text).ok_or_else(|| anyhow!("the number is too small"))?;

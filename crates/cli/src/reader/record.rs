@@ -1,5 +1,6 @@
 //! One record of a CSV file, or one row of a sheet.
 
+use super::number::Sign;
 use anyhow::{Result, bail};
 use std::{ops::Range, sync::Arc};
 use unicode_normalization::UnicodeNormalization;
@@ -12,6 +13,14 @@ pub struct Record {
     pub fields: Vec<(Range<usize>, Form)>,
     /// The fields of a sheet whose formats show a currency.
     pub currencies: Vec<(usize, Arc<str>)>,
+    /// Those whose formats show CR or DR.
+    pub marks: Vec<(usize, Sign)>,
+    /// The cells of earlier rows that are merged down into this one.
+    pub merged: Vec<MergedCell>,
+    /// Its workbook counts days from another year than 1900.
+    pub has_other_epoch: bool,
+    /// Some field of a CSV record is in quotes.
+    pub has_quotes: bool,
     /// Why its fields cannot be told apart.
     pub flaw: Option<&'static str>,
     /// Where it starts, counted from 1.
@@ -23,6 +32,15 @@ pub struct Record {
     pub part: u64,
 }
 
+#[derive(Clone)]
+pub struct MergedCell {
+    pub field: usize,
+    /// Where it starts.
+    pub line: u64,
+    pub text: Arc<[u8]>,
+    pub form: Form,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Form {
     /// There is nothing in the field, not even quotes.
@@ -30,6 +48,8 @@ pub enum Form {
     Text,
     /// A sheet's number. It has a decimal point and no separators, however the sheet shows it.
     Number,
+    /// A sheet's date or time, in ISO 8601.
+    Time,
     /// A sheet's cell that holds no value. Its text is the reason.
     Error,
 }
@@ -54,6 +74,15 @@ impl Record {
 
     pub fn currency(&self, field: usize) -> Option<&str> {
         self.currencies.iter().find(|(other, _)| *other == field).map(|(_, currency)| &**currency)
+    }
+
+    /// Gives its fields the values of the cells that are merged into them, if those start below the header.
+    pub fn fill_merged(&mut self, header_line: u64) {
+        self.merged.retain(|cell| cell.line > header_line && cell.field < self.fields.len());
+        for cell in &self.merged {
+            self.fields[cell.field] = (self.text.len()..self.text.len() + cell.text.len(), cell.form);
+            self.text.extend(&*cell.text);
+        }
     }
 
     pub fn str(&self, field: usize) -> Result<&str> {

@@ -45,12 +45,16 @@ impl Speller {
 
     /// What all the spellings of each cell have in common.
     pub fn meanings(&self, reference: &[String]) -> Vec<String> {
-        let of_cell = |cell: &String| {
-            let text = meaning::of_text(cell);
-            let number = self.number(&text).map(|number| number.to_string());
-            number.or_else(|| self.time(&text).map(|time| time.to_string())).unwrap_or(text)
-        };
-        reference.iter().map(of_cell).collect()
+        reference.iter().map(|cell| self.meaning(cell)).collect()
+    }
+
+    pub fn meaning(&self, cell: &str) -> String {
+        let text = meaning::unpadded(cell);
+        if !text.contains(|letter: char| letter.is_ascii_digit()) {
+            return text;
+        }
+        let number = self.number(&text).map(|number| number.to_string());
+        number.or_else(|| self.time(&text).map(|time| time.to_string())).unwrap_or(text)
     }
 
     fn of_cell(&self, own: &str, is_typed: bool) -> Vec<(Spelling, Likeness)> {

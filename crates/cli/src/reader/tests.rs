@@ -1,5 +1,6 @@
 mod cells;
 mod lines;
+mod signs;
 mod values;
 
 use super::*;

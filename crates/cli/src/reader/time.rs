@@ -7,9 +7,9 @@ use jiff::{
     tz::{AmbiguousOffset, Offset},
 };
 use regex::{Captures, Regex};
-use std::sync::LazyLock;
+use std::{ops::Range, sync::LazyLock};
 use troth_model::{
-    Decimal, Operator, Type, Value,
+    Datum, Decimal, Operator, Type, Value,
     time::{self, WrittenTime},
 };
 
@@ -30,6 +30,8 @@ const MONTHS: [&str; 12] = [
 
 /// A spreadsheet's number for 1 January 1970.
 const SERIAL_OF_1970: i64 = 25_569;
+/// Spreadsheets disagree about the days before March 1900, and six digits are more likely a date such as 260304.
+const SERIALS: Range<i128> = 61..100_000;
 
 static DATE_AND_TIME: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?ix) ^ (?: (?:mon|tue|wed|thu|fri|sat|sun) [a-z]* [.,]? \s+ )?
@@ -47,7 +49,9 @@ pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
         && (options.unix_seconds || cannot_be_a_date(text))
     {
         let outside = || format!("{text:?} as unix seconds is outside the years 1 to 9998; is it milliseconds?");
-        return kind.fit(seconds.into()).with_context(outside);
+        // A type with no zone holds what the clocks showed.
+        let offset = i64::try_from(seconds).ok().filter(|_| !is_instant(kind)).map_or(0, |it| offset_at(it, options));
+        return kind.fit((seconds + i128::from(offset)).into()).with_context(outside);
     }
     let iso = match number {
         Some(number) => from_number(text, number, options),
@@ -60,6 +64,29 @@ pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
     let value = read_iso(&iso.map_err(|flaw| anyhow!("{text:?} {flaw}"))?, kind, options)?;
     let hint = if options.dates.is_some() { "; is --dates right?" } else { "" };
     value.with_context(|| format!("{text:?} names a day or a time of day that does not exist{hint}"))
+}
+
+pub fn is_serial(text: &str) -> bool {
+    Decimal::parse(&text.replace(',', ".")).is_some_and(|number| SERIALS.contains(&number.floor()))
+}
+
+/// What the clocks of the file's zone showed at a stored time, in seconds since 1970.
+pub fn local_seconds(value: &Value, kind: &Type, options: &Options) -> Option<i64> {
+    let seconds = seconds_of(&Datum::new(kind, value.cell()))?;
+    Some(if is_instant(kind) { seconds + offset_at(seconds, options) } else { seconds })
+}
+
+pub fn seconds_of(time: &Datum) -> Option<i64> {
+    match *time {
+        Datum::Time(seconds) | Datum::Date(seconds) => Some(seconds),
+        Datum::PreciseTime(microseconds) => Some(microseconds.div_euclid(1_000_000)),
+        _ => None,
+    }
+}
+
+fn offset_at(seconds: i64, options: &Options) -> i64 {
+    let zoned = options.time_zone.as_ref().zip(Timestamp::from_second(seconds).ok());
+    zoned.map_or(0, |(zone, instant)| zone.to_offset(instant).seconds().into())
 }
 
 /// Whether the type's values depend on a time zone.
@@ -106,8 +133,7 @@ fn read_iso(text: &str, kind: &Type, options: &Options) -> Result<Option<Value>>
 fn from_number(text: &str, number: Decimal, options: &Options) -> Result<String> {
     let is_whole = text.bytes().all(|byte| byte.is_ascii_digit());
     match options.dates {
-        // Spreadsheets disagree about the days before March 1900.
-        Some(Dates::Serial) if (61..1_000_000).contains(&number.floor()) => {
+        Some(Dates::Serial) if SERIALS.contains(&number.floor()) => {
             let days: f64 = number.to_string().parse()?;
             let seconds = (days * time::DAY as f64).round() as i64 - SERIAL_OF_1970 * time::DAY;
             Ok(time::format(seconds).replace('Z', ""))

@@ -2,7 +2,8 @@
 //!
 //! A cell is read by its value and not as it is shown, so its numbers and dates are never ambiguous.
 
-mod currencies;
+mod formats;
+mod merges;
 mod ods_drawings;
 mod ods_size;
 
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use calamine::{
     Data, ExcelDateTime, ExcelDateTimeType, Reader, SheetType, SheetVisible, Sheets, Xls, XlsError, XlsOptions,
 };
-use currencies::Currencies;
+use formats::Formats;
 use jiff::SignedDuration;
 use quick_xml::events::Event;
 use regex::Regex;
@@ -52,7 +53,9 @@ struct Survey {
     /// The program that wrote it asks for its formulas to be computed when it is opened.
     awaits_computing: bool,
     /// Those of an ods file, by the names of its sheets.
-    currencies: HashMap<String, Currencies>,
+    formats: HashMap<String, Formats>,
+    /// An ods file counts days from another year than 1900.
+    has_other_epoch: bool,
 }
 
 /// The library's stream of cells borrows its workbook, so a thread owns both.
@@ -121,8 +124,8 @@ fn prepare(file: File, dir: &Path) -> Result<(File, Survey)> {
     }
     if let Some(part) = archive.index_for_name(ods_drawings::CONTENT) {
         let cells_max = FREE_CELLS + (UNPACKED_BYTES_MAX - room);
-        let currencies = ods_size::check(io::BufReader::new(archive.by_index(part)?), cells_max)?;
-        return Ok((ods_drawings::remove(&mut archive, dir)?, Survey { currencies, ..Survey::default() }));
+        let survey = ods_size::check(io::BufReader::new(archive.by_index(part)?), cells_max)?;
+        return Ok((ods_drawings::remove(&mut archive, dir)?, survey));
     }
     let awaits_computing = match archive.index_for_name("xl/workbook.xml") {
         Some(part) => asks_to_be_computed(io::BufReader::new(archive.by_index(part)?))?,
@@ -175,11 +178,20 @@ fn read_sheet(
     let mut names = workbook.sheets.sheet_names();
     names.sort_by_key(|other| *other != name);
     drop(chosen.send(names));
-    let currencies = match &mut workbook.sheets {
+    let Formats { currencies, marks, mut merges } = match &mut workbook.sheets {
         // The same damage stops the reading of the values, which names its line.
-        Sheets::Xlsx(xlsx) => Currencies::of_xlsx(xlsx, &name).unwrap_or_default(),
-        _ => workbook.survey.currencies.remove(&name).unwrap_or_default(),
+        Sheets::Xlsx(xlsx) => Formats::of_xlsx(xlsx, &name).unwrap_or_default(),
+        _ => workbook.survey.formats.remove(&name).unwrap_or_default(),
     };
+    let (has_other_epoch, merged): (_, Result<_>) = match &mut workbook.sheets {
+        Sheets::Xlsx(book) => (book.has_1904_epoch(), book.merge_cells_by_sheet_name(&name).map_err(Into::into)),
+        Sheets::Xlsb(book) => (book.has_1904_epoch(), book.merge_cells_by_sheet_name(&name).map_err(Into::into)),
+        Sheets::Xls(book) => (book.has_1904_epoch(), book.merge_cells_by_sheet_name(&name).map_err(Into::into)),
+        Sheets::Ods(_) => (workbook.survey.has_other_epoch, Ok(Vec::new())),
+    };
+    for area in merged.iter().flatten() {
+        merges.add(u64::from(area.start.0) + 1, u64::from(area.end.0) + 1, area.start.1 as usize);
+    }
     let mut record = Record::default();
     let mut is_in_order = true;
     let read = visit_cells(&mut workbook, &name, |row, column, cell| {
@@ -189,8 +201,10 @@ fn read_sheet(
             return ControlFlow::Break(());
         }
         if line > record.line {
-            let previous = mem::replace(&mut record, Record { line, last_line: line, ..Record::default() });
+            let mut previous =
+                mem::replace(&mut record, Record { line, last_line: line, has_other_epoch, ..Record::default() });
             if previous.line > 0 {
+                merges.mark(&mut previous);
                 send(previous)?;
             }
         }
@@ -199,13 +213,16 @@ fn read_sheet(
         let start = record.text.len();
         record.text.extend(text.bytes());
         record.currencies.extend(currencies.at(row as u64, column as u64).map(|currency| (column, currency)));
+        record.marks.extend(marks.at(row as u64, column as u64).map(|mark| (column, mark)));
         record.fields.resize(column, (0..0, Form::Nothing));
         record.fields.push((start..record.text.len(), if text.is_empty() { Form::Nothing } else { form }));
         ControlFlow::Continue(())
     });
     read.context("the workbook is damaged")?;
+    merged.context("the workbook is damaged")?;
     ensure!(is_in_order, "the workbook is damaged: its cells are out of order");
     if record.line > 0 {
+        merges.mark(&mut record);
         let _ = send(record);
     }
     Ok(())
@@ -340,6 +357,7 @@ fn text_of(cell: &Data) -> (String, Form) {
             (format!("a spreadsheet keeps only {DIGITS} digits of {number}; give the cell as text"), Form::Error)
         }
         Data::DateTime(time) => time_text(time),
+        Data::DateTimeIso(text) => (text.clone(), Form::Time),
         Data::DurationIso(text) if let Ok(time) = text.parse::<SignedDuration>() => {
             let days = time.div_duration_f64(SignedDuration::from_hours(24));
             time_text(&ExcelDateTime::new(days, ExcelDateTimeType::TimeDelta, false))
@@ -366,5 +384,5 @@ fn time_text(time: &ExcelDateTime) -> (String, Form) {
         "00:00:00" => date,
         clock => format!("{date} {clock}"),
     };
-    (text, Form::Text)
+    (text, Form::Time)
 }

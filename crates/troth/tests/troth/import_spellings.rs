@@ -19,21 +19,25 @@ const BY_VALUES: &str = "id.make-id = 'bank'";
 const BY_REFERENCE: &str = "id = { make-id = 'card', from = 'Batch' }";
 const BY_TEXT: &str = "id = 'Batch'";
 
-fn site(key: &str) -> Site {
+pub fn site(key: &str) -> Site {
+    site_of(&format!("{key}, day DATE"))
+}
+
+pub fn site_of(columns: &str) -> Site {
     let mut site = Site::new();
-    site.write("schema.sql", format!("CREATE TABLE entries ({key}, day DATE, memo TEXT, amount NUMERIC(9, 2))"));
+    site.write("schema.sql", format!("CREATE TABLE entries ({columns}, memo TEXT, amount NUMERIC(9, 2))"));
     site.up(&["--servers", "1", "--schema", "schema.sql"]);
     site
 }
 
-fn map_id(site: &Site, rule: &str) {
+pub fn map_id(site: &Site, rule: &str) {
     site.write(
         "mapping",
         format!("dates = 'dmy'\n[columns]\nday = 'Date'\nmemo = 'Details'\namount = 'Value'\n{rule}"),
     );
 }
 
-fn import(site: &Site, lines: &str, options: &[&str]) -> Output {
+pub fn import(site: &Site, lines: &str, options: &[&str]) -> Output {
     site.write("b.csv", format!("{HEADER}{lines}\n"));
     site.run(&[&mapped("b.csv", "mapping"), options].concat())
 }

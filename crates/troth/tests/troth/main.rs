@@ -40,6 +40,7 @@ mod harness;
 mod hostile_member;
 mod import;
 mod import_ledgers;
+mod import_lookalikes;
 mod import_mappings;
 mod import_order;
 mod import_overlaps;

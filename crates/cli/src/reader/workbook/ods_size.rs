@@ -2,13 +2,14 @@
 //!
 //! A few bytes of ods can repeat a row or a cell millions of times, and the library expands every sheet in memory.
 
-use super::{COLUMNS_MAX, currencies::Currencies, too_many_cells};
+use super::{COLUMNS_MAX, Survey, formats::mark_in, too_many_cells};
+use crate::reader::number::Sign;
 use anyhow::{Context, Result, bail, ensure};
 use quick_xml::{
     Reader,
     events::{BytesStart, Event},
 };
-use std::{collections::HashMap, io::BufRead, sync::Arc};
+use std::{io::BufRead, sync::Arc};
 
 /// The library drops any further rows without an error, as it does columns beyond [`COLUMNS_MAX`].
 const ROWS_MAX: u64 = 1 << 20;
@@ -17,10 +18,10 @@ const TEXT_BYTES_MAX: u64 = 256 << 20;
 
 /// `content` is the archive's content.xml. Each sheet counts as the rectangle from A1 to its last row and column with a value.
 ///
-/// It returns each sheet's currencies, since the library passes over them.
-pub fn check(content: impl BufRead, cells_max: u64) -> Result<HashMap<String, Currencies>> {
+/// It returns the epoch and each sheet's formats, since the library passes over them.
+pub(super) fn check(content: impl BufRead, cells_max: u64) -> Result<Survey> {
     let cells_max = cells_max.min(CELLS_MAX);
-    let (mut currencies, mut sheet) = (HashMap::<_, Currencies>::new(), String::new());
+    let (mut survey, mut sheet) = (Survey::default(), String::new());
     let mut xml = Reader::from_reader(content);
     xml.config_mut().expand_empty_elements = true;
     let (mut buffer, mut cell_buffer) = (Vec::new(), Vec::new());
@@ -34,6 +35,10 @@ pub fn check(content: impl BufRead, cells_max: u64) -> Result<HashMap<String, Cu
                 let name = tag.try_get_attribute("table:name")?.map(|name| name.value).unwrap_or_default();
                 sheet = quick_xml::escape::unescape(&name)?.into();
             }
+            Event::Start(tag) if tag.name().0 == "table:null-date" => {
+                let epoch = tag.try_get_attribute("table:date-value")?;
+                survey.has_other_epoch = epoch.is_some_and(|epoch| !epoch.value.starts_with("1899-12-30"));
+            }
             Event::Start(tag) if tag.name().0 == "table:table-row" => {
                 row_repeats = count(&tag, "table:number-rows-repeated")?;
                 (row, column) = (row + row_repeats, 0);
@@ -41,18 +46,22 @@ pub fn check(content: impl BufRead, cells_max: u64) -> Result<HashMap<String, Cu
             Event::Start(tag) if is_cell(tag.name().0) => {
                 let repeats = count(&tag, "table:number-columns-repeated")?;
                 column += repeats;
-                let Some(bytes) = read_cell(&mut xml, &tag, &mut cell_buffer)? else { continue };
+                let Some((bytes, mark)) = read_cell(&mut xml, &tag, &mut cell_buffer)? else { continue };
                 (height, width) = (row, width.max(column));
                 ensure!(
                     height <= ROWS_MAX && width <= COLUMNS_MAX as u64,
                     "a sheet has over {ROWS_MAX} rows or {COLUMNS_MAX} columns; save the sheet as CSV"
                 );
                 ensure!(earlier_cells + height * width <= cells_max, too_many_cells(cells_max));
-                if let Some(currency) = tag.try_get_attribute("office:currency")? {
-                    let (currency, of_sheet) =
-                        (Arc::from(&*currency.value), currencies.entry(sheet.clone()).or_default());
-                    (column - repeats..column)
-                        .for_each(|n| of_sheet.add(row.saturating_sub(row_repeats)..row, n, &currency));
+                let currency = tag.try_get_attribute("office:currency")?.map(|currency| Arc::from(&*currency.value));
+                let mark = mark.filter(|_| matches!(tag.try_get_attribute("office:value"), Ok(Some(_))));
+                let rows_spanned = count(&tag, "table:number-rows-spanned")?;
+                let formats = survey.formats.entry(sheet.clone()).or_default();
+                for n in column - repeats..column {
+                    let rows = row.saturating_sub(row_repeats)..row;
+                    currency.as_ref().inspect(|currency| formats.currencies.add(rows.clone(), n, currency));
+                    mark.inspect(|mark| formats.marks.add(rows, n, mark));
+                    formats.merges.add(row, row + rows_spanned - 1, n as usize);
                 }
                 text_bytes = text_bytes.saturating_add(bytes.saturating_mul(repeats * row_repeats));
                 ensure!(
@@ -65,14 +74,19 @@ pub fn check(content: impl BufRead, cells_max: u64) -> Result<HashMap<String, Cu
                 earlier_cells += height * width;
                 (height, width, row) = (0, 0, 0);
             }
-            Event::Eof => return Ok(currencies),
+            Event::Eof => return Ok(survey),
             _ => {}
         }
     }
 }
 
-/// Reads to the end of the cell that `start` opens. Returns about how many bytes of text it holds, or `None` if it has no value.
-fn read_cell(xml: &mut Reader<impl BufRead>, start: &BytesStart, buffer: &mut Vec<u8>) -> Result<Option<u64>> {
+/// Reads to the end of the cell that `start` opens. If it has a value, returns about how many bytes of text it holds, and
+/// any CR or DR that it shows.
+fn read_cell(
+    xml: &mut Reader<impl BufRead>,
+    start: &BytesStart,
+    buffer: &mut Vec<u8>,
+) -> Result<Option<(u64, Option<Sign>)>> {
     let (mut has_value, mut has_formula, mut bytes) = (false, false, 0);
     for attribute in start.attributes() {
         let attribute = attribute?;
@@ -83,19 +97,25 @@ fn read_cell(xml: &mut Reader<impl BufRead>, start: &BytesStart, buffer: &mut Ve
             bytes += attribute.value.len() as u64;
         }
     }
-    let bytes_of_tag = bytes;
+    let (bytes_of_tag, mut mark) = (bytes, None);
     loop {
         buffer.clear();
         bytes += match xml.read_event_into(buffer)? {
             // The library could take the end of the inner table for that of the sheet.
             Event::Start(tag) if is_cell(tag.name().0) => bail!("a cell holds a table; save the sheet as CSV"),
             Event::Start(tag) if tag.name().0 == "text:s" => count(&tag, "text:c")?,
-            Event::Text(text) => text.len() as u64,
+            Event::Text(text) => {
+                // A comment comes before the cell's own text.
+                if !text.trim().is_empty() {
+                    mark = mark_in(&text).filter(|_| text.matches(char::is_alphabetic).count() <= "GBP DR".len());
+                }
+                text.len() as u64
+            }
             Event::End(tag) if is_cell(tag.name().0) => {
                 // The library would take it for an empty cell.
                 let is_uncomputed = has_formula && !has_value && bytes == bytes_of_tag;
                 ensure!(!is_uncomputed, "it has a formula that was never computed; save it again from a spreadsheet");
-                return Ok((has_value || has_formula).then_some(bytes));
+                return Ok((has_value || has_formula).then_some((bytes, mark)));
             }
             Event::Eof => bail!("it ends inside a cell"),
             _ => 1,

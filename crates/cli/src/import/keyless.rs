@@ -1,0 +1,95 @@
+//! Finds the stored rows of lines whose key is empty, such as a cash gift in a statement whose other lines have references.
+//!
+//! The servers would accept such a line any number of times, so it is compared with the table by its values.
+
+use super::{
+    lookalikes::{Lookalikes, QUESTION},
+    overlap::{self, Equals, Overlap, Search},
+    repeats,
+    scratch::{Run, Spool},
+    snapshot::{Snapshot, values_in},
+    source::{Line, Source},
+};
+use crate::reader;
+use anyhow::{Result, bail};
+use itertools::Itertools;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    path::Path,
+};
+use troth_model::Value;
+
+/// Returns the other lines, and the numbers of those that have no key and are taken for stored rows.
+pub async fn without_stored(
+    snapshot: Snapshot<'_>,
+    source: &Source,
+    lines: Run<Line>,
+    stated: Option<Lookalikes>,
+    dir: &Path,
+) -> Result<(Run<Line>, Vec<u64>)> {
+    let table = snapshot.table;
+    let Some(key) = repeats::lookup_key(table, &source.filled_places) else { return Ok((lines, Vec::new())) };
+    let is_nullable = key.iter().any(|column| table.columns[column.index()].nullable) && source.formula.is_none();
+    if !(is_nullable || repeats::any_lacks_key(table, key, &lines)?) || snapshot.is_empty().await? {
+        return Ok((lines, Vec::new()));
+    }
+    let made_id = source.formula.as_ref().map(|formula| [reader::column_at(formula.place)]);
+    let identity = |row: &[Value]| values_in(made_id.as_ref().map_or(key, |id| id), row);
+    let is_null = |row: &[Value]| values_in(key, row).contains(&Value::Null);
+    let time_place = overlap::time_place(table, source);
+    // Only one of a line and its row may have the reference, so that is no part of their meaning.
+    let may_be_empty = |place: &usize| table.declared()[*place].nullable && !source.constant_places.contains(place);
+    let reference = key.iter().map(|&column| reader::place(column)).filter(may_be_empty).exactly_one().ok();
+    let meaningful = source.compared_places.iter().copied().filter(|&place| Some(place) != reference).collect();
+    let search = Search::new(meaningful, overlap::period_places(table, source), None);
+    let search = Search { key: Some(&table.primary_key), ..search };
+    // These are the times of the lines with no key that equal stored rows, and up to two of the stored lines with one.
+    let (mut equal_lines, mut overlap_times) = (BTreeMap::new(), BTreeSet::new());
+    let mut has_null_key = false;
+    Overlap::find(snapshot, &lines, search, dir).await?.for_each(|_, Equals { stored, former, lines }| {
+        let stored = Vec::from_iter(stored.iter().chain(&former).unique_by(|row| values_in(&table.primary_key, row)));
+        let time = |line: &Line| line.sound()[time_place?].cell().int();
+        let identities = HashSet::<_>::from_iter(stored.iter().map(|row| identity(row)));
+        let is_stored = |line: &&Line| identities.contains(&identity(line.sound()));
+        let (keyed, keyless): (Vec<_>, Vec<_>) =
+            lines.iter().partition(|line| repeats::row_with_key(table, key, line).is_some());
+        let (held, new): (Vec<_>, Vec<_>) = keyed.into_iter().partition(is_stored);
+        for line in &held {
+            overlap_times.extend((overlap_times.len() < 2).then(|| time(line)));
+        }
+        if made_id.is_some() {
+            equal_lines.extend(keyless.into_iter().filter(is_stored).map(|line| (line.number, None)));
+            return Ok(());
+        }
+        let keyless_rows = stored.iter().filter(|row| is_null(row)).count();
+        for line in keyless.iter().take(keyless_rows) {
+            has_null_key = true;
+            equal_lines.insert(line.number, time(line));
+        }
+        // The key may have been filled in or cleared since the last export. That is never sure.
+        let filled_in = new.iter().take(keyless_rows.saturating_sub(keyless.len()));
+        let cleared = keyless.iter().skip(keyless_rows).take((stored.len() - keyless_rows).saturating_sub(held.len()));
+        equal_lines.extend(filled_in.chain(cleared).map(|line| (line.number, None)));
+        Ok(())
+    })?;
+
+    // Exports may split a day, but not one from which their overlap goes on to another.
+    let is_sure = |time: &Option<i64>| time.is_some() && overlap_times.iter().any(|other| other != time);
+    let may_overlap = !overlap_times.is_empty() || has_null_key && time_place.is_some();
+    match (stated, equal_lines.iter().find(|(_, time)| !is_sure(time))) {
+        _ if made_id.is_some() => {}
+        (Some(Lookalikes::Same), _) => {}
+        (None, Some((line, _))) if may_overlap => {
+            bail!("line {line} equals a row that the table holds, and has no key to tell them apart; {QUESTION}")
+        }
+        _ => equal_lines.retain(|_, time| is_sure(time)),
+    }
+    let mut others = Spool::new(dir)?;
+    for line in lines.items() {
+        let line = line?;
+        if !equal_lines.contains_key(&line.number) {
+            others.push(&line)?;
+        }
+    }
+    Ok((others.end_run()?, equal_lines.into_keys().collect()))
+}

@@ -1,0 +1,122 @@
+//! One condition of a mapping's `[only]`, `[except]` or `[require]`. It reads amounts and times as stored ones are read.
+
+use super::{
+    Options,
+    field::Field,
+    mapping::Choices,
+    number::{Amount, Numbers, code_of},
+    options::{CreditSign, Dates, DecimalMark},
+    record::{Form, Record, is_alike},
+    time,
+};
+use anyhow::{Context, Result, bail};
+use troth_model::{Decimal, Type, Value};
+
+pub struct Filter<'a> {
+    pub name: &'a str,
+    pub field: usize,
+    pub choices: &'a Choices,
+    /// Whether the mapping stores the field as an amount, and whether as a time.
+    is_amount: bool,
+    is_time: bool,
+    /// First by the file's options, and then by the others that it could have had.
+    readings: Vec<Reading>,
+}
+
+/// What the choices mean under some options.
+struct Reading {
+    options: Options,
+    numbers: Numbers,
+    /// Each with whether the mapping has it in quotes.
+    amounts: Vec<(Amount, bool)>,
+    times: Vec<(Type, Value)>,
+}
+
+impl<'a> Filter<'a> {
+    pub fn new(name: &'a str, field: usize, choices: &'a Choices) -> Self {
+        Self { name, field, choices, is_amount: false, is_time: false, readings: Vec::new() }
+    }
+
+    /// Reads the choices, once it is known which `fields` are stored.
+    pub fn bind(&mut self, fields: &[Field], options: &Options, has_decimal_points: bool) {
+        let stored = || fields.iter().filter(|stored| stored.sources.contains(&self.field));
+        let amount = stored().find(|stored| stored.reads_amounts());
+        let time_kind = stored().map(|stored| &stored.column.kind).find(|kind| kind.is_time());
+        (self.is_amount, self.is_time) = (amount.is_some(), time_kind.is_some());
+        // A line that is left out raises no doubt in its column, so here only the file can settle what 1.250 means.
+        let settled = amount.filter(|_| has_decimal_points || options.verbatim);
+        let others =
+            [(DecimalMark::Point, Dates::Dmy), (DecimalMark::Comma, Dates::Mdy)].map(|(mark, order)| Options {
+                decimal: options.decimal.or(Some(mark)),
+                dates: options.dates.or(Some(order)),
+                cr: options.cr.or(Some(if order == Dates::Dmy { CreditSign::Positive } else { CreditSign::Negative })),
+                ..options.clone()
+            });
+        for (place, options) in [options.clone()].into_iter().chain(others).enumerate() {
+            let numbers =
+                settled.map_or_else(|| Numbers::new(&Type::Integer, None, &options), |it| it.numbers_under(&options));
+            let amount = |text: &String| {
+                let stated = self.readings.first().and_then(|stated| stated.numbers.clone().parse(text).ok());
+                let plain = || Decimal::parse(text).map(Amount::from);
+                let own = || numbers.clone().parse(text).ok();
+                if place == 0 { own().or_else(plain) } else { stated.or_else(own) }
+            };
+            let quoted = self.choices.quoted.iter().filter_map(amount).map(|amount| (amount, true));
+            let amounts = quoted.chain(self.choices.numbers.iter().map(|&number| (number.into(), false))).collect();
+            let times = self.choices.texts.iter().filter_map(|text| {
+                let kind = time_kind.filter(|kind| **kind != Type::Date || !text.contains(':')).unwrap_or(&Type::Time);
+                Some((kind.clone(), time::parse(text, kind, &options).ok()?))
+            });
+            self.readings.push(Reading { amounts, times: times.collect(), numbers, options });
+        }
+    }
+
+    /// It fails if the answer depends on an option that was not given.
+    pub fn matches(&self, record: &Record) -> Result<bool> {
+        let in_column = || format!("column {}", self.name);
+        let found = record.str(self.field).with_context(in_column)?.trim();
+        if self.choices.quoted.iter().any(|text| is_alike(text, found)) {
+            return Ok(true);
+        }
+        let (stated, others) = self.readings.split_first().expect("the filter is bound");
+        if self.has_time(stated, found) {
+            return Ok(true);
+        }
+        if others.iter().any(|other| self.has_time(other, found)) {
+            bail!("{}: {found:?} may be a date that the mapping names; give --dates dmy or --dates mdy", in_column());
+        }
+        if self.readings.iter().all(|reading| reading.amounts.is_empty()) {
+            return Ok(false);
+        }
+        let read = |reading: &Reading| reading.numbers.clone().read(record, self.field);
+        match read(stated) {
+            Ok(amount) if self.has_amount(stated, record, &amount) => Ok(true),
+            Ok(amount) if others.iter().any(|other| self.has_amount(other, record, &amount)) => bail!(
+                "{}: {found:?} may be an amount that the mapping names; write that without quotes or separators",
+                in_column()
+            ),
+            Err(why) if others.iter().any(|it| read(it).is_ok_and(|amount| self.has_amount(it, record, &amount))) => {
+                Err(why.context(in_column()))
+            }
+            Err(_) => Ok(self.choices.texts.iter().any(|text| text == found)),
+            Ok(_) => Ok(false),
+        }
+    }
+
+    fn has_amount(&self, reading: &Reading, record: &Record, found: &Amount) -> bool {
+        let is_amount = self.is_amount || record.form(self.field) == Form::Number;
+        let is_code = matches!(record.bytes(self.field), [b'0', b'0'..=b'9', ..]);
+        reading.amounts.iter().filter(|(_, is_quoted)| is_amount || !(*is_quoted || is_code)).any(|(wanted, _)| {
+            let currencies = wanted.currency.as_deref().zip(found.currency.as_deref());
+            wanted.number.compare(found.number).is_eq()
+                && currencies.is_none_or(|(one, other)| code_of(one) == code_of(other))
+        })
+    }
+
+    fn has_time(&self, reading: &Reading, found: &str) -> bool {
+        // A seat such as 1-2-10 reads as a date too.
+        (self.is_time || found.len() > 8)
+            && (reading.times.iter())
+                .any(|(kind, wanted)| time::parse(found, kind, &reading.options).is_ok_and(|time| time == *wanted))
+    }
+}

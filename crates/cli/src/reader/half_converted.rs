@@ -1,0 +1,85 @@
+//! Notices a column that a spreadsheet has read by another country's rules.
+//!
+//! Under US settings it turns 04/03/2026 into 3 April and 1.250 into 1.25, and leaves 13/03/2026 and 25,50 as text.
+
+use super::record::Form;
+use anyhow::{Result, bail};
+use jiff::{Timestamp, civil::Date, tz::Offset};
+use regex::Regex;
+use std::sync::LazyLock;
+use troth_model::Decimal;
+
+const MEND: &str = "import the file that the sheet was made from, or give all the column's cells one type";
+
+#[derive(Default)]
+pub struct HalfConverted {
+    /// The first line whose date is a text, and the first whose date is a cell that could have been swapped.
+    text_date: Option<u64>,
+    swappable_date: Option<u64>,
+    /// Some date would not be as it is, had a spreadsheet converted all that it could.
+    has_counterexample: bool,
+    /// The first and last day of the column as it is, and with the cells' days and months swapped.
+    periods: [Option<(Date, Date)>; 2],
+    /// The first line and the count of the texts with a decimal comma, and of the cells that could have been thousands.
+    comma_texts: Option<(u64, u64)>,
+    small_fractions: Option<(u64, u64)>,
+}
+
+impl HalfConverted {
+    /// `seconds` is the time on the clock that the field was read as.
+    pub fn see_time(&mut self, line: u64, text: &str, form: Form, seconds: i64) {
+        static YEAR_LAST: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"^[0-9]{1,2}[-/.][0-9]{1,2}[-/.]").expect("the pattern is sound"));
+        let Some(time) = Timestamp::from_second(seconds).ok().filter(|_| !self.has_counterexample) else { return };
+        let date = Offset::UTC.to_datetime(time).date();
+        let other = match (form, Date::new(date.year(), date.day(), date.month())) {
+            (Form::Time, Ok(swapped)) => {
+                self.swappable_date = self.swappable_date.or((swapped != date).then_some(line));
+                swapped
+            }
+            (Form::Text, Err(_)) if YEAR_LAST.is_match(text) => {
+                self.text_date.get_or_insert(line);
+                date
+            }
+            _ => return self.has_counterexample = true,
+        };
+        for (period, day) in self.periods.iter_mut().zip([date, other]) {
+            *period = Some(period.map_or((day, day), |(first, last)| (first.min(day), last.max(day))));
+        }
+    }
+
+    pub fn see_amount(&mut self, line: u64, text: &str, form: Form, number: Decimal) {
+        let tally = match form {
+            Form::Number if (1..=3).contains(&number.scale) && (1..1000).contains(&number.floor().abs()) => {
+                &mut self.small_fractions
+            }
+            Form::Text if number.scale > 0 && text.rfind(',') > text.rfind('.') => &mut self.comma_texts,
+            _ => return,
+        };
+        tally.get_or_insert((line, 0)).1 += 1;
+    }
+
+    /// Call it after the last field.
+    pub fn check(&self) -> Result<()> {
+        // If swapping would scatter the dates, they are those of a sheet in which someone typed a few as text.
+        let [days, swapped_days] =
+            self.periods.map(|period| period.map_or(0, |(first, last)| last.duration_since(first).as_hours() / 24));
+        if let (Some(cell), Some(text), false) = (self.swappable_date, self.text_date, self.has_counterexample)
+            && swapped_days <= days + 12
+        {
+            bail!(
+                "every date after the 12th is text, as on line {text}, and no other is, so a spreadsheet may have \
+                 swapped the day and the month on line {cell}; {MEND}"
+            );
+        }
+        if let (Some((cell, cells)), Some((text, texts))) = (self.small_fractions, self.comma_texts)
+            && cells <= texts
+        {
+            bail!(
+                "amounts with a decimal comma are text, as on line {text}, so a spreadsheet may have taken a separator \
+                 of thousands for a decimal point on line {cell}; {MEND}"
+            );
+        }
+        Ok(())
+    }
+}

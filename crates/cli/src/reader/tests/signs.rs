@@ -1,0 +1,169 @@
+//! What a file shows about its own values is heeded, wherever they are used.
+
+use super::{expect, expect_values, ods, ods_rows, read, read_with_notes};
+use rust_xlsxwriter::{ExcelDateTime, Format, Workbook, Worksheet, XlsxError};
+
+const AMOUNT: &str = "n NUMERIC(9, 2) PRIMARY KEY";
+
+fn book(header: &[&str], fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    fill(workbook.add_worksheet().write_row(0, 0, header.iter().copied()).unwrap()).unwrap();
+    workbook.save_to_buffer().unwrap()
+}
+
+/// A column `n`, whose cells are dates and numbers where the texts are those of SQL.
+fn column(cells: &[&str]) -> Vec<u8> {
+    book(&["n"], |sheet| {
+        (1..).zip(cells).try_fold(sheet, |sheet, (row, &text)| match text.parse::<f64>() {
+            Ok(number) => sheet.write(row, 0, number),
+            Err(_) if text.starts_with("2026-") => {
+                let format = Format::new().set_num_format("dd/mm/yyyy");
+                sheet.write_with_format(row, 0, &ExcelDateTime::parse_from_str(text)?, &format)
+            }
+            Err(_) => sheet.write(row, 0, text),
+        })
+    })
+}
+
+fn last(mut rows: Vec<String>) -> Vec<String> {
+    rows.split_off(rows.len() - 1)
+}
+
+#[test]
+fn a_filter_reads_an_amount_as_its_column_does() {
+    let german = "n;x\n1,00;\n1.000;\n";
+    expect(read(AMOUNT, "decimal = 'comma'\nexcept.n = 1", german), &["1000.00"]);
+    expect(read(AMOUNT, "decimal = 'comma'\nexcept.n = '1.00'", german), &["1000.00"]);
+    expect(read(AMOUNT, "decimal = 'comma'\nexcept.n = '1.000'", german), &["1.00"]);
+    expect(read(AMOUNT, "only.n = 1000", german), &["!--decimal"]);
+    expect(read("n NUMERIC(9, 3) PRIMARY KEY", "except.n = 1", "n;x\n1.000;\n"), &["!--decimal"]);
+    let british = "n\n\"2,000.00\"\n(25)\n25 DR\n25\n";
+    expect(read(AMOUNT, "only.n = [2000, -25]", british), &["2000.00", "-25.00", "-25.00"]);
+    expect(read(AMOUNT, "except.n = 1", "n\n£1.00\n£2.00\n"), &["2.00"]);
+    expect(read(AMOUNT, "except.n = '£2,000.00'", column(&["2000", "7"])), &["7.00"]);
+    expect(read(AMOUNT, "except.n = '2,000'", column(&["2000", "7"])), &["!without quotes", "7.00"]);
+    expect(read(AMOUNT, "except.fee = [0, 7]", "n,fee\n1,0.00\n2,007\n"), &["2.00"]);
+}
+
+#[test]
+fn a_filter_reads_a_date_as_its_column_does() {
+    let (columns, days) = ("n DATE PRIMARY KEY", column(&["2026-03-04", "2026-03-05"]));
+    expect(read(columns, "dates = 'dmy'\nexcept.n = '04/03/2026'", &days), &["2026-03-05"]);
+    expect(read(columns, "except.n = '04/03/2026'", &days), &["!--dates", "2026-03-05"]);
+    expect(read(columns, "dates = 'dmy'\nonly.n = 2026-03-04", "n\n4.3.26\n3.4.26\n"), &["2026-03-04"]);
+}
+
+#[test]
+fn utf_8_under_another_encoding_is_refused() {
+    let read = |file: &[u8]| last(read("n TEXT PRIMARY KEY", "encoding = 'windows-1252'", file));
+    for text in ["José", "£5", "Иван", "città\nZoë", "李"] {
+        expect(read(format!("n\n{}{text}\n", "plain\n".repeat(20_000)).as_bytes()), &["!--encoding utf-8"]);
+    }
+    for text in ["José", "JOSÉ’S", "Gruß“", "Ã© is é"] {
+        expect(read(&encoding_rs::WINDOWS_1252.encode(&format!("n\n{text}\n")).0), &[text]);
+    }
+}
+
+#[test]
+fn a_merged_cell_holds_for_all_its_rows_unless_it_is_an_amount() {
+    let columns = "id INT PRIMARY KEY, fund TEXT NOT NULL DEFAULT 'General', n NUMERIC(9, 2)";
+    let merged = |column, text| {
+        book(&["id", "fund", "n"], |sheet| {
+            sheet.write_column(1, 0, [1, 2, 4])?.merge_range(1, column, 2, column, text, &Format::new())
+        })
+    };
+    expect(read(columns, "", merged(1, "Relief")), &["1|Relief|", "2|Relief|", "4|General|"]);
+    expect(read(columns, "only.fund = 'Relief'", merged(1, "Relief")), &["1|Relief|", "2|Relief|"]);
+    expect(read(columns, "", merged(2, "25")), &["1|General|25.00", "!merged", "4|General|"]);
+    let spanned =
+        ods_rows(1, &[(1, "Relief"), (1, "1")]).replacen(" office", r#" table:number-rows-spanned="2" office"#, 1);
+    let rows = ods_rows(1, &[(1, "fund"), (1, "id")]) + &spanned + &ods_rows(1, &[(1, ""), (1, "2")]);
+    expect(read(columns, "", ods(&[rows])), &["1|Relief|", "2|Relief|"]);
+}
+
+#[test]
+fn a_zone_in_a_heading_or_in_any_column_of_zones_is_heeded() {
+    let read = |options: &str, header: &str, cell: &str| {
+        let mapping = format!("{options}\nheader-line = 1\ncolumns.at = '#1'");
+        read("at TIMESTAMPTZ PRIMARY KEY", &mapping, format!("{header}\n2026-01-31 23:00,{cell}\n"))
+    };
+    for header in ["Created (PST),x", "Date (America/Los_Angeles),x", "Time (UTC-08:00),x", "at_pst,x", "At,Zeitzone"] {
+        expect(read("separator = ','", header, "PST"), &["!--time-zone"]);
+        expect(read("separator = ','\ntime-zone = 'America/Los_Angeles'", header, "PST"), &["2026-02-01T07:00:00Z"]);
+    }
+    for (header, cell) in [("Time (UTC+00:00),Tax", "PST"), ("Date et heure,Zone", "North"), ("Est. time,Zone", "UTC")]
+    {
+        expect(read("separator = ','", header, cell), &["2026-01-31T23:00:00Z"]);
+    }
+}
+
+#[test]
+fn amounts_beside_a_column_of_several_currencies_are_not_stored_as_one() {
+    let mixed = "Currency,n\nGBP,5\njpy,3000\n";
+    expect(last(read(AMOUNT, "", mixed)), &["!JPY on line 3"]);
+    expect(read(AMOUNT, "only.Currency = 'GBP'", mixed), &["5.00"]);
+    expect(read(AMOUNT, "skip-column = 'Currency'", mixed), &["5.00", "3000.00"]);
+    expect(read(&format!("{AMOUNT}, currency TEXT"), "", mixed), &["5.00|GBP", "3000.00|jpy"]);
+    expect(read(AMOUNT, "", "n,Local amount,Local currency\n5,5,GBP\n16,3000,JPY\n"), &["5.00", "16.00"]);
+    let converted = "Amount,Currency,Converted amount,Converted currency\n5,gbp,5,gbp\n3000,jpy,16,gbp\n";
+    expect(read(AMOUNT, "columns.n = 'Converted amount'", converted), &["5.00", "16.00"]);
+    expect(last(read(AMOUNT, "columns.n = 'Amount'", converted)), &["!may mix currencies"]);
+}
+
+#[test]
+fn a_debit_that_only_its_format_marks_is_not_stored_as_a_credit() {
+    let shown = |number: i32, format: &str| {
+        book(&["n"], |sheet| sheet.write_with_format(1, 0, number, &Format::new().set_num_format(format)))
+    };
+    expect(read(AMOUNT, "", shown(200, r#"0.00" Dr""#)), &["!shows DR"]);
+    expect(read(AMOUNT, "cr = 'positive'", shown(200, r#"0.00" Dr""#)), &["-200.00"]);
+    expect(read(AMOUNT, "", shown(500, r#"0.00" Cr""#)), &["500.00"]);
+    expect(read(AMOUNT, "", shown(-200, r#"0.00" Cr";0.00" Dr""#)), &["-200.00"]);
+    let row = ods_rows(1, &[(1, "200.00 Dr")]).replace(r#""string""#, r#""float" office:value="200""#);
+    expect(read(AMOUNT, "cr = 'positive'", ods(&[ods_rows(1, &[(1, "n")]) + &row])), &["-200.00"]);
+}
+
+#[test]
+fn a_number_of_days_or_seconds_is_not_put_on_another_day() {
+    let rows = ods_rows(1, &[(1, "n")]) + &ods_rows(1, &[(1, "44623")]);
+    let of_1904 = format!(r#"<table:null-date table:date-value="1904-01-01"/>{rows}"#);
+    expect(read("n DATE PRIMARY KEY", "dates = 'serial'", ods(&[of_1904])), &["!from 1900"]);
+    expect(read("n DATE PRIMARY KEY", "dates = 'serial'", ods(&[rows])), &["2022-03-03"]);
+    expect_values("DATE", "dates = 'serial'", "260304 => !may be a date");
+    expect_values("DATE", "time-zone = 'America/Los_Angeles'", "1772582400 => 2026-03-03");
+    expect_values("TIMESTAMPTZ", "time-zone = 'America/Los_Angeles'", "1772582400 => 2026-03-04T00:00:00Z");
+}
+
+#[test]
+fn a_column_that_a_spreadsheet_has_half_converted_is_refused() {
+    let dates = |cells: &[&str]| last(read("n DATE PRIMARY KEY", "dates = 'dmy'", column(cells)));
+    expect(dates(&["2026-04-03", "2026-09-03", "13/03/2026"]), &["!swapped the day and the month on line 2"]);
+    expect(dates(&["2026-03-04", "2026-03-09", "13/03/2026"]), &["2026-03-13"]);
+    expect(dates(&["2026-04-03", "2026-04-20", "13/03/2026"]), &["2026-03-13"]);
+    let amounts = |cells: &[&str]| last(read(AMOUNT, "decimal = 'comma'", column(cells)));
+    expect(amounts(&["25,50", "1.25", "2.000,50"]), &["!decimal point on line 3"]);
+    expect(amounts(&["25.5", "1.25", "7,50"]), &["7.50"]);
+}
+
+#[test]
+fn two_bare_quotes_do_not_swallow_a_line() {
+    let read = |lines: &str| read("id INT PRIMARY KEY, memo TEXT, n INT", "", format!("id,memo,n\n{lines}\n"));
+    expect(read("1,\",600\n2,\",7"), &["!ditto marks"]);
+    expect(read("1,\"Big gift,600\r\n2,Fee,1\r\n3,Pipe 5\",7"), &["!ends on line 4"]);
+    expect(read("1,\"1 High St, Flat 2\nLondon, UK\",7"), &["1|1 High St, Flat 2\nLondon, UK|7"]);
+}
+
+#[test]
+fn a_row_of_quoted_blanks_is_stored_or_named() {
+    let columns = "code TEXT PRIMARY KEY, note TEXT";
+    expect(read(columns, "", "code,note\n\"\",\n\" \",\"\"\n,\na,x\n"), &["|", " |", "a|x"]);
+    let (rows, notes) = read_with_notes(columns, "", "\"code\",\"note\"\n\"\",\"\"\n");
+    assert!(rows.is_empty() && notes.concat().contains("line 2"), "{rows:?} {notes:?}");
+    expect(read("id INT PRIMARY KEY, note TEXT", "", "id,note\n\"\",\"\"\n"), &[]);
+}
+
+#[test]
+fn lines_below_a_header_in_another_order_are_not_read_by_the_first() {
+    let file = "Day,In,Out\nMon,5,\nDay,Out,In\nTue,7,\n";
+    expect(read(AMOUNT, "columns.n = { from = 'In', minus = 'Out' }", file), &["5.00", "!in other places"]);
+}
