@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn rebuild(dir: &Path, backup: &Path) -> Result<()> {
-    let Rebuilt { header, backup_height, is_proven, has_unread_blocks } =
+    let Rebuilt { header, backup_height, is_proven, has_unread_blocks, omitted_write } =
         troth_server::rebuild_from_backup(dir, backup)?;
     let (height, hash) = (header.height, header.hash());
     let proof = if is_proven { "its rows are proven" } else { "NO CERTIFICATE proves its rows" };
@@ -83,5 +83,11 @@ fn rebuild(dir: &Path, backup: &Path) -> Result<()> {
     } else {
         ""
     };
-    Ok(writeln!(io::stdout(), "{}: {line}{unread}", dir.display())?)
+    let omitted = omitted_write.map_or(String::new(), |last| {
+        format!(
+            ". LATER BLOCKS up to height {last} are left out, since the log cannot show that they are final. Keep the \
+             backup: `troth disk read` gives their rows"
+        )
+    });
+    Ok(writeln!(io::stdout(), "{}: {line}{unread}{omitted}", dir.display())?)
 }

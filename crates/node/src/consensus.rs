@@ -20,6 +20,7 @@ pub use log::{
     archives::{Archives, BlockRequest, LogLayout},
     deliveries::{UNACKNOWLEDGED_BLOCKS_MAX, has_room_for_batch},
     proposal_buffer::{Own, ProposalBuffer},
+    section::file_header,
 };
 
 use double_sign::vote_tracker::Signed;

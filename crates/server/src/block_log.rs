@@ -1,4 +1,4 @@
-//! Reads and executes the final blocks of a log that no engine has open.
+//! Reads and executes the final blocks of a log that no engine has open. Reading leaves the log as it is, damaged or not.
 //!
 //! A folder stands where its state and its whole log lead. The saved state is some blocks behind the log, and each epoch has a
 //! log of its own. [`BlockLog::replay`] finds that [position](crate::position), and [`BlockLog::compare`] says whether another
@@ -80,7 +80,8 @@ impl<'a> BlockLog<'a> {
         if !self.epochs.contains(&chain.epoch) {
             return Ok(None);
         }
-        with_archives(&self.folder, &LogLayout::new(chain, self.server, self.limits), work)
+        let layout = LogLayout::new(chain, self.server, self.limits);
+        with_engine(&self.folder, async |runtime| work(Archives::open(&runtime, &layout).await?).await)
     }
 
     /// The highest block of that chain's epoch among `heights`.
@@ -142,7 +143,7 @@ impl<'a> BlockLog<'a> {
 
 /// Makes a log in `folder` that holds only `block`.
 pub fn begin(folder: &Path, layout: &LogLayout, block: &Block) -> Result<(), Error> {
-    with_archives(folder, layout, async |log| Ok(log.add(block).await?))
+    with_engine(folder, async |runtime| Ok(Archives::create(runtime, layout, block).await?))
 }
 
 async fn final_block(log: &Archives, height: Height) -> Result<FinalBlock, Error> {
@@ -162,18 +163,22 @@ async fn compare_epoch(
 ) -> Result<Comparison, Error> {
     let mut heights = log.heights().filter(|height| epoch.contains(height)).peekable();
     let (newest, reached) = (heights.peek().copied().unwrap_or_default(), replica.header().height);
+    let mut has_damaged_block = log.end().min(*epoch.end()) > newest.max(floor).max(Height(epoch.start().0 - 1));
     for (count, height) in heights.take_while(|&height| height > floor || height == newest).enumerate() {
-        let own = final_block(log, height).await?;
+        let Ok(own) = final_block(log, height).await else {
+            has_damaged_block = true;
+            continue;
+        };
         let Some(nearest) = replica.header_at(height.min(reached))? else { return Ok(Comparison::Unknown) };
         if own.conflicts_with(&nearest) {
             return Ok(Comparison::Forked(own));
-        } else if height > reached || count == COMPARED_BLOCKS_MAX {
+        } else if height > reached || count >= COMPARED_BLOCKS_MAX {
             return Ok(Comparison::Unknown);
         }
     }
     // The blocks after the last of an epoch are void. But without that block, they may be of a history whose epoch was longer.
     let has_stray_blocks = log.heights().next() > Some(*epoch.end()) && newest.max(floor) < *epoch.end();
-    Ok(if has_stray_blocks { Comparison::Unknown } else { Comparison::Contained(newest) })
+    Ok(if has_stray_blocks || has_damaged_block { Comparison::Unknown } else { Comparison::Contained(newest) })
 }
 
 /// The chain of the block that `replica` is to execute next.
@@ -204,13 +209,8 @@ fn execute_if_next(replica: &mut Replica, block: &Block, founding: &Founding, ep
     Ok(true)
 }
 
-fn with_archives<T>(
-    folder: &Path,
-    layout: &LogLayout,
-    work: impl AsyncFnOnce(Archives) -> Result<T, Error>,
-) -> Result<T, Error> {
+fn with_engine<T>(folder: &Path, work: impl AsyncFnOnce(engine::Context) -> Result<T, Error>) -> Result<T, Error> {
     let (config, mut ended) = (engine::Config::new().with_storage_directory(folder), None);
-    let work = async |runtime| work(Archives::open(&runtime, layout).await?).await;
-    diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(work)))?;
+    diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(async |runtime| work(runtime).await)))?;
     ended.expect("the engine has returned")
 }

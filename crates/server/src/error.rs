@@ -47,7 +47,10 @@ pub enum Error {
     OtherGenesis,
     #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]
     AlreadyRunning(PathBuf),
-    #[error("this server's data is lost or damaged, and its network.json lists no peer to fetch a state from")]
+    #[error(
+        "this server's data is lost or damaged, and its network.json lists no peer to fetch a state from. Delete nothing: \
+         `troth disk read` and `troth disk rebuild` recover what is intact. See docs/restoring.md"
+    )]
     NoPeers,
     #[error("replaying the blocks that this server lacks would take about {} s, and a snapshot less", .0.as_secs())]
     LongReplay(Duration),

@@ -6,7 +6,7 @@
 
 use std::{
     fs,
-    io::ErrorKind,
+    io::{ErrorKind, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -29,8 +29,10 @@ pub struct Position {
     pub saved_height: Height,
     /// The highest block of the newest epoch at which an engine could begin.
     pub anchor: Option<(Anchor, Block)>,
-    /// Whether the log has later blocks, which the state cannot reach.
+    /// Whether the log has later blocks, which the state cannot reach or which are damaged.
     pub has_unread_blocks: bool,
+    /// No block after this one has changed the rows of `replica`.
+    pub last_write: Height,
     /// Whether the log has files of an epoch before the saved state's.
     pub has_earlier_log: bool,
     /// What ended the replay early, if anything did.
@@ -64,6 +66,7 @@ impl Position {
             epochs,
             anchor: None,
             has_unread_blocks: false,
+            last_write: Height(0),
             has_earlier_log: false,
             failure: None,
             state_copy,
@@ -87,7 +90,9 @@ impl Position {
             let folder = folder.map_err(cannot("read the log in", data))?;
             match troth_node::consensus::LogLayout::folder_for(0, &folder.file_name().to_string_lossy()) {
                 Some((epoch, name)) if epoch >= self.epochs.newest_number() => {
-                    copy_writable(&folder.path(), &to.join(name)).map_err(cannot("copy", &folder.path()))?;
+                    let copy = to.join(name);
+                    let copied = copy_writable(&folder.path(), &copy).and_then(|()| renew_headers(&copy));
+                    copied.map_err(cannot("copy", &folder.path()))?;
                 }
                 earlier => self.has_earlier_log |= earlier.is_some(),
             }
@@ -99,11 +104,19 @@ impl Position {
         log.replay(&mut self.replica, founding, &self.epochs, |_| true)?;
         let epoch = self.epochs.newest(founding);
         self.has_unread_blocks = log.epochs().last() > Some(&epoch.number());
+        self.last_write = self.replica.header().height;
         self.anchor = log.read(epoch.chain()?, async |log| {
             // The blocks after the last of an epoch are void.
             let reached = self.replica.header();
-            self.has_unread_blocks |= !epoch.is_ended_by(reached) && log.heights().next() > Some(reached.height);
-            last_anchor(&log, &self.replica, &epoch).await
+            self.has_unread_blocks |= !epoch.is_ended_by(reached) && log.end() > reached.height;
+            let anchor = last_anchor(&log, &self.replica, &epoch).await?;
+            let anchored = anchor.as_ref().map_or(epoch.base().height, |(anchor, _)| anchor.header.height);
+            while self.last_write > anchored
+                && log.block(self.last_write).await.is_some_and(|block| block.transactions().is_empty())
+            {
+                self.last_write.0 -= 1;
+            }
+            Ok(anchor)
         })?;
         Ok(())
     }
@@ -141,6 +154,12 @@ fn copy_writable(from: &Path, to: &Path) -> std::io::Result<()> {
         fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))
     }
     copy_tree(from, to, true).and_then(|()| allow_writing(to))
+}
+
+/// The engine refuses a file whose header is damaged, although all its files have the same one.
+fn renew_headers(folder: &Path) -> std::io::Result<()> {
+    let header = troth_node::consensus::file_header();
+    fs::read_dir(folder)?.try_for_each(|file| fs::File::options().write(true).open(file?.path())?.write_all(&header))
 }
 
 /// The highest block of `epoch` that is in the history of `replica`, and has a finalization.

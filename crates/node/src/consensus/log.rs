@@ -6,7 +6,10 @@ pub(crate) mod deliveries;
 pub(crate) mod fetch_timeout;
 pub(crate) mod hedged_fetch;
 pub mod proposal_buffer;
+mod reindex;
 mod reply_budget;
+pub(crate) mod section;
+mod survey;
 
 use commonware_codec::Encode;
 use commonware_consensus::{
@@ -45,6 +48,7 @@ use archives::LogLayout;
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
+use survey::{BLOCKS, CERTIFICATES};
 
 /// The log delivers no further block while this many wait for the checkpointer, which acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
@@ -76,12 +80,13 @@ impl Log {
         missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(Self, Handle<()>), Error> {
         let wal = Wal::open(runtime.child("wal"), small_files(seat), runtime.log_failure().clone()).await?;
+        Box::pin(reindex::reindex(&runtime.child("reindex"), &seat.log_layout())).await?;
         // The archives are on the disk, but remove no file before the cursor that has passed it is durable.
         let logged = |name| runtime.child(name).behind(wal.clone());
         let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
-        let config = archive(&seat.log_layout(), "certificates", Scheme::certificate_codec_config_unbounded());
+        let config = archive(&seat.log_layout(), CERTIFICATES, Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(logged("certificates"), config).await.map_err(unreadable)?;
-        let config = archive(&seat.log_layout(), "blocks", seat.chain.clone());
+        let config = archive(&seat.log_layout(), BLOCKS, seat.chain.clone());
         let blocks = prunable::Archive::init(logged("blocks"), config).await.map_err(unreadable)?;
         let chain = seat.chain.clone();
         let runs_at_start: Arc<[_]> =
@@ -228,13 +233,12 @@ fn small_files(seat: &ConsensusContext) -> Partitions {
 }
 
 pub(super) fn archive<C>(layout: &LogLayout, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
-    let name = super::partition_name(layout.chain.epoch, layout.server, name);
     prunable::Config {
         translator: EightCap,
-        metadata_partition: format!("{name}-metadata"),
-        key_partition: format!("{name}-keys"),
+        metadata_partition: layout.partition(name, "metadata"),
+        key_partition: layout.partition(name, "keys"),
         key_page_cache: layout.pages.clone(),
-        value_partition: format!("{name}-values"),
+        value_partition: layout.partition(name, "values"),
         compression: None,
         codec_config,
         items_per_section: layout.blocks_per_file,

@@ -41,6 +41,8 @@ pub struct Rebuilt {
     pub is_proven: bool,
     /// Whether the log has later blocks, which the state cannot reach.
     pub has_unread_blocks: bool,
+    /// The height of the last write that may be left out, because no intact block from there on has a finalization.
+    pub omitted_write: Option<Height>,
 }
 
 /// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
@@ -107,6 +109,7 @@ fn rebuild(
         saved_height: backup_height,
         anchor: last,
         has_unread_blocks,
+        last_write,
         has_earlier_log,
         state_copy,
         ..
@@ -147,7 +150,11 @@ fn rebuild(
     if let Some(block) = block {
         block_log::begin(&new_log, &seat.log_layout(), &block)?;
     }
-    Ok((anchor.header.clone(), Rebuilt { header: anchor.header, backup_height, is_proven, has_unread_blocks }))
+    let omitted_write = Some(last_write).filter(|&last| last > height);
+    Ok((
+        anchor.header.clone(),
+        Rebuilt { header: anchor.header, backup_height, is_proven, has_unread_blocks, omitted_write },
+    ))
 }
 
 fn catalogue_at(

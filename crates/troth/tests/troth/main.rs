@@ -16,6 +16,7 @@ mod chaos;
 mod clocks;
 mod committee_storms;
 mod current;
+mod damaged_logs;
 mod damaged_scripts;
 mod demo;
 mod distance;

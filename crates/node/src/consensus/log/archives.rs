@@ -1,18 +1,21 @@
 //! The final blocks of a log that no engine has open, for followers of an epoch that has ended, and for executing
 //! them without an engine.
 
-use commonware_codec::Encode;
+use commonware_codec::{Encode, Read};
 use commonware_cryptography::{Digestible, blake3::Digest, certificate::Verifier};
-use commonware_runtime::buffer::paged::CacheRef;
+use commonware_runtime::{Blob, buffer::paged::CacheRef};
 use commonware_storage::{
     Context,
-    archive::{self, Archive, Identifier, prunable},
-    translator::EightCap,
+    archive::{Archive, prunable},
 };
 use std::num::NonZeroU64;
 use tokio::sync::{mpsc, oneshot};
 use troth_model::Height;
 
+use super::{
+    section::{Extent, Values},
+    survey::{BLOCKS, Part, Survey},
+};
 use crate::{
     Error, Limits,
     block::{Block, Chain},
@@ -22,10 +25,18 @@ use crate::{
 pub type BlockRequest = (Height, oneshot::Sender<Option<bytes::Bytes>>);
 
 pub struct Archives<E: Context> {
-    certificates: prunable::Archive<EightCap, E, Digest, Finalization>,
-    blocks: prunable::Archive<EightCap, E, Digest, Block>,
-    /// See [`crate::block::Chain::base`].
-    base: Height,
+    /// The newest section comes first.
+    blocks: Vec<Section<E::Blob>>,
+    certificates: Vec<Section<E::Blob>>,
+    chain: Chain,
+    /// See [`Self::end`]. This is the engine's height.
+    end: u64,
+}
+
+struct Section<B> {
+    values: Values<B>,
+    /// In the order of the engine's heights.
+    extents: Vec<(u64, Extent)>,
 }
 
 /// Where one server keeps the final blocks of one epoch. Reading them takes no key.
@@ -41,6 +52,11 @@ pub struct LogLayout {
 impl LogLayout {
     pub fn new(chain: Chain, server: u16, limits: &Limits) -> Self {
         Self { chain, server, pages: page_cache(), blocks_per_file: limits.blocks_per_file }
+    }
+
+    /// Names the `kind` of files of one `archive`.
+    pub(super) fn partition(&self, archive: &str, kind: &str) -> String {
+        partition_name(self.chain.epoch, self.server, &format!("{archive}-{kind}"))
     }
 
     /// The number of the server whose log has this folder, if that is of epoch 0.
@@ -59,45 +75,87 @@ impl LogLayout {
 }
 
 impl<E: Context> Archives<E> {
-    /// This cuts off whatever is torn.
+    /// It finds the intact blocks behind any damage, and cuts nothing off.
     pub async fn open(runtime: &E, layout: &LogLayout) -> Result<Self, Error> {
-        let config = super::archive(layout, "certificates", Scheme::certificate_codec_config_unbounded());
-        let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(failed)?;
-        let config = super::archive(layout, "blocks", layout.chain.clone());
-        let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(failed)?;
-        Ok(Self { certificates, blocks, base: layout.chain.base })
+        let mut survey = Survey::new(runtime, layout);
+        let mut log = Self { blocks: Vec::new(), certificates: Vec::new(), chain: layout.chain.clone(), end: 0 };
+        for section in survey.sections().await.map_err(failed)? {
+            let [mut blocks, certificates] = survey.read(section, [usize::MAX; 2]).await.map_err(failed)?;
+            log.end = log.end.max(end_of(&blocks, &certificates));
+            // The newest block stands for the whole log in a comparison, so it must not be a torn one.
+            while log.blocks.iter().all(|later| later.extents.is_empty())
+                && let Some((_, newest)) = blocks.held.last_key_value()
+                && blocks.values.cursor().checked(newest.extent).await.map_err(failed)?.is_none()
+            {
+                blocks.held.pop_last();
+            }
+            log.blocks.push(Section::of(blocks));
+            log.certificates.push(Section::of(certificates));
+        }
+        Ok(log)
     }
 
-    /// The heights of its blocks, the highest first.
-    pub fn heights(&self) -> impl Iterator<Item = Height> + use<E> {
-        let (ranges, base) = (Vec::from_iter(self.blocks.ranges()), self.base.0);
-        ranges.into_iter().flat_map(move |(first, last)| base + first..=base + last).rev().map(Height)
+    /// Makes a log that holds only `block`. An engine that is anchored at that block then need not fetch it.
+    pub async fn create(runtime: E, layout: &LogLayout, block: &Block) -> Result<(), Error> {
+        let config = super::archive(layout, BLOCKS, layout.chain.clone());
+        let blocks = prunable::Archive::<_, E, Digest, Block>::init(runtime, config).await.map_err(failed)?;
+        let height = block.head().height.0 - layout.chain.base.0;
+        blocks.put_sync(height, block.digest(), block).await.map(drop).map_err(failed)
+    }
+
+    /// The heights of its blocks, the highest first. Any but the highest may turn out to be damaged.
+    pub fn heights(&self) -> impl Iterator<Item = Height> {
+        let extents = self.blocks.iter().flat_map(|section| section.extents.iter().rev());
+        extents.map(|(height, _)| Height(self.chain.base.0 + height))
+    }
+
+    /// The height that the log is known to have reached, even if that block can no longer be read.
+    pub fn end(&self) -> Height {
+        Height(self.chain.base.0 + self.end)
     }
 
     /// One that cannot be read counts as missing.
     pub async fn block(&self, height: Height) -> Option<Block> {
-        self.blocks.get(Identifier::Index(height.0.checked_sub(self.base.0)?)).await.ok()?
+        self.get(&self.blocks, height, &self.chain).await
     }
 
     /// Hands out the encoded blocks of an epoch that has ended, up to its `last`, for as long as anyone can ask.
     pub async fn serve(self, last: Height, mut requests: mpsc::Receiver<BlockRequest>) {
         while let Some((height, reply)) = requests.recv().await {
-            let block = if self.base < height && height <= last { self.block(height).await } else { None };
+            let block = if self.chain.base < height && height <= last { self.block(height).await } else { None };
             drop(reply.send(block.map(|block| block.encode()))); // The follower may have hung up.
         }
     }
 
     /// One that cannot be read counts as missing. It has not been verified.
     pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
-        Some(self.certificates.get(Identifier::Index(height.0.checked_sub(self.base.0)?)).await.ok()??.encode().into())
+        let config = Scheme::certificate_codec_config_unbounded();
+        Some(self.get::<Finalization>(&self.certificates, height, &config).await?.encode().into())
     }
 
-    /// Stores `block` durably. A log that is anchored at it then need not fetch it.
-    pub async fn add(self, block: &Block) -> Result<(), Error> {
-        self.blocks.put_sync(block.head().height.0 - self.base.0, block.digest(), block).await.map(drop).map_err(failed)
+    async fn get<V: Read>(&self, sections: &[Section<E::Blob>], height: Height, config: &V::Cfg) -> Option<V> {
+        let height = self.chain.engine_height(height)?.get();
+        for Section { values, extents } in sections {
+            if let Ok(position) = extents.binary_search_by_key(&height, |(height, _)| *height) {
+                return values.get(extents[position].1, config).await.ok()?;
+            }
+        }
+        None
     }
 }
 
-fn failed(cause: archive::Error) -> Error {
+impl<B> Section<B> {
+    fn of(part: Part<B>) -> Self {
+        Self { values: part.values, extents: part.held.values().map(|entry| (entry.height, entry.extent)).collect() }
+    }
+}
+
+/// The highest block that a section is known to have held. A crash can leave the entry or the finalization of one more.
+fn end_of<B: Blob>(blocks: &Part<B>, certificates: &Part<B>) -> u64 {
+    let named = blocks.listed.iter().chain(&certificates.listed).flatten().map(|entry| entry.height.saturating_sub(1));
+    named.chain(blocks.held.keys().next_back().copied()).max().unwrap_or(0)
+}
+
+pub(super) fn failed(cause: impl ToString) -> Error {
     Error::DamagedLog(cause.to_string())
 }
