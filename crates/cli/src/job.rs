@@ -83,7 +83,7 @@ async fn fetch(light_client: &LightClient, first: Option<i64>) -> Result<Vec<Job
     rows.iter().map(|row| Ok(Job::from_row(&Vec::from_iter(row.iter().map(cell)))?)).collect()
 }
 
-async fn select(light_client: &LightClient, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>> {
+pub async fn select(light_client: &LightClient, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>> {
     let command = troth_sql::parse(sql, parameters, &light_client.catalogue()).ok();
     let Command::Select(plan) = command.context("this network has no jobs; they need version 2 of the rules")? else {
         unreachable!("this module writes only queries")

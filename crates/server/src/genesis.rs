@@ -1,5 +1,6 @@
 //! Founding a network: its keys, its first state, and a folder for each server.
 
+mod draft;
 mod mirrors;
 mod newcomer;
 mod parties;
@@ -13,7 +14,7 @@ use std::{
     fs::{self, File},
     io,
     net::{Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     time::UNIX_EPOCH,
 };
@@ -29,13 +30,11 @@ use super::{
     tls::enable_tls,
 };
 use crate::{Error, vote_record};
+use draft::Draft;
 use troth_node::{Limits, Timing, peer_keys};
 
 /// A server's port for monitoring is this far above its port for peers.
 const METRICS_PORT_OFFSET: u16 = 25;
-const DRAFT_PREFIX: &str = ".troth-founding-";
-/// The folder within a draft that becomes the network's.
-const DRAFT_NETWORK: &str = "network";
 
 pub struct Plan {
     pub catalogue: Catalogue,
@@ -87,7 +86,7 @@ pub fn found_with<E: From<Error>>(
     let committee = Committee(keys.iter().map(SecretKey::public).collect());
     peer_keys(&committee).map_err(Error::Node)?;
 
-    let draft = Draft::beside(dir)?;
+    let draft = Draft::of(dir)?;
     let tries = first_state(&draft, &plan, first_rows)?;
     let time = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
     let founding = Founding { time, committee, catalogue: plan.catalogue.hash(), tries };
@@ -234,77 +233,6 @@ fn build_state<E: From<Error>>(
 
 fn new_key() -> SecretKey {
     SecretKey::from_seed(rand::rng().random())
-}
-
-/// A network's folder in the making. It is removed unless it is published.
-struct Draft<'a> {
-    temporary: tempfile::TempDir,
-    /// Tells other foundings that this one is alive.
-    _lock: File,
-    destination: &'a Path,
-}
-
-impl<'a> Draft<'a> {
-    fn beside(destination: &'a Path) -> Result<Self, Error> {
-        match fs::read_dir(destination).map(|mut entries| entries.next()) {
-            Ok(Some(_)) => return Err(Error::NotEmpty(destination.into())),
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cannot("use", destination)(cause)),
-            _ => {}
-        }
-        let create = || {
-            let destination = std::path::absolute(destination)?;
-            let parent = destination.parent().unwrap_or(&destination);
-            create_synced(parent)?;
-            remove_dead_drafts(parent);
-            let temporary = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempdir_in(parent)?;
-            let lock = File::open(&temporary)?;
-            lock.lock()?;
-            fs::create_dir(temporary.path().join(DRAFT_NETWORK))?;
-            Ok((temporary, lock))
-        };
-        let (temporary, _lock) = create().map_err(cannot("create", destination))?;
-        Ok(Self { temporary, _lock, destination })
-    }
-
-    fn network(&self) -> PathBuf {
-        self.temporary.path().join(DRAFT_NETWORK)
-    }
-
-    fn server(&self, number: usize) -> PathBuf {
-        self.network().join(format!("server-{number}"))
-    }
-
-    /// Keys and the first state cannot be made again, so they are on disk before anyone is told of them.
-    fn publish(self) -> Result<(), Error> {
-        let publish = || {
-            sync_tree(&self.network())?;
-            fs::rename(self.network(), self.destination)?;
-            File::open(self.destination.join(".."))?.sync_all()
-        };
-        publish().map_err(cannot("create", self.destination))
-    }
-}
-
-/// Creates the missing folders of an absolute path, and syncs the name of each.
-fn create_synced(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_synced(parent)?;
-    fs::create_dir_all(path)?;
-    File::open(parent)?.sync_all()
-}
-
-/// A founding that was killed leaves its draft, which may be large. One that cannot be removed hinders no other founding.
-fn remove_dead_drafts(parent: &Path) {
-    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        // A draft is locked before anything is put into it.
-        let is_draft = entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX);
-        if is_draft
-            && entry.path().join(DRAFT_NETWORK).is_dir()
-            && File::open(entry.path()).is_ok_and(|draft| draft.try_lock().is_ok())
-        {
-            drop(fs::remove_dir_all(entry.path()));
-        }
-    }
 }
 
 /// Folders that are bound for other machines share the store's file by hard links, so that genesis needs room for one

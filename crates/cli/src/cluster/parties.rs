@@ -1,7 +1,7 @@
 //! Founding from public keys: `troth cluster init --parties`, `troth cluster join` and `troth cluster check`.
 
 use super::{Contents, addresses};
-use crate::{Interrupt, files, show};
+use crate::{Interrupt, files, job, show};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
     fs::File,
@@ -10,8 +10,9 @@ use std::{
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
+use troth_client::{LightClient, Limits, Servers};
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Network, PublicKey, Rules};
+use troth_model::{Catalogue, Datum, Network, PublicKey, Rules};
 use troth_server::{Agreement, Parties, Validator};
 
 pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY` \
@@ -131,6 +132,18 @@ fn join_running(dir: &Path, key_file: &Path, address: &str, network: &Path) -> R
     let (key, secure) = (files::key(key_file)?, address.strip_prefix("https://"));
     let (public, addresses) = (key.public(), addresses(secure.unwrap_or(address))?);
     let network = super::export::updated(network, false)?;
+    // A halted network may answer no query, and a candidate can be prepared even so.
+    let is_members_key = is_members_key(&network, public).unwrap_or_else(|error| {
+        show::complain(
+            "warning",
+            &format!("make sure that this is no member's key, since no server could tell: {error}"),
+        );
+        false
+    });
+    ensure!(
+        !is_members_key,
+        "the key {public} is or was a member's in this network, so keep its file; a new server needs a new key, from `troth key new`"
+    );
     troth_server::join_running(dir, &network, key, &addresses, secure.is_some())?;
     writeln!(io::stdout(), "{} is a candidate for network {}, with the key {public}", dir.display(), network.id)?;
     if secure.is_some() {
@@ -142,6 +155,14 @@ fn join_running(dir: &Path, key_file: &Path, address: &str, network: &Path) -> R
         dir.display()
     ));
     Ok(())
+}
+
+fn is_members_key(network: &Network, key: PublicKey) -> Result<bool> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let light_client = LightClient::new(&Servers::new(network)?, Limits { undated: true, ..Limits::default() });
+        let sql = "SELECT member FROM troth_keys FOR SYSTEM_TIME ALL WHERE key = $1";
+        Ok(!job::select(&light_client, sql, &[Datum::Bytes(key.0.into())]).await?.is_empty())
+    })
 }
 
 pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Result<()> {

@@ -31,7 +31,7 @@ pub fn join_running(
         tls: has_tls.then(|| tls::Files { certificate: "tls/certificate.pem".into(), key: "tls/key.pem".into() }),
         ..settings(0, &peers, &https)
     };
-    let draft = Draft::beside(dir)?;
+    let draft = Draft::of(dir)?;
     Folder { settings, key, network: network.clone() }.write(&draft.network())?;
     draft.publish()?;
     vote_record::begin_as_candidate(dir)

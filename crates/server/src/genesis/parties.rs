@@ -74,7 +74,7 @@ impl Parties {
         dir: &Path,
         first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<Network, E> {
-        let draft = Draft::beside(dir)?;
+        let draft = Draft::of(dir)?;
         let tries = self.build(draft.temporary.path(), draft.temporary.path(), first_rows)?;
         let network = self.network(now(), tries);
         folder::write_network(&draft.network(), &network)?;
@@ -105,7 +105,7 @@ impl Parties {
             .0
             .binary_search(&key.public())
             .map_err(|_| Error::Node(NodeError::Outsider(key.public())))?;
-        let draft = Draft::beside(dir)?;
+        let draft = Draft::of(dir)?;
         self.rebuild(network, &draft.network(), draft.temporary.path(), first_rows)?;
         let mut settings = settings(number, &self.peers, &self.https);
         settings.tls = self.agreement.servers[number]

@@ -52,6 +52,7 @@ mod import_times;
 mod import_whole;
 mod isolation;
 mod jobs;
+mod joining;
 mod keys;
 mod known_issues;
 mod labels;
