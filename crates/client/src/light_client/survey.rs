@@ -30,6 +30,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(super) type Survey<F> = (Pin<Box<F>>, Duration);
 
 impl<D: Platform> LightClientOn<D> {
+    /// Has it make its own survey, although it shares its certifier. A benchmark's clients stand for separate devices.
+    pub fn survey_alone(&self) {
+        self.client().surveyed = Default::default();
+    }
+
     /// Begins a survey if one is due, unless another request has just begun one.
     pub(super) fn begin_survey(&self, deadline: Duration) -> Option<Survey<impl Future<Output = ()>>> {
         let is_due = self.has_slept() && self.now().steady >= self.client().surveying_until;
@@ -129,6 +134,6 @@ impl Client {
     }
 
     fn surveyed(&self) -> MutexGuard<'_, Option<Timestamp>> {
-        self.certifier.surveyed.lock().expect("nothing panics under this lock")
+        self.surveyed.lock().expect("nothing panics under this lock")
     }
 }

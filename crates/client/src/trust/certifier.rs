@@ -20,7 +20,7 @@ pub struct Certifier {
     listed: TrustAnchor,
     newest: RwLock<Arc<TrustAnchor>>,
     /// When a client last asked all its addresses for proofs of epochs, by the wall clock.
-    pub(crate) surveyed: Mutex<Option<Timestamp>>,
+    pub(crate) surveyed: Arc<Mutex<Option<Timestamp>>>,
     /// The same, but only counting the times when it gave them the longer wait.
     pub(crate) surveyed_at_length: Mutex<Option<Timestamp>>,
     recent: [RwLock<Option<CertifiedHeader>>; RECENT],
@@ -36,7 +36,7 @@ impl Certifier {
         Ok(Self {
             listed,
             newest,
-            surveyed: Mutex::new(None),
+            surveyed: Arc::default(),
             surveyed_at_length: Mutex::new(None),
             recent,
             batches,

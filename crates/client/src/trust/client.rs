@@ -5,7 +5,10 @@ use crate::{
     selector::ServerSelector,
     trust::{addresses::Dialling, clock::Clock},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 use troth_model::{Timestamp, Transaction};
 use troth_verify::AnswerBudget;
 
@@ -27,6 +30,8 @@ pub struct Client {
     pub(crate) dialling: Dialling,
     /// Until when, by the monotonic clock, some request's survey may be under way.
     pub(crate) surveying_until: Duration,
+    /// When it last surveyed. Clients that share a certifier share this too.
+    pub(crate) surveyed: Arc<Mutex<Option<Timestamp>>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -122,6 +127,7 @@ impl Client {
         let selector = ServerSelector::new(servers, certifier.trust().committee().faults(), seed);
         Self {
             memory: TrustedState::blank(&certifier),
+            surveyed: certifier.surveyed.clone(),
             certifier,
             clock,
             limits,

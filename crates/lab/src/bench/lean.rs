@@ -17,12 +17,17 @@ use troth_verify::{Answer, AnswerBudget, CertifiedHeader, Rejection, ScanResults
 const NAP: Duration = Duration::from_millis(1);
 /// This leaves a thread room for the retries of an overload.
 const REQUESTS_PER_S_PER_THREAD: u64 = 800;
+/// Each of a visitor's retries takes a new socket, and so does each call of its survey. A load that fell behind with those would
+/// read its replies late, and so keep up an overload by itself.
+const VISITORS_REQUESTS_PER_S_PER_THREAD: u64 = 100;
 const HEIGHTS_KEPT: usize = 256;
 
 /// Returns a runtime with only as many threads as this machine's share of `load` needs.
 pub fn runtime(load: &Load) -> io::Result<Runtime> {
     let peak = load.schedule.stages.iter().map(|stage| stage.queries_per_s + stage.rows_per_s).max().unwrap_or(0);
-    let threads = (peak / load.setting.machines()).div_ceil(REQUESTS_PER_S_PER_THREAD) as usize;
+    let per_thread =
+        if load.setting.visits.is_some() { VISITORS_REQUESTS_PER_S_PER_THREAD } else { REQUESTS_PER_S_PER_THREAD };
+    let threads = (peak / load.setting.machines()).div_ceil(per_thread) as usize;
     let cores = thread::available_parallelism()?.get();
     Builder::new_multi_thread()
         .worker_threads(threads.clamp(1, cores))

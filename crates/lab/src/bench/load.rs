@@ -219,7 +219,11 @@ impl Crowd {
             }
             log.saw(Work::Queries, sighting);
         });
-        OwnClient { phone: LightClient::new(&servers.apart(usize::MAX), self.load.setting.limits()), open_sockets }
+        let phone = LightClient::new(&servers.apart(usize::MAX), self.load.setting.limits());
+        if self.load.setting.visits.is_some_and(|visits| visits.surveys) {
+            phone.survey_alone();
+        }
+        OwnClient { phone, open_sockets }
     }
 
     fn waiters_max(&self) -> usize {

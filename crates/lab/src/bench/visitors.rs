@@ -26,6 +26,9 @@ pub struct Visits {
     pub think_ms: u64,
     /// How long a visitor keeps its connection after its last answer.
     pub linger_ms: u64,
+    /// Whether each visitor asks all servers for proofs of epochs, as a device does on its first visit in a day.
+    #[serde(default)]
+    pub surveys: bool,
 }
 
 /// Dropping it closes its connections. Times count from the start of the run.
@@ -53,7 +56,7 @@ struct Idle<C> {
 }
 
 impl<C> Visitors<C> {
-    pub fn new(Visits { think_ms, linger_ms }: Visits, think_times_vary: bool) -> Self {
+    pub fn new(Visits { think_ms, linger_ms, .. }: Visits, think_times_vary: bool) -> Self {
         Self {
             think: Duration::from_millis(think_ms),
             think_times_vary,
@@ -113,7 +116,7 @@ mod tests {
     /// Offers 1,000 queries a second for a minute. Each visitor holds a clone of `socket`.
     /// Returns the think times of the second half, in milliseconds.
     fn think_times_under_a_steady_load(think_times_vary: bool) -> Vec<u128> {
-        let visitors = Visitors::new(Visits { think_ms: 2_000, linger_ms: 3_000 }, think_times_vary);
+        let visitors = Visitors::new(Visits { think_ms: 2_000, linger_ms: 3_000, surveys: false }, think_times_vary);
         let socket = Rc::new(());
         let mut dice = Dice::resume(1);
         let mut thinking = Vec::new();

@@ -137,6 +137,11 @@ struct Adversity {
     /// The load holds about QUERIES_PER_S / 5 x (4 x think + linger) sockets, and cuts visits short if it has too few
     #[arg(long, value_name = "MS", default_value_t = 3_000, requires = "visits", value_parser = value_parser!(u64).range(..=600_000))]
     linger: u64,
+    // This makes each visit cost every server a handshake. It is off because it takes a socket for each server, and so that
+    // runs compare with the earlier ones. Turn it on to judge a crowd of strangers. See journal/2027-01-09-four-surges.md.
+    /// With --visits: each donor first asks every server for changes of validators, as a phone does on its first visit in a day
+    #[arg(long, requires = "visits")]
+    surveys: bool,
     // This shows what hedges cost: in one run at the peak with three servers dead, no query failed without them. It is
     // off because real clients hedge, and without that the p99 on new connections was 1,843 ms. Turn it on only to
     // compare. See journal/2027-01-05-three-dead-servers-still-collapse-the-peak.md.
@@ -296,7 +301,7 @@ impl Args {
             Some(Payments::ReadThenWrite) => Stress::HotFund(Way::ReadThenWrite),
             None => self.flood.map_or(Stress::None, Stress::Flood),
         };
-        let Adversity { phones, distance, visits, think, linger, no_hedging, ref liars, ref dead, bad_after } =
+        let Adversity { phones, distance, visits, think, linger, surveys, no_hedging, ref liars, ref dead, bad_after } =
             self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), troth_cli::lab::troth_binary()?);
         let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
@@ -307,7 +312,7 @@ impl Args {
             bad_after_seconds: bad_after,
             phones,
             distance_ms: distance,
-            visits: visits.then_some(Visits { think_ms: think, linger_ms: linger }),
+            visits: visits.then_some(Visits { think_ms: think, linger_ms: linger, surveys }),
             without_hedging: no_hedging,
             checked_percent: self.lean,
             machine,
