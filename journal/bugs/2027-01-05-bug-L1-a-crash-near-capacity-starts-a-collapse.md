@@ -250,3 +250,8 @@ The existing tests of the client, of the server's HTTP and time readings, and of
 The same proof could make a write pause, as the proof of a backlog does. That was not tried.
 
 **Wrong guesses.** We expected that a change at the server alone would do, and then that halving the attempts to connect would.
+
+## After the fix of G27
+
+[Servers now ignore retries before first calls](2027-01-09-bug-G27-an-overload-outlasts-its-cause.md). That cannot end this bug, since an ignored attempt has crossed the link already, and it was not run on narrow links.
+A query that must find one honest server among twelve sends at least twelve packets, and an answered one takes four to nine. So only a weaker promise, or a router that drops the marked attempts first, would remove the feedback. The expected failure stays.

@@ -12,3 +12,5 @@ Asking each peer's socket for its round trip was considered. On a lossy link wit
 **Tests.** `link_throttle::late_peers_hold_back_nobody_unless_more_packets_are_lost_than_usual`. In the tester's case the server now lets all attempts pass. With the same load on a link of 20 Mbit/s, it still went down to 2%.
 
 **Cost.** A full link is noticed only once its first losses have been repeated, and the counters are those of the whole network namespace, so other traffic can dilute them. `scripts/overload` has not been run with this change.
+
+**Again.** With the fixes of G27, the tester's script passed three times on a quiet machine, and its control once. Each time all attempts were let pass.

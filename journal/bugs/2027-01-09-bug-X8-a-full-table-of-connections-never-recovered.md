@@ -30,4 +30,19 @@ It served 100% in one run, in which no write and 18 queries failed. In two more 
 
 **Cost.** At a nearly full table, some writes take a second call, and more new visitors are refused, where writes were evicted before. A validator's `busy` no longer shows that it has not taken the write.
 
-**What is left.** This load is about all that such a table holds, so waits were normal only about 27 s after the surge. Even without a surge, this load makes about 1.4 calls for each write, where it made 1.1. The JavaScript client has neither limit.
+**What that left.** This load is about all that such a table holds, so waits were normal only about 27 s after the surge. Even without a surge, this load makes about 1.4 calls for each write, where it made 1.1. The JavaScript client has neither limit.
+
+## The client's own queue
+
+On a slower machine that fix did not recover at all: it served 78% and 66% in two runs. Of 14,000 calls for writes a second, 10,000 never left the client. They waited in the order of arrival for one of the 512 turns, gave up after 1.9 s, and joined the line again.
+So every write waited, and many that got through had expired. The queue is the native client's, so a proxy or a back end would have met it too.
+
+**The fix.** The newest request now gets the next turn, and a call waits for as long as it may take in all (`native/call_queue.rs`). A table that has had to evict a request which it had begun under 2 s ago now refuses newcomers at once, where it first evicted a twentieth of its connections.
+It still admits some every 100 ms, since a flood of short long polls could otherwise keep everyone out.
+
+**The runs.** With the client's change, on that slower machine, no write that was due after the surge failed, against 88,553. Writes' waits were under 2.5 s from 2 s after it, and all waits were normal after about 17 s.
+With all of it, on a quiet machine, the tester's script passed three times and its control once, with 99 to 100% served and no eviction.
+
+**Tests.** `call_queue::the_newest_request_gets_the_next_turn` and `pool::newcomers_are_refused_as_soon_as`.
+
+**Cost.** The surge's excess writes wait behind newer ones, and most of them time out.

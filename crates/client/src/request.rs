@@ -135,6 +135,11 @@ pub struct Call {
     /// The nonce in `body`, if it asks for an ordinary time reading. A device may announce it while it connects.
     pub nonce: Option<Nonce>,
     pub bytes_max: usize,
+    /// How long its request has been under way. A device that is short of connections serves the newest first.
+    pub waited: Duration,
+    /// Whether it is a query's hedge or late retry, which in an overload should yield to others' first calls. A device that can
+    /// says so by [`Self::LOW_PRIORITY_SEGMENT_BYTES`].
+    pub has_low_priority: bool,
     /// When to end it as silent, if it is a probe. [`crate::LightClientOn`] does that, so a device need not.
     pub until: Option<Duration>,
     /// The longest that its reply may take to arrive, if a smaller one could be asked for. That is not for the device either.
@@ -178,6 +183,9 @@ impl Call {
     /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
     pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
     pub const PROMPT_CONNECT_TIME: Duration = Duration::from_millis(120);
+    /// A call of low priority connects with this as TCP's maximum segment size. A server's kernel reads that in the first packet,
+    /// before anything is spent on it. Routers leave it alone, since it is below what any IPv6 link carries.
+    pub const LOW_PRIORITY_SEGMENT_BYTES: u32 = 1199;
 
     /// [`Self::TIME_MAX`], and the time that a large body takes to send on a slow link.
     pub fn time_max(&self) -> Duration {
@@ -214,6 +222,8 @@ impl Call {
             target,
             body,
             bytes_max: Reply::BYTES_MAX,
+            waited: Duration::ZERO,
+            has_low_priority: false,
             nonce: None,
             until: None,
             arrival_max: None,
@@ -547,6 +557,8 @@ impl<Q: Question> RequestTask<Q> {
         Call {
             nonce,
             bytes_max,
+            waited: now.steady.saturating_sub(self.began),
+            has_low_priority: self.schedule.has_low_priority(is_hedge, now.steady),
             until: is_probe.then(|| now.steady + TURN),
             arrival_max,
             is_slow_to_connect,

@@ -3,20 +3,13 @@
 //! The pool makes an attempt for each call that finds no idle connection, and gives that call whichever connection is ready first.
 
 use super::sockets::CALL_CONTEXT;
-use crate::{Call, Fault};
 use std::{
     io,
     sync::{Arc, Mutex},
     time::Duration,
 };
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep};
 
-/// So many calls may seek a connection at once, and further ones wait in line. Each attempt that ends makes the pool go
-/// through all the others under its lock. With thousands, replies would wait unread until their calls were repeated.
-pub const SEEKING_CALLS_MAX: usize = 512;
 /// Of so many connections, one is soon free.
 const MANY_CONNECTIONS: usize = 64;
 /// After a refusal, a pool with many connections makes do with those for this long.
@@ -24,24 +17,14 @@ const PAUSE: Duration = Duration::from_secs(1);
 const RECHECK: Duration = Duration::from_millis(50);
 
 /// One pool's state.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Dialling {
-    seeking: Semaphore,
     /// Each open connection holds a clone.
     connections: Arc<()>,
     refused_at: Mutex<Option<Instant>>,
 }
 
 impl Dialling {
-    pub fn new() -> Self {
-        Self { seeking: Semaphore::new(SEEKING_CALLS_MAX), connections: Arc::default(), refused_at: Mutex::default() }
-    }
-
-    /// Waits until one more call may seek a connection.
-    pub async fn turn(&self) -> Result<SemaphorePermit<'_>, Fault> {
-        timeout(Call::CONNECT_TIME_MAX, self.seeking.acquire()).await.ok().and_then(Result::ok).ok_or(Fault::Silent)
-    }
-
     /// Makes the attempt to `connect`, unless its call finds another connection during a pause. The connection counts as open
     /// until the second result is dropped.
     pub async fn dial<T, E: From<io::Error>>(
@@ -80,9 +63,14 @@ mod tests {
 
     #[tokio::test]
     async fn after_a_refusal_only_a_pool_with_many_connections_waits_for_one_of_those() {
-        let dialling = Dialling::new();
+        let dialling = Dialling::default();
         let dial = || Box::pin(dialling.dial(async { io::Result::Ok(()) }));
-        let context = || CallContext { is_slow_to_connect: Arc::default(), nonce: None };
+        let context = || CallContext {
+            is_slow_to_connect: Arc::default(),
+            nonce: None,
+            began: Instant::now(),
+            has_low_priority: false,
+        };
         let refuse =
             async || dialling.dial::<(), io::Error>(async { Err(io::ErrorKind::ConnectionRefused.into()) }).await;
         let connect_at_once = || CALL_CONTEXT.scope(context(), dial()).now_or_never().unwrap().unwrap();

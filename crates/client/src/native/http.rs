@@ -4,6 +4,7 @@
 
 use super::{
     SetupError,
+    call_queue::CallQueue,
     dialling::Dialling,
     framing::{CountedBody, TooMuchFraming},
     hello::protocols_announcing,
@@ -35,7 +36,7 @@ use std::{
     sync::Arc,
     task::{Context, Poll},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tower_service::Service;
 use troth_model::{Reply, SignedTransaction};
 
@@ -54,7 +55,7 @@ pub fn tls_roots(extra_roots: &[String]) -> Result<RootCertStore, SetupError> {
 pub struct HttpClient {
     tls: Arc<ClientConfig>,
     pool: legacy::Client<Connector, Full<Bytes>>,
-    dialling: Arc<Dialling>,
+    queue: Arc<CallQueue>,
 }
 
 impl HttpClient {
@@ -76,13 +77,12 @@ impl HttpClient {
     }
 
     fn with_config(tls: Arc<ClientConfig>, tcp: WatchedConnector, idle_max: usize) -> Self {
-        let dialling = Arc::new(Dialling::new());
-        let connector = Connector { tcp, tls: tls.clone(), dialling: dialling.clone() };
+        let connector = Connector { tcp, tls: tls.clone(), dialling: Arc::default() };
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(idle_max)
             .build(connector);
-        Self { tls, pool, dialling }
+        Self { tls, pool, queue: Arc::default() }
     }
 
     /// Makes one request and returns the whole response, whatever its status. Nothing in it is checked.
@@ -96,12 +96,12 @@ impl HttpClient {
     pub(crate) async fn request(&self, mut request: Request<Full<Bytes>>) -> Result<Response<CountedBody>, Fault> {
         let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
             && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
-        let permit = self.dialling.turn().await?;
+        let turn = self.queue.turn(CALL_CONTEXT.try_with(|call| call.began).unwrap_or_else(|_| Instant::now())).await;
         let mut connection = capture_connection(&mut request);
         let seek = async move {
             // This also ends if the request fails without a connection.
             connection.wait_for_connection_metadata().await;
-            drop(permit);
+            drop(turn);
         };
         let response = self.pool.request(request);
         let response =

@@ -358,7 +358,13 @@ impl Servers {
             let height = reply.head.headers.get(MOVED_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
             moved_at.store(height.unwrap_or_default(), Ordering::Relaxed);
         };
-        let context = CallContext { is_slow_to_connect: call.is_slow_to_connect.clone(), nonce: call.nonce };
+        let began = called.checked_sub(call.waited).unwrap_or(called).into();
+        let context = CallContext {
+            is_slow_to_connect: call.is_slow_to_connect.clone(),
+            nonce: call.nonce,
+            began,
+            has_low_priority: call.has_low_priority,
+        };
         let exchange = server.exchange(self.request(call), time_max, bytes_max, note_head, heard);
         let ending = CALL_CONTEXT.scope(context, exchange).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))

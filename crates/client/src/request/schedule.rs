@@ -36,6 +36,8 @@ const LAST_TURN: Duration = Duration::from_millis(600);
 
 /// A short query has gone to every server within this time, however long its timeout.
 const FIRST_ROUND: Duration = Duration::from_secs(20);
+/// A query's further calls are its late retries. Among twelve servers they begin halfway to its timeout.
+const EARLY_CALLS: u32 = 5;
 /// A query keeps time for so many further calls. They go to servers that were busy, or else to those asked first.
 const SECOND_CALLS: u32 = 2;
 /// The time between further calls, once every server has been asked. The least is about one block.
@@ -166,6 +168,12 @@ impl CallSchedule {
 
     pub fn is_late(&self, took: Duration) -> bool {
         took > self.patience
+    }
+
+    /// [`Call::has_low_priority`] for the latest call. Few clients wait beyond the first round, and those must get through in the end.
+    pub fn has_low_priority(&self, is_hedge: bool, now: Duration) -> bool {
+        let is_late_retry = self.calls > EARLY_CALLS && now.saturating_sub(self.began) < FIRST_ROUND;
+        !self.is_write && !self.is_bulk && (is_hedge || is_late_retry)
     }
 
     pub fn is_hedge(&self, now: Duration) -> bool {

@@ -104,10 +104,10 @@ fn three_bad_servers_fail_no_query_and_cost_few_calls() {
 }
 
 #[test]
-#[should_panic(expected = "too many calls")]
+#[should_panic(expected = "G77:")]
 fn three_slow_servers_cost_as_few_calls_as_other_bad_ones() {
     let calls = calls_per_query(&among_three_bad([Slow(200 * MS); 3]), 12..50);
-    assert!(calls < 1.2, "too many calls: {calls:.2}");
+    assert!(calls < 1.2, "G77: too many calls: {calls:.2}");
 }
 
 fn among_three_bad(bad: [Conduct; 3]) -> Vec<Record> {
@@ -170,6 +170,27 @@ fn an_overload_is_no_worse_for_hedging_and_ends_soon_after_its_cause() {
         assert!(goodput >= goodput_min && goodput >= 0.9 * unhedged);
         assert!(with.iter().all(|record| record.calls <= SERVERS + 2));
     }
+}
+
+#[test]
+fn an_overload_ends_within_20_seconds_of_its_cause_if_retries_come_last() {
+    assert_overload_ends_in_time(Shedding::IgnoreRetries);
+}
+
+/// A browser cannot mark its retries, so they compete with first calls.
+#[test]
+#[should_panic(expected = "G27:")]
+fn an_overload_of_browsers_ends_within_20_seconds_of_its_cause() {
+    assert_overload_ends_in_time(Shedding::Refuse);
+}
+
+fn assert_overload_ends_in_time(shedding: Shedding) {
+    let load = |second| if (10..40).contains(&second) { 1.5 } else { usual_load(second) };
+    let records = Scenario { seconds: 75, load: &load, shedding, ..usual() }.run();
+    let recovery = recovery_seconds(&records, 40);
+    let failed = due_in(&records, 42..75).filter(|record| record.answer.is_none()).count();
+    println!("goodput {:.2}; normal after {recovery} s", goodput(&records, 20..40));
+    assert!(recovery <= 20 && failed == 0, "G27: waits were long for {recovery} s, and {failed} later queries failed");
 }
 
 /// A query goes on calling until its timeout, and a visitor that has waited long leaves, so that a new one must connect.

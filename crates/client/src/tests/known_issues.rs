@@ -30,21 +30,21 @@ fn full_queues_do_not_make_new_clients_call_more_servers() {
 
 /// A new client cannot tell a late reply from a silent server, which it must leave within 600 ms.
 #[test]
-#[should_panic(expected = "late replies multiply the load")]
+#[should_panic(expected = "G74:")]
 fn replies_that_take_a_second_do_not_make_new_clients_call_more_servers() {
     let calls = calls_per_query(|_| Duration::from_secs(1));
-    assert!(calls < 1.5, "late replies multiply the load by {calls}");
+    assert!(calls < 1.5, "G74: late replies multiply the load by {calls}");
 }
 
 #[test]
-#[should_panic(expected = "hedges were not earned")]
+#[should_panic(expected = "G76:")]
 fn hedges_are_earned_by_answers_and_not_by_time() {
     let stage = Stage::new();
     let limits = Limits { max_age: Duration::from_secs(600), ..Limits::default() };
     let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
     let late = |_: &Call, _| (Duration::from_millis(1400), stage.honest(1).1);
     let calls = (0..12).map(|n| run_from(n * Duration::from_secs(30), &mut client, query(), late).asked.len());
-    assert_eq!(Vec::from_iter(calls), [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 1], "hedges were not earned");
+    assert_eq!(Vec::from_iter(calls), [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 1], "G76: hedges were not earned");
 }
 
 #[test]
@@ -62,6 +62,17 @@ fn a_query_among_silent_servers_makes_fourteen_calls() {
     assert!(calls <= SERVERS + 2, "too many calls: {calls}");
 }
 
+/// Its two hedges are repeated too, since they may have fallen into a time when its own link was down.
+#[test]
+#[should_panic(expected = "G75:")]
+fn a_query_whose_attempts_to_connect_are_all_ignored_makes_fourteen_calls() {
+    for question in [query(), short_query()] {
+        let ignored = |_: &Call, _| (Call::CONNECT_TIME_MAX, Err(Fault::Silent));
+        let calls = run(&mut Stage::new().client(SERVERS, 0), question, ignored).asked.len();
+        assert!(calls <= SERVERS + 2, "G75: it made {calls} calls");
+    }
+}
+
 /// Twelve servers must be tried within a timeout of 20 s. An even pace would make four calls in the first 6 s.
 #[test]
 fn a_stall_of_six_seconds_does_not_send_a_query_to_every_server() {
@@ -72,11 +83,11 @@ fn a_stall_of_six_seconds_does_not_send_a_query_to_every_server() {
 /// An answered query takes about seven packets, and an ignored attempt to connect at least one. So a crowd that gets no
 /// answers can keep links full that would carry it. No schedule that tries all twelve servers can pass this.
 #[test]
-#[should_panic(expected = "an unanswered query costs more than an answered one")]
+#[should_panic(expected = "L1:")]
 fn a_query_that_no_server_answers_takes_no_more_packets_than_one_that_is_answered() {
     let ignored = |_: &Call, _| (Call::CONNECT_TIME_MAX, Err(Fault::Silent));
     let calls = run(&mut Stage::new().client(SERVERS, 0), short_query(), ignored).asked.len();
-    assert!(calls <= 7, "an unanswered query costs more than an answered one: {calls} calls");
+    assert!(calls <= 7, "L1: an unanswered query costs more than an answered one: {calls} calls");
 }
 
 #[test]

@@ -81,3 +81,13 @@ fn every_server_hears_of_a_write_well_before_it_expires() {
         assert_eq!(in_time.len(), SERVERS, "seed {seed}");
     }
 }
+
+/// The slot of a server that was asked already is not left unused, since its next one may come after the timeout.
+#[test]
+#[should_panic(expected = "PR4:")]
+fn on_the_rota_too_every_server_is_asked_once_before_any_is_asked_twice() {
+    for seed in 0..20 {
+        let asked = run(&mut Stage::new().client(SERVERS, seed), short_query(), |call, _| ignored(call)).asked;
+        assert_eq!(BTreeSet::from_iter(&asked[..SERVERS]).len(), SERVERS, "PR4: it asked {asked:?}");
+    }
+}

@@ -10,6 +10,7 @@ pub mod packet_loss;
 pub mod policy;
 pub mod pool;
 pub mod port;
+mod retry_throttle;
 pub mod scheduler;
 pub mod start_throttle;
 pub mod syn_filter;

@@ -15,6 +15,7 @@ use super::{
         connection_table::{ConnectionTable, Slot},
         fair_queue::{Class, Source},
         listener::{self, Listener},
+        policy::NEWCOMERS_PER_THREAD,
         scheduler::{Caller, Scheduler},
     },
     balancer::{Balancer, Placement},
@@ -35,7 +36,7 @@ use crate::tls::Acceptor;
 /// open. A few connections, which may each be busy, are thus still spread evenly.
 const OPEN_PER_ACCEPTED: usize = 128;
 /// More handshakes in a row would delay the thread's other clients.
-const ACCEPTED_IN_A_ROW_MAX: usize = 32;
+const USUAL_BATCH_MAX: usize = 32;
 
 /// What all the connections of one thread share.
 struct ServingThread {
@@ -83,16 +84,20 @@ pub fn serve(
     };
     let balancer = Balancer::new(threads.clone());
     let threads = ServingThreads { all: threads.into_iter().map(start).collect(), balancer };
-    pass_listener(Box::new(listener), threads.into(), 0);
+    pass_listener(Box::new(listener), threads.into(), 0, 0);
 }
 
 /// Has the thread of that `number` accept a few connections for itself, and then pass the listener to the next.
-fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, number: usize) {
+///
+/// A thread that waits for a core comes round only rarely. If it took no more each time, an overload would pile up in the
+/// kernel's queue, where nothing notices or refuses it. So the `batch` doubles for as long as it leaves connections behind.
+fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, number: usize, batch: usize) {
     threads.all[number].runtime.clone().spawn(async move {
         let thread = &threads.all[number];
         let ServingThread { table, scheduler, .. } = &**thread;
         listener.move_to_this_runtime();
-        for _ in 0..(table.open() / OPEN_PER_ACCEPTED).clamp(1, ACCEPTED_IN_A_ROW_MAX) {
+        let batch = batch.max((table.open() / OPEN_PER_ACCEPTED).clamp(1, USUAL_BATCH_MAX));
+        for _ in 0..batch {
             let permit = table.socket_permit().await;
             let (socket, address_prefix) = listener.accept(&table.newcomers, || scheduler.is_saturated()).await;
             let caller = Caller::new(scheduler, Source::of(address_prefix));
@@ -106,7 +111,8 @@ fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, numb
             .spawn(Stream::new(socket), permit, threads.balancer.place(number, table.open()), true);
         }
         let next = threads.balancer.after(number);
-        pass_listener(listener, threads, next);
+        let batch = if listener.has_backlog() { NEWCOMERS_PER_THREAD.min(2 * batch) } else { batch / 2 };
+        pass_listener(listener, threads, next, batch);
     });
 }
 

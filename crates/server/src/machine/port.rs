@@ -210,3 +210,13 @@ fn neither_strangers_nor_a_faulty_validator_can_take_another_validators_places()
     assert_eq!(take_all("::ffff:10.0.0.1".parse().unwrap(), now).len(), 2, "those were closed");
     assert_eq!(take_all(host(8), now + PLACE_TIME_MAX).len(), 13, "those have passed their handshakes");
 }
+
+#[test]
+#[should_panic(expected = "H10:")]
+fn strangers_leave_a_place_for_a_validator_that_calls_from_an_unlisted_address() {
+    let host = |n: u8| IpAddr::from([10, 0, 0, n]);
+    let addresses = PeerAddresses(Arc::new(Mutex::new((0..12).map(|n| vec![host(n)]).collect())));
+    let (mut places, now) = (Places::new(addresses, 1024), Instant::now());
+    let _strangers = Vec::from_iter((100..107).cycle().take(7 * 80).map(|n| places.take(host(n), now)));
+    assert!(places.take(host(200), now).is_some(), "H10: seven addresses took every shared place");
+}

@@ -17,8 +17,9 @@ use super::{
     newcomers::Newcomers,
     policy::{BYSTANDER_MEMORY, FLOODER_MEMORY, LINK_THROTTLE_STEP, PAUSE_MIN, SEARCH_INTERVAL, SEARCH_TIME},
     port::Port,
+    retry_throttle::RetryThrottle,
     start_throttle::StartThrottle,
-    syn_filter,
+    syn_filter::{self, Admitted},
 };
 use crate::tls::Acceptor;
 
@@ -34,7 +35,7 @@ pub struct Listener {
     /// Whose connection attempts the kernel drops.
     ignored: Vec<AddressPrefix>,
     filtered_at: Instant,
-    /// Whether the kernel has yet to take the share that `link_throttle` admits.
+    /// Whether the kernel has yet to take the shares that the throttles admit.
     is_filter_stale: bool,
     /// When each of the recent flooders was last found to be one.
     flooders: BTreeMap<AddressPrefix, Instant>,
@@ -46,6 +47,7 @@ pub struct Listener {
     searched_at: Option<Instant>,
     throttle: StartThrottle,
     link_throttle: LinkThrottle,
+    retry_throttle: RetryThrottle,
     on_pause: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -76,6 +78,7 @@ impl Listener {
             searched_at: None,
             throttle: StartThrottle::new(|| false),
             link_throttle: LinkThrottle::new(|| false),
+            retry_throttle: RetryThrottle::new(),
             on_pause: Box::new(|| ()),
         })
     }
@@ -110,6 +113,11 @@ impl Listener {
         self.port.forget_runtime();
     }
 
+    /// Whether a connection waits to be accepted.
+    pub fn has_backlog(&self) -> bool {
+        self.port.has_backlog()
+    }
+
     /// Returns the next connection that the server has room for.
     ///
     /// While enough newcomers wait for a turn, a mere burst stays in the kernel's queue. Once the thread `is_saturated`,
@@ -142,7 +150,7 @@ impl Listener {
                 biased;
                 accepted = self.port.accept() => accepted,
                 () = sleep(RECHECK), if !self.ignored.is_empty() => return None,
-                () = sleep(LINK_THROTTLE_STEP), if self.throttle.is_active() || self.link_throttle.is_active() => return None,
+                () = sleep(LINK_THROTTLE_STEP), if self.is_throttled() => return None,
             };
             if accepted.is_err() {
                 // Most likely it is out of files, until some connection closes.
@@ -219,11 +227,15 @@ impl Listener {
         }
         self.throttle.step(Instant::now());
         self.is_filter_stale |= self.link_throttle.step(Instant::now());
+        let waiting = if self.has_bystanders() { newcomers.visitors(&self.ignored) } else { newcomers.total() };
+        // A mere search for bystanders makes no room. The crowd may all be behind one address.
+        let ahead_of_retries = if self.has_seen_bystander() { waiting } else { newcomers.total() };
+        let has_room = ahead_of_retries == 0 && self.phase == Phase::Listening;
+        self.is_filter_stale |= self.retry_throttle.step(has_room, Instant::now());
         if self.is_filter_stale {
             self.is_filter_stale =
                 self.filter(&self.ignored).is_err_and(|error| error.kind() == io::ErrorKind::OutOfMemory);
         }
-        let waiting = if self.has_bystanders() { newcomers.visitors(&self.ignored) } else { newcomers.total() };
         newcomers.places().saturating_sub(waiting)
     }
 
@@ -243,12 +255,22 @@ impl Listener {
     }
 
     fn filter(&self, flooders: &[AddressPrefix]) -> io::Result<()> {
-        syn_filter::ignore(self.port.socket().into(), flooders, self.link_throttle.admitted())
+        // A flood fills the queue too, and must not keep out a client that has come to this server last.
+        let retries = if flooders.is_empty() { self.retry_throttle.admitted() } else { 1.0 };
+        let admitted = Admitted { all: self.link_throttle.admitted(), retries };
+        syn_filter::ignore(self.port.socket().into(), flooders, admitted)
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.throttle.is_active() || self.link_throttle.is_active() || self.retry_throttle.is_active()
     }
 
     fn has_bystanders(&self) -> bool {
+        self.has_seen_bystander() || self.searched_at.is_some_and(|at| at.elapsed() <= SEARCH_TIME)
+    }
+
+    fn has_seen_bystander(&self) -> bool {
         self.bystander_seen_at.is_some_and(|seen_at| seen_at.elapsed() <= BYSTANDER_MEMORY)
-            || self.searched_at.is_some_and(|at| at.elapsed() <= SEARCH_TIME)
     }
 }
 

@@ -88,6 +88,11 @@ pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
 /// That share does not fall while it accepts fewer connections a second than this, since they take little of its time.
 pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
 
+/// While newcomers wait, the share of hedges and late retries that the kernel answers halves at each such step, down to this.
+pub const RETRY_SHARE_MIN: f64 = 1.0 / 256.0;
+/// While none waits, it doubles in this time.
+pub const RETRY_SHARE_DOUBLING: Duration = Duration::from_millis(500);
+
 /// Once its link has been full, a server has the kernel ignore a share of the attempts to connect, and revises it this often.
 pub const LINK_THROTTLE_STEP: Duration = Duration::from_millis(50);
 
@@ -134,6 +139,11 @@ pub const TURNOVER_TIME: Duration = Duration::from_secs(20);
 /// Even a small table may evict one of those this often. Any table may run ahead of its pace by the burst.
 pub const EVICTION_INTERVAL_MAX: Duration = Duration::from_millis(20);
 pub const EVICTION_BURST: Duration = Duration::from_secs(1);
+
+/// Once a table has had to evict a request that had waited for the server for less than this, it refuses newcomers for the pause.
+/// It does not refuse them for good, since a flood of such requests could then keep everyone out.
+pub const PROMPT_REQUEST_TIME: Duration = Duration::from_secs(2);
+pub const PROMPT_EVICTION_PAUSE: Duration = Duration::from_millis(100);
 
 /// A client that starts a handshake and never finishes it holds its connection no longer than this.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);

@@ -16,7 +16,9 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::Notify, time::Instant};
 
-use super::policy::{EVICTION_BURST, EVICTION_INTERVAL_MAX, THINK_TIME_MAX, TURNOVER_TIME};
+use super::policy::{
+    EVICTION_BURST, EVICTION_INTERVAL_MAX, PROMPT_EVICTION_PAUSE, PROMPT_REQUEST_TIME, THINK_TIME_MAX, TURNOVER_TIME,
+};
 use holders::{HolderId, Holders};
 
 /// Writes that wait for receipts leave one part in so many of a nearly full pool to others.
@@ -190,7 +192,9 @@ impl Ledger {
             return kind.take(oldest);
         }
         let debt = self.rested_at.map_or(Duration::ZERO, |at| at - now) + pool.eviction_interval;
-        self.rested_at = Some(now + debt.min(2 * EVICTION_BURST));
+        let was_being_served = waiting_for == WaitingFor::Server && now < renewed_at + PROMPT_REQUEST_TIME;
+        let least = if was_being_served { EVICTION_BURST + PROMPT_EVICTION_PAUSE } else { Duration::ZERO };
+        self.rested_at = Some(now + debt.clamp(least, 2 * EVICTION_BURST));
         kind.take(if waiting_for == WaitingFor::NextRequest { kind.holders.random()? } else { oldest })
     }
 }
@@ -302,6 +306,19 @@ mod tests {
             }
             assert!(served > 7000, "{served}");
         }
+    }
+
+    #[test]
+    fn newcomers_are_refused_as_soon_as_they_displace_requests_that_are_being_served() {
+        let (pool, now) = (Pool::with_holders_max(usize::MAX, 10_000), Instant::now());
+        let arrive = |_| {
+            let mut lease = pool.lease(&Arc::default());
+            lease.renew_at(now, 1, Server);
+            lease
+        };
+        let admitted = Vec::from_iter((0..20_000).take_while(|_| !pool.is_churning(now)).map(arrive));
+        assert_eq!(admitted.iter().filter(|lease| is_evicted(lease)).count(), 1);
+        assert!(!pool.is_churning(now + PROMPT_EVICTION_PAUSE), "a flood of long polls must not keep everyone out");
     }
 
     #[test]

@@ -4,10 +4,12 @@
 //! that the server refused in that way would take more time than serving it, and would keep itself refused. The kernel
 //! resets the first packet instead, and no thread of ours hears of it.
 
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::{
     io,
     net::{Shutdown, SocketAddr},
+    os::fd::AsFd,
 };
 use tokio::net::{TcpListener, TcpStream};
 
@@ -58,6 +60,11 @@ impl Port {
             none => none.insert(TcpListener::from_std(self.socket.try_clone()?.into())?),
         };
         watched.accept().await
+    }
+
+    /// Whether a connection waits in the kernel's queue.
+    pub fn has_backlog(&self) -> bool {
+        poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
     }
 
     /// Takes a connection that waits in the kernel's queue, if any does.

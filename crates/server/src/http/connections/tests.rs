@@ -257,6 +257,42 @@ fn a_saturated_thread_resets_newcomers_and_refuses_queries_but_keeps_their_conne
     assert_eq!((server.table.counts().refused, server.table.counts().busy_replies), (1, 2));
 }
 
+/// A thread that must wait for a core looks for events only a few hundred times a second.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_crowd_does_not_stay_in_the_kernels_queue_however_rarely_the_thread_comes_round() {
+    let server = Server::start(Limits::default());
+    let (table, (send_rounds, rounds)) = (server.table.clone(), mpsc::channel());
+    let mut crowd = Vec::new();
+    server.hold(|| {
+        crowd.extend((0..300).map(|_| server.connect_from(1)));
+        server.io_thread.spawn(async move {
+            let mut rounds = 0;
+            while table.counts().accepted <= 300 {
+                tokio::task::yield_now().await;
+                rounds += 1;
+            }
+            send_rounds.send(rounds)
+        });
+    });
+    let rounds = rounds.recv().unwrap();
+    assert!(rounds < 50, "it took {rounds} rounds");
+}
+
+/// Release 0.1.0 promised this. Without the refusal, an old query would hold its place in the table for 20 s.
+#[test]
+#[should_panic(expected = "PR1:")]
+fn a_saturated_thread_refuses_no_query_on_a_connection_that_it_has_admitted() {
+    let server = Server::start(Limits::default());
+    let query = server.open_from(1);
+    let writers = [1; 60].map(|address| server.open_from(address));
+    server.hold(|| {
+        send(&query, "/v1/query");
+        writers.iter().for_each(|writer| send(writer, "/v1/submit?slow"));
+    });
+    assert_eq!(reply(&query).unwrap().0[0], "HTTP/1.1 200 OK", "PR1: it refused a query");
+}
+
 const CHUNKED: &str = "POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n";
 
 #[test]

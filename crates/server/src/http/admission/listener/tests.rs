@@ -1,10 +1,6 @@
 //! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
 
-use super::{
-    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_MIN, NEWCOMERS_PER_THREAD, STALL_TIME_MAX, THROTTLE_STEP},
-    super::port::UNSENT_BYTES_MAX,
-    *,
-};
+use super::{super::policy::*, super::port::UNSENT_BYTES_MAX, *};
 use socket2::{Domain, Socket, Type};
 use std::{
     collections::VecDeque,
@@ -16,9 +12,20 @@ use tokio::time::timeout;
 const ENOUGH: usize = 4 * FLOODERS_MAX;
 
 fn connect(from: IpAddr, listener: &Listener) -> Option<TcpStream> {
+    connect_with(from, listener, |_| ())
+}
+
+fn retry_late(listener: &Listener) -> Option<TcpStream> {
+    connect_with(local(2), listener, |socket| {
+        socket.set_tcp_mss(troth_client::Call::LOW_PRIORITY_SEGMENT_BYTES).unwrap()
+    })
+}
+
+fn connect_with(from: IpAddr, listener: &Listener, set_up: impl FnOnce(&Socket)) -> Option<TcpStream> {
     let to = SocketAddr::new(if from.is_ipv4() { [127, 0, 0, 1].into() } else { from }, listener.address().port());
     let socket = Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::new(from, 0).into()).unwrap();
+    set_up(&socket);
     socket.connect_timeout(&to.into(), Duration::from_millis(500)).ok().map(|()| socket.into())
 }
 
@@ -95,11 +102,11 @@ async fn on_a_full_link_most_attempts_are_ignored_until_it_has_room_and_open_con
     let newcomers = Newcomers::new(ENOUGH);
     let mut earlier = TcpStream::connect(listener.address()).unwrap();
     let mut accepted = listener.accept(&newcomers, || false).await.0.into_std().unwrap();
-    while !listener.link_throttle.is_active() {
+    while listener.link_throttle.admitted() > LINK_SHARE_MIN {
         (0..10_000).for_each(|_| _ = listener.admits([192, 0, 2, 1].into(), &newcomers));
         listener.regulate(&newcomers);
     }
-    assert!((0..100).any(|_| connect(local(2), &listener).is_none()));
+    assert!((0..6).filter(|_| connect(local(2), &listener).is_some()).count() < 4);
     accepted.set_nonblocking(false).unwrap();
     earlier.write_all(b"still open").unwrap();
     accepted.read_exact(&mut [0; 10]).unwrap();
@@ -107,6 +114,40 @@ async fn on_a_full_link_most_attempts_are_ignored_until_it_has_room_and_open_con
     (listener.link_throttle, listener.is_filter_stale) = (LinkThrottle::new(|| false), true);
     listener.regulate(&newcomers);
     assert!((0..100).all(|_| connect(local(2), &listener).is_some()));
+}
+
+#[tokio::test]
+async fn while_newcomers_wait_late_retries_are_ignored_and_first_calls_are_not() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let waiting = newcomers.count(local(3).into());
+    while listener.retry_throttle.admitted() > RETRY_SHARE_MIN {
+        sleep(THROTTLE_STEP).await;
+        listener.regulate(&newcomers);
+    }
+    assert!((0..6).filter(|_| retry_late(&listener).is_some()).count() < 4);
+    assert!((0..20).all(|_| connect(local(2), &listener).is_some()));
+
+    drop(waiting);
+    while listener.retry_throttle.is_active() {
+        _ = timeout(THROTTLE_STEP, listener.accept(&newcomers, || false)).await;
+    }
+    assert!((0..20).all(|_| retry_late(&listener).is_some()));
+}
+
+#[tokio::test]
+async fn a_flood_from_one_address_does_not_have_the_late_retries_of_others_ignored() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let _flood = Vec::from_iter((0..ENOUGH).map(|_| newcomers.count(local(1).into())));
+    while !listener.retry_throttle.is_active() {
+        sleep(THROTTLE_STEP).await;
+        listener.regulate(&newcomers);
+    }
+    // The search for bystanders lasts here however slow the machine is.
+    listener.searched_at = Some(Instant::now() + Duration::from_secs(3600));
+    listener.regulate(&newcomers);
+    assert!((0..20).all(|_| retry_late(&listener).is_some()));
 }
 
 #[tokio::test]
@@ -233,7 +274,7 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     }
     let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
     let can_connect = |ignored: &[AddressPrefix]| {
-        syn_filter::ignore(listener.port.socket().into(), ignored, 1.0).unwrap();
+        syn_filter::ignore(listener.port.socket().into(), ignored, Admitted::EVERYONE).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
     let others = [AddressPrefix::V4(0), AddressPrefix::V6(1), AddressPrefix::V6(1 << 32)];
@@ -258,6 +299,22 @@ async fn a_flood_from_a_hundred_addresses_leaves_room_for_new_clients() {
         is_accepting = has_room(&mut listener, &newcomers);
     }
     assert!(is_accepting, "the flood keeps new clients out, and {} addresses are ignored", listener.ignored.len());
+}
+
+/// One IPv6 /48 has so many prefixes.
+#[tokio::test]
+#[should_panic(expected = "G23:")]
+async fn a_flood_from_65536_addresses_leaves_room_for_new_clients() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(NEWCOMERS_PER_THREAD);
+    let mut flood = (0..1 << 16).cycle().map(|subnet| newcomers.count(AddressPrefix::V6(0x2001_0db8 << 32 | subnet)));
+    let mut waiting = VecDeque::from_iter(flood.by_ref().take(NEWCOMERS_PER_THREAD));
+    for next in flood.take(6 << 16) {
+        waiting.pop_front();
+        waiting.push_back(next);
+    }
+    listener.bystander_seen_at = Some(Instant::now() + Duration::from_secs(3600));
+    assert!(has_room(&mut listener, &newcomers), "G23: the flood keeps new clients out");
 }
 
 #[tokio::test]
