@@ -10,4 +10,4 @@
 
 **Test.** `utf_8_under_another_encoding_is_refused` in `crates/cli/src/reader/tests/signs.rs`.
 
-**Cost, and what is left.** A file that was joined from exports in two encodings is not noticed.
+**Cost, and what is left.** A file that was joined from exports in two encodings is noticed only if each has kept its header.

@@ -138,7 +138,10 @@ impl<'a> Field<'a> {
 
     /// The same for a record that is no row, and so must leave no trace. What cannot be read counts as 0.
     pub fn peek_sides(&self, record: &Record) -> [Decimal; 2] {
-        let read = |&source: &usize| self.numbers.clone().read(record, source);
+        let read = |&source: &usize| match self.ignores_mark(record, source) {
+            true => self.numbers.parse_cell(record.str(source)?),
+            false => self.numbers.clone().read(record, source),
+        };
         self.sides_of(&Vec::from_iter(self.sources.iter().map(|n| read(n).unwrap_or_else(|_| Decimal::from(0).into()))))
     }
 
@@ -223,10 +226,18 @@ impl<'a> Field<'a> {
         Ok((!is_blank || is_empty_value()).then_some(joined))
     }
 
+    /// Whether the field is a number whose format shows DR or a minus, where the mapping drops its sign anyway.
+    fn ignores_mark(&self, record: &Record, source: usize) -> bool {
+        (self.rule.absolute || self.sources.get(1) == Some(&source))
+            && record.form(source) == Form::Number
+            && record.marks.iter().any(|&(field, mark)| field == source && mark != Sign::Credit)
+    }
+
     fn amount(&mut self, record: &Record) -> Result<Decimal> {
         for &source in &self.sources {
             self.amounts.push(match record.str(source)?.trim() {
                 "" if self.rule.minus.is_some() => Decimal::from(0).into(),
+                text if self.ignores_mark(record, source) => self.numbers.parse_cell(text)?,
                 text if self.options.verbatim && Decimal::parse(text).is_none() => {
                     bail!("{text:?} is not a number as SQL writes them, which --verbatim requires")
                 }

@@ -108,7 +108,12 @@ impl<'a> Input<'a> {
                 record.part = self.part;
                 return Ok(true);
             }
-            self.part += u64::from(!record.is_blank());
+            if !record.is_blank() {
+                self.part += 1;
+                if let Source::Csv { mojibake: Some(mojibake), .. } = &mut self.source {
+                    mojibake.end_export();
+                }
+            }
         }
         Ok(false)
     }

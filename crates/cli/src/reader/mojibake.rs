@@ -8,17 +8,19 @@ pub struct Mojibake {
     encoding: &'static Encoding,
     /// Whether every field so far is valid UTF-8 as well.
     may_be_utf_8: bool,
+    /// An earlier export in the file is refused.
+    is_settled: bool,
     /// The first line that makes sense in UTF-8, with a field as it was read and as it would be.
     example: Option<(u64, String, String)>,
 }
 
 impl Mojibake {
     pub fn new(encoding: &'static Encoding) -> Self {
-        Self { encoding, may_be_utf_8: encoding.is_ascii_compatible(), example: None }
+        Self { encoding, may_be_utf_8: encoding.is_ascii_compatible(), is_settled: false, example: None }
     }
 
     pub fn see(&mut self, record: &Record) {
-        if !self.may_be_utf_8 || record.text.is_ascii() {
+        if self.is_settled || !self.may_be_utf_8 || record.text.is_ascii() {
             return;
         }
         // Some ordinary pairs, such as É’ and ß“, are the UTF-8 of a rare letter. So are many Chinese characters.
@@ -45,11 +47,20 @@ impl Mojibake {
         }
     }
 
+    /// Judges the next of several joined exports by itself, unless this one is refused.
+    pub fn end_export(&mut self) {
+        if self.check().is_ok() {
+            *self = Self::new(self.encoding);
+        } else {
+            self.is_settled = true;
+        }
+    }
+
     /// Call it after the last record.
     pub fn check(&self) -> Result<()> {
         let Some((line, read, meant)) = self.example.as_ref().filter(|_| self.may_be_utf_8) else { return Ok(()) };
         bail!(
-            "line {line} has {read:?} in {}, but the whole file is valid UTF-8, in which that is {meant:?}; give \
+            "line {line} has {read:?} in {}, but the whole export is valid UTF-8, in which that is {meant:?}; give \
              --encoding utf-8, or else save the file as UTF-8 first",
             self.encoding.name()
         )

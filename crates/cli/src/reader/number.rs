@@ -98,6 +98,10 @@ impl Numbers {
             return Ok(Amount { sign, ..amount });
         }
         ensure!(
+            sign != Sign::Minus,
+            "the cell holds {text}, but its format shows it as negative; mend the value or the format"
+        );
+        ensure!(
             self.credit.is_some(),
             "the cell holds {text}, but its format shows {}; give --cr positive if DR is negative, or --cr negative if \
              CR is",
@@ -106,9 +110,8 @@ impl Numbers {
         Ok(Amount { sign, number: Decimal { digits: -amount.number.digits, ..amount.number }, ..amount })
     }
 
-    /// For CR or DR.
     fn is_negative(&self, mark: Sign) -> bool {
-        (mark == Sign::Credit) == (self.credit == Some(CreditSign::Negative))
+        mark == Sign::Minus || (mark == Sign::Credit) == (self.credit == Some(CreditSign::Negative))
     }
 
     pub fn parse(&mut self, text: &str) -> Result<Amount> {
@@ -154,7 +157,7 @@ impl Numbers {
     }
 
     /// Reads a sheet's number. Binary arithmetic leaves noise in a difference: 70 - 68.82 is saved as 1.18000000000001.
-    fn parse_cell(&self, text: &str) -> Result<Amount> {
+    pub fn parse_cell(&self, text: &str) -> Result<Amount> {
         /// The noise of a difference of amounts below a hundred million lies beyond so many places.
         const SURE_PLACES: u8 = 7;
         let number = Decimal::parse(text).ok_or_else(|| anyhow!("the number is too small"))?;

@@ -13,7 +13,7 @@ pub struct Record {
     pub fields: Vec<(Range<usize>, Form)>,
     /// The fields of a sheet whose formats show a currency.
     pub currencies: Vec<(usize, Arc<str>)>,
-    /// Those whose formats show CR or DR.
+    /// Those whose formats show CR or DR, or a minus on a positive number.
     pub marks: Vec<(usize, Sign)>,
     /// The cells of earlier rows that are merged down into this one.
     pub merged: Vec<MergedCell>,

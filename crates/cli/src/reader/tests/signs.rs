@@ -55,10 +55,11 @@ fn a_filter_reads_a_date_as_its_column_does() {
 
 #[test]
 fn utf_8_under_another_encoding_is_refused() {
-    let read = |file: &[u8]| last(read("n TEXT PRIMARY KEY", "encoding = 'windows-1252'", file));
+    let read = |file: &[u8]| last(read("n TEXT PRIMARY KEY", "encoding = 'windows-1252'\nskip-column = 'x'", file));
     for text in ["José", "£5", "Иван", "città\nZoë", "李"] {
         expect(read(format!("n\n{}{text}\n", "plain\n".repeat(20_000)).as_bytes()), &["!--encoding utf-8"]);
     }
+    expect(read(b"n,x\nJos\xe9,\nn,x\nJos\xc3\xa9,\nn,x\nZo\xeb,\n"), &["!line 4"]);
     for text in ["José", "JOSÉ’S", "Gruß“", "Ã© is é"] {
         expect(read(&encoding_rs::WINDOWS_1252.encode(&format!("n\n{text}\n")).0), &[text]);
     }
@@ -119,6 +120,12 @@ fn a_debit_that_only_its_format_marks_is_not_stored_as_a_credit() {
     expect(read(AMOUNT, "cr = 'positive'", shown(200, r#"0.00" Dr""#)), &["-200.00"]);
     expect(read(AMOUNT, "", shown(500, r#"0.00" Cr""#)), &["500.00"]);
     expect(read(AMOUNT, "", shown(-200, r#"0.00" Cr";0.00" Dr""#)), &["-200.00"]);
+    expect(read(AMOUNT, "", shown(200, r"\(0.00\)")), &["!shows it as negative"]);
+    expect(read(AMOUNT, "", shown(200, r#"_-* #,##0.00_-;\-* #,##0.00_-;_-* "-"??_-"#)), &["200.00"]);
+    let debit = Format::new().set_num_format(r#"0.00" Dr""#);
+    let paid_out = book(&["In", "Out"], |sheet| sheet.write_with_format(1, 1, 200, &debit));
+    expect(read(AMOUNT, "columns.n = { from = 'In', minus = 'Out' }", &paid_out), &["-200.00"]);
+    expect(read(AMOUNT, "columns.n = { from = 'Out', absolute = true }", &paid_out), &["200.00"]);
     let row = ods_rows(1, &[(1, "200.00 Dr")]).replace(r#""string""#, r#""float" office:value="200""#);
     expect(read(AMOUNT, "cr = 'positive'", ods(&[ods_rows(1, &[(1, "n")]) + &row])), &["-200.00"]);
 }

@@ -18,7 +18,7 @@ static UNSEEN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r#"\[.*?\]|[_*].|["
 #[derive(Default)]
 pub struct Formats {
     pub currencies: Runs<Arc<str>>,
-    /// CR or DR.
+    /// CR or DR, or a minus on a positive number.
     pub marks: Runs<Sign>,
     pub merges: Merges,
 }
@@ -75,6 +75,10 @@ pub fn mark_in(text: &str) -> Option<Sign> {
 /// A format that marks negative numbers otherwise than positive ones only shows the sign that the value has.
 fn mark_of(format: &NumberFormat) -> Option<Sign> {
     let seen = UNSEEN.replace_all(&format.format_code, "");
+    let of_positive = seen.split(';').next()?.trim();
+    if of_positive.starts_with(['-', '−']) || of_positive.starts_with('(') && of_positive.ends_with(')') {
+        return Some(Sign::Minus);
+    }
     let mut marks = seen.split(';').map(mark_in);
     marks.next()?.filter(|&mark| marks.next().is_none_or(|of_negative| of_negative == Some(mark)))
 }
