@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** The library gives no formats for xls and xlsb.
 
-**Smaller finds of the same test.** `--dates serial` took 260304 for a day in 2612, and now refuses six digits. Unix seconds ignored `--time-zone` in a `DATE`. A repeated header with its columns swapped turned the signs below it under `--skip-bad-lines`, and now ends the reading. A `default` is not multiplied. That stays, since mappings rely on it, and the manual now says so.
+**Smaller finds of the same test.** `--dates serial` took 260304 for a day in 2612, and now refuses six digits. Unix seconds ignored `--time-zone` in a `DATE`, and are now refused where it changes the day. The first fix stored the local day, and an independent test showed that this doubled the rows of an earlier release. A repeated header with its columns swapped turned the signs below it under `--skip-bad-lines`, and now ends the reading. A `default` is not multiplied. That stays, since mappings rely on it, and the manual now says so.

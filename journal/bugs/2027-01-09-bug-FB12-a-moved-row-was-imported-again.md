@@ -11,3 +11,5 @@
 **Test.** `import_lookalikes::a_row_is_found_by_its_made_id_after_the_rest_of_its_key_has_changed`. The seeded test `the_table_equals_the_ledger_after_a_spreadsheet_has_saved_its_exports` has this kind too.
 
 **Cost, and what is left.** One scan of the table, if rows of the period were moved or deleted and the id has no index. A key that the file itself gives is not followed, since nothing tells which of its parts names the line.
+
+**Review.** An independent test of the fix found that a deleted row was followed to another fund's row with the same reference. With a reference, a row is now followed only if at most one of its other values has changed.

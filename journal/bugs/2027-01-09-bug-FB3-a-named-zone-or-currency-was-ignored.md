@@ -11,3 +11,5 @@
 **Test.** `a_zone_in_a_heading_or_in_any_column_of_zones_is_heeded` and `amounts_beside_a_column_of_several_currencies_are_not_stored_as_one` in `crates/cli/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** Abbreviations such as IST name several zones, so the user must still name the zone. One that is not on the reader's list goes unnoticed.
+
+**Review.** An independent test of the fix found that the word `amount` in both names chose the wrong column of currencies. It no longer counts. Headings such as `CreatedPST` and `Date (New York)` still go unnoticed, and `Billing amount` beside a `Transaction currency` needs `--skip-column`.

@@ -11,3 +11,5 @@
 **Test.** `import_lookalikes::a_line_with_an_empty_key_is_stored_once`. The seeded test `the_table_equals_the_ledger_after_a_spreadsheet_has_saved_its_exports` has this kind too.
 
 **Cost, and what is left.** The file's period and its history are scanned if the key may be empty. An unfinished import of an earlier release whose plan would double such a line is not resumed, and says which record to delete.
+
+**Review.** An independent test of the fix found that `--lookalikes new` was ignored inside an overlap. It now holds there if no other line is in doubt. A line with no key whose text has changed its case is still stored again, and a finished import does not notice that such a line's row was deleted.

@@ -11,3 +11,5 @@
 **Test.** `a_column_that_a_spreadsheet_has_half_converted_is_refused` in `crates/cli/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** A column that was converted whole leaves no sign. Texts with a decimal point beside number cells are too common to refuse.
+
+**Review.** An independent test of the fix found that 2.000, which had become 2, passed. Whole numbers now count too.

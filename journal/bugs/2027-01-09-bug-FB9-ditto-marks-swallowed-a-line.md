@@ -11,3 +11,5 @@
 **Test.** `two_bare_quotes_do_not_swallow_a_line` in `crates/cli/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** The proxy's `COPY` goes on reading such a record as PostgreSQL does.
+
+**Review.** An independent test of the fix found that a list of invoices over two lines was refused. A space after a separator now marks a field as prose.

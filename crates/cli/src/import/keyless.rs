@@ -79,6 +79,8 @@ pub async fn without_stored(
     match (stated, equal_lines.iter().find(|(_, time)| !is_sure(time))) {
         _ if made_id.is_some() => {}
         (Some(Lookalikes::Same), _) => {}
+        // With no line in doubt, the answer can only be about the others.
+        (Some(Lookalikes::New), None) => equal_lines.clear(),
         (None, Some((line, _))) if may_overlap => {
             bail!("line {line} equals a row that the table holds, and has no key to tell them apart; {QUESTION}")
         }

@@ -49,12 +49,14 @@ pub struct Search<'a> {
     pub key: Option<&'a [ColumnId]>,
     /// If this is only a part of the key, or none of it, a row is followed when its key changes.
     pub made_id: Option<ColumnId>,
+    /// Unrelated rows may have one made id, as the first cheques of two funds do.
+    pub may_share_ids: bool,
 }
 
 impl Search<'_> {
     /// It finds only the present versions of rows.
     pub fn new(meaningful: Vec<usize>, bounded: Vec<usize>, after: Option<Height>) -> Self {
-        Self { meaningful, bounded, after, key: None, made_id: None }
+        Self { meaningful, bounded, after, key: None, made_id: None, may_share_ids: false }
     }
 }
 
@@ -127,6 +129,10 @@ impl Overlap {
                 let sought = if are_few { holding_any(&id, gone.keys().cloned()) } else { Condition::TRUE };
                 let follow = |present: Vec<Value>| {
                     gone.remove(&values_in(&id, &present)).into_iter().flatten().try_for_each(|former| {
+                        let others = search.meaningful.iter().filter(|&&n| !key.contains(&reader::column_at(n)));
+                        if search.may_share_ids && others.filter(|&&n| former[n] != present[n]).count() > 1 {
+                            return Ok(());
+                        }
                         moves.insert(values_in(key, &former), values_in(key, &present));
                         push(former)
                     })

@@ -92,8 +92,9 @@ impl<R: Read> Records<R> {
             // An address may have just as many commas, but it has no bare figures where the row has them.
             let others = last[..field].iter().chain(&first).enumerate().filter(|&(n, _)| n != field);
             let figures = Vec::from_iter(others.map(|(n, text)| (is_figure(text), record.str(n).is_ok_and(is_figure))));
+            let is_prose = first.iter().chain(&last).any(|part| part.starts_with(' '));
             first[0].trim().is_empty() && last[field].trim().is_empty()
-                || figures.contains(&(true, true)) && figures.iter().all(|(inner, outer)| inner == outer)
+                || !is_prose && figures.contains(&(true, true)) && figures.iter().all(|(inner, outer)| inner == outer)
         })
     }
 

@@ -72,11 +72,12 @@ impl CurrencyColumns {
 
     /// `Converted currency` goes with `Converted amount`, and a plain `Currency` with any other.
     fn of_amounts(&self, heading: &str) -> Option<&Candidate> {
-        let shares_word = |name: &str| words(name).any(|word| words(heading).any(|other| is_alike(word, other)));
+        let qualifiers = || words(heading).filter(|word| !is_alike(word, "amount") && !is_alike(word, "value"));
+        let shares_word = |name: &str| words(name).any(|word| qualifiers().any(|other| is_alike(word, other)));
         let filled = self.0.iter().filter(|column| !column.seen.is_empty());
         filled
             .filter(|column| shares_word(&column.name) || !OF_ANOTHER_AMOUNT.is_match(&column.name))
-            .min_by_key(|column| (!shares_word(&column.name), words(&column.name).count(), column.seen.len()))
+            .min_by_key(|column| (!shares_word(&column.name), words(&column.name).count(), column.seen.len() < 2))
     }
 }
 

@@ -82,6 +82,13 @@ impl<'a> Filter<'a> {
         if self.has_time(stated, found) {
             return Ok(true);
         }
+        if record.merged.iter().any(|cell| cell.field == self.field) && self.choices.quoted.iter().any(String::is_empty)
+        {
+            bail!(
+                "{}: the cell is merged with one above, so it may or may not count as empty; unmerge it",
+                in_column()
+            );
+        }
         if others.iter().any(|other| self.has_time(other, found)) {
             bail!("{}: {found:?} may be a date that the mapping names; give --dates dmy or --dates mdy", in_column());
         }

@@ -22,7 +22,7 @@ pub struct HalfConverted {
     periods: [Option<(Date, Date)>; 2],
     /// The first line and the count of the texts with a decimal comma, and of the cells that could have been thousands.
     comma_texts: Option<(u64, u64)>,
-    small_fractions: Option<(u64, u64)>,
+    small_cells: Option<(u64, u64)>,
 }
 
 impl HalfConverted {
@@ -50,9 +50,7 @@ impl HalfConverted {
 
     pub fn see_amount(&mut self, line: u64, text: &str, form: Form, number: Decimal) {
         let tally = match form {
-            Form::Number if (1..=3).contains(&number.scale) && (1..1000).contains(&number.floor().abs()) => {
-                &mut self.small_fractions
-            }
+            Form::Number if number.scale <= 3 && (1..1000).contains(&number.floor().abs()) => &mut self.small_cells,
             Form::Text if number.scale > 0 && text.rfind(',') > text.rfind('.') => &mut self.comma_texts,
             _ => return,
         };
@@ -72,7 +70,7 @@ impl HalfConverted {
                  swapped the day and the month on line {cell}; {MEND}"
             );
         }
-        if let (Some((cell, cells)), Some((text, texts))) = (self.small_fractions, self.comma_texts)
+        if let (Some((cell, cells)), Some((text, texts))) = (self.small_cells, self.comma_texts)
             && cells <= texts
         {
             bail!(

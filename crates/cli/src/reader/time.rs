@@ -49,9 +49,13 @@ pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
         && (options.unix_seconds || cannot_be_a_date(text))
     {
         let outside = || format!("{text:?} as unix seconds is outside the years 1 to 9998; is it milliseconds?");
-        // A type with no zone holds what the clocks showed.
-        let offset = i64::try_from(seconds).ok().filter(|_| !is_instant(kind)).map_or(0, |it| offset_at(it, options));
-        return kind.fit((seconds + i128::from(offset)).into()).with_context(outside);
+        // Tables hold ids that were made from the day in UTC, so the local day cannot be taken in its place.
+        let is_on_other_day = |it: i64| it.div_euclid(time::DAY) != (it + offset_at(it, options)).div_euclid(time::DAY);
+        ensure!(
+            *kind != Type::Date || !i64::try_from(seconds).is_ok_and(is_on_other_day),
+            "{text:?} is on another day in --time-zone than in UTC; write the date, or give --time-zone UTC"
+        );
+        return kind.fit(seconds.into()).with_context(outside);
     }
     let iso = match number {
         Some(number) => from_number(text, number, options),

@@ -57,6 +57,10 @@ fn a_line_with_an_empty_key_is_stored_once() {
     import(&site, cash, &[]).expect_complaint(&["line 2", "--lookalikes"]);
     expect_success(&import(&site, cash, &["--lookalikes", "new"]), &["1 row imported"]);
     assert_eq!(count(&site), 5);
+    expect_success(
+        &import(&site, &format!("{cash}\n03/03/2026,T2,,Card,7"), &["--lookalikes", "new"]),
+        &["1 row imported"],
+    );
 }
 
 #[test]
@@ -70,6 +74,13 @@ fn a_row_is_found_by_its_made_id_after_the_rest_of_its_key_has_changed() {
         expect_success(&import(&site, next, &[]), &["1 row imported"]);
     }
     assert_eq!(count(&site), 3);
+
+    // A deleted row has not moved to another fund that has its reference too.
+    for (fund, line) in [(3, "04/03/2026,1,,Rent,-8"), (4, "05/03/2026,1,,Food,-6"), (4, "5/3/2026,1,,Food,-6")] {
+        site.sql("DELETE FROM entries WHERE fund = 4").expect("committed");
+        map_id(&site, &format!("id = {{ make-id = 'cheques', from = 'Batch' }}\nfund.value = {fund}"));
+        expect_success(&import(&site, line, &[]), &["1 row imported"]);
+    }
 }
 
 #[test]

@@ -75,6 +75,7 @@ fn a_merged_cell_holds_for_all_its_rows_unless_it_is_an_amount() {
     };
     expect(read(columns, "", merged(1, "Relief")), &["1|Relief|", "2|Relief|", "4|General|"]);
     expect(read(columns, "only.fund = 'Relief'", merged(1, "Relief")), &["1|Relief|", "2|Relief|"]);
+    expect(read(columns, "except.fund = ''", merged(1, "Relief")), &["1|Relief|", "!count as empty"]);
     expect(read(columns, "", merged(2, "25")), &["1|General|25.00", "!merged", "4|General|"]);
     let spanned =
         ods_rows(1, &[(1, "Relief"), (1, "1")]).replacen(" office", r#" table:number-rows-spanned="2" office"#, 1);
@@ -106,6 +107,11 @@ fn amounts_beside_a_column_of_several_currencies_are_not_stored_as_one() {
     expect(read(AMOUNT, "skip-column = 'Currency'", mixed), &["5.00", "3000.00"]);
     expect(read(&format!("{AMOUNT}, currency TEXT"), "", mixed), &["5.00|GBP", "3000.00|jpy"]);
     expect(read(AMOUNT, "", "n,Local amount,Local currency\n5,5,GBP\n16,3000,JPY\n"), &["5.00", "16.00"]);
+    expect(
+        read(AMOUNT, "columns.n = 'Amount'", "Amount,Currency,Original Amount Currency\n5,GBP,GBP\n7,GBP,JPY\n"),
+        &["5.00", "7.00"],
+    );
+    expect(last(read(AMOUNT, "", "n,Payment currency,Payout currency\n5,GBP,GBP\n7,JPY,GBP\n")), &["!may mix"]);
     let converted = "Amount,Currency,Converted amount,Converted currency\n5,gbp,5,gbp\n3000,jpy,16,gbp\n";
     expect(read(AMOUNT, "columns.n = 'Converted amount'", converted), &["5.00", "16.00"]);
     expect(last(read(AMOUNT, "columns.n = 'Amount'", converted)), &["!may mix currencies"]);
@@ -137,7 +143,7 @@ fn a_number_of_days_or_seconds_is_not_put_on_another_day() {
     expect(read("n DATE PRIMARY KEY", "dates = 'serial'", ods(&[of_1904])), &["!from 1900"]);
     expect(read("n DATE PRIMARY KEY", "dates = 'serial'", ods(&[rows])), &["2022-03-03"]);
     expect_values("DATE", "dates = 'serial'", "260304 => !may be a date");
-    expect_values("DATE", "time-zone = 'America/Los_Angeles'", "1772582400 => 2026-03-03");
+    expect_values("DATE", "time-zone = 'America/Los_Angeles'", "1772582400 => !another day; 1772625600 => 2026-03-04");
     expect_values("TIMESTAMPTZ", "time-zone = 'America/Los_Angeles'", "1772582400 => 2026-03-04T00:00:00Z");
 }
 
@@ -149,6 +155,7 @@ fn a_column_that_a_spreadsheet_has_half_converted_is_refused() {
     expect(dates(&["2026-04-03", "2026-04-20", "13/03/2026"]), &["2026-03-13"]);
     let amounts = |cells: &[&str]| last(read(AMOUNT, "decimal = 'comma'", column(cells)));
     expect(amounts(&["25,50", "1.25", "2.000,50"]), &["!decimal point on line 3"]);
+    expect(amounts(&["25,50", "2"]), &["!decimal point on line 3"]);
     expect(amounts(&["25.5", "1.25", "7,50"]), &["7.50"]);
 }
 
@@ -157,6 +164,7 @@ fn two_bare_quotes_do_not_swallow_a_line() {
     let read = |lines: &str| read("id INT PRIMARY KEY, memo TEXT, n INT", "", format!("id,memo,n\n{lines}\n"));
     expect(read("1,\",600\n2,\",7"), &["!ditto marks"]);
     expect(read("1,\"Big gift,600\r\n2,Fee,1\r\n3,Pipe 5\",7"), &["!ends on line 4"]);
+    expect(read("1,\"Invoices, 1041\n1042, 1043\",7"), &["1|Invoices, 1041\n1042, 1043|7"]);
     expect(read("1,\"1 High St, Flat 2\nLondon, UK\",7"), &["1|1 High St, Flat 2\nLondon, UK|7"]);
 }
 
