@@ -101,20 +101,20 @@ fn a_zone_in_a_heading_or_in_any_column_of_zones_is_heeded() {
 
 #[test]
 fn amounts_beside_a_column_of_several_currencies_are_not_stored_as_one() {
-    let mixed = "Currency,n\nGBP,5\njpy,3000\n";
-    expect(last(read(AMOUNT, "", mixed)), &["!JPY on line 3"]);
-    expect(read(AMOUNT, "only.Currency = 'GBP'", mixed), &["5.00"]);
-    expect(read(AMOUNT, "skip-column = 'Currency'", mixed), &["5.00", "3000.00"]);
-    expect(read(&format!("{AMOUNT}, currency TEXT"), "", mixed), &["5.00|GBP", "3000.00|jpy"]);
-    expect(read(AMOUNT, "", "n,Local amount,Local currency\n5,5,GBP\n16,3000,JPY\n"), &["5.00", "16.00"]);
-    expect(
-        read(AMOUNT, "columns.n = 'Amount'", "Amount,Currency,Original Amount Currency\n5,GBP,GBP\n7,GBP,JPY\n"),
-        &["5.00", "7.00"],
-    );
-    expect(last(read(AMOUNT, "", "n,Payment currency,Payout currency\n5,GBP,GBP\n7,JPY,GBP\n")), &["!may mix"]);
+    // A number in the primary key is no amount.
+    let columns = "id INT PRIMARY KEY DEFAULT 1, n NUMERIC(9, 2), code TEXT";
+    let read = |from: &str, more: &str, file: &str| read(columns, &format!("columns.n = '{from}'\n{more}"), file);
+    let (mixed, both) = ("Currency,n\nGBP,5\njpy,16\n", &["1|5.00|", "1|16.00|"]);
+    expect(last(read("n", "", mixed)), &["!JPY on line 3"]);
+    expect(read("n", "only.Currency = 'GBP'", mixed), &["1|5.00|"]);
+    expect(read("n", "skip-column = 'Currency'", mixed), both);
+    expect(read("n", "columns.code = 'Currency'", mixed), &["1|5.00|GBP", "1|16.00|jpy"]);
+    expect(read("n", "", "n,Local amount,Local currency\n5,5,GBP\n16,3000,JPY\n"), both);
+    expect(read("Amount", "", "Amount,Currency,Original Amount Currency\n5,GBP,GBP\n16,GBP,JPY\n"), both);
+    expect(last(read("n", "", "n,Payment currency,Payout currency\n5,GBP,GBP\n7,JPY,GBP\n")), &["!may mix"]);
     let converted = "Amount,Currency,Converted amount,Converted currency\n5,gbp,5,gbp\n3000,jpy,16,gbp\n";
-    expect(read(AMOUNT, "columns.n = 'Converted amount'", converted), &["5.00", "16.00"]);
-    expect(last(read(AMOUNT, "columns.n = 'Amount'", converted)), &["!may mix currencies"]);
+    expect(read("Converted amount", "", converted), both);
+    expect(last(read("Amount", "", converted)), &["!may mix currencies"]);
 }
 
 #[test]
