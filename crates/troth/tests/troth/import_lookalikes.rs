@@ -113,3 +113,14 @@ fn texts_that_differ_in_their_zeros_are_not_taken_for_one_in_unrelated_files() {
     }
     assert_eq!(count(&site), 6);
 }
+
+#[test]
+#[should_panic(expected = "the gift is stored twice")]
+fn a_line_with_an_empty_key_is_noticed_in_capitals() {
+    let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
+    map_id(&site, "id = 'Batch'");
+    let lines = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40";
+    expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
+    import(&site, &lines.replace("Cash", "CASH"), &[]);
+    assert_eq!(count(&site), 2, "the gift is stored twice");
+}
