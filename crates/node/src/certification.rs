@@ -40,6 +40,8 @@ pub enum HeaderMessage {
     Certificate(Vec<u8>),
     /// Some validator lags, as the sender sees it, so it will refuse a leader that goes on ordering over its part of the work.
     Warning,
+    /// The sender's mempool is congested, so back-pressure would make writes fail. Earlier releases ignore this.
+    Congested,
 }
 
 pub struct Certifier {
@@ -130,6 +132,10 @@ impl Certifier {
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if runtime.current() >= next_resend {
                 self.repeated_messages().chain(should_warn.then_some(HeaderMessage::Warning)).for_each(&mut send);
+                if self.service.intake.is_congested() {
+                    back_pressure.note_congested(self.server, runtime.current());
+                    send(HeaderMessage::Congested);
+                }
                 next_resend = runtime.current() + RESEND_EVERY;
             }
             tokio::select! {
@@ -196,6 +202,7 @@ impl Certifier {
             }
             Ok(HeaderMessage::Certificate(bytes)) => self.tally.add_certificate(bytes),
             Ok(HeaderMessage::Warning) => back_pressure.note_warning(now),
+            Ok(HeaderMessage::Congested) => back_pressure.note_congested(peer, now),
             Err(_) => {}
         }
     }

@@ -69,6 +69,10 @@ impl Intake {
         self.mempool.len()
     }
 
+    pub(crate) fn is_congested(&self) -> bool {
+        self.mempool.is_congested()
+    }
+
     /// Takes a transaction. Once this returns, it is pending here, or its fate can already be proven.
     ///
     /// Anyone can send a forgery in any member's name. So the signature is checked on the caller's thread, before the

@@ -6,6 +6,7 @@
 
 mod backlog;
 pub(crate) mod backlog_notes;
+mod overdue;
 pub mod overflow;
 
 use backlog::{Backlog, Pace};
@@ -65,6 +66,8 @@ struct Queue {
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
     pace: Pace,
+    /// For how many more ticks it counts as congested.
+    congested_ticks: u32,
     bytes_free: usize,
     lane_bytes_per_s: usize,
 }
@@ -160,7 +163,7 @@ impl Mempool {
     /// Lets each lane take in more, and what it holds grow older.
     pub fn tick(&self) {
         let queue = &mut *self.0.lock();
-        queue.arrived_before.truncate(LATE_TICKS);
+        queue.arrived_before.truncate(overdue::WAIT_TICKS_MAX);
         queue.arrived_before.push_front(queue.arrived);
         let bytes = (queue.lane_bytes_per_s as f64 * TICK.as_secs_f64()) as usize;
         let late = queue.last_late();
@@ -169,6 +172,7 @@ impl Mempool {
             lane.backlog.tick(lane.by_arrival.len(), lane.holds_any_up_to(late));
             lane.intake = lane.intake.saturating_sub(bytes);
         }
+        queue.review_congestion();
     }
 
     /// Whether these very bytes are held, so that their signature is known to be good.

@@ -192,8 +192,10 @@ impl Orderer {
         let is_behind = self.is_behind(parent);
         let excluded = excluded.filter(|_| !is_behind && !self.0.suspensions.lock().is_suspended(self.0.server));
         let shares = self.0.shares.lock().clone();
-        let allowance = shares.allowance(|allowance| self.0.back_pressure.restrict(allowance, time));
         let estimate = |member, transaction: &_| shares.estimate(self.0.terms.rules, member, transaction);
+        let overdue = excluded.filter(|_| self.0.back_pressure.is_on());
+        let overdue = overdue.map(|excluded| self.0.mempool.overdue_work(excluded, estimate)).unwrap_or_default();
+        let allowance = shares.allowance(|allowance| self.0.back_pressure.restrict(allowance, time, &overdue));
         let (lane_bytes_max, throttles) = (self.lane_bytes_max(&slot), self.0.throttles.lock().clone());
         let lane_bytes = |signer: &Signer| match throttles.get(signer) {
             _ if signer.is_server() => Announcement::TRANSACTION_BYTES_MAX,

@@ -223,7 +223,7 @@ impl Watch {
 pub fn signed_header(message: &[u8]) -> Option<HeaderId> {
     match wire::decode(message, usize::MAX, "message").expect("honest code has made it") {
         HeaderMessage::Signature(header, _) => Some(header),
-        HeaderMessage::Certificate(_) | HeaderMessage::Warning => None,
+        HeaderMessage::Certificate(_) | HeaderMessage::Warning | HeaderMessage::Congested => None,
     }
 }
 

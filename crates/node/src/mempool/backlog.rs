@@ -11,7 +11,7 @@ const LATE_BLOCKS_MAX: u32 = 40;
 /// It may then hold what blocks take from it in this many ticks, which is less than a client waits for its receipt.
 const LANE_TICKS: f64 = 15.0;
 /// And this many more, so that a few which missed their gossip hold up nobody.
-const STRAGGLERS: usize = 32;
+pub const STRAGGLERS: usize = 32;
 /// It stays behind until it has held nothing late for this many ticks, since refusing is what keeps it short.
 const CALM_TICKS: u32 = 10;
 /// A whole queue longer than what blocks take in this many ticks is a setback even while it shrinks.

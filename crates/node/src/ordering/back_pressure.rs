@@ -9,6 +9,10 @@
 //! Voters hold faulty leaders to their parts. A liar could claim to lag to the voters alone, and so have an honest leader
 //! refused. So a voter first *warns* all its peers, and a leader that has been warned keeps to its part too.
 //!
+//! Back-pressure delays writes, but must not make them fail. So leaders also order what is overdue in the mempool. They borrow
+//! from their later parts for that, until 2f + 1 validators say that their mempools are *congested*. More than f of those are
+//! honest, and a voter that hears it from so many stops counting. The laggard then falls further behind until the surge ends.
+//!
 //! All of this only chooses transactions and withholds first votes. It never decides whether a block is valid.
 
 use parking_lot::Mutex;
@@ -21,7 +25,7 @@ use troth_database::{Allowance, work};
 use troth_model::{Height, Timestamp};
 
 const BACKLOG_MAX: u64 = work::BLOCK_MAX;
-/// A running validator repeats its newest signature, and any warning, twice a second.
+/// A running validator repeats its newest signature, and any warning or word of congestion, twice a second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// A validator that returns is excused for this long. Each block that it signs adds two thirds of that block's own time, up to
 /// the same limit, so it must replay half as fast again as the chain goes.
@@ -30,8 +34,8 @@ const EXCUSED_MAX: Duration = Duration::from_secs(5);
 const WARN_AFTER: Duration = Duration::from_secs(2);
 /// And from then on they count what each leader orders.
 const ENFORCE_AFTER: Duration = Duration::from_secs(3);
-/// A leader that is further over its part gets first votes only for empty blocks. An honest one orders nothing while it is
-/// over its part at all, so it would have to overrun by three of the costliest blocks before it has executed one.
+/// A leader that is further over its part gets first votes only for empty blocks. An honest one never plans to be more
+/// than a block over it, so it would have to overrun by three of the costliest blocks before it has executed one.
 const LEADER_DEBT_MAX: u64 = 3 * (work::BLOCK_MAX + work::TRANSACTION_MAX);
 /// One member gets at most one part in so many, so that a lone import is borne by a far slower machine.
 const MEMBER_PARTS: u64 = 7;
@@ -46,6 +50,7 @@ pub struct BackPressure(Arc<Mutex<State>>);
 
 struct State {
     server: u16,
+    faults: usize,
     leader_work_per_s: u64,
     member_work_per_s: u64,
     /// The work of the newest blocks, as far as it fits in [`BACKLOG_MAX`], and its sum.
@@ -56,8 +61,13 @@ struct State {
     /// By peer. Each `SystemTime` here is by the monotonic clock.
     signed: BTreeMap<usize, LastSigned>,
     warned_at: Option<SystemTime>,
+    /// When each validator last said that it is congested. This server is among them.
+    congested_at: BTreeMap<usize, SystemTime>,
+    /// Since when a peer has lagged, with no congestion.
     lagging_since: Option<SystemTime>,
     is_on: bool,
+    /// Whether so many are congested that no honest voter counts this server's work.
+    is_waived: bool,
     is_enforced: bool,
     /// Whether this server is itself behind. The blocks that it then executes may be from before any leader was warned.
     is_behind: bool,
@@ -84,6 +94,7 @@ impl BackPressure {
     pub fn new(server: u16, servers: usize, work_per_s: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
             server,
+            faults: (servers - 1) / 3,
             leader_work_per_s: (work_per_s / servers as u64).max(1),
             member_work_per_s: (work_per_s / MEMBER_PARTS).max(1),
             recent: VecDeque::new(),
@@ -91,8 +102,10 @@ impl BackPressure {
             due: Height(0),
             signed: BTreeMap::new(),
             warned_at: None,
+            congested_at: BTreeMap::new(),
             lagging_since: None,
             is_on: false,
+            is_waived: false,
             is_enforced: false,
             is_behind: false,
             now: Timestamp(0),
@@ -119,6 +132,10 @@ impl BackPressure {
         self.0.lock().warned_at = Some(now);
     }
 
+    pub fn note_congested(&self, server: usize, now: SystemTime) {
+        self.0.lock().congested_at.insert(server, now);
+    }
+
     pub fn note_behind(&self, is_behind: bool) {
         self.0.lock().is_behind = is_behind;
     }
@@ -130,7 +147,14 @@ impl BackPressure {
         let lags =
             |last: &LastSigned| last.height < state.due && (last.excused..SILENCE_MAX).contains(&age(last.heard_at));
         let laggard = state.signed.iter().find(|(_, last)| lags(last));
-        state.lagging_since = laggard.map(|_| state.lagging_since.unwrap_or(now));
+        state.congested_at.retain(|_, time| age(*time) < SILENCE_MAX);
+        let congested = state.congested_at.len();
+        let is_waived = congested > 2 * state.faults;
+        if let Some((&peer, _)) = laggard.filter(|_| is_waived && !state.is_waived) {
+            tracing::info!(peer, "a validator lags, but writes exceed limits.work_per_s, so it may fall further behind");
+        }
+        state.is_waived = is_waived;
+        state.lagging_since = laggard.map(|_| state.lagging_since.filter(|_| congested <= state.faults).unwrap_or(now));
         let lasted = state.lagging_since.map(age);
         let is_enforced = lasted >= Some(ENFORCE_AFTER);
         if let Some((&peer, _)) = laggard.filter(|_| is_enforced && !state.is_enforced) {
@@ -178,25 +202,36 @@ impl BackPressure {
             *paid_at > earliest
         });
         for (&leader, paid_at) in &mut state.leaders {
-            if !(state.is_enforced || state.is_on && leader == state.server) {
+            if !(state.is_enforced || state.is_on && !state.is_waived && leader == state.server) {
                 *paid_at = time.min(*paid_at);
             }
         }
     }
 
-    /// Lowers the allowance of this server's block, which is to be dated `time`, if a validator lags.
-    pub(super) fn restrict(&self, allowance: &mut Allowance, time: Timestamp) {
+    /// Lowers the allowance of this server's block, which is to be dated `time`, if a validator lags. It leaves room for the work
+    /// of each member that is `overdue`.
+    pub(super) fn restrict(&self, allowance: &mut Allowance, time: Timestamp, overdue: &BTreeMap<i64, u64>) {
         let state = self.0.lock();
         if !state.is_on {
             return;
         }
+        let of = |work: &BTreeMap<i64, u64>, member| work.get(&member).copied().unwrap_or(0);
         let earned = |paid_at: &BTreeMap<u16, Timestamp>| paid_at.get(&state.server).map(|&since| time.since(since));
         let unspent = earned(&state.leaders).min(earned(&state.last_led));
-        allowance.block = allowance.block.min(work_in(unspent.unwrap_or(MEMBER_SAVED_MAX), state.leader_work_per_s));
-        allowance.member = allowance.member.min(work_in(MEMBER_SAVED_MAX, state.member_work_per_s));
+        let part = work_in(unspent.unwrap_or(MEMBER_SAVED_MAX), state.leader_work_per_s);
+        let fair = |(&member, &work)| allowance.member.saturating_sub(of(&allowance.used, member)).min(work);
+        let credit = work::BLOCK_MAX.saturating_sub(state.debt(state.server, time));
+        let block = part.saturating_add(credit.min(overdue.iter().map(fair).sum()));
+        if overdue.is_empty() {
+            allowance.member = allowance.member.min(work_in(MEMBER_SAVED_MAX, state.member_work_per_s));
+        } else if part < allowance.block && block >= allowance.block {
+            return; // The block will be full, so the usual shares must keep room for the members that are not overdue.
+        }
+        allowance.block = allowance.block.min(block);
         for (&member, &paid_at) in &state.members {
-            let spent = allowance.member.saturating_sub(work_in(time.since(paid_at), state.member_work_per_s));
-            if spent > allowance.used.get(&member).copied().unwrap_or(0) {
+            let left = work_in(time.since(paid_at), state.member_work_per_s).saturating_add(of(overdue, member));
+            let spent = allowance.member.saturating_sub(left);
+            if spent > of(&allowance.used, member) {
                 allowance.used.insert(member, spent);
             }
         }
@@ -205,8 +240,14 @@ impl BackPressure {
     /// Whether this leader has gone on ordering far more than its part, although it was warned.
     pub(super) fn has_overrun(&self, leader: u16) -> bool {
         let state = self.0.lock();
-        let debt = state.leaders.get(&leader).map_or(Duration::ZERO, |paid_at| paid_at.since(state.now));
-        state.is_enforced && work_in(debt, state.leader_work_per_s) > LEADER_DEBT_MAX
+        state.is_enforced && state.debt(leader, state.now) > LEADER_DEBT_MAX
+    }
+}
+
+impl State {
+    /// The work by which `leader` is over its part at `time`.
+    fn debt(&self, leader: u16, time: Timestamp) -> u64 {
+        self.leaders.get(&leader).map_or(0, |paid_at| work_in(paid_at.since(time), self.leader_work_per_s))
     }
 }
 

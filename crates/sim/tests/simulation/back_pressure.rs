@@ -2,6 +2,7 @@
 
 use crate::{SECOND, commit, known_issues::commits_within};
 use std::time::Duration;
+use troth_node::Limits;
 use troth_sim::{Load, Misbehaviour, Simulation, Speed};
 
 /// The slow machine executes 7,000 rows a second, which is well over the peak. One member takes its whole share of
@@ -126,6 +127,56 @@ fn a_liar_cannot_have_honest_leaders_refused_by_claiming_to_lag_to_their_voters(
     let load = Load { faulty_servers, misbehaviour, row_time, rows_per_transaction: 2000, length, ..Load::default() };
     let report = Load { rows_per_second, ..load }.run();
     assert!(report.lost_round_share == 0.0 && report.rows_per_second > 5000.0, "{report}");
+}
+
+/// The rows are half as many again as `work_per_s` allows.
+#[test]
+fn servers_that_claim_to_lag_cost_no_round_and_no_write_in_a_surge() {
+    let (faulty_servers, misbehaviour) = (&[1, 5, 9], Some(Misbehaviour::ClaimsToLag));
+    let (row_time, length, rows_per_second) = (Duration::from_micros(15), 2 * SECOND, 15_000.0);
+    let load = Load { faulty_servers, misbehaviour, row_time, rows_per_transaction: 100, length, ..Load::default() };
+    let report = Load { rows_per_second, spell_factor: 1.0, ..load }.run();
+    assert_eq!((report.failed_share, report.lost_round_share), (0.0, 0.0), "{report}");
+}
+
+/// The writes are five times `work_per_s` and five times what the slow server executes, and one member sends half of them.
+#[test]
+fn a_slow_server_costs_no_round_and_no_write_in_a_surge_that_a_quorum_can_carry() {
+    Simulation::run_unstarted(92, 4, async |simulation| {
+        simulation.set_speed(3, Speed { row_time: SECOND / 1000, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        for server in 0..4 {
+            simulation.start_with(server, Limits { work_per_s: 210_000, ..Limits::default() }).await;
+        }
+        commit(simulation, 0, 1).await;
+        let newest = || simulation.service(0).states.newest().unwrap().header.clone();
+        let (first, mut members) = (newest(), [1, 2, 3].map(|member| simulation.rows(member, 50)));
+        let mut writes = Vec::new();
+        for step in 0..2500 {
+            writes.push(members[[0, 1, 0, 2][step % 4]].next().unwrap());
+            simulation.service(step % 3).intake.offer(writes[step].clone()).expect("no write is refused");
+            simulation.wait(SECOND / 100).await;
+            if let Some(old) = step.checked_sub(800) {
+                assert!(simulation.receipt(0, writes[old].id()).unwrap().is_some(), "write {old} has waited 8 s");
+            }
+        }
+        assert!(simulation.service(3).states.lag() > Some(10 * SECOND));
+        assert_eq!(newest().height.0 - first.height.0, newest().view - first.view, "rounds were lost");
+    });
+}
+
+/// At the pace that one member gets beside a laggard, they would take 40 s.
+#[test]
+fn a_few_costly_writes_commit_within_their_usual_life_beside_a_server_that_lags() {
+    Simulation::run_unstarted(91, 4, async |simulation| {
+        start_with_one_slow(simulation, 10_000, None).await;
+        let writes = Vec::from_iter(simulation.costliest(1).take(24));
+        for write in &writes {
+            simulation.service(0).intake.offer(write.clone()).unwrap();
+        }
+        simulation.wait(15 * SECOND).await;
+        let late = writes.iter().filter(|write| simulation.receipt(0, write.id()).unwrap().is_none());
+        assert_eq!(late.count(), 0);
+    });
 }
 
 /// The chain is idle, but makes blocks more quickly than this disk could sync them one by one.

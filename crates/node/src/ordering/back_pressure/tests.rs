@@ -15,7 +15,7 @@ fn lead(members: i64, hear: impl Fn(&BackPressure, Height, SystemTime)) -> [u64;
         let (leader, time) = (height as usize % 4, Timestamp(1_000_000 + 250 * height));
         let mut allowance = Allowance { member: 1_200_000, ..Allowance::WHOLE };
         if leader != 1 {
-            servers[leader].restrict(&mut allowance, time);
+            servers[leader].restrict(&mut allowance, time, &BTreeMap::new());
         }
         let mut left = if servers[0].has_overrun(leader as u16) { 0 } else { allowance.block };
         let work = BTreeMap::from_iter((0..members).map(|member| {
@@ -77,6 +77,41 @@ fn a_peer_that_returns_slows_nothing_for_as_long_as_it_gains_quickly() {
     assert!(total_if(|blocks| (20 * blocks).min(90)) < 38 * work::BLOCK_MAX, "it has stopped after a quick start");
 }
 
+/// Server 0 leads every fourth block for a minute, and all that it holds is overdue. It and one of its voters have each heard of
+/// congestion from so many servers. Returns its work, and checks that the voter never refuses it.
+fn lead_with_overdue_work(heard_by_leader: usize, heard_by_voter: usize) -> u64 {
+    let [leader, voter] = [0, 1].map(|server| BackPressure::new(server, 4, WORK_PER_S));
+    let mut total = 0;
+    for height in (4..=240).step_by(4) {
+        let (time, now, mut allowance) = (Timestamp(1_000_000 + 250 * height), at(250 * height), Allowance::WHOLE);
+        leader.restrict(&mut allowance, time, &[(1, work::BLOCK_MAX)].into());
+        total += allowance.block;
+        assert!(!voter.has_overrun(0));
+        for (server, heard) in [(&leader, heard_by_leader), (&voter, heard_by_voter)] {
+            server.observe(Height(height), 0, time, &[(1, allowance.block)].into());
+            server.note_signed(3, Height(0), Timestamp(0), now);
+            (0..heard).for_each(|peer| server.note_congested(peer, now));
+            server.review(now);
+        }
+    }
+    total
+}
+
+#[test]
+fn a_leader_exceeds_its_part_for_good_only_once_no_liar_can_have_it_refused_for_that() {
+    assert_eq!(lead_with_overdue_work(3, 2), 60 * work::BLOCK_MAX);
+    assert!(lead_with_overdue_work(2, 1) < 60 * WORK_PER_S / 4 + 4 * work::BLOCK_MAX);
+}
+
+#[test]
+fn a_faulty_leaders_own_word_of_congestion_does_not_free_it() {
+    let totals = lead(40, |server, _, now| {
+        server.note_signed(7, Height(0), Timestamp(0), now);
+        server.note_congested(1, now);
+    });
+    assert!(totals[1] < 60 * WORK_PER_S / 4 + LEADER_DEBT_MAX + 5 * work::BLOCK_MAX, "{totals:?}");
+}
+
 #[test]
 #[should_panic(expected = "G45:")]
 fn a_server_that_claims_to_lag_does_not_slow_imports() {
@@ -87,7 +122,7 @@ fn a_server_that_claims_to_lag_does_not_slow_imports() {
         back_pressure.note_signed(1, Height(height), Timestamp(250 * height), now);
         back_pressure.review(now);
         let mut allowance = Allowance::WHOLE;
-        back_pressure.restrict(&mut allowance, Timestamp(2500));
+        back_pressure.restrict(&mut allowance, Timestamp(2500), &BTreeMap::new());
         allowance
     };
     assert_eq!(allowance_if_one_claims(9), Allowance::WHOLE);
