@@ -1,8 +1,10 @@
 //! The states that queries read. Clients are answered from the newest certified one, so no query waits for a block.
 
+mod catch_up;
 pub mod proof_cache;
 
 use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
 use std::{
     cell::Cell,
     sync::Arc,
@@ -14,6 +16,7 @@ use troth_model::{Header, Height, Reply, Request, Timestamp, wire};
 use troth_trie::StoreError;
 
 use crate::{Anchor, Epochs, Refusal, Status, chunk::ChunkRequest};
+use catch_up::CatchUp;
 use proof_cache::{ProofCache, Subject};
 
 /// A server whose [`States::lag`] is greater is behind.
@@ -41,6 +44,7 @@ pub struct States {
     /// The first state, which validators are offered until this server knows of a certificate.
     first: ArcSwapOption<(Anchor, State)>,
     advanced: Notify,
+    catch_up: Mutex<CatchUp>,
     /// Each header has one that is made from it.
     proofs: ProofCache,
     status: Arc<Status>,
@@ -76,6 +80,7 @@ impl States {
             anchor: None.into(),
             first: None.into(),
             advanced: Notify::new(),
+            catch_up: Mutex::default(),
             proofs,
             status,
             failures,
@@ -106,6 +111,14 @@ impl States {
     /// Whether this server cannot answer yet after its start, while a quorum that can is ahead of it.
     pub fn is_catching_up_with_quorum(&self) -> bool {
         self.newest.load().is_none() && self.is_behind()
+    }
+
+    /// Whether this server had better refuse a crowd's connections until it has caught up.
+    pub fn holds_back_crowd(&self, now: Instant) -> bool {
+        match self.lag() {
+            Some(lag) => lag > LAG_MAX && self.catch_up.lock().holds_back_crowd(lag, now),
+            None => self.is_catching_up_with_quorum(),
+        }
     }
 
     /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
@@ -255,6 +268,9 @@ impl States {
         if self.newest.swap(Some(Arc::new(newest))).is_none() {
             tracing::info!(%height, "caught up, and answering");
             self.stale.store(None);
+        }
+        if !self.is_behind() {
+            *self.catch_up.lock() = CatchUp::default();
         }
         self.advanced.notify_waiters();
     }

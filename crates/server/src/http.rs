@@ -190,7 +190,7 @@ pub fn serve(
     let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
     let states = service.states.clone();
-    let is_catching_up = move || states.is_catching_up_with_quorum();
+    let is_catching_up = move || states.holds_back_crowd(std::time::Instant::now());
     let status = service.status.clone();
     let link_throttle = LinkThrottle::new(move || status.link_is_full()).confirmed_by(Segments::total);
     let status = service.status.clone();

@@ -134,7 +134,38 @@ fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind
     });
 }
 
-/// Such a server resets most new connections, so it must stop as soon as it can answer, and never begin without a quorum.
+/// It gives its first answer from a header that is as old as its start, and the chain has gone on meanwhile.
+#[test]
+fn a_restarted_server_holds_back_a_crowd_until_it_has_drawn_level() {
+    Simulation::run(45, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        let row_time = Duration::from_millis(18);
+        simulation.set_speed(3, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        let (start, mut phases) = (std::time::Instant::now(), Vec::new());
+        for (step, write) in (0..).zip(Vec::from_iter(simulation.rows(1, 10).take(200))) {
+            if step == 40 {
+                simulation.start(3).await;
+            }
+            simulation.service(0).intake.offer(write).unwrap();
+            simulation.wait(SECOND / 2).await;
+            if let Some(states) = (step >= 40).then(|| &simulation.service(3).states)
+                && let Some(lag) = states.lag()
+            {
+                assert!(!phases.is_empty() || lag > 5 * SECOND, "it began to answer only {lag:?} behind");
+                phases.push((states.is_behind(), states.holds_back_crowd(start + step * SECOND / 2)));
+                if !states.is_behind() {
+                    break;
+                }
+            }
+        }
+        phases.dedup();
+        assert_eq!(phases, [(true, true), (false, false)]);
+    });
+}
+
+/// Such a server resets most new connections with no limit on the time, so that must end as soon as it can answer, and never
+/// begin without a quorum.
 #[test]
 fn a_server_is_catching_up_with_a_quorum_only_between_its_return_and_its_first_answer() {
     Simulation::run(45, 4, async |simulation| {
