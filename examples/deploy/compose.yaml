@@ -17,6 +17,8 @@ services:
     stop_grace_period: 90s
     ulimits:
       nofile: 70000
+      # This allows a niceness of -10, so that a validator that is behind catches up even on busy cores.
+      nice: 30
     cap_drop: [ALL]
 
 volumes:

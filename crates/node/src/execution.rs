@@ -150,8 +150,12 @@ impl Executor {
         self.clock_check.note_final_block(block.head().time, runtime);
 
         let began = runtime.current();
-        let Outcome { executed, included } =
-            self.priority.run(block, is_next_waiting, || self.replica.execute(block))?;
+        let execute = || self.replica.execute(block);
+        let Outcome { executed, included } = if self.service.states.is_behind() {
+            Priority::hurry(execute)?
+        } else {
+            self.priority.run(block, is_next_waiting, execute)?
+        };
         let work = executed.total_work();
         let delay = runtime.execution_delay(work);
         if !delay.is_zero() {

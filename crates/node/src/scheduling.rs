@@ -1,4 +1,4 @@
-//! What the server tells Linux about its threads, without any privilege. See `journal/scheduling.md`.
+//! What the server tells Linux about its threads. Only [`take_precedence`] needs a permission. See `journal/scheduling.md`.
 //!
 //! A thread that wakes may wait until another has had its slice of a core, about 3 ms. A query meets one such wait, and a
 //! block meets dozens. Elsewhere, or where the system refuses, every thread runs as usual.
@@ -16,6 +16,11 @@ pub fn take_short_turns() {
 /// For a thread that can wait: it takes nobody's core when it wakes, and gets less of one that others want.
 pub fn give_way(niceness: i32) {
     set(Policy::Batch, niceness, Duration::ZERO);
+}
+
+/// Gives this thread more of a core that others want, if `RLIMIT_NICE` or `CAP_SYS_NICE` allows that.
+pub fn take_precedence(less_niceness: i32) {
+    set(Policy::Usual, -less_niceness, SHORT_SLICE);
 }
 
 enum Policy {
@@ -57,6 +62,15 @@ mod tests {
         let status = fs::read_to_string("/proc/thread-self/stat").unwrap();
         let fields = Vec::from_iter(status.rsplit(") ").next().unwrap().split(' '));
         [16, 38].map(|at| fields[at].parse().unwrap())
+    }
+
+    #[test]
+    fn a_thread_takes_precedence_wherever_the_system_allows_it() {
+        let [niceness, _] = standing();
+        let by_system = move || (rustix::process::setpriority_process(None, niceness - 3), standing()).1;
+        let took = thread::spawn(|| (take_precedence(3), standing()).1).join().unwrap();
+        assert_eq!(took, thread::spawn(by_system).join().unwrap());
+        assert_eq!(standing()[0], niceness);
     }
 
     #[test]

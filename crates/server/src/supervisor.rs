@@ -30,6 +30,7 @@ pub fn keep_running(
     super::make_room_for_sockets().map_err(Error::System)?;
     super::sockets::check_limit()?;
     troth_node::scheduling::take_short_turns();
+    troth_node::execution::Priority::allow_hurry();
     // It fails only if this process has a pool already, which will do.
     let _ = rayon::ThreadPoolBuilder::new()
         .num_threads(cores.min(HASHERS_MAX))

@@ -1,13 +1,13 @@
-//! Queries come before execution, for as long as execution keeps up.
+//! Queries come before execution for as long as execution keeps up, and execution comes first once the server is behind.
 //!
 //! A large block keeps every core busy for tens of milliseconds, and the queries that arrive meanwhile are the slowest
 //! 1%. Consensus does not wait for execution, so execution can wait for them. But in an overload it would then starve,
-//! and an unprivileged thread cannot take back a priority that it has given up. So it has pools of threads at two priorities.
+//! and an unprivileged thread cannot take back a priority that it has given up. So it has pools of threads at each priority.
 //! See `journal/2027-01-05-queries-come-before-execution.md`.
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::{
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -16,7 +16,7 @@ use crate::{
     scheduling,
 };
 
-/// Such a thread gets a tenth of a core that a query wants.
+/// A background thread gets a tenth of a core that a query wants, and an urgent one gets nine tenths.
 const NICENESS: i32 = 10;
 /// A smaller block holds up no query for long.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
@@ -34,11 +34,20 @@ static SINGLE_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_poo
 static NARROW_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(rayon::current_num_threads().min(2)));
 static WIDE_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(rayon::current_num_threads()));
 
+/// Set only in a real server. Simulated servers lag by simulated time, and must not take the machine from other programs.
+static MAY_HURRY: OnceLock<()> = OnceLock::new();
+static URGENT: LazyLock<ThreadPool> =
+    LazyLock::new(|| pool("urgent", rayon::current_num_threads(), scheduling::take_precedence));
+
 fn background_pool(threads: usize) -> ThreadPool {
+    pool("background", threads, scheduling::give_way)
+}
+
+fn pool(name: &'static str, threads: usize, set_priority: fn(i32)) -> ThreadPool {
     ThreadPoolBuilder::new()
         .num_threads(threads)
-        .thread_name(|_| "background".into())
-        .start_handler(|_| scheduling::give_way(NICENESS))
+        .thread_name(move |_| name.into())
+        .start_handler(move |_| set_priority(NICENESS))
         .build()
         .expect("the system has a few threads to spare")
 }
@@ -52,6 +61,17 @@ pub struct Priority {
 }
 
 impl Priority {
+    /// Lets [`Self::hurry`] raise the priority in this process.
+    pub fn allow_hurry() {
+        MAY_HURRY.get_or_init(|| ());
+    }
+
+    /// Calls `execute` at a high priority, for a server that is behind. On busy cores its executor would otherwise get no more
+    /// time than those of its peers, which set the chain's pace, and so it would never gain on them.
+    pub fn hurry<T: Send>(execute: impl FnOnce() -> T + Send) -> T {
+        if MAY_HURRY.get().is_some() { URGENT.install(execute) } else { execute() }
+    }
+
     /// Calls `execute`, at a low priority if `block` is large and execution is keeping up.
     pub fn run<T: Send>(&mut self, block: &Block, is_next_waiting: bool, execute: impl FnOnce() -> T + Send) -> T {
         let bytes: usize = block.transactions().iter().map(encoded_len).sum();

@@ -151,7 +151,10 @@ impl BackPressure {
         let congested = state.congested_at.len();
         let is_waived = congested > 2 * state.faults;
         if let Some((&peer, _)) = laggard.filter(|_| is_waived && !state.is_waived) {
-            tracing::info!(peer, "a validator lags, but writes exceed limits.work_per_s, so it may fall further behind");
+            tracing::info!(
+                peer,
+                "a validator lags, but writes exceed limits.work_per_s, so it may fall further behind"
+            );
         }
         state.is_waived = is_waived;
         state.lagging_since = laggard.map(|_| state.lagging_since.filter(|_| congested <= state.faults).unwrap_or(now));

@@ -12,10 +12,11 @@ use troth_node::{
     Error as NodeError, Limits, Service, Timing,
     block::Block,
     consensus::UNSAVED_BLOCKS_MAX,
-    execution::{Replica, make_headroom},
+    execution::{Priority, Replica, make_headroom},
     feed::Run,
     history::FinalBlock,
     settings::millis,
+    states::LAG_MAX,
 };
 
 use crate::Error;
@@ -83,7 +84,9 @@ impl Follower {
                     let _ = (unsaved_blocks > 0).then(|| saves.send(()));
                     return Err(fork.into());
                 }
-                let included = last.execute(block)?.included;
+                let mut execute = || last.execute(block).map(|outcome| outcome.included);
+                let is_behind = newest.header().time.since(block.head().time) > LAG_MAX;
+                let included = if is_behind { Priority::hurry(execute)? } else { execute()? };
                 self.compare(last.header(), last_header.as_ref())?;
                 self.note_executed(last.header());
                 last.finalize();

@@ -53,6 +53,17 @@ fn watch_refusals(site: &Site) -> (String, Arc<AtomicUsize>) {
     (url, refusals)
 }
 
+/// The tests of `troth_node::scheduling` show what priority those threads get.
+#[test]
+fn it_catches_up_on_threads_of_a_higher_priority() {
+    let site = site();
+    site.set_fault(0, Fault::SavesHang, 0);
+    until("server 0 has caught up", || status(&site, 0)["ready"] == true);
+    let threads = std::fs::read_dir(format!("/proc/{}/task", site.pid(0))).unwrap().flatten();
+    let mut names = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("comm")).ok());
+    assert!(names.any(|name| name == "urgent\n"));
+}
+
 #[test]
 fn a_client_moves_on_at_once_and_does_not_take_it_for_a_liar() {
     let site = site();
