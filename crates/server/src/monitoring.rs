@@ -1,14 +1,18 @@
 //! The port for monitoring: `/metrics`, `/livez` and `/readyz`.
 //!
 //! It has a thread of its own for as long as the server runs, so it also answers in an overload and during a state sync.
+//! The metrics need the disk, so they are gathered on another thread, and a disk that hangs holds up no health check.
 
 mod exposition;
 
 use axum::{
     Router,
-    http::header::{CACHE_CONTROL, CONTENT_TYPE},
+    http::{
+        StatusCode,
+        header::{CACHE_CONTROL, CONTENT_TYPE},
+    },
     middleware::map_response,
-    response::Response,
+    response::{IntoResponse, Response},
     routing::get,
     serve::Listener,
 };
@@ -16,6 +20,9 @@ use std::{io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{self, Runtime},
+    sync::Mutex,
+    task::spawn_blocking,
+    time::{Instant, timeout_at},
 };
 
 use crate::http::health;
@@ -26,6 +33,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const CONNECTIONS_MAX: usize = 8;
 /// An idle connection is closed after this long, so that it cannot keep a health check out.
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
+/// Once the metrics have taken so long, further requests for them are refused, or they would take all the connections.
+const GATHERING_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The port closes when this is dropped.
 pub struct Monitoring {
@@ -47,8 +56,8 @@ impl Monitoring {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(1).thread_name("monitoring").enable_all().build()?;
         let listener = runtime.block_on(TcpListener::bind(address))?;
-        let subject = Arc::new(subject);
-        let metrics = move || std::future::ready(([(CONTENT_TYPE, OPEN_METRICS)], subject.encode()));
+        let gatherer = Arc::new(Gatherer { subject: Arc::new(subject.into()), began: Instant::now().into() });
+        let metrics = move || gatherer.clone().respond();
         let router = Router::new()
             .route("/metrics", get(metrics))
             .route("/livez", get(health::livez))
@@ -56,6 +65,27 @@ impl Monitoring {
             .layer(map_response(|response: Response| std::future::ready(([(CACHE_CONTROL, "no-store")], response))));
         runtime.spawn(serve(listener, router));
         Ok(Self { _runtime: runtime })
+    }
+}
+
+/// Gathers the metrics for one request at a time.
+struct Gatherer {
+    subject: Arc<Mutex<Subject>>,
+    /// When it last began to.
+    began: parking_lot::Mutex<Instant>,
+}
+
+impl Gatherer {
+    async fn respond(self: Arc<Self>) -> Response {
+        let deadline = *self.began.lock() + GATHERING_WAIT_MAX;
+        let Ok(subject) = timeout_at(deadline, self.subject.clone().lock_owned()).await else {
+            return (StatusCode::SERVICE_UNAVAILABLE, "an earlier request still waits for the disk\n").into_response();
+        };
+        *self.began.lock() = Instant::now();
+        let text = spawn_blocking(move || subject.encode()).await;
+        text.map(|text| ([(CONTENT_TYPE, OPEN_METRICS)], text))
+            .or(Err(StatusCode::INTERNAL_SERVER_ERROR))
+            .into_response()
     }
 }
 

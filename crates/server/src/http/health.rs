@@ -10,6 +10,8 @@ use super::{Api, STALL_MAX, Status, openapi::Busy};
 
 /// A server starts afresh after a state sync, while the port for monitoring stays open.
 static SERVING: Mutex<Weak<Api>> = Mutex::new(Weak::new());
+/// Held by [`inspect`], which may wait for the disk, and so must not hold [`SERVING`].
+static INSPECTING: Mutex<()> = Mutex::new(());
 
 pub type Verdict = (StatusCode, String);
 
@@ -80,10 +82,12 @@ pub(super) fn note_serving(api: &Arc<Api>) {
 /// Waits for any call of [`inspect`] to end, which would otherwise keep the store open.
 pub fn note_stopped() {
     *SERVING.lock() = Weak::new();
+    drop(INSPECTING.lock());
 }
 
 /// Returns `None` unless the port for clients is open.
 pub fn inspect<T>(look: impl FnOnce(&Status, &Service) -> T) -> Option<T> {
-    let serving = SERVING.lock();
-    serving.upgrade().map(|api| look(&api.status(), &api.service))
+    let _inspecting = INSPECTING.lock();
+    let api = SERVING.lock().upgrade();
+    api.map(|api| look(&api.status(), &api.service))
 }

@@ -2,6 +2,7 @@
 // The test changes the faults through a file that both processes share. See faulty_machine.rs.
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -27,6 +28,8 @@ struct faults {
     int64_t suspended_ms;
     // While this is not 0, every read of the state fails.
     int64_t state_is_unreadable;
+    // While this is not 0, a listing of a folder in `data` does not return.
+    int64_t listings_hang;
 };
 
 static struct faults none, *faults = &none;
@@ -96,4 +99,9 @@ ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, i
 int fdatasync(int file) {
     while (__atomic_load_n(&faults->saves_hang, __ATOMIC_RELAXED) && is_in("/data/state/", file)) usleep(10000);
     return fails(&faults->sync_error, file) ? -1 : REAL(fdatasync)(file);
+}
+
+DIR *opendir(const char *path) {
+    while (__atomic_load_n(&faults->listings_hang, __ATOMIC_RELAXED) && strstr(path, "/data/")) usleep(10000);
+    return REAL(opendir)(path);
 }

@@ -15,9 +15,10 @@ pub enum Fault {
     SavesHang,
     SuspendedMs,
     StateIsUnreadable,
+    ListingsHang,
 }
 
-const FAULTS_BYTES: u64 = 8 * 8;
+const FAULTS_BYTES: u64 = 9 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

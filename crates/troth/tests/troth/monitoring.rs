@@ -1,6 +1,6 @@
 //! Metrics, health checks, and the exit code of `troth status`.
 
-use crate::harness::*;
+use crate::{faulty_machine::Fault, harness::*};
 use std::{
     collections::BTreeSet,
     fs,
@@ -147,4 +147,27 @@ fn no_cache_may_keep_what_a_server_says_of_itself() {
         let reply = reply(&site, port, path).unwrap();
         assert!(reply.contains("\r\ncache-control: no-store\r\n"), "{path}: {reply:.300}");
     }
+}
+
+#[test]
+fn a_disk_that_hangs_holds_up_no_health_check() {
+    let mut site = Site::openhand(1);
+    site.kill([0]);
+    site.serve_on_faulty_machine(0);
+    until("it is ready", || code(&site, MONITORING, "/readyz") == Some(200));
+    site.set_fault(0, Fault::ListingsHang, 1);
+    let ask = |path: &str| {
+        let mut socket = TcpStream::connect(("127.0.0.1", site.ports.first() + MONITORING)).unwrap();
+        write!(socket, "GET {path} HTTP/1.1\r\nhost: troth\r\n\r\n").unwrap();
+        socket.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+        socket
+    };
+    let _scrapes = [(); 20].map(|()| ask("/metrics"));
+    let mut said = String::new();
+    ask("/livez").read_to_string(&mut said).expect("/livez is answered");
+    assert!(said.starts_with("HTTP/1.1 200"), "{said}");
+    until("/readyz is answered", || code(&site, MONITORING, "/readyz").is_some());
+    until("the metrics are refused", || code(&site, MONITORING, "/metrics") == Some(503));
+    site.set_fault(0, Fault::ListingsHang, 0);
+    until("the metrics are back", || code(&site, MONITORING, "/metrics") == Some(200));
 }
