@@ -8,7 +8,7 @@ mod priority;
 mod replica;
 
 pub use checkpointer::{Savable, Saving, checkpointer};
-pub use headroom::{give_back_at_once, make_headroom, open_database};
+pub use headroom::{anonymous_bytes, give_back_all, give_back_at_once, make_headroom, open_database};
 pub use priority::Priority;
 pub use replica::{Outcome, Replica};
 

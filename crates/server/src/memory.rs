@@ -2,6 +2,10 @@
 //! What the worst blocks and the validators can make it hold is reserved first, and the rest is divided into shares.
 //! `docs/storage.md` has the same division as a table.
 
+mod watchdog;
+
+pub use watchdog::Watchdog;
+
 use std::{path::Path, thread};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::MemoryBudget;
@@ -204,10 +208,15 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) ->
 }
 
 /// What the system lets this process use.
+#[derive(Default)]
 struct Allowed {
     machine_bytes: u64,
+    /// What the machine can still give to any program, with its swap.
+    machine_free_bytes: u64,
     /// The limit of its control group.
     group_bytes: u64,
+    /// What all programs in that group hold, apart from the cache of files.
+    group_held_bytes: u64,
     /// Whether its parent has the same limit, as when a whole local cluster runs in one container.
     is_group_shared: bool,
 }
@@ -219,11 +228,14 @@ impl Allowed {
         let mut limit_and_parent = |pid| {
             system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, ProcessRefreshKind::nothing());
             let process = system.process(pid)?;
-            Some((process.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory), process.parent()))
+            let group = process.cgroup_limits().map_or((u64::MAX, 0), |limits| (limits.total_memory, limits.rss));
+            Some((group, process.parent()))
         };
-        let (group_bytes, parent) = limit_and_parent(Pid::from_u32(std::process::id()))?;
-        let is_group_shared = parent.and_then(limit_and_parent).is_some_and(|(bytes, _)| bytes == group_bytes);
-        Some(Self { machine_bytes: system.total_memory(), group_bytes, is_group_shared })
+        let ((group_bytes, group_held_bytes), parent) = limit_and_parent(Pid::from_u32(std::process::id()))?;
+        let is_group_shared = parent.and_then(limit_and_parent).is_some_and(|((bytes, _), _)| bytes == group_bytes);
+        let (machine_bytes, machine_free_bytes) =
+            (system.total_memory(), system.available_memory() + system.free_swap());
+        Some(Self { machine_bytes, machine_free_bytes, group_bytes, group_held_bytes, is_group_shared })
     }
 
     /// The most of these `validators` whose reserve fits, or all if not even one's does.
@@ -416,15 +428,24 @@ mod tests {
     #[test]
     fn local_servers_divide_only_the_memory_that_they_share() {
         let megabytes = |machine: u64, group: u64, is_group_shared| {
-            let allowed =
-                Allowed { machine_bytes: machine * 1_000_000, group_bytes: group * 1_000_000, is_group_shared };
+            let allowed = Allowed {
+                machine_bytes: machine * 1_000_000,
+                group_bytes: group * 1_000_000,
+                is_group_shared,
+                ..Allowed::default()
+            };
             allowed.for_one_of(4, least_bytes(4)).map(|bytes| bytes / 1_000_000).map_err(|error| error.to_string())
         };
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
         assert_eq!(megabytes(64_000, 4800, true), Ok(1200));
         assert_eq!(megabytes(4800, 2000, false), Ok(1200));
         assert_eq!(megabytes(64_000, 1200, true), Ok(1112));
-        let laptop = Allowed { machine_bytes: 4_000_000_000, group_bytes: u64::MAX, is_group_shared: true };
+        let laptop = Allowed {
+            machine_bytes: 4_000_000_000,
+            group_bytes: u64::MAX,
+            is_group_shared: true,
+            ..Allowed::default()
+        };
         assert_eq!(laptop.for_one_of(12, least_bytes(12)).ok(), Some(least_bytes(12)));
         let message = "a server needs at least 1112 MB of memory, and this one has 1111 MB; raise its limit";
         assert_eq!(megabytes(64_000, 1111, false), Err(message.into()));
@@ -434,8 +455,13 @@ mod tests {
     #[test]
     fn a_server_that_its_committee_has_outgrown_reserves_for_as_many_as_fit() {
         let covered = |megabytes: u64| {
-            Allowed { machine_bytes: megabytes * 1_000_000, group_bytes: u64::MAX, is_group_shared: false }
-                .validators_covered(7)
+            Allowed {
+                machine_bytes: megabytes * 1_000_000,
+                group_bytes: u64::MAX,
+                is_group_shared: false,
+                ..Allowed::default()
+            }
+            .validators_covered(7)
         };
         assert_eq!([1000, 1112, 1200, 1233].map(covered), [7, 4, 6, 7]);
     }

@@ -89,6 +89,7 @@ impl Mirror {
         upstreams(&roster, &self.follow)?; // Before anything is written.
         let (Settings { metrics_listen, tls, timing, limits }, mut stop) = (Settings::read(dir)?, pin!(stop));
         let limits = memory::fit_folder(dir, limits, servers, &roster)?;
+        let _watchdog = memory::Watchdog::start(&roster)?;
         let following = Following { dir, roster: &roster, follow: &self.follow, operator: None, timing, limits };
         let mut acceptor = None;
         let (id, memory_bytes) = (self.network.id, limits.memory_bytes);

@@ -73,7 +73,7 @@ pub fn give_back_at_once() {
 }
 
 /// The allocator otherwise gives back only whole huge pages, and evicted tails leave few of those empty.
-fn give_back_all() {
+pub fn give_back_all() {
     const MAY_SPLIT_HUGE_PAGES: c_long = 1;
     let usual = mimalloc::option_get(mi_option_allow_thp);
     mimalloc::option_set(mi_option_allow_thp, usual.min(MAY_SPLIT_HUGE_PAGES));
@@ -119,7 +119,7 @@ fn shortage(usage: Usage, excess_bytes: u64, limits: &Limits) -> Option<String> 
 }
 
 /// The memory of this process that the system cannot take back. Only Linux tells.
-fn anonymous_bytes() -> Option<u64> {
+pub fn anonymous_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
     kibibytes.trim().parse::<u64>().ok().map(|kibibytes| kibibytes << 10)

@@ -30,6 +30,8 @@ struct faults {
     int64_t state_is_unreadable;
     // While this is not 0, a listing of a folder in `data` does not return.
     int64_t listings_hang;
+    // While this is not 0, the file `meminfo` stands in for /proc/meminfo.
+    int64_t has_other_memory;
 };
 
 static struct faults none, *faults = &none;
@@ -77,6 +79,7 @@ int open64(const char *path, int flags, ...) {
     if (__atomic_load_n(&faults->state_is_unreadable, __ATOMIC_RELAXED) && strstr(path, "/data/state/segments")) {
         flags = (flags & ~O_ACCMODE) | O_WRONLY;
     }
+    if (__atomic_load_n(&faults->has_other_memory, __ATOMIC_RELAXED) && !strcmp(path, "/proc/meminfo")) path = "meminfo";
     return REAL(open64)(path, flags, mode);
 }
 

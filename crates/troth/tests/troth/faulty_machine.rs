@@ -16,9 +16,10 @@ pub enum Fault {
     SuspendedMs,
     StateIsUnreadable,
     ListingsHang,
+    HasOtherMemory,
 }
 
-const FAULTS_BYTES: u64 = 9 * 8;
+const FAULTS_BYTES: u64 = 10 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

@@ -59,6 +59,7 @@ mod labels;
 mod liars;
 #[cfg(target_os = "linux")]
 mod log_failures;
+mod low_memory;
 mod meaning;
 mod measure;
 mod mending;
