@@ -2,7 +2,7 @@
 
 mod receipt_waiters;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc;
 use troth_database::{Inadmissible, Signer, Standings, State};
 use troth_model::{
@@ -130,6 +130,11 @@ impl Intake {
         let request = Request::new(Height(0), self.states.newest().ok()?.state.catalogue().hash(), Signer::query(key));
         let request = Request { epoch: self.states.epochs.newest_number(), ..request };
         Some(wire::encode(&BacklogProof { notes, key_reply: self.states.answer(&request).ok()? }))
+    }
+
+    /// Has this server propose no writes of these members, until the next call.
+    pub fn hold_back(&self, members: BTreeSet<i64>) {
+        self.mempool.hold_back(members);
     }
 
     pub fn is_pending(&self, transaction: &SignedTransaction) -> bool {

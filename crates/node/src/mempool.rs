@@ -6,6 +6,7 @@
 
 mod backlog;
 pub(crate) mod backlog_notes;
+mod holding_back;
 mod overdue;
 pub mod overflow;
 
@@ -58,6 +59,7 @@ struct Queue {
     ordered: VecDeque<(Height, HashMap<TransactionId, Option<u64>>)>,
     /// The lanes for which a second signature of a held transaction has come.
     signed_twice: BTreeSet<Signer>,
+    held_back: BTreeSet<i64>,
     final_time: Timestamp,
     executed: Height,
     /// The newest block that has left `ordered`, or has revoked a key or set a quota. A verdict from before it is outdated.

@@ -191,6 +191,8 @@ impl Orderer {
             excluded.filter(|_| boundary != Some(Boundary::Closing) && !self.is_void(parent.head().height.next()));
         let is_behind = self.is_behind(parent);
         let excluded = excluded.filter(|_| !is_behind && !self.0.suspensions.lock().is_suspended(self.0.server));
+        let excluded = excluded.map(|ids| BTreeSet::from_iter(ids.iter().copied().chain(self.0.mempool.held_back())));
+        let excluded = excluded.as_ref();
         let shares = self.0.shares.lock().clone();
         let estimate = |member, transaction: &_| shares.estimate(self.0.terms.rules, member, transaction);
         let overdue = excluded.filter(|_| self.0.back_pressure.is_on());

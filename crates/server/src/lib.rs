@@ -14,6 +14,7 @@ mod error;
 mod folder;
 mod genesis;
 mod http;
+mod low_disk;
 mod machine;
 mod memory;
 mod mirror;

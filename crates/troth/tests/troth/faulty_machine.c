@@ -12,6 +12,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -32,6 +33,8 @@ struct faults {
     int64_t listings_hang;
     // While this is not 0, the file `meminfo` stands in for /proc/meminfo.
     int64_t has_other_memory;
+    // While this is not 0, every disk seems to have so many bytes free.
+    int64_t free_disk_bytes;
 };
 
 static struct faults none, *faults = &none;
@@ -107,4 +110,11 @@ int fdatasync(int file) {
 DIR *opendir(const char *path) {
     while (__atomic_load_n(&faults->listings_hang, __ATOMIC_RELAXED) && strstr(path, "/data/")) usleep(10000);
     return REAL(opendir)(path);
+}
+
+int statvfs(const char *path, struct statvfs *disk) {
+    int result = REAL(statvfs)(path, disk);
+    int64_t bytes = __atomic_load_n(&faults->free_disk_bytes, __ATOMIC_RELAXED);
+    if (result == 0 && bytes) disk->f_bavail = bytes / disk->f_frsize;
+    return result;
 }

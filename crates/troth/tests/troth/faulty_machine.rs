@@ -17,9 +17,10 @@ pub enum Fault {
     StateIsUnreadable,
     ListingsHang,
     HasOtherMemory,
+    FreeDiskBytes,
 }
 
-const FAULTS_BYTES: u64 = 10 * 8;
+const FAULTS_BYTES: u64 = 11 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

@@ -1,6 +1,9 @@
 //! Storage quotas, as founders, operators and writers meet them.
 
-use crate::harness::{Output, Site, payment, until};
+use crate::{
+    faulty_machine::Fault,
+    harness::{Output, Site, payment, until},
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use std::{os::unix::fs::MetadataExt, path::Path};
@@ -97,6 +100,28 @@ fn a_member_runs_out_of_a_year_of_the_default_quota_before_the_least_servers_dis
         .expect("committed");
     until("most of the rows are saved", || bytes_in(&folder.join("data/state")) > year / SCALE / 2);
     assert!(bytes_in(&folder) < full, "{} of {full}", bytes_in(&folder));
+}
+
+#[test]
+fn a_member_whose_quota_exceeds_the_disk_leaves_room_for_the_others_and_can_still_govern() {
+    let mut site = Site::openhand(1);
+    site.kill([0]);
+    site.set_fault(0, Fault::FreeDiskBytes, 100_000);
+    site.serve_on_faulty_machine(0);
+    let rows = Vec::from_iter((1..=50).map(|n| format!("({n}01, 1, 7, 'donation', 1, now(), '{}')", "m".repeat(900))));
+    site.sql(&format!("INSERT INTO entries (id, charity, fund, kind, amount, at, memo) VALUES {}", rows.join(",")))
+        .expect("committed");
+    until("it is held back", || site.read("said-0").contains("proposes no more writes of member 1;"));
+
+    let held = site.sql_with(&["--timeout", "3"], "INSERT INTO funds (id, charity) VALUES (801, 1)");
+    assert_ne!(held.statuses(), ["committed"]);
+    site.sql_with(&["--key", "net/keys/charity-2.key"], "INSERT INTO funds (id, charity) VALUES (802, 2)")
+        .expect("committed");
+    site.sql("PROPOSE 'Less' AS $$ ALTER MEMBER 1 QUOTA 1 MB PLUS 1 MB PER DAY $$").expect("committed");
+    assert_eq!(site.rows("SELECT id FROM funds WHERE id > 800"), json!([[802]]));
+
+    site.set_fault(0, Fault::FreeDiskBytes, 2_000_000_000);
+    site.sql("INSERT INTO funds (id, charity) VALUES (901, 1)").expect("committed");
 }
 
 #[test]
