@@ -73,7 +73,8 @@ impl StateBuilder {
         Ok(Self { store, schema, sizes, intake, members, height: Height(0), report: Box::new(|_, _| ()) })
     }
 
-    /// Keeps the load within the memory of a server that has `memory_bytes`. That server can then open the state.
+    /// Keeps the load within the memory of a server that has `memory_bytes`. If that server could not open the state,
+    /// the load fails with [`StoreError::TooLittleMemory`].
     pub fn limit_memory(&mut self, memory_bytes: u64) {
         self.sizes = Sizes::within(memory_bytes);
     }

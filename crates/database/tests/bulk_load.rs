@@ -19,10 +19,7 @@ fn child(id: i64, parent: i64, name: i64) -> [Value; 4] {
 
 /// `odd_row` comes in the middle of the load.
 fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, StateBuilderError> {
-    let (_, state) = Database::open(
-        loaded(memory_bytes, odd_row)?,
-        MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes, lent_bytes: 0 },
-    )?;
+    let (_, state) = Database::open(loaded(memory_bytes, odd_row)?, budget(memory_bytes))?;
     Ok(state.root())
 }
 
@@ -65,14 +62,46 @@ fn rules_are_checked_across_runs() {
 
 #[test]
 fn a_state_whose_crowns_would_not_fit_is_loaded_with_its_pages_on_the_disk() {
-    assert_eq!(load(100_000, None).unwrap(), load(u64::MAX, None).unwrap());
+    let (database, state) = Database::open(loaded(100_000, None).unwrap(), budget(100_000)).unwrap();
+    assert_eq!(state.root(), load(u64::MAX, None).unwrap());
+    assert!(database.usage().memory_bytes() <= budget(100_000).index_bytes(), "{:?}", database.usage());
+}
+
+fn budget(server_bytes: u64) -> MemoryBudget {
+    MemoryBudget { cache_bytes: 0, server_bytes, lent_bytes: 0 }
+}
+
+/// Each of its crowns is too small to have a page, so none can go to the disk.
+fn small_tables(memory_bytes: u64) -> Result<Arc<MemoryStore>, StateBuilderError> {
+    let mut schema = troth_sql::Schema::new();
+    (0..100).for_each(|n| schema.read(&format!("CREATE TABLE t{n} (id BIGINT PRIMARY KEY, memo TEXT)")).unwrap());
+    let (catalogue, store, scratch) = (schema.finish(), Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
+    let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), scratch.path())?;
+    genesis.limit_memory(memory_bytes);
+    for id in 0..100 * 24_i64 {
+        let table = catalogue.find(&format!("t{}", id / 24)).unwrap().0;
+        genesis.insert(table, [id.into(), "a".repeat(33_000).as_str().into()])?;
+    }
+    genesis.finish().map(|_| store)
+}
+
+#[test]
+fn a_state_that_would_not_fit_is_refused_with_about_the_memory_that_it_needs() {
+    let Err(StateBuilderError::Store(StoreError::TooLittleMemory { needed_bytes, .. })) = small_tables(100_000) else {
+        panic!("the load was not refused");
+    };
+    assert!(needed_bytes > 200_000, "{needed_bytes}");
+    let store = small_tables(2 * needed_bytes).unwrap();
+
+    let open = |bytes| Database::open(store.clone(), budget(bytes));
+    let Err(StoreError::TooLittleMemory { needed_bytes, .. }) = open(100_000) else { panic!("it must refuse") };
+    assert!(open(needed_bytes - 1).is_err() && open(needed_bytes).is_ok());
 }
 
 #[test]
 fn a_store_opens_in_a_third_of_the_memory_that_it_was_saved_with() {
     let store = loaded(u64::MAX, None).unwrap();
-    let open =
-        |server_bytes| Database::open(store.clone(), MemoryBudget { cache_bytes: 0, server_bytes, lent_bytes: 0 });
+    let open = |server_bytes| Database::open(store.clone(), budget(server_bytes));
     let (ample, root) =
         open(u64::MAX).map(|(database, state)| (database.usage().memory_bytes(), state.root())).unwrap();
     assert!(matches!(open(ample - 1), Err(StoreError::TooLittleMemory { needed_bytes, .. }) if needed_bytes == ample));

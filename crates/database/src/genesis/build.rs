@@ -84,6 +84,13 @@ impl Build<'_> {
         progress.entries += entries;
         progress.memory_bytes = progress.memory_bytes + bulk.usage().memory_bytes() - before.memory_bytes();
         (self.report)(progress.entries.min(self.entries), self.entries);
+        let available_bytes = self.sizes.budget.server_bytes;
+        if progress.memory_bytes > available_bytes {
+            // The server could not open this state. The error says what all of it needs, and not only the part that is built.
+            let parts = (self.entries as f64 / progress.entries as f64).max(1.0);
+            let needed_bytes = (progress.memory_bytes as f64 * parts).ceil() as u64;
+            return Err(StoreError::TooLittleMemory { needed_bytes, available_bytes });
+        }
         progress.unsynced_bytes += self.sizes.chunk_bytes;
         if progress.unsynced_bytes >= self.sizes.unsynced_bytes {
             progress.unsynced_bytes = 0;
