@@ -29,8 +29,8 @@ impl Mempool {
         work
     }
 
-    /// Whether it has lately held overdue transactions among many. A few fit into `limits.work_per_s` before they expire,
-    /// whatever they cost.
+    /// Whether it has lately held overdue transactions among many late ones. A few fit into `limits.work_per_s` before they
+    /// expire, whatever they cost.
     pub fn is_congested(&self) -> bool {
         self.0.lock().congested_ticks > 0
     }
@@ -39,8 +39,10 @@ impl Mempool {
 impl Queue {
     /// Call it at each tick.
     pub(super) fn review_congestion(&mut self) {
-        let is_congested =
-            self.places.len() > STRAGGLERS && self.lanes.values().any(|lane| self.overdue(lane).next().is_some());
+        let lanes = self.lanes.iter().filter(|(signer, _)| !self.held_back.contains(&signer.member));
+        let mut lanes = lanes.map(|(_, lane)| lane);
+        let mut late = lanes.clone().flat_map(|lane| lane.by_arrival.range(..=self.last_late()));
+        let is_congested = late.nth(STRAGGLERS).is_some() && lanes.any(|lane| self.overdue(lane).next().is_some());
         self.congested_ticks = if is_congested { CONGESTED_TICKS } else { self.congested_ticks.saturating_sub(1) };
     }
 
@@ -52,4 +54,20 @@ impl Queue {
         };
         lane.by_arrival.range(..=last).map(|(_, transaction)| transaction)
     }
+}
+
+#[test]
+fn only_many_late_transactions_that_could_be_proposed_are_congestion() {
+    let is_congested = |old: u64, new: u64, held_back: &[i64]| {
+        let mempool = Mempool::new(1 << 20, usize::MAX);
+        let add = |member, expiry| _ = mempool.add(super::tests::member(member), &crate::fixtures::transaction(expiry));
+        mempool.hold_back(held_back.iter().copied().collect());
+        (0..old).for_each(|expiry| add(1, expiry));
+        (0..=WAIT_TICKS_MAX).for_each(|_| mempool.tick());
+        (0..new).for_each(|expiry| add(2, 1000 + expiry));
+        mempool.tick();
+        mempool.is_congested()
+    };
+    assert!(is_congested(33, 0, &[]));
+    assert!(!is_congested(1, 100, &[]) && !is_congested(33, 0, &[1]));
 }

@@ -51,7 +51,8 @@ impl Watchdog {
 /// Returns what this process holds and the most that it can get, once those are too close.
 fn watch(ended: &mpsc::Receiver<()>) -> Option<(u64, u64)> {
     let measure = || {
-        let allowed = Allowed::find()?;
+        // A file that cannot be read, as when the process is out of files, gives 0.
+        let allowed = Allowed::find().filter(|allowed| allowed.machine_bytes.min(allowed.group_bytes) > 0)?;
         anonymous_bytes().map(|held_bytes| (held_bytes, ceiling_bytes(&allowed, held_bytes)))
     };
     let room = |(held_bytes, ceiling_bytes): (u64, u64)| ceiling_bytes.saturating_sub(held_bytes + ROOM_BYTES_MIN);
