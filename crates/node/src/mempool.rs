@@ -60,7 +60,6 @@ struct Queue {
     /// The lanes for which a second signature of a held transaction has come.
     signed_twice: BTreeSet<Signer>,
     held_back: BTreeSet<i64>,
-    doubted: BTreeSet<Signer>,
     final_time: Timestamp,
     executed: Height,
     /// The newest block that has left `ordered`, or has revoked a key or set a quota. A verdict from before it is outdated.
@@ -103,7 +102,6 @@ impl Mempool {
         Self(Arc::new(Mutex::new(queue)))
     }
 
-    pub fn doubt(&self, signer: Signer) { self.0.lock().doubted.insert(signer); }
     pub(crate) fn len(&self) -> usize {
         self.0.lock().places.len()
     }
@@ -286,7 +284,6 @@ impl Mempool {
             let window = windows.get(&signer.member).copied().unwrap_or(usize::MAX);
             let (used, mut size) = (used.entry(signer.member).or_default(), 0);
             let (lane_bytes, mut ungossiped_size) = (lane_bytes(signer), 0);
-            let (limits_heard, mut heard) = (std::env::var_os("X_H1_ALWAYS").is_some() || std::env::var_os("X_H1_LATE").is_some() && queue.doubted.contains(signer), 0);
             let may_go = |one: &SignedTransaction| one.bytes().len() <= lane_bytes && !except.contains(&one.id());
             for (&arrival, transaction) in lane.by_arrival.iter().filter(|(_, one)| may_go(one)) {
                 if lane.ungossiped.contains(&arrival) {
@@ -294,10 +291,6 @@ impl Mempool {
                     if ungossiped_size > queue.ungossiped_bytes_max {
                         continue;
                     }
-                }
-                if limits_heard && !lane.ungossiped.contains(&arrival) && !lane.told.contains(&arrival) {
-                    if heard + transaction.bytes().len() > 64 << 10 { continue; }
-                    heard += transaction.bytes().len();
                 }
                 size += transaction.bytes().len();
                 if *used >= allowance.member || size > lane_bytes || size > window && last_member == Some(signer.member)

@@ -126,7 +126,6 @@ impl Relay {
     fn throttle_if_late(&mut self, leader: &PeerKey, block: &Block, now: SystemTime) {
         let head = block.head();
         if let Some(signer) = self.slow_asks.late_signer(leader, block, now, |key| self.intake.owner(key))
-            && { self.mempool.doubt(signer); true }
             && let Some(throttle) = self.slow_asks.blame(signer, head.leader, head.view)
         {
             self.orderer.throttle(signer, throttle, head.view);

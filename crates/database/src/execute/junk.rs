@@ -58,7 +58,6 @@ pub(super) fn charge(
             }
         }
         let debtor = match why {
-            Inadmissible::BlockFull if std::env::var_os("X_G25").is_some() && !(0..candidates.len()).any(|n| candidates[n].signer() == candidate.signer() && left_out.iter().all(|(p, _)| *p != n)) => None,
             Inadmissible::BlockFull if may_start[place] => parent.signer(&candidate.signer())?,
             Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } | Inadmissible::KeyBarred => {
                 parent.owner(&candidate.signer(), time)?

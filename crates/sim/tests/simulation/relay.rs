@@ -369,7 +369,6 @@ fn a_member_and_a_faulty_server_together_do_not_slow_the_chain() {
             crate::height(simulation, 0) - before
         };
         let (usual, blocks) = (blocks_while(false).await, blocks_while(true).await);
-        println!("RESULT {blocks} of {usual}");
         assert!(blocks >= usual * 7 / 8, "the member has slowed the chain to {blocks} blocks in 10 s, from {usual}");
     });
 }
@@ -409,18 +408,4 @@ fn sign_differently(message: &[u8], choice: u8) -> Signature {
     let point = EdwardsPoint::mul_base(&nonce).compress().0;
     let scalar = nonce + hash(&[&point, &hostile_key().public().0, message]) * secret;
     Signature([point, scalar.to_bytes()].concat().try_into().unwrap())
-}
-
-#[test]
-fn x_import_on_fast_links() {
-    Simulation::run(30, 7, async |simulation| {
-        commit(simulation, 0, 1).await;
-        let began = simulation.now();
-        for salt in 0..10 {
-            let one = padded(simulation, salt, 200_000).sign(simulation.network().id, &hostile_key());
-            simulation.service(0).intake.offer(one.clone()).unwrap();
-            simulation.service(0).intake.settled(one.id()).await.unwrap();
-        }
-        println!("RESULT took {:?}", simulation.now().since(began));
-    });
 }
