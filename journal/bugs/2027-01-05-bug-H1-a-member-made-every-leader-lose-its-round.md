@@ -101,3 +101,17 @@ An independent tester of the fourth fix read it for memory without a bound, for 
 Without the kept gossip, its two tests fail with 37 and 46 blocks of 80. All 13 simulations of limited uplinks end alike under the old model and the new one.
 Under the new model, seven of them fail if the pacing and the fourth fix are taken out, six of those with no block at all. By reading, it is kinder in one way: a message to a dead server takes none of the uplink.
 Faulty peers that flooded real servers with gossip did not raise their memory much: see [the runs under a memory cap](../2027-01-06-the-runs-under-a-memory-cap.md).
+
+## Two attempts at the rest
+
+A leader cannot know that others hold what it has only heard by gossip. So we let it propose at most 64 KiB of such transactions from a lane, and left the rest to the server that took them from the client.
+Both forms are in the commit "Try cheaper proposals of heard transactions, and another payer for unfitted ones". These figures are from seven simulated servers.
+
+| That limit applies | Blocks in the attack's 10 s, where 37 came before | Ten honest writes of 200 KB in a row, on fast links |
+|---|--:|--:|
+| never | 9 | 5 s |
+| always | 40 | 18 s |
+| to a lane whose transactions came late from one leader | 32 | not run |
+
+Both pass the expected failure, and neither was kept. The first slows every large write on every network. With the second, one faulty leader can do that to an honest member, on any links and with no member's help.
+In both, a large write is never proposed if its server lags or has died. The second would be worth finishing if a server that is offered a held transaction again gossiped it as its own.

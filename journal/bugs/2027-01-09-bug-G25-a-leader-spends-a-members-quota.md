@@ -18,3 +18,11 @@
 Today a member pays only for bytes that it signed, once in each faulty turn, until an honest leader includes them.
 
 **Test.** `a_leader_cannot_make_a_member_pay_for_a_transaction_that_it_gives_no_work`, which is expected to fail.
+
+## A second attempt
+
+The commit "Try cheaper proposals of heard transactions, and another payer for unfitted ones" has a narrower form of the first row: the leader answers only for the bytes of a key that got no receipt in its block.
+In a simulation, two members that overran their estimates had no honest leader suspended by it. We dropped it all the same, for two reasons that we found by reading.
+
+- A faulty leader gets round it by letting one of the victim's transactions run. So it spares only a member with one waiting write, which usually has about 200 bytes.
+- An honest leader puts an importer last, since that has done most work. Under back-pressure, one transaction that overruns fills the block, and the importer's bytes would then suspend that leader.

@@ -13,3 +13,10 @@ Not fixed. A slow validator and one that pretends send the same messages. Ignori
 A bounded slowdown by a named validator is the smaller harm, and the members can drop it.
 
 **Tests.** `one_members_transaction_does_not_take_the_lent_memory_from_the_others` and `a_server_that_claims_to_lag_does_not_slow_imports`, which are expected to fail. No fix was built for either.
+
+## Later
+
+[The fix of G31](2027-01-09-bug-G31-writes-fail-in-a-surge.md) mends half of G45. A liar can no longer cap a member's ordinary writes or make them fail. It still slows an import, which is what keeps a slow honest validator near.
+
+For G44 we worked through one more design, and did not build it: recall the loan only if the process really lacks room. A server of the reference run had 580 to 755 MB free, and its reserve is 856 MB.
+If the whole reserve must be free, the servers that need the loan still recall it. If only the part for blocks must, a heavy block and a flood from f validators can stop every honest server, which is worse than slowing them.

@@ -20,3 +20,14 @@ Rules 3 could have lowered the old default quotas at the vote, but cannot tell t
 `all_default_quotas_together_fit_on_the_least_servers_disk` is expected to fail.
 
 **Review.** An independent review found the scaled test as strict as the script for the disk, and checked geneses both ways between this version and the last. The test of memory only pins a formula, which `hostile_keys` checks.
+
+## The second fix: the last of a disk is kept for the others
+
+Execution may not consult a machine's room, but a leader may. With under 1 GB free, a validator proposes no writes of a member whose used quota is over a third of that room.
+One short transaction of the member's own key may go into each block if it writes no row, so that the member can revoke a thief's key and vote. This needs no new rules, so it protects networks that have the old quotas.
+
+**Test.** `a_member_whose_quota_exceeds_the_disk_leaves_room_for_the_others_and_can_still_govern`, on a real server. The tester's script now passes too: the member got 94 MB, no validator exited, and another member's write committed.
+
+**Cost.** On a disk with under 1 GB free, an honest import stops before the disk is full. Its writes expire, and only the servers' logs say why.
+
+**What is left.** Memory has no such guard. Many members can each take a part of what is left, renewals add up without counting as used, and a faulty leader orders what it likes. An independent review added that the exempt transactions can come to 1.4 GB a day.

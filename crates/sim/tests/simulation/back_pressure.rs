@@ -238,3 +238,23 @@ fn a_server_does_not_hold_the_blocks_that_it_replays_against_their_leaders() {
         assert!(took < 15 * SECOND, "honest leaders are refused, so five writes took {took:?}");
     });
 }
+
+/// That is how a server fares on busy cores, if it may not raise its priority. The writer would have waited for it.
+#[test]
+#[should_panic(expected = "G30:")]
+fn a_restarted_server_with_no_time_to_spare_draws_level() {
+    Simulation::run(93, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.set_speed(3, Speed { row_time: SECOND / 10, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        for (step, write) in (0..).zip(Vec::from_iter(simulation.rows(1, 10).take(100))) {
+            if step == 10 {
+                simulation.start(3).await;
+            }
+            simulation.service(0).intake.offer(write.clone()).unwrap();
+            simulation.wait(SECOND).await;
+            crate::committed(simulation, 0, &write).await;
+        }
+        assert!(!simulation.service(3).states.is_behind(), "G30: it is still behind after 90 s");
+    });
+}
