@@ -12,7 +12,7 @@
 **The fixes.**
 
 - A crowd is held back until the server has drawn level, and again whenever it is over 3 s behind. An earlier review had rejected that for want of a bound. So a server that gains under a second in 20 s lets the crowd in, for twice as long after each try.
-- A validator or a mirror that is over a second behind executes at a niceness that is lower by 10. The examples for systemd and Compose allow that.
+- A validator or a mirror that is over 10 s behind executes at a niceness that is lower by 10, until it is level. The examples for systemd and Compose allow that.
 
 **Tests.** `a_restarted_server_holds_back_a_crowd_until_it_has_drawn_level` fails without the first fix, and `catch_up::tests` has the bound. `it_catches_up_on_threads_of_a_higher_priority` and `a_thread_takes_precedence_wherever_the_system_allows_it` cover the second.
 [The runs on real servers](../2027-01-09-the-runs-of-catching-up.md) are listed apart.

@@ -150,8 +150,9 @@ impl Executor {
         self.clock_check.note_final_block(block.head().time, runtime);
 
         let began = runtime.current();
+        let lag = self.service.status.certified_time().since(block.head().time);
         let execute = || self.replica.execute(block);
-        let Outcome { executed, included } = if self.service.states.is_behind() {
+        let Outcome { executed, included } = if self.priority.should_hurry(lag) {
             Priority::hurry(execute)?
         } else {
             self.priority.run(block, is_next_waiting, execute)?

@@ -14,6 +14,7 @@ use std::{
 use crate::{
     block::{Block, encoded_len},
     scheduling,
+    states::LAG_MAX,
 };
 
 /// A background thread gets a tenth of a core that a query wants, and an urgent one gets nine tenths.
@@ -22,6 +23,9 @@ const NICENESS: i32 = 10;
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
 /// The usual time between blocks. If all servers take longer, no block waits, because ordering slows down with them.
 const SLOW_BLOCK: Duration = Duration::from_millis(250);
+/// Where servers share busy cores, blocks are seconds apart. If one that lacked a single block took precedence, the others
+/// would make the next one later still.
+const URGENT_LAG: Duration = Duration::from_secs(10);
 
 /// Two threads finish a block of up to this size, which is twice the peak's, well within the time between blocks. More would
 /// save it about 15 ms, and take a tenth more CPU for each row. See `journal/2027-01-08-two-threads-for-a-usual-block.md`.
@@ -56,6 +60,7 @@ fn pool(name: &'static str, threads: usize, set_priority: fn(i32)) -> ThreadPool
 #[derive(Default)]
 pub struct Priority {
     was_slow: bool,
+    is_urgent: bool,
     /// About how long one thread would have taken for each byte of the last large block.
     time_per_byte: Option<Duration>,
 }
@@ -64,6 +69,12 @@ impl Priority {
     /// Lets [`Self::hurry`] raise the priority in this process.
     pub fn allow_hurry() {
         MAY_HURRY.get_or_init(|| ());
+    }
+
+    /// Whether to hurry a block that is `lag` older than the newest certified one. Once begun, that lasts until the server is level.
+    pub fn should_hurry(&mut self, lag: Duration) -> bool {
+        self.is_urgent = lag > if self.is_urgent { LAG_MAX } else { URGENT_LAG };
+        self.is_urgent
     }
 
     /// Calls `execute` at a high priority, for a server that is behind. On busy cores its executor would otherwise get no more
@@ -119,4 +130,11 @@ fn one_thread_is_enough_only_if_the_last_block_shows_that_it_will_be_quick() {
         assert_eq!(priority.is_one_thread_enough(BYTES), is_enough, "{threads} threads took {took_ms} ms");
     }
     assert!(!priority.is_one_thread_enough(2 * BYTES));
+}
+
+#[test]
+fn a_server_hurries_only_once_it_is_far_behind_and_then_until_it_is_level() {
+    let mut priority = Priority::default();
+    let hurries = [3, 30, 3, 0, 3].map(|seconds| priority.should_hurry(Duration::from_secs(seconds)));
+    assert_eq!(hurries, [false, true, true, false, false]);
 }

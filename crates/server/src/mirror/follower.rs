@@ -16,7 +16,6 @@ use troth_node::{
     feed::Run,
     history::FinalBlock,
     settings::millis,
-    states::LAG_MAX,
 };
 
 use crate::Error;
@@ -73,6 +72,7 @@ impl Follower {
         saves: sync::SyncSender<()>,
     ) -> Result<(), Error> {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
+        let mut priority = Priority::default();
         // A run never goes past the end of an epoch.
         while self.opening_certificate(last.header()).is_none()
             && let Some(Run { blocks, last_header, newest, .. }) = runs.blocking_recv()
@@ -85,7 +85,7 @@ impl Follower {
                     return Err(fork.into());
                 }
                 let mut execute = || last.execute(block).map(|outcome| outcome.included);
-                let is_behind = newest.header().time.since(block.head().time) > LAG_MAX;
+                let is_behind = priority.should_hurry(newest.header().time.since(block.head().time));
                 let included = if is_behind { Priority::hurry(execute)? } else { execute()? };
                 self.compare(last.header(), last_header.as_ref())?;
                 self.note_executed(last.header());

@@ -57,6 +57,7 @@ fn watch_refusals(site: &Site) -> (String, Arc<AtomicUsize>) {
 #[test]
 fn it_catches_up_on_threads_of_a_higher_priority() {
     let site = site();
+    until("server 0 is far behind", || status(&site, 0)["lag_ms"].as_u64() > Some(25_000));
     site.set_fault(0, Fault::SavesHang, 0);
     until("server 0 has caught up", || status(&site, 0)["ready"] == true);
     let threads = std::fs::read_dir(format!("/proc/{}/task", site.pid(0))).unwrap().flatten();
