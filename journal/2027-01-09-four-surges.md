@@ -32,3 +32,22 @@ Bold runs failed. (\*) The host withheld 242 s of processor time during those te
 The older scenarios ran beside them at 3,157 queries a second. Only `surge` passed. `late` and `silent` failed even before their faults, and `kill`, `stall` and `double` stayed collapsed.
 
 On the crowded machine, `double --rate 1500 --cores 0.25` stayed collapsed before the fix, and 2,199 writes failed. With accepting only, no write failed, and waits were normal after 23 s. A development build of the whole fix passed at 1,200.
+
+## Again, with fewer runs at once
+
+The release build then ran with eight cores for each run, three at once, on a quiet machine. A development build had six cores of the crowded one.
+
+| Build | Validators | Surveys | Queries a second | `reads` | `writes` | `half-cpu` | `pause` |
+|---|--:|---|--:|---|---|---|---|
+| Release, `--cores 0.4` | 4 | Yes | 2,134 | 54; 87 | **66; 17,269,** and 85 writes failed | 54; 57 | **57; 10,592** |
+| Release | 12 | Yes | 1,266 | **182; 491** | **205; 20,152** | 146; 171 | **118; 297** |
+| Development | 4 | Yes | 900 | **50; 148** | **51; 1,977** | 189; 110 | 54; 54 |
+
+At `--rate 2300 --cores 0.25 --rows 20000`, which is two thirds of the most that those servers had answered, `kill`, `stall`, `double`, `late`, `silent` and `surge` all passed. `stall` had its expected failure, of 50 writes.
+The promise checker's `overload` and `near-capacity` each held once, with the development build.
+
+## What is left
+
+**The target is missed.** Five of those twelve runs passed. Three more had recovered, but to between two and three times the earlier p99. The other four were still overloaded after 20 s: every surge of writes, and one pause among four.
+In those four the load itself ran 0.8 to 2.7 s late, which wastes handshakes, and its share was not measured. In the one that was traced, writes went on taking the servers' time for 10 s after the surge, and the queries that were refused until then went on calling for their 20 s.
+Among four, a pause has no proof of a stall, so every query of those 20 s waits, and brings a new visitor.
