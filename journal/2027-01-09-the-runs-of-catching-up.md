@@ -18,6 +18,8 @@ The tester's script runs the scenario `overload` with seed 23601, while a neighb
 | fixed | yes | 66 s | the gap, the mirror, and the waits (549 ms) |
 | fixed | yes | 54 s | the gap, and the mirror |
 | fixed | no | 21 s | |
+| a test build with both later changes | yes | 76 s | the gap, the mirror, and one request of a client with one honest server |
+| the same | no | 32 s | |
 
 - **The gap:** no admitted client was answered for over 10 s of an overload. The build before the fix missed that too.
 - **The mirror:** one query through the second mirror got no recent header in 30 s. Three validators were catching up on the one core that all fourteen servers had, and the chain made under a block a second. That is a cost of the fix where servers share a control group.
@@ -27,12 +29,14 @@ The tester's script runs the scenario `overload` with seed 23601, while a neighb
 
 ## A surge beside a laggard
 
-The tester's script gives one validator 1.2 times the processor time that it took at the peak. On this machine that left no laggard, so we also ran a copy with 0.8 times.
+The tester's script gives one validator 1.2 times the processor time that it took at the peak. On this machine that seldom left a laggard, so we also ran a copy with 0.8 times.
 
 | Build | Its processor time | Back-pressure began | Failed writes |
 |---|---|---|--:|
 | feaa615e, twice | 1.2 | no | 0 |
 | feaa615e | 0.8 | yes | 26,002 |
+| fixed, three times | 1.2 | in one run | 0 |
+| fixed, three times | no limit | no | 0 |
 | fixed, three times | 0.8 | yes | 0 |
 | fixed, once before those | 0.8 | no | 1,911 |
 
