@@ -15,6 +15,8 @@ const PRINTING: [&str; 4] = ["echo", "qecho", "warn", "timing"];
 pub struct PsqlFile {
     /// Whether it ends in a write that lacks its `;`.
     pub is_cut_off: bool,
+    /// Whether it surely does not. Neither holds if its end was not understood.
+    pub is_whole: bool,
     /// Whether it has a `\g`, `\gset` or the like, which send a statement without a `;`.
     pub sends_bare_statements: bool,
     /// The statements before each ROLLBACK that has no BEGIN, by their hashes.
@@ -35,9 +37,12 @@ impl PsqlFile {
     pub fn read(text: &str) -> Self {
         let mut reader = Reader::default();
         text.lines().for_each(|line| reader.take_line(line));
+        let ends_in_code = reader.splitter.is_in_code() && !reader.is_in_data;
         reader.splitter.finish();
-        let is_cut_off = reader.splitter.next_statement().is_some_and(|rest| may_be_write(&rest));
-        Self { is_cut_off, ..reader.file }
+        let rest = reader.splitter.next_statement();
+        let is_cut_off = rest.as_deref().is_some_and(may_be_write);
+        let is_whole = ends_in_code && rest.is_none_or(|rest| first_word(&rest).eq_ignore_ascii_case("select"));
+        Self { is_cut_off, is_whole, ..reader.file }
     }
 
     /// Whether the file seems to have lost a BEGIN before `sql`.
@@ -59,6 +64,7 @@ impl Reader {
                 self.take_sql("\\");
             } else if !after.starts_with([';', ':']) {
                 let end = after.find('\\').unwrap_or(after.len());
+                self.is_in_data |= is_followed_by_data(&after[..end]);
                 self.take_command(after[..end].split_whitespace().next().unwrap_or(""));
                 line = after[end..].strip_prefix("\\\\").unwrap_or(&after[end..]);
             }
@@ -81,8 +87,7 @@ impl Reader {
     fn take_sql(&mut self, text: &str) {
         self.splitter.push(text);
         while let Some(sql) = self.splitter.next_statement() {
-            let has = |wanted| words(&sql).any(|word| word.trim_end_matches(';').eq_ignore_ascii_case(wanted));
-            self.is_in_data |= first_word(&sql).eq_ignore_ascii_case("copy") && has("stdin");
+            self.is_in_data |= is_followed_by_data(&sql);
             // psql drops the comments before a statement, and with them any BEGIN that has fallen into one.
             match troth_sql::boundary(without_heading(&sql)) {
                 None if self.is_in_transaction => {}
@@ -101,6 +106,11 @@ impl Reader {
     }
 }
 
+fn is_followed_by_data(sql: &str) -> bool {
+    first_word(sql).eq_ignore_ascii_case("copy")
+        && words(sql).any(|word| word.trim_end_matches(';').eq_ignore_ascii_case("stdin"))
+}
+
 /// A statement with psql's variables in it does not parse.
 fn may_be_write(sql: &str) -> bool {
     let verbs = ["insert", "update", "delete"];
@@ -108,8 +118,9 @@ fn may_be_write(sql: &str) -> bool {
 }
 
 fn without_heading(mut sql: &str) -> &str {
-    while let Some(comment) = sql.trim_start().strip_prefix("--") {
-        sql = comment.split_once('\n').map_or("", |(_, rest)| rest);
+    let comments = [("--", "\n"), ("/*", "*/")];
+    while let Some((_, end)) = comments.iter().find(|(start, _)| sql.trim_start().starts_with(start)) {
+        sql = sql.split_once(end).map_or("", |(_, rest)| rest);
     }
     sql
 }
@@ -120,7 +131,7 @@ fn words(sql: &str) -> impl Iterator<Item = &str> {
 }
 
 fn first_word(sql: &str) -> &str {
-    words(sql).next().unwrap_or("")
+    words(without_heading(sql)).next().unwrap_or("")
 }
 
 fn hash(sql: &str) -> u64 {
@@ -146,8 +157,18 @@ mod tests {
                 assert!(file.is_cut_off && !file.sends_bare_statements, "{head}{cut}");
             }
             for whole in ["DELETE FROM t;", "DELETE FROM t \\g\n/* done */", "DELETE FROM t \\gset\nSELECT :id"] {
-                assert!(!PsqlFile::read(&format!("{head}{whole}")).is_cut_off, "{head}{whole}");
+                assert!(PsqlFile::read(&format!("{head}{whole}")).is_whole, "{head}{whole}");
             }
+        }
+    }
+
+    #[test]
+    fn a_cut_file_is_never_whole_whatever_comes_before_the_cut() {
+        for head in ["\\copy t from stdin csv\nO'Neil\n\\.\n", "/* a */ COPY t FROM stdin;\n9\n\\.\n", "/* a */ "] {
+            assert!(PsqlFile::read(&format!("{head}DELETE FROM t WHERE a = :a")).is_cut_off, "{head}");
+        }
+        for strange in [":delete", "/* a /* b */ */ DELETE FROM :t", ":copy;\nselect O'Neil\n\\.\nDELETE FROM t"] {
+            assert!(!PsqlFile::read(strange).is_whole, "{strange}");
         }
     }
 

@@ -9,7 +9,7 @@ use crate::{
     problem::{Checked, Problem},
     psql_file::PsqlFile,
 };
-use std::{cell::OnceCell, collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path};
+use std::{cell::OnceCell, collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path, sync::Arc};
 use troth_sql::Splitter;
 
 /// Later versions of psql do not pass on the `\.` that ends the data of a COPY.
@@ -24,7 +24,7 @@ pub struct PsqlScript {
     peer: Peer,
     program: OnceCell<Option<Program>>,
     /// The files that psql had open at its latest write.
-    files: HashMap<FileVersion, PsqlFile>,
+    files: HashMap<FileVersion, Arc<PsqlFile>>,
     has_sent_semicolon: bool,
     /// Whether the latest statement is the script's own and had its `;`. psql makes those of `\copy` and `-1` itself.
     is_terminated: bool,
@@ -65,7 +65,7 @@ impl PsqlScript {
                 .hint("add the `BEGIN;`, or remove the `ROLLBACK;`"));
         }
         let is_cut_off = files().any(|file| file.is_cut_off);
-        let is_whole = files().any(|file| file.sends_bare_statements);
+        let is_whole = files().any(|file| file.sends_bare_statements) && files().all(|file| file.is_whole);
         if self.is_terminated {
             return Ok(());
         }
@@ -113,11 +113,14 @@ impl PsqlScript {
     /// Brings `files` up to date. It returns false if `sql` is not known to come from a script.
     fn read_files(&mut self, sql: &str) -> bool {
         let Some(inputs) = self.reader_of(sql).map(Program::inputs) else { return false };
-        let mut known = std::mem::take(&mut self.files);
-        for (path, about) in inputs.filter(|(_, about)| about.len() <= FILE_BYTES_MAX) {
+        let known = std::mem::take(&mut self.files);
+        for (path, about) in inputs {
             let version = (about.dev(), about.ino(), about.len(), about.ctime(), about.ctime_nsec());
-            let read = || Some(PsqlFile::read(&String::from_utf8_lossy(&fs::read(&path).ok()?)));
-            self.files.extend(known.remove(&version).or_else(read).map(|file| (version, file)));
+            let read = || {
+                let bytes = (about.len() <= FILE_BYTES_MAX).then(|| fs::read(&path))?.ok()?;
+                Some(PsqlFile::read(&String::from_utf8_lossy(&bytes)).into())
+            };
+            self.files.insert(version, known.get(&version).cloned().or_else(read).unwrap_or_default());
         }
         true
     }
