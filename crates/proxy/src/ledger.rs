@@ -53,6 +53,11 @@ impl<'a> Ledger<'a> {
         Ok(refreshed.map(|_| self.catalogue().hash() != self.proxy.light_client.first_catalogue()))
     }
 
+    /// Call it when a statement has failed, so that the next has its whole timeout.
+    pub fn forget_wait(&self) {
+        self.waited.take();
+    }
+
     pub fn key(&self) -> Checked<&'a SecretKey> {
         match &self.proxy.key {
             Some(key) if self.may_sign => Ok(key),

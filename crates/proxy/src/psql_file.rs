@@ -8,8 +8,8 @@ use troth_sql::{Boundary, Splitter};
 
 /// After these commands psql has no statement pending, and nor has it after `\g` and its kin.
 const CLEARING: [&str; 4] = ["r", "reset", "watch", "crosstabview"];
-/// These commands neither send nor skip a statement, nor change a setting.
-const PRINTING: [&str; 4] = ["echo", "qecho", "warn", "timing"];
+/// These commands neither send nor skip a statement, and change only what is shown.
+const PRINTING: [&str; 8] = ["a", "t", "x", "pset", "echo", "qecho", "warn", "timing"];
 
 #[derive(Default)]
 pub struct PsqlFile {
@@ -29,6 +29,8 @@ struct Reader {
     splitter: Splitter,
     is_in_transaction: bool,
     is_in_data: bool,
+    /// Whether psql may be beginning transactions by itself.
+    has_set_autocommit: bool,
     /// The latest run of statements that commit one by one.
     lone: Vec<u64>,
 }
@@ -40,6 +42,9 @@ impl PsqlFile {
         let ends_in_code = reader.splitter.is_in_code() && !reader.is_in_data;
         reader.splitter.finish();
         let rest = reader.splitter.next_statement();
+        if rest.as_deref().is_some_and(troth_sql::is_rollback) {
+            reader.take_sql("ROLLBACK;");
+        }
         let is_cut_off = rest.as_deref().is_some_and(may_be_write);
         let is_whole = ends_in_code && rest.is_none_or(|rest| first_word(&rest).eq_ignore_ascii_case("select"));
         Self { is_cut_off, is_whole, ..reader.file }
@@ -47,7 +52,7 @@ impl PsqlFile {
 
     /// Whether the file seems to have lost a BEGIN before `sql`.
     pub fn rolls_back(&self, sql: &str) -> bool {
-        self.rolled_back.contains(&hash(sql))
+        self.rolled_back.contains(&hash(sql)) || self.rolled_back.contains(&hash(first_word(sql)))
     }
 }
 
@@ -65,6 +70,7 @@ impl Reader {
             } else if !after.starts_with([';', ':']) {
                 let end = after.find('\\').unwrap_or(after.len());
                 self.is_in_data |= is_followed_by_data(&after[..end]);
+                self.has_set_autocommit |= after[..end].contains("AUTOCOMMIT");
                 self.take_command(after[..end].split_whitespace().next().unwrap_or(""));
                 line = after[end..].strip_prefix("\\\\").unwrap_or(&after[end..]);
             }
@@ -90,9 +96,13 @@ impl Reader {
             self.is_in_data |= is_followed_by_data(&sql);
             // psql drops the comments before a statement, and with them any BEGIN that has fallen into one.
             match troth_sql::boundary(without_heading(&sql)) {
-                None if self.is_in_transaction => {}
+                None if self.is_in_transaction || self.has_set_autocommit => {}
                 // A variable may stand for a BEGIN.
                 None if first_word(&sql).starts_with(':') => self.lone.clear(),
+                // What psql sends for a statement with a variable is known only by its verb.
+                None if words(&sql).any(|word| word.starts_with(':') || word.contains("=:") || word.contains("(:")) => {
+                    self.lone.push(hash(first_word(&sql)))
+                }
                 None => self.lone.push(hash(&sql)),
                 Some(boundary) => {
                     let lone = std::mem::take(&mut self.lone);
@@ -170,6 +180,13 @@ mod tests {
         for strange in [":delete", "/* a /* b */ */ DELETE FROM :t", ":copy;\nselect O'Neil\n\\.\nDELETE FROM t"] {
             assert!(!PsqlFile::read(strange).is_whole, "{strange}");
         }
+    }
+
+    #[test]
+    fn a_lost_begin_is_noticed_beside_variables_and_not_assumed_without_autocommit() {
+        let rolls_back = |text| PsqlFile::read(text).rolls_back("DELETE FROM t WHERE a = 1;");
+        assert!(rolls_back("DELETE FROM t WHERE a = :a;\n\\x\nROLLBACK"));
+        assert!(!rolls_back("\\set AUTOCOMMIT off\nDELETE FROM t WHERE a = 1;\nROLLBACK;"));
     }
 
     #[test]

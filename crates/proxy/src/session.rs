@@ -130,6 +130,7 @@ impl<'a> Session<'a> {
 
     /// After any error, nothing that the transaction wrote may commit.
     pub fn fail(&mut self) {
+        self.ledger.forget_wait();
         self.transaction.has_failed = true;
         if !self.transaction.is_block {
             self.roll_back();

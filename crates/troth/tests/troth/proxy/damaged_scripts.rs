@@ -240,3 +240,17 @@ fn a_write_by_gset_runs_in_a_pipe_after_another_statement() {
     let said = psql_pipe(&site, &Proxy::start(&site, &KEY), script);
     assert!(!said.err.contains("cut off"), "DF2: a whole script was taken for a cut one");
 }
+
+#[test]
+fn a_failed_statements_wait_for_the_catalogue_is_not_the_next_ones() {
+    let site = Site::openhand(1);
+    crate::governance::pass(&site, "ALTER TABLE funds ADD COLUMN size BIGINT");
+    let upstream = site.network().servers[0].url.clone();
+    let slow = crate::relay::relay(move |exchange| {
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        exchange.pass_to(&upstream)
+    });
+    let proxy = Proxy::start(&site, &["--server", &slow, "--timeout", "11"]);
+    let said = psql_file(&site, &proxy, "SELECT sise FROM funds;\nSELECT count(*) FROM funds;\n");
+    assert_eq!(said.out, "2\n", "{}", said.err);
+}
