@@ -38,6 +38,9 @@ pub use native::{
     ServerVersions, Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce,
     tls_provider, tls_roots,
 };
+#[cfg(feature = "native")]
+#[doc(hidden)]
+pub use native::{Environment, Simulator};
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
 pub use platform::{Platform, SharedClient};

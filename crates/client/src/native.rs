@@ -3,6 +3,7 @@
 pub(crate) mod call_queue;
 mod connect_timeout;
 pub(crate) mod dialling;
+mod environment;
 mod framing;
 mod hello;
 mod home;
@@ -18,6 +19,7 @@ mod sockets;
 mod transaction;
 mod versions;
 
+pub use environment::{Environment, Simulator};
 pub use hello::{HTTP_PROTOCOL, announced_nonce};
 pub use http::{HttpClient, tls_provider, tls_roots};
 pub use light_client::{LightClient, Native};

@@ -5,12 +5,11 @@ pub mod proof_cache;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use std::{
-    cell::Cell,
-    sync::Arc,
-    time::{Duration, Instant},
+use std::{cell::Cell, sync::Arc, time::Duration};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::Instant,
 };
-use tokio::sync::{Notify, mpsc};
 use troth_database::{Budget, ProveError, State};
 use troth_model::{Header, Height, Reply, Request, Timestamp, wire};
 use troth_trie::StoreError;
@@ -55,7 +54,7 @@ pub struct States {
 pub struct Newest {
     pub header: Header,
     pub state: State,
-    /// By the real clock, also in a simulation, so it serves only for the status.
+    /// By tokio's clock, which the process around a node goes by. The node's own parts must use the engine's.
     pub published: Instant,
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
@@ -114,7 +113,7 @@ impl States {
     }
 
     /// Whether this server had better refuse a crowd's connections until it has caught up.
-    pub fn holds_back_crowd(&self, now: Instant) -> bool {
+    pub fn holds_back_crowd(&self, now: std::time::Instant) -> bool {
         match self.lag() {
             Some(lag) => lag > LAG_MAX && self.catch_up.lock().holds_back_crowd(lag, now),
             None => self.is_catching_up_with_quorum(),

@@ -14,6 +14,7 @@ mod forwarding;
 pub mod fuzzing;
 mod head;
 pub mod health;
+mod in_process;
 pub mod metrics;
 mod openapi;
 mod peers;
@@ -78,6 +79,7 @@ use worker_pools::{WorkerPool, WorkerPools};
 pub use admission::policy::{IDLE_BYTES, REQUEST_BYTES};
 pub use admission::{listener::Listener, policy::CHEAP_PAGES};
 pub use forwarding::Forwarder;
+pub use in_process::InProcess;
 pub use peers::serve_gossip_alone;
 pub use threads::{COLD_THREADS, Threads};
 pub use validators::Validators;
@@ -174,21 +176,19 @@ struct Api {
     receipt_wait: Duration,
 }
 
+/// What a server answers from.
+pub struct Endpoints {
+    pub(crate) service: Service,
+    pub(crate) roster: Roster,
+    /// A mirror has neither.
+    pub(crate) validator: Option<(Validators, Forwarder)>,
+    pub(crate) timing: Timing,
+    pub(crate) limits: Limits,
+}
+
 /// Starts to serve clients, and goes on for as long as the `threads` run.
-pub fn serve(
-    listener: Listener,
-    threads: Handles,
-    (service, roster): (Service, Roster),
-    meter: Meter,
-    validator: Option<(Validators, Forwarder)>,
-    timing: Timing,
-    limits: Limits,
-) {
-    let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
-    let worker_pools = WorkerPools::new(&threads);
-    let (validators, forwarder) = validator.unzip();
-    let state_sync = WorkerPool::new(&threads.state_sync, threads.desks.len());
-    let acceptor = listener.acceptor();
+pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endpoints) {
+    let (service, acceptor) = (&endpoints.service, listener.acceptor());
     let states = service.states.clone();
     let is_catching_up = move || states.holds_back_crowd(std::time::Instant::now());
     let status = service.status.clone();
@@ -198,25 +198,9 @@ pub fn serve(
         .with_throttle(StartThrottle::new(is_catching_up))
         .with_link_throttle(link_throttle)
         .on_pause(move || status.note_overload());
-    let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
-    let table =
-        ConnectionTable::new(&limits, sockets, threads.desks.len(), validators.as_ref().map_or(0, Validators::count));
-    let api = Api {
-        service,
-        roster,
-        meter,
-        acceptor,
-        table: table.clone(),
-        worker_pools,
-        signature_batches: SignatureBatches::default(),
-        state_sync,
-        log_turn: Arc::default(),
-        forwarder,
-        validators: validators.clone(),
-        floor_wait,
-        receipt_wait,
-    };
-    let api = Arc::new(api);
+    let sockets = if endpoints.validator.is_some() { sockets::available() } else { sockets::available_at_mirror() };
+    let api = Api::new(endpoints, &threads, sockets, meter, acceptor);
+    let (table, validators) = (api.table.clone(), api.validators.clone());
     metrics::declare_refusals(problem::Code::VARIANTS);
     health::note_serving(&api);
     let readings = api.service.readings.clone();
@@ -405,6 +389,27 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
 }
 
 impl Api {
+    fn new(endpoints: Endpoints, threads: &Handles, sockets: usize, meter: Meter, acceptor: Acceptor) -> Arc<Self> {
+        let Endpoints { service, roster, validator, timing, limits } = endpoints;
+        let (validators, forwarder) = validator.unzip();
+        let shares = validators.as_ref().map_or(0, Validators::count);
+        Arc::new(Self {
+            service,
+            roster,
+            meter,
+            acceptor,
+            table: ConnectionTable::new(&limits, sockets, threads.desks.len(), shares),
+            worker_pools: WorkerPools::new(threads),
+            signature_batches: SignatureBatches::default(),
+            state_sync: WorkerPool::new(&threads.state_sync, threads.desks.len()),
+            log_turn: Arc::default(),
+            forwarder,
+            validators,
+            floor_wait: millis(timing.floor_wait_ms),
+            receipt_wait: millis(timing.receipt_wait_ms),
+        })
+    }
+
     fn status(&self) -> Status {
         let newest = self.service.states.newest().ok();
         let header = newest.as_ref().map(|newest| &newest.header);

@@ -6,6 +6,7 @@
 mod address;
 pub mod backup;
 mod block_log;
+mod blocking;
 mod capacity;
 #[cfg(test)]
 mod cost_search;
@@ -19,10 +20,14 @@ mod machine;
 mod memory;
 mod mirror;
 mod monitoring;
+mod native;
 mod old_logs;
 mod page_cache;
 mod peers;
+#[doc(hidden)]
+pub mod platform;
 mod position;
+mod process;
 mod retired_key;
 mod roles;
 mod roster;
@@ -45,8 +50,8 @@ pub use http::fuzzing as http_fuzzing;
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;
+pub use process::{run, run_simulated};
 pub use roster::{network_of_newest_committee, updated_network};
-pub use run::run;
 pub use salvage::Salvage;
 pub use settings::advertised_url;
 pub use sockets::make_room_for_sockets;

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::time::sleep;
 use troth_database::StoreError;
 use troth_node::Service;
 
@@ -28,7 +28,7 @@ pub async fn keep_room(dir: PathBuf, service: Service) {
         let (dir, view) = (dir.clone(), service.clone());
         // Damage to the state is dealt with when execution or a query meets it.
         let look = move || free_bytes(&dir).and_then(|free| Some((free, heavy_writers(&view, free).ok()?)));
-        if let Ok(Some((free_bytes, members))) = spawn_blocking(look).await {
+        if let Ok(Some((free_bytes, members))) = crate::blocking::spawn(move || Ok(look())).await {
             for member in members.difference(&held_back) {
                 tracing::warn!(
                     "only {} MB of the disk are free, so this server proposes no more writes of member {member}; add room",

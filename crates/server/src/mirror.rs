@@ -26,7 +26,6 @@ use std::{
     path::Path,
     pin::{Pin, pin},
     sync::Arc,
-    thread,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::StoreError;
@@ -35,8 +34,10 @@ use troth_trie::DiskStore;
 
 use super::{
     address::{Address, servers_here},
+    blocking,
     folder::{DATA, LOG, STATE, cannot},
     http, memory,
+    platform::Port,
     position::saved_replica,
     roles::{self, Operator},
     roster::Roster,
@@ -98,7 +99,9 @@ impl Mirror {
                 tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), (&self.network, None), phones.handle())?;
             let listener = phones.block_on(async { http::Listener::bind(self.listen) });
             let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
-            following.serve((listener.with_acceptor(acceptor), attempts), phones, threads, trouble, stop.as_mut())
+            let (listener, meter) = (listener.with_acceptor(acceptor), Meter::start(phones.handle(), dir));
+            let port = Box::new(|endpoints| http::serve(listener, threads.handles(), meter, endpoints));
+            following.serve((port, attempts), phones, trouble, stop.as_mut())
         })
     }
 }
@@ -109,16 +112,15 @@ fn upstreams(roster: &Roster, follow: &[String]) -> Result<Upstreams, Error> {
         [] => network.servers.truncate(roster.trust().committee().0.len()),
         urls => network.servers = urls.iter().map(|url| ServerAddress { url: url.clone() }).collect(),
     }
-    Upstreams::new(&network)
+    Upstreams::new(roster, &network)
 }
 
 impl Following<'_> {
     /// `trouble` is what ended the last attempt.
     pub fn serve(
         &self,
-        (listener, attempts): (http::Listener, &mut state_sync::Attempts),
+        (port, attempts): (Port, &mut state_sync::Attempts),
         phones: &Runtime,
-        threads: &http::Threads,
         trouble: Option<&Error>,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<(), Error> {
@@ -132,8 +134,7 @@ impl Following<'_> {
         );
         let Inbox { news, wishes, mut failures } = inbox;
         service.states.epochs.catch_up_with(&roster.trust());
-        let meter = Meter::start(phones.handle(), dir);
-        http::serve(listener, threads.handles(), (service.clone(), roster.clone()), meter, None, timing, limits);
+        port(http::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
 
         if follow.is_empty() && until_stopped(phones, roster.refresh(), &mut stop).is_none() {
             return Ok(());
@@ -161,6 +162,7 @@ impl Following<'_> {
             // A mirror's snapshot needs a new block, and that may need this server's vote.
             let fetch = async {
                 tokio::select! {
+                    biased;
                     fetched = fetch => fetched,
                     () = self.becomes_validator() => Err(Error::NewRole),
                     () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Err(Error::NewRole),
@@ -194,6 +196,7 @@ impl Following<'_> {
             }
             let closed = runs.clone();
             tokio::select! {
+                biased;
                 ended = puller_after(&last).run(runs, |run, _, _| run) => ended,
                 () = closed.closed() => Ok(()),
             }
@@ -213,23 +216,20 @@ impl Following<'_> {
             timing,
             limits,
         };
-        let ended = thread::scope(|scope| {
-            let follower = scope.spawn(|| follower.run(replica, pulled));
-            // On this thread, so that no crowd of clients delays a block. Each side ends when the other does.
-            let ended = phones.block_on(async {
-                tokio::select! {
-                    Some(failure) = failures.recv() => Some(Err(failure.into())),
-                    ended = pull => Some(ended),
-                    () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
-                    ended = roles::retire(dir, self.operator.as_ref(), roster, &service) => Some(ended),
-                    () = stop => None,
-                }
-            });
-            let followed = follower.join().expect("the follower does not panic");
-            ended.map_or(Ok(()), |ended| followed.and(ended))
-        });
+        let watch = async {
+            tokio::select! {
+                biased;
+                Some(failure) = failures.recv() => Some(Err(failure.into())),
+                () = stop => None,
+                () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
+                ended = roles::retire(dir, self.operator.as_ref(), roster, &service) => Some(ended),
+                ended = pull => Some(ended),
+            }
+        };
+        // It pulls on this thread, so that no crowd of clients delays a block. Each side ends when the other does.
+        let (followed, ended) = blocking::join(phones, follower.run(replica, pulled), watch);
         roster.follow(upstreams.servers.certifier().trust().proofs());
-        ended
+        ended.map_or(Ok(()), |ended| followed.and(ended))
     }
 
     fn is_validator(&self) -> bool {

@@ -18,8 +18,8 @@ pub async fn keep_deleting(log: PathBuf, epochs: Epochs) {
         let epoch = epochs.newest_number();
         tokio::time::sleep(DELAY).await;
         let log = log.clone();
-        if let Ok(Err(cause)) = tokio::task::spawn_blocking(move || delete_before(&log, epoch.saturating_sub(1))).await
-        {
+        let delete = move || Ok(delete_before(&log, epoch.saturating_sub(1)));
+        if let Ok(Err(cause)) = crate::blocking::spawn(delete).await {
             tracing::warn!("the log of an earlier epoch cannot be deleted: {cause}");
         }
         epochs.ended(epoch).await;

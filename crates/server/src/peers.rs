@@ -1,5 +1,6 @@
 //! Encrypted TCP connections to the committee, on which each server is known by its key.
 
+mod list;
 mod tracker;
 pub mod versions;
 
@@ -9,22 +10,18 @@ use commonware_runtime::{Quota, Supervisor};
 use commonware_stream::{cups, sake};
 use commonware_utils::{NZU32, NZUsize};
 use parking_lot::Mutex;
-use std::time::Duration;
-use tokio::sync::Notify;
+use std::{net::SocketAddr, time::Duration};
 use troth_model::{PEER_VERSION, SecretKey};
 
 use super::{
     machine::{RealContext, port},
-    roster::Roster,
-    settings::Settings,
     sockets,
 };
 use crate::Error;
+pub use list::PeerList;
 use tracker::Tracker;
 use troth_node::{Links, PeerKey, PerChannel, consensus, message_bytes_max};
 
-/// The engine's queues grow with the number of peers that it has room for. It has room for f newcomers, or for this many.
-const SPARE_PLACES_MIN: usize = 4;
 /// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A handshake's timestamp is not checked, so a server with a wrong clock still reaches its peers and learns from them
@@ -35,16 +32,14 @@ pub const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
 type Oracle = lookup::Oracle<PeerKey>;
 type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, Oracle>;
 
-/// Also returns what keeps the connections in step with the `roster`. That ends only with an error.
+/// Also returns what keeps the connections in step with the `peers`. That ends only with an error.
 pub fn connect(
     runtime: &RealContext,
-    settings: &Settings,
+    listen: SocketAddr,
     key: &SecretKey,
-    roster: &Roster,
+    peers: PeerList,
 ) -> Result<(TcpLinks, impl Future<Output = Error> + use<>), Error> {
-    let (trust, founders) = (roster.trust(), settings.peers.clone());
-    let servers = &trust.committee().0;
-    let places = (servers.len() + trust.committee().faults().max(SPARE_PLACES_MIN)).max(roster.peers(&founders).len());
+    let trust = peers.roster.trust();
     let handshake = sake::Sake {
         signer: consensus::signer(key),
         synchrony_bound: ANY_TIME,
@@ -55,8 +50,8 @@ pub fn connect(
     let closed_network = lookup::Config::local(
         cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
         &versions::namespace(trust.founding(), PEER_VERSION),
-        settings.peer_listen,
-        NZUsize!(places),
+        listen,
+        NZUsize!(peers.places),
         message_bytes_max(trust.founding())?,
         NZUsize!(1024),
     );
@@ -78,19 +73,14 @@ pub fn connect(
     let (mut connections, oracle) = lookup::Network::new(runtime.child("network"), config);
     let blocker = oracle.clone();
     let mut tracker = Tracker::new(runtime, oracle, key.public());
-    tracker.set_peers(roster.peers(&founders));
+    tracker.set_peers(peers.current());
     let channels = PerChannel::from_fn(|channel| connections.register(channel.number(), channel.quota()));
-    let (connections, dials, roster) = (connections.start(), runtime.machine().dials.clone(), roster.clone());
+    let (connections, dials) = (connections.start(), runtime.machine().dials.clone());
     let upkeep = async move {
-        let (tracker, is_outgrown) = (Mutex::new(tracker), Notify::new());
-        let follow = |roster: &Roster| match roster.peers(&founders) {
-            peers if peers.len() <= places => tracker.lock().set_peers(peers),
-            _ => is_outgrown.notify_one(),
-        };
+        let tracker = Mutex::new(tracker);
         tokio::select! {
-            () = is_outgrown.notified() => return Error::NewRole,
+            () = peers.follow(|peers| tracker.lock().set_peers(peers)) => return Error::NewRole,
             _ = connections => {}
-            () = roster.on_change(follow) => {}
             () = dials.watch(|_| tracker.lock().track()) => {}
         }
         Error::Failed("the connections to peers ended".into())

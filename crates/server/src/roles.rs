@@ -9,7 +9,6 @@
 //! | A validator that missed a boundary | it has saved the last state before the newest epoch. Its own epoch has no peers left |
 //! | A validator that has left | it is stopped. It deletes its key once the next epoch has a certificate |
 
-use parking_lot::Mutex;
 use std::{io, path::Path, sync::Arc, time::Duration};
 use tokio::{
     runtime::Runtime,
@@ -24,8 +23,8 @@ use troth_node::{
 };
 
 use crate::{
-    Error, block_log::BlockLog, folder::LOG, retired_key, roster::Roster, settings::Advertise,
-    state_sync::ExecutedRecord, vote_record::VoteRecordFolder,
+    Error, block_log::BlockLog, blocking, folder::LOG, platform::SharedVoteFolder, retired_key, roster::Roster,
+    settings::Advertise, state_sync::ExecutedRecord,
 };
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
@@ -43,7 +42,7 @@ pub struct Operator<'a> {
     pub key: &'a SecretKey,
     pub advertise: Option<&'a Advertise>,
     /// The vote record of a server that is in no committee that it knows.
-    pub candidate: Option<&'a Arc<Mutex<VoteRecordFolder>>>,
+    pub candidate: Option<&'a SharedVoteFolder>,
 }
 
 impl Operator<'_> {
@@ -57,7 +56,7 @@ impl Operator<'_> {
                 None => None,
             };
             loop {
-                tokio::task::block_in_place(|| {
+                blocking::in_place(|| {
                     candidate.iter().for_each(|voted| check_suspicion(voted, key.public(), &service));
                     announcer::announce_if_due(&service, &key, &advertised, takeover);
                 });
@@ -75,18 +74,18 @@ impl Operator<'_> {
 }
 
 /// Ends a candidate's suspicion if its newest state allows that.
-fn check_suspicion(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) {
+fn check_suspicion(voted: &SharedVoteFolder, key: PublicKey, service: &Service) {
     let mut voted = voted.lock();
     if let Ok(newest) = service.states.newest()
         && let Err(cause) = voted.clear_if_announced(key, &newest.state)
     {
         tracing::error!("this server stays suspect: {cause}");
     }
-    service.status.note_suspect(voted.clearance().is_none());
+    service.status.note_suspect(voted.is_suspect());
 }
 
 /// Returns the takeover that a candidate must announce, once it has caught up and could vote at once if it were admitted.
-async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, service: &Service) -> Option<u64> {
+async fn prepare_for_admission(voted: &SharedVoteFolder, key: PublicKey, service: &Service) -> Option<u64> {
     let mut height = Height(0);
     loop {
         let newest = service.states.reached(height).await;
@@ -97,7 +96,7 @@ async fn prepare_for_admission(voted: &Mutex<VoteRecordFolder>, key: PublicKey, 
             let row = newest.state.server(&key).map_err(io::Error::other)?;
             voted.lock().prepare_for_admission(row.and_then(|row| row.announcement.takeover))
         };
-        match tokio::task::block_in_place(prepare) {
+        match blocking::in_place(prepare) {
             Ok(takeover) => return takeover,
             Err(cause) => {
                 tracing::error!("this server cannot prepare its vote record, so it is not ready to join: {cause}")
@@ -138,7 +137,7 @@ pub fn check_history(
 pub fn enters_other_history(
     record: ExecutedRecord,
     service: Service,
-    voted: Arc<Mutex<VoteRecordFolder>>,
+    voted: SharedVoteFolder,
 ) -> impl Future<Output = Error> {
     let (changes, has_word) = (record.changes_of_history(), voted.lock().allows_second_history());
     async move {

@@ -26,18 +26,22 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
-use tokio::{sync::watch, time::timeout};
-use troth_client::{Servers, SetupError};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+use troth_client::{Environment, Servers, SetupError};
 use troth_database::State;
-use troth_model::{EpochProof, Header, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord};
+use troth_model::{EpochProof, Header, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord, Timestamp};
 use troth_node::{Epochs, Service};
 use troth_verify::TrustAnchor;
 
 use crate::{
     Error,
     address::Address,
+    blocking,
     folder::{ROSTER, cannot},
 };
 use given_up::{continues, is_given_up};
@@ -62,6 +66,7 @@ pub struct Roster {
     known: watch::Sender<Known>,
     /// See [`Self::moved_at`]. Every query reads it, so it is outside the lock.
     moved_at: Arc<AtomicU64>,
+    environment: Environment,
 }
 
 struct Known {
@@ -187,7 +192,26 @@ impl Roster {
             unlinked: Vec::new(),
             challenge_key: rand::random(),
         };
-        Ok(Self { path: None, known: watch::Sender::new(known), moved_at: Arc::default() })
+        Ok(Self {
+            path: None,
+            known: watch::Sender::new(known),
+            moved_at: Arc::default(),
+            environment: Environment::default(),
+        })
+    }
+
+    #[must_use]
+    pub fn within(self, environment: Environment) -> Self {
+        Self { environment, ..self }
+    }
+
+    /// Every call that a server makes must go through the result, or the simulator would not see it.
+    pub fn servers(&self, network: &Network) -> Result<Servers, SetupError> {
+        Ok(Servers::new(network)?.within(&self.environment))
+    }
+
+    fn now(&self) -> Timestamp {
+        self.environment.wall_time()
     }
 
     #[cfg(test)]
@@ -370,7 +394,11 @@ impl Roster {
             }
             if let Some(state) = executed.or_else(|| Some(states.newest().ok()?.state.clone())) {
                 let (roster, epochs) = (self.clone(), states.epochs.clone());
-                drop(tokio::task::spawn_blocking(move || roster.learn(&epochs, &state)).await);
+                let learn = move || {
+                    roster.learn(&epochs, &state);
+                    Ok(())
+                };
+                drop(blocking::spawn(learn).await);
             }
             drop(timeout(LOOK_EVERY, states.epochs.ended(epoch)).await);
         }
@@ -387,7 +415,7 @@ impl Roster {
                 network.servers.push(server);
             }
         }
-        Ok(Servers::new(&network)?)
+        Ok(self.servers(&network)?)
     }
 
     fn note_records(&self, records: Vec<ServerRecord>) {

@@ -37,8 +37,9 @@ use std::{
     path::Path,
     pin::pin,
     sync::{Arc, atomic::AtomicU64},
-    time::{Duration, Instant},
+    time::Duration,
 };
+use tokio::time::Instant;
 use troth_client::{LightClient, Servers};
 use troth_database::{Database, Snapshot, StoreError};
 use troth_model::{Founding, Hash, Header, Height};
@@ -203,11 +204,13 @@ async fn prepare(
                 let answered = AtomicU64::new(0);
                 let mut planning = pin!(async {
                     tokio::select! {
+                        biased;
                         plan = Plan::make(peers, founding, least, own) => plan,
                         plan = Plan::make_without_new_block(peers, founding, least, own, liars_max, &answered) => plan,
                     }
                 });
                 let plan = tokio::select! {
+                    biased;
                     plan = &mut planning => Some(plan?),
                     () = genesis_state::offered(peers, founding, least) => None,
                     () = waited_in_vain(dir, peers, founding, least, &answered) => return Ok(None),
@@ -220,6 +223,7 @@ async fn prepare(
                         let first = Plan::first(founding.expect("it was offered"), peers.catalogue());
                         let scratch = dir.join(SHORTCUT);
                         tokio::select! {
+                            biased;
                             plan = planning => Either::Left(plan?),
                             snapshot = genesis_state::download(peers, &first, &scratch, limits) => Either::Right(snapshot?),
                         }
@@ -247,6 +251,7 @@ async fn prepare(
         loop {
             let progress = Progress::default();
             let lower = tokio::select! {
+                biased;
                 snapshot = plan.download(peers, &work, limits, &progress) => break snapshot,
                 lower = plan::lower_anchor(peers, founding, least, plan.header.height, &progress.entries) => lower,
             };
@@ -264,6 +269,7 @@ async fn prepare(
         }
     };
     let snapshot = tokio::select! {
+        biased;
         snapshot = download => snapshot?,
         () = withheld => {
             attempts.interruptions += 1;
@@ -399,7 +405,7 @@ fn discard_work(dir: &Path) -> Result<(), Error> {
 }
 
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
-    tokio::task::spawn_blocking(work).await.map_err(|panic| Error::Failed(panic.to_string()))?
+    crate::blocking::spawn(work).await
 }
 
 async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {

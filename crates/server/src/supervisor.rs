@@ -10,7 +10,7 @@ pub const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
 const HASHERS_MAX: usize = 8;
 
-/// Claims `dir`, and calls `serve` again after each failure that a snapshot can mend, and after each change of role.
+/// Claims `dir`, and calls `serve` with new threads [as often as needed](restart_as_needed).
 pub fn keep_running(
     dir: &Path,
     network: Hash,
@@ -37,9 +37,7 @@ pub fn keep_running(
         .thread_name(|_| "hasher".into())
         .build_global();
     let _monitoring = Monitoring::start(metrics_listen, dir, memory_bytes);
-    let mut attempts = state_sync::Attempts::new(dir, network)?;
-    let mut trouble = None;
-    loop {
+    restart_as_needed(dir, network, |trouble, attempts| {
         // These fetch snapshots and run timers. No request runs on them, so none can hold them up.
         let phones = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(cores)
@@ -49,23 +47,41 @@ pub fn keep_running(
         let phones = phones.map_err(Error::System)?;
         let threads = http::Threads::start(memory::serving_threads(cores), memory::cold_threads_max(memory_bytes))
             .map_err(Error::System)?;
-        let served = serve(&phones, &threads, trouble.as_ref(), &mut attempts);
+        let served = serve(&phones, &threads, trouble, attempts);
         http::health::note_stopped();
-        match served {
-            Err(failure) if failure.calls_for_snapshot() => {
-                tracing::warn!("{failure}; fetching from peers");
-                trouble = Some(failure);
+        if !served.as_ref().is_err_and(calls_for_restart) {
+            // Its port must be free when this returns, but a snapshot that is being installed need not finish.
+            phones.shutdown_timeout(STOP_WAIT);
+            threads.stop(STOP_WAIT);
+        }
+        served
+    })
+}
+
+/// Calls `serve` again after each change of role, and after each failure that a snapshot can mend, which it is then given.
+pub fn restart_as_needed(
+    dir: &Path,
+    network: Hash,
+    mut serve: impl FnMut(Option<&Error>, &mut state_sync::Attempts) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut attempts = state_sync::Attempts::new(dir, network)?;
+    let mut trouble = None;
+    loop {
+        match serve(trouble.as_ref(), &mut attempts) {
+            Err(cause) if calls_for_restart(&cause) => {
+                trouble = Some(cause).filter(Error::calls_for_snapshot);
+                trouble.iter().for_each(|failure| tracing::warn!("{failure}; fetching from peers"));
             }
-            Err(Error::NewRole) => trouble = None,
             ended => {
-                // Its port must be free when this returns, but a snapshot that is being installed need not finish.
-                phones.shutdown_timeout(STOP_WAIT);
-                threads.stop(STOP_WAIT);
                 attempts.record.close();
                 return ended;
             }
         }
     }
+}
+
+fn calls_for_restart(cause: &Error) -> bool {
+    cause.calls_for_snapshot() || matches!(cause, Error::NewRole)
 }
 
 /// `None` if `stop` comes first. The work is dropped inside the runtime, since dropping a request in flight can spawn a task.

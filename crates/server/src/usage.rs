@@ -49,6 +49,11 @@ impl Meter {
         Self(meter)
     }
 
+    /// One that measures nothing.
+    pub fn idle() -> Self {
+        Self(watch::channel(Usage::default()).1)
+    }
+
     pub fn read(&self) -> Usage {
         Usage { cpu_ms: cpu_time().as_millis() as u64, ..*self.0.borrow() }
     }

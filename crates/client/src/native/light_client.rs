@@ -5,10 +5,9 @@ use crate::{Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Pl
 use std::{
     path::Path,
     sync::{Arc, atomic::AtomicUsize},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::time::Instant;
-use troth_model::Timestamp;
 
 /// One light client. It is cheap to make, and its requests may overlap.
 pub type LightClient = LightClientOn<Native>;
@@ -43,14 +42,11 @@ impl LightClient {
 
 impl Platform for Native {
     fn now(&self) -> Now {
-        let wall = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        Now { wall, steady: self.started.elapsed() }
+        Now { wall: self.servers.environment().wall_time(), steady: self.started.elapsed() }
     }
 
     fn random(&self) -> [u8; 32] {
-        let mut bytes = [0; 32];
-        getrandom::fill(&mut bytes).expect("the operating system has no randomness");
-        bytes
+        self.servers.environment().random()
     }
 
     async fn sleep_until(&self, steady: Duration) {

@@ -1,14 +1,14 @@
 //! HTTP to a network's servers, over connections that stay open.
 
 use super::{
-    ServerVersions, WIRE_VERSION_HEADER,
+    Environment, ServerVersions, WIRE_VERSION_HEADER,
     framing::CountedBody,
     http::{HttpClient, unreachable},
     sockets::{CALL_CONTEXT, CallContext, WatchedConnector},
 };
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Either, Full};
 use hyper::{
     Method, Request, StatusCode, Uri,
     body::Body,
@@ -89,17 +89,19 @@ impl fmt::Debug for Credentials {
 }
 
 /// Each has its own pool of connections, and so its own lock.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Server {
     url: String,
     pool: HttpClient,
+    environment: Environment,
 }
 
 /// A reply whose body has yet to be read. While nobody reads it, its server cannot send much more.
 #[derive(Debug)]
 pub struct Arriving {
     head: Parts,
-    body: CountedBody,
+    /// A simulated one is whole.
+    body: Either<CountedBody, Full<Bytes>>,
     received: crate::Body,
     /// What has been taken from `body`, but did not fit.
     piece: Bytes,
@@ -311,8 +313,21 @@ impl Servers {
     #[must_use]
     pub fn apart(&self, idle_max: usize) -> Self {
         let tcp = WatchedConnector { watcher: self.watcher.clone(), timeout: Arc::default() };
-        let apart = |Server { url, pool }: &Server| Server { url: url.clone(), pool: pool.apart(&tcp, idle_max) };
+        let apart = |server: &Server| Server { pool: server.pool.apart(&tcp, idle_max), ..server.clone() };
         Self { servers: self.servers.iter().map(apart).collect(), ..self.clone() }
+    }
+
+    /// The same servers, as they are reached in `environment`.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn within(self, environment: &Environment) -> Self {
+        let within = |server: &Server| Server { environment: environment.clone(), ..server.clone() };
+        Self { servers: self.servers.iter().map(within).collect(), ..self }
+    }
+
+    #[doc(hidden)]
+    pub fn environment(&self) -> &Environment {
+        &self.servers[0].environment
     }
 
     /// The network's first catalogue.
@@ -400,7 +415,7 @@ impl Server {
         if !url.parse().is_ok_and(is_sound) {
             return Err(SetupError::Url(url.into()));
         }
-        Ok(Self { url: url.trim_end_matches('/').into(), pool })
+        Ok(Self { url: url.trim_end_matches('/').into(), pool, environment: Environment::default() })
     }
 
     async fn exchange(
@@ -420,7 +435,15 @@ impl Server {
     }
 
     async fn begin(&self, request: hyper::http::Result<Request<Full<Bytes>>>) -> Result<Arriving, Fault> {
-        let (head, body) = self.pool.request(request.map_err(|error| unreachable(&error))?).await?.into_parts();
+        let request = request.map_err(|error| unreachable(&error))?;
+        let response = match &self.environment.0 {
+            None => self.pool.request(request).await?.map(Either::Left),
+            Some(simulator) => {
+                let request = request.map(|body| body.into_inner().unwrap_or_default());
+                simulator.fetch(request).await?.map(|body| Either::Right(body.into()))
+            }
+        };
+        let (head, body) = response.into_parts();
         let version = head.headers.get(WIRE_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         if let Some(fault) = version.and_then(Fault::of_version) {
             return Err(fault);
@@ -437,7 +460,7 @@ impl Arriving {
         loop {
             if self.piece.is_empty() {
                 let Some(frame) = self.body.frame().await else { break };
-                self.piece = frame.map_err(|error| unreachable(&error))?.into_data().unwrap_or_default();
+                self.piece = frame.map_err(|error| unreachable(&*error))?.into_data().unwrap_or_default();
             }
             let promised = self.body.size_hint().lower();
             if promised.saturating_add((self.received.bytes() + self.piece.len()) as u64) > bytes_max as u64 {

@@ -95,7 +95,9 @@ impl Victim {
         let meter = Meter::start(runtime.handle(), folder.path());
         let timing = Timing { floor_wait_ms: 0, ..Timing::default() };
         let roster = crate::roster::Roster::of_founding(&founding, &catalogue);
-        http::serve(listener, threads.handles(), (service.clone(), roster), meter, None, timing, Limits::default());
+        let endpoints =
+            http::Endpoints { service: service.clone(), roster, validator: None, timing, limits: Limits::default() };
+        http::serve(listener, threads.handles(), meter, endpoints);
         let chain = Chain::new(&founding).unwrap();
         Self { state, chain, mempool, service, inbox, address, threads, _runtime: runtime, _folder: folder }
     }

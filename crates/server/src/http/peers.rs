@@ -55,15 +55,18 @@ pub fn serve_gossip_alone(
         let _runtime = desks[0].enter();
         Listener::bind(address)?.with_acceptor(acceptor)
     };
-    let handler: Handler = Arc::new(move |request| {
+    let no_reading: BeginReading = Arc::new(|nonce| EarlyReading::new(nonce, async { Err(Refusal::CatchingUp) }));
+    let table = ConnectionTable::new(limits, sockets::available(), 1, 0);
+    connections::serve(listener, desks, &table, &gossip_handler(roster), &no_reading, None);
+    Ok(threads)
+}
+
+pub fn gossip_handler(roster: Roster) -> Handler {
+    Arc::new(move |request| {
         let reply = match request.target.path() {
             "/v1/peers" => Gossip::decode(&request.body).map(|theirs| roster.answer(&theirs)).map_err(Refusal::from),
             _ => Err(Refusal::CatchingUp),
         };
         Response::binary(reply.map(|ours| wire::encode(&ours)).map_err(Refused::from)).boxed()
-    });
-    let no_reading: BeginReading = Arc::new(|nonce| EarlyReading::new(nonce, async { Err(Refusal::CatchingUp) }));
-    let table = ConnectionTable::new(limits, sockets::available(), 1, 0);
-    connections::serve(listener, desks, &table, &handler, &no_reading, None);
-    Ok(threads)
+    })
 }

@@ -38,7 +38,8 @@ pub struct WorkerPools {
 
 /// Threads that take their work from one queue.
 pub struct WorkerPool {
-    threads: Handle,
+    /// Without any, each caller does its own work.
+    threads: Option<Handle>,
     queue: FairQueue<Job>,
     idle_threads: Mutex<usize>,
 }
@@ -112,7 +113,8 @@ fn attempt<T>(read_budget: ReadBudget, work: impl FnOnce() -> Result<T, Refusal>
 
 impl WorkerPool {
     pub fn new(threads: &Handle, count: usize) -> Arc<Self> {
-        Arc::new(Self { threads: threads.clone(), queue: FairQueue::new(), idle_threads: count.into() })
+        let threads = (count > 0).then(|| threads.clone());
+        Arc::new(Self { threads, queue: FairQueue::new(), idle_threads: count.into() })
     }
 
     /// Work whose caller hangs up while it waits is never begun.
@@ -133,6 +135,7 @@ impl WorkerPool {
         wait_max: Option<Duration>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
+        let Some(threads) = &self.threads else { return Ok(work()) };
         self.queue.shed(Instant::now()).into_iter().for_each(|job| job(Err(Refusal::Busy)));
         let (finish, finished) = oneshot::channel();
         let lane = self.clone();
@@ -145,17 +148,17 @@ impl WorkerPool {
             drop(finish.send(done));
         };
         let _place = self.queue.push(source, class, wait_max, Box::new(job), Instant::now());
-        self.start_an_idle_thread();
+        self.start_an_idle_thread(threads);
         finished.await.map_err(|_| Refusal::Stopping)?
     }
 
-    fn start_an_idle_thread(self: &Arc<Self>) {
+    fn start_an_idle_thread(self: &Arc<Self>, threads: &Handle) {
         let mut idle_threads = self.idle_threads.lock();
         if *idle_threads > 0 {
             *idle_threads -= 1;
             drop(idle_threads);
             let lane = self.clone();
-            self.threads.spawn_blocking(move || {
+            threads.spawn_blocking(move || {
                 while let Some(job) = lane.next_job() {
                     // A job that panics fails its own request, and must not take a thread from the lane.
                     drop(catch_unwind(AssertUnwindSafe(|| job(Ok(())))));

@@ -1,7 +1,7 @@
 //! Executes final blocks as a voter would, answers from their states, and saves those.
 
-use std::{sync::mpsc as sync, thread, time::Instant};
-use tokio::sync::mpsc;
+use futures::{FutureExt, future::BoxFuture};
+use tokio::{sync::mpsc, time::Instant};
 use troth_client::Servers;
 use troth_database::Database;
 use troth_model::{Header, Height, PublicKey, Timestamp};
@@ -18,7 +18,7 @@ use troth_node::{
     settings::millis,
 };
 
-use crate::Error;
+use crate::{Error, blocking};
 
 pub struct Follower {
     /// Their certifier has the proof of every epoch that a run reaches.
@@ -35,24 +35,32 @@ pub struct Follower {
     pub limits: Limits,
 }
 
+/// The save that runs beside execution, if one does.
+#[derive(Default)]
+struct Saving(Option<BoxFuture<'static, Result<(), Error>>>);
+
+impl Saving {
+    async fn finish(&mut self) -> Result<(), Error> {
+        let Some(save) = &mut self.0 else { return Ok(()) };
+        let saved = save.await;
+        self.0 = None;
+        saved
+    }
+
+    fn is_under_way(&mut self) -> Result<bool, Error> {
+        Ok(self.finish().now_or_never().transpose()?.is_none())
+    }
+}
+
 impl Follower {
-    /// Blocks its thread until there are no more runs.
+    /// Goes on until there are no more runs. It needs a thread to itself.
     ///
     /// It ends with [`Error::NewRole`] once it has saved the state from which its key's epoch begins.
-    pub fn run(&self, mut replica: Replica, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
+    pub async fn run(&self, mut replica: Replica, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
         self.note_executed(replica.header());
-        // It holds nothing, so a save can be asked for only once the last has ended.
-        let (saves, wanted) = sync::sync_channel(0);
-        thread::scope(|scope| {
-            let save = |()| {
-                make_headroom(&self.database, &self.limits);
-                self.database.save().map(drop)
-            };
-            let saver = scope.spawn(move || wanted.into_iter().try_for_each(save));
-            let followed = self.follow(&mut replica, runs, saves);
-            saver.join().expect("the saver does not panic")?;
-            followed
-        })?;
+        let mut saving = Saving::default();
+        let followed = self.follow(&mut replica, runs, &mut saving).await;
+        saving.finish().await.and(followed)?;
         let Some(certificate) = self.opening_certificate(replica.header()) else { return Ok(()) };
         self.database.save_checkpoint(self.database.checkpoint(), &certificate)?;
         Err(Error::NewRole)
@@ -65,23 +73,25 @@ impl Follower {
         proof.next.committee.0.contains(&key).then(|| proof.certificate.clone())
     }
 
-    fn follow(
+    async fn follow(
         &self,
         last: &mut Replica,
         mut runs: mpsc::Receiver<Run>,
-        saves: sync::SyncSender<()>,
+        saving: &mut Saving,
     ) -> Result<(), Error> {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
         let mut priority = Priority::default();
         // A run never goes past the end of an epoch.
         while self.opening_certificate(last.header()).is_none()
-            && let Some(Run { blocks, last_header, newest, .. }) = runs.blocking_recv()
+            && let Some(Run { blocks, last_header, newest, .. }) = runs.recv().await
         {
             self.service.states.epochs.catch_up_with(&self.upstreams.certifier().trust());
             for block in &blocks {
                 if let Err(fork) = self.check_for_fork(last, block) {
-                    // What it has executed may be on no other disk. A checkpointer that has failed says why.
-                    let _ = (unsaved_blocks > 0).then(|| saves.send(()));
+                    // What it has executed may be on no other disk.
+                    if unsaved_blocks > 0 {
+                        self.begin_save(saving).await?;
+                    }
                     return Err(fork.into());
                 }
                 let mut execute = || last.execute(block).map(|outcome| outcome.included);
@@ -99,20 +109,29 @@ impl Follower {
                 // At 1 a save is due, and at 2 execution waits for the disk.
                 let backlog = (self.database.unsaved_bytes() / self.limits.unsaved_bytes)
                     .max(2 * unsaved_blocks / UNSAVED_BLOCKS_MAX.get());
-                let is_saving = match backlog {
-                    0 if saved_at.elapsed() < millis(self.timing.save_interval_ms) => continue,
-                    0 | 1 => saves.try_send(()),
-                    _ => saves.send(()).map_err(Into::into),
-                };
-                match is_saving {
-                    Ok(()) => (saved_at, unsaved_blocks) = (Instant::now(), 0),
-                    Err(sync::TrySendError::Full(())) => {}
-                    Err(sync::TrySendError::Disconnected(())) => return Ok(()), // The checkpointer says why.
+                let is_due = backlog > 0 || saved_at.elapsed() >= millis(self.timing.save_interval_ms);
+                if backlog > 1 || is_due && !saving.is_under_way()? {
+                    self.begin_save(saving).await?;
+                    (saved_at, unsaved_blocks) = (Instant::now(), 0);
                 }
             }
         }
-        // So that the next start has less to pull. A checkpointer that has failed says why.
-        let _ = (unsaved_blocks > 0).then(|| saves.send(()));
+        // So that the next start has less to pull.
+        if unsaved_blocks > 0 {
+            self.begin_save(saving).await?;
+        }
+        Ok(())
+    }
+
+    /// It first waits for the last save to end.
+    async fn begin_save(&self, saving: &mut Saving) -> Result<(), Error> {
+        saving.finish().await?;
+        let (database, limits) = (self.database.clone(), self.limits);
+        let save = blocking::spawn(move || {
+            make_headroom(&database, &limits);
+            Ok(database.save().map(drop)?)
+        });
+        saving.0 = Some(save.boxed());
         Ok(())
     }
 

@@ -5,15 +5,12 @@
 
 use parking_lot::Mutex;
 use std::{io, path::Path, sync::Arc};
-use tokio::{
-    sync::mpsc,
-    task::{JoinSet, block_in_place},
-};
+use tokio::{sync::mpsc, task::JoinSet};
 use troth_model::{Header, Height};
 use troth_verify::CertifiedHeader;
 
 use super::{Puller, Upstreams};
-use crate::state_sync::FrameFile;
+use crate::{blocking, state_sync::FrameFile};
 use troth_node::feed::Run;
 
 pub struct Spool {
@@ -37,7 +34,7 @@ impl Spool {
         pulling.spawn(async move {
             while let Some((newest, from, reply)) = pulled.recv().await
                 && from <= last
-                && block_in_place(|| writer.append(&(from, &reply[..]))).is_ok()
+                && blocking::in_place(|| writer.append(&(from, &reply[..]))).is_ok()
             {
                 *noted.lock() = Some(newest);
             }
@@ -47,7 +44,7 @@ impl Spool {
 
     /// Hands on the blocks after `header` until it has no next one, and returns the header of the last.
     pub async fn replay(mut self, mut header: Header, upstreams: &Upstreams, runs: &mpsc::Sender<Run>) -> Header {
-        while let Ok(Some((from, reply))) = block_in_place(|| self.reader.read::<(Height, Vec<u8>)>())
+        while let Ok(Some((from, reply))) = blocking::in_place(|| self.reader.read::<(Height, Vec<u8>)>())
             && from <= header.height.next()
             && let Ok(mut run) = Run::check(from, &reply, upstreams.servers.catalogue(), upstreams.servers.certifier())
         {

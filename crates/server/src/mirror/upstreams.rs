@@ -1,5 +1,6 @@
 //! The servers and mirrors that a mirror follows. It believes none of them.
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     sync::{
         Arc,
@@ -28,8 +29,8 @@ pub struct Upstreams {
 pub struct UpstreamSelector(Arc<AtomicUsize>);
 
 impl Upstreams {
-    pub fn new(network: &Network) -> Result<Self, Error> {
-        Ok(Self::of(Servers::new(network)?, network.servers.len()))
+    pub fn new(roster: &Roster, network: &Network) -> Result<Self, Error> {
+        Ok(Self::of(roster.servers(network)?, network.servers.len()))
     }
 
     /// For a validator that catches up. The blocks that it lacks may be only with one that has left, or with a mirror.
@@ -39,7 +40,8 @@ impl Upstreams {
 
     fn of(servers: Servers, regular: usize) -> Self {
         // At random, so that mirrors spread over the voters.
-        let quickest = UpstreamSelector::new(rand::random_range(0..regular.min(servers.urls().len())));
+        let mut random = StdRng::from_seed(servers.environment().random());
+        let quickest = UpstreamSelector::new(random.random_range(0..regular.min(servers.urls().len())));
         Self { servers, quickest, regular, includes_self: false }
     }
 

@@ -45,6 +45,7 @@ pub async fn relay(
     let mut ticks = tokio::time::interval(TICK);
     loop {
         let transaction = tokio::select! {
+            biased;
             _ = ticks.tick() => {
                 mempool.tick();
                 continue;

@@ -11,7 +11,7 @@ use troth_model::{Catalogue, EpochProof, Header, Height, Network, Query, Reply, 
 use troth_node::{Error as NodeError, history::FinalBlock};
 use troth_verify::{CertifiedHeader, TrustAnchor};
 
-use super::{Known, NO_URL, Roster, gossip::now};
+use super::{Known, NO_URL, Roster};
 
 const ASK_EVERY: Duration = Duration::from_secs(10);
 /// An older header may be a replay, of a second history that was given up in its turn.
@@ -87,13 +87,13 @@ impl Roster {
             let mut replies = FuturesUnordered::from_iter(everyone.urls().map(|url| self.newest_header_at(url)));
             while let Some(reply) = replies.next().await {
                 let Some((header, theirs)) = reply else { continue };
-                if overrules(&header, &theirs, &self.trust(), now()) {
+                if overrules(&header, &theirs, &self.trust(), self.now()) {
                     return self.update(|known| {
                         known.own_header = Some(header.header().clone());
                         known.change_history(theirs);
                         true
                     });
-                } else if overrules(&header, &theirs, &peers.certifier().trust(), now()) {
+                } else if overrules(&header, &theirs, &peers.certifier().trust(), self.now()) {
                     return;
                 }
             }
@@ -102,7 +102,7 @@ impl Roster {
 
     /// Each server is asked by itself and from the founding on, so that no proof of another history makes its header look false.
     fn alone(&self, url: &str) -> Option<Servers> {
-        Servers::new(&Network {
+        self.servers(&Network {
             servers: vec![ServerAddress { url: url.into() }],
             epochs: Vec::new(),
             ..self.network()

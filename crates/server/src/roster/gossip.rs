@@ -10,10 +10,7 @@ use futures::{
     future::{join, join_all},
     stream::FuturesUnordered,
 };
-use std::{
-    collections::BTreeSet,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use troth_client::{Call, Fault, Servers};
 use troth_model::{
@@ -102,6 +99,7 @@ impl Roster {
             let mut tick = 0;
             loop {
                 tokio::select! {
+                    biased;
                     Some(url) = exchanges.next() => { busy.remove(&url); continue }
                     _ = ticks.tick() => {}
                 }
@@ -141,10 +139,8 @@ impl Roster {
     async fn exchange(&self, servers: Servers, server: usize) {
         if let Err(Fault::Unreachable(_) | Fault::Dropped) = self.bring_up_to_date(&servers, server).await
             && let Some(rest) = servers.urls().nth(server).and_then(|url| url.strip_prefix("https:"))
-            && let Ok(plain) = Servers::new(&Network {
-                servers: vec![ServerAddress { url: format!("http:{rest}") }],
-                ..self.network()
-            })
+            && let Ok(plain) = self
+                .servers(&Network { servers: vec![ServerAddress { url: format!("http:{rest}") }], ..self.network() })
         {
             drop(self.bring_up_to_date(&plain, 0).await);
         }
@@ -154,7 +150,7 @@ impl Roster {
     /// from this one's believes only the second call.
     async fn bring_up_to_date(&self, servers: &Servers, server: usize) -> Result<(), Fault> {
         let theirs = self.tell(servers, server, u64::MAX, None).await?;
-        if theirs.epoch < self.trust().epoch() || !hints::is_fresh(theirs.challenge.time, now()) {
+        if theirs.epoch < self.trust().epoch() || !hints::is_fresh(theirs.challenge.time, self.now()) {
             self.tell(servers, server, theirs.epoch, Some(theirs.challenge)).await?;
         }
         Ok(())
@@ -168,17 +164,17 @@ impl Roster {
         epoch: u64,
         answered: Option<Challenge>,
     ) -> Result<Gossip, Fault> {
-        let ours = wire::encode(&self.known.borrow().gossip(epoch, answered, now()));
+        let ours = wire::encode(&self.known.borrow().gossip(epoch, answered, self.now()));
         let call = Call { bytes_max: Gossip::BYTES_MAX, ..Call::new(server, "/v1/peers".into(), ours) };
         let theirs = Gossip::decode(&servers.send(call).await?.body).map_err(Rejection::from)?;
-        self.hear(&theirs, now());
+        self.hear(&theirs, self.now());
         Ok(theirs)
     }
 
     /// Takes in what a caller says, and returns the reply.
     pub fn answer(&self, theirs: &Gossip) -> Gossip {
-        let is_validator = self.hear(theirs, now());
-        let mut ours = self.known.borrow().gossip(theirs.epoch, Some(theirs.challenge), now());
+        let is_validator = self.hear(theirs, self.now());
+        let mut ours = self.known.borrow().gossip(theirs.epoch, Some(theirs.challenge), self.now());
         if !is_validator {
             // A stranger gets no signature with which it could pass for this server.
             ours.others.splice(..0, ours.sender.take().map(|(hint, _)| hint));
@@ -256,8 +252,4 @@ impl Known {
 
 fn vouching(network: Hash, sender: &Hint, proofs: &[u8], answered: Option<Challenge>) -> Vec<u8> {
     wire::encode(&(*b"troth gossip ", network, sender, proofs, answered))
-}
-
-pub(super) fn now() -> Timestamp {
-    Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())
 }

@@ -23,7 +23,7 @@ fn roster_at(chain: &TestChain, key: &SecretKey, host: &str) -> Roster {
 }
 
 fn tell(from: &Roster, to: &Roster) {
-    to.answer(&from.known.borrow().gossip(0, None, gossip::now()));
+    to.answer(&from.known.borrow().gossip(0, None, now()));
 }
 
 #[test]
@@ -35,8 +35,8 @@ fn pushed_proofs_count_only_from_a_validator_and_only_during_a_standstill() {
     tell(&stranger, &still);
     tell(&newcomer, &running);
     // Nor can a stranger pass on a validator's reply, or add the proofs to a call that had none.
-    still.answer(&newcomer.answer(&running.known.borrow().gossip(0, None, gossip::now())));
-    let mut overheard = newcomer.known.borrow().gossip(1, None, gossip::now());
+    still.answer(&newcomer.answer(&running.known.borrow().gossip(0, None, now())));
+    let mut overheard = newcomer.known.borrow().gossip(1, None, now());
     overheard.proofs = EpochProof::encode_all(chain.trust.proofs());
     still.answer(&overheard);
     assert_eq!((still.trust().epoch(), running.trust().epoch()), (0, 0));
@@ -49,7 +49,7 @@ fn pushed_proofs_count_only_from_a_validator_and_only_during_a_standstill() {
 fn a_validator_whose_clock_is_an_hour_off_is_heard_once_it_answers_the_challenge() {
     let (chain, key) = after_replacement();
     let newcomer = roster_at(&chain, &key, "new");
-    for time in [gossip::now().0 - 3_600_000, gossip::now().0 + 3_600_000].map(troth_model::Timestamp) {
+    for time in [now().0 - 3_600_000, now().0 + 3_600_000].map(troth_model::Timestamp) {
         let [founder, other] = [(); 2].map(|()| Roster::in_memory(&chain.network).unwrap());
         let call = |answered| newcomer.known.borrow().gossip(0, answered, time);
         let second = call(Some(founder.answer(&call(None)).challenge));
@@ -120,7 +120,7 @@ async fn peers_that_take_three_seconds_to_reply_are_heard_in_the_end() {
 #[tokio::test]
 async fn gossip_reaches_a_folder_from_before_tls() {
     let (chain, key) = after_replacement();
-    let reply = roster_at(&chain, &key, "new").known.borrow().gossip(0, None, gossip::now());
+    let reply = roster_at(&chain, &key, "new").known.borrow().gossip(0, None, now());
     let address = serve(troth_model::wire::encode(&reply), Duration::ZERO).await;
     let roster = roster_of_url(&chain, format!("https://{address}"));
     for _ in 0..10 {
@@ -143,4 +143,8 @@ fn only_a_recent_header_that_todays_validators_have_signed_overrules_an_epoch() 
         assert_eq!(given_up::overrules(&certified, &first, &chain.trust, later.time), is_believed);
         assert!(!given_up::overrules(&certified, &first, &chain.trust, later.time.after(ANNOUNCING_TIME)));
     }
+}
+
+fn now() -> Timestamp {
+    Environment::default().wall_time()
 }

@@ -6,15 +6,15 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use troth_client::{Call, Fault, Servers};
-use troth_database::{Chunk, ChunkError, IndexRange, Snapshot, StoreError};
+use troth_database::{Chunk, ChunkError, IndexRange, Snapshot};
 use troth_model::{Catalogue, Header};
 
 use super::{
@@ -101,8 +101,7 @@ async fn apply_all(
     mut fetched: mpsc::Receiver<Chunk>,
     progress: &Progress,
 ) -> Result<Snapshot, Error> {
-    let (lanes, mut unsaved_since, mut saving) =
-        (fetched.max_capacity(), None, JoinSet::<Result<u64, StoreError>>::new());
+    let (lanes, mut unsaved_since, mut saving) = (fetched.max_capacity(), None, JoinSet::<Result<u64, Error>>::new());
     progress.saved_entries.store(snapshot.entries(), Relaxed);
     loop {
         let mut chunks = Vec::new();
@@ -120,7 +119,7 @@ async fn apply_all(
         }
         if is_due {
             let (save, entries) = (snapshot.deferred_save(), snapshot.entries());
-            saving.spawn_blocking(move || save().map(|()| entries));
+            saving.spawn(crate::blocking::spawn(move || Ok(save().map(|()| entries)?)));
         }
     }
 }

@@ -145,7 +145,7 @@ impl ExecutedRecord {
         loop {
             tokio::time::sleep(SYNC_EVERY).await;
             let Some(file) = self.0.lock().writer.as_ref().map(|writer| writer.file.clone()) else { continue };
-            if let Ok(synced) = tokio::task::spawn_blocking(move || file.sync_data()).await {
+            if let Ok(synced) = crate::blocking::spawn(move || Ok(file.sync_data())).await {
                 self.0.lock().discard_file_unless(synced);
             }
         }

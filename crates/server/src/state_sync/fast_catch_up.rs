@@ -8,9 +8,9 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
-    time::{Duration, Instant},
+    time::Duration,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use troth_client::{LightClient, Servers};
 use troth_model::{Founding, Height};
 
@@ -133,6 +133,7 @@ async fn prepare(
     timeout(PATIENCE, check_history(&light_client, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
     let progress = Progress::default();
     let snapshot = tokio::select! {
+        biased;
         done = plan.download(peers, work, limits, &progress) => done?,
         // The chain may have stopped, and be waiting for this very server.
         () = halted(&light_client) => return Err(Error::SlowSnapshot),

@@ -105,6 +105,7 @@ impl Plan {
         loop {
             let height = offer.height();
             offer = tokio::select! {
+                biased;
                 plan = Self::at(peers, &light_client, offer, least, own, answered) => return plan,
                 lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
             };
@@ -179,7 +180,7 @@ impl Plan {
             }
         };
         let download = download(peers, snapshot, limits.memory_bytes, progress);
-        let outcome = tokio::select! { done = download => done, never = report => never };
+        let outcome = tokio::select! { biased; done = download => done, never = report => never };
         if matches!(outcome, Err(Error::SnapshotOfOtherHistory(_))) {
             remove(&work.join(FILE_NAME))?;
         }

@@ -17,12 +17,9 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
-use tokio::{
-    task::block_in_place,
-    time::{sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 use troth_client::{Call, LightClient, Limits, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
 use troth_model::{Catalogue, Cursor, Founding, Hash, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
@@ -121,6 +118,7 @@ pub async fn repair(
     };
     let wait = if are_too_many { plan::NEW_BLOCK_WAIT } else { CERTIFICATE_WAIT };
     tokio::select! {
+        biased;
         ended = with_certificates => ended?,
         ended = fetcher.without_certificates(wait) => ended?,
         () = fetcher.no_help(founding) => return Err(RepairError::NoHelp),
@@ -247,7 +245,7 @@ impl Fetcher<'_> {
     }
 
     fn save(&self) -> Result<(), Error> {
-        Ok(block_in_place(|| self.repair.lock().save())?)
+        Ok(crate::blocking::in_place(|| self.repair.lock().save())?)
     }
 
     /// Those of `rows` that the damaged segment held, encoded.
