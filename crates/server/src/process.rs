@@ -67,17 +67,17 @@ fn run_until(dir: &Path, stop: Pin<&mut dyn Future<Output = ()>>) -> Result<(), 
     })
 }
 
-/// Does for the simulator what [`run`] does. It calls `platform` at the start of each attempt.
+/// Does for the simulator what [`run`] does. It calls `platform` at the start of each attempt, with what ended the last.
 #[doc(hidden)]
 pub fn run_simulated(
     dir: &Path,
     environment: Environment,
-    platform: &dyn Fn() -> Box<dyn Platform>,
+    platform: &dyn Fn(Option<&Error>) -> Box<dyn Platform>,
     stop: Pin<&mut dyn Future<Output = ()>>,
 ) -> Result<(), Error> {
     let (mut process, mut stop) = (Process::open(dir, environment)?, pin!(stop));
     restart_as_needed(dir, process.network.id, |trouble, attempts| {
-        let platform = &*platform();
+        let platform = &*platform(trouble);
         let _clock = platform.runtime().enter();
         process.begin_attempt(platform.runtime(), trouble)?;
         let Process { settings, roster, key, .. } = &mut process;

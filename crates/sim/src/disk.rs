@@ -1,8 +1,9 @@
 //! What one machine keeps across a crash.
 
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 use troth_node::{Step, VoteRecord};
+use troth_server::platform::LOG;
 use troth_trie::MemoryStore;
 
 use super::files::Files;
@@ -14,6 +15,8 @@ pub struct Disk {
     pub(super) log: Arc<Files>,
     /// Writing it takes no time.
     pub(super) voted: Arc<Mutex<Voted>>,
+    /// What else its process has written, such as `servers.json`. A folder has no contents.
+    pub(super) other_files: Arc<Mutex<BTreeMap<PathBuf, Option<Vec<u8>>>>>,
 }
 
 /// What the folder `voted` holds.
@@ -39,12 +42,29 @@ impl From<VoteRecord> for Voted {
 }
 
 impl Disk {
+    /// As the founding leaves it.
+    pub(super) fn first(state: &MemoryStore) -> Self {
+        Self {
+            state: Arc::new(state.after_power_loss(0)),
+            log: Arc::default(),
+            voted: Arc::new(Voted::from(VoteRecord::Last(Step::default())).into()),
+            other_files: Arc::new(BTreeMap::from([(LOG.into(), None)]).into()),
+        }
+    }
+
+    /// The same disk, and not a copy of it.
+    pub(super) fn share(&self) -> Self {
+        let Self { state, log, voted, other_files } = self;
+        Self { state: state.clone(), log: log.clone(), voted: voted.clone(), other_files: other_files.clone() }
+    }
+
     /// See [`Files::after_crash`]. `seed` decides which of the state's unsynced sectors survive.
     pub(super) fn after_crash(&self, seed: u64, survives: impl FnMut() -> bool) -> Self {
         Self {
             state: Arc::new(self.state.after_power_loss(seed)),
             log: Arc::new(self.log.after_crash(survives)),
             voted: Arc::new(Mutex::new(*self.voted.lock())),
+            other_files: Arc::new(Mutex::new(self.other_files.lock().clone())),
         }
     }
 

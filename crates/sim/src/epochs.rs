@@ -1,16 +1,12 @@
-//! Changing the validators and the rules, and what a server's host does when the server has missed the end of an epoch.
+//! Changing the validators and the rules.
 
-use bytes::Bytes;
-use commonware_codec::Decode;
 use commonware_runtime::deterministic;
-use std::{sync::Arc, time::Duration};
-use troth_database::{Database, Quota, State};
+use std::time::Duration;
+use troth_database::Quota;
 use troth_model::{
-    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Header, Height, Receipt, Rules,
-    SignedTransaction, Statement, Transaction,
+    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Height, Receipt, Rules, SignedTransaction,
+    Statement, Transaction,
 };
-use troth_node::{Epochs, Limits, Service, block::Block, execution::Replica};
-use troth_trie::MemoryStore;
 
 use super::{Setup, Simulation};
 
@@ -43,6 +39,11 @@ impl Simulation {
         self.wires.shared.validators(epoch)
     }
 
+    /// The newest epoch that any validator has reached.
+    pub fn newest_epoch(&self) -> u64 {
+        self.wires.shared.newest_epoch()
+    }
+
     /// The newest epoch that a running server has reached.
     pub fn epoch_of(&self, server: usize) -> u64 {
         self.service(server).states.epochs.newest_number()
@@ -69,7 +70,8 @@ impl Simulation {
 
     /// Says in a server's name that it has caught up, and can run this version of the rules. `last_at` is from its row.
     pub fn announcement(&self, server: usize, rules: u16, last_at: Option<i64>) -> SignedTransaction {
-        let (url, peer_address) = (Some(format!("http://server-{server}")), Some(format!("server-{server}:1")));
+        let address = self.wires.shared.internet.address_of(server);
+        let (url, peer_address) = (Some(address.url()), Some(address.peer()));
         let announcement = Announcement { url, peer_address, rules, takeover: None };
         let statements = vec![Statement::Govern(Governance::Announce { announcement, last_at })];
         let (key, expiry) = (self.key(server), self.now().after(Duration::from_secs(120)));
@@ -114,71 +116,5 @@ impl Simulation {
         }
         assert_eq!(self.settle(server, self.approval(id)).await.ending, Ending::Committed);
         id
-    }
-
-    /// Takes a stopped server's state to the start of the newest epoch with the blocks of running servers, as its host would
-    /// over HTTP. Returns whether they had all the blocks. It saves only at the end of an epoch.
-    pub async fn follow(&self, server: usize) -> bool {
-        let founding = &self.network().founding;
-        let (database, saved, header, own) = self.open_store(self.machines[server].disk.state.clone());
-        let mut replica = Replica::new(founding, database.clone(), header, saved).expect("the store is sound");
-        for number in own..self.wires.shared.newest_epoch() {
-            let [epoch, next] = [number, number + 1].map(|number| self.wires.shared.epoch(number));
-            let (chain, proof) =
-                (epoch.chain().expect("the committee is sound"), next.proof().expect("it is not the first"));
-            while replica.header().height < proof.header.height {
-                let Some(bytes) = self.stored_block(replica.header().height.next()).await else { return false };
-                replica
-                    .execute(&Block::decode_cfg(bytes, &chain).expect("the block decodes"))
-                    .expect("the block follows");
-                replica.finalize();
-            }
-            assert_eq!(*replica.header(), proof.header);
-            if database.save_checkpoint(database.checkpoint(), &proof.certificate).is_err() {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// The epoch in which a server would start.
-    pub(crate) fn saved_epoch(&self, server: usize) -> u64 {
-        self.open_store(self.backup(server).state).3
-    }
-
-    fn open_store(&self, store: Arc<MemoryStore>) -> (Database, State, Header, u64) {
-        let (founding, epochs) = (&self.network().founding, Epochs::default());
-        let (database, saved) = Database::open(store, Limits::default().memory_budget()).expect("the store opens");
-        let header = database.header().unwrap_or_else(|| founding.header());
-        epochs.recall(founding, &header, &saved, database.certificate()).expect("the store is sound");
-        // A server can crash between saving an epoch's last certificate and telling anyone of it.
-        if epochs.newest_number() > self.wires.shared.newest_epoch() {
-            self.wires.shared.sources_of_epochs.lock().push(epochs.clone());
-        }
-        (database, saved, header, epochs.newest_number())
-    }
-
-    /// Keeps the blocks that running servers can supply now, as a candidate does, which runs as a mirror until it has a vote.
-    pub(crate) async fn mirror_blocks(&mut self) {
-        while let Some(block) = self.stored_block(Height(self.mirrored.len() as u64 + 1)).await {
-            self.mirrored.push(block);
-        }
-    }
-
-    /// From that mirror, or from any server that has executed it.
-    async fn stored_block(&self, height: Height) -> Option<Bytes> {
-        if let Some(block) = self.mirrored.get(height.0 as usize - 1) {
-            return Some(block.clone());
-        }
-        let services = self.machines.iter().filter_map(|machine| Some(&machine.running.as_ref()?.0));
-        let has_executed = |service: &&Service| {
-            service.status.executed_blocks().newest_up_to(Height(u64::MAX)).is_some_and(|block| block.height >= height)
-        };
-        for service in services.filter(has_executed) {
-            if let Some(block) = service.feed.stored_block(height).await {
-                return Some(block);
-            }
-        }
-        None
     }
 }

@@ -75,9 +75,29 @@ impl Files {
         let mut partitions = self.partitions.lock().clone();
         for file in partitions.values_mut().flat_map(Partition::values_mut) {
             let bytes = file.lock().after_crash(&mut survives);
-            *file = Arc::new(Mutex::new(File { durable: bytes.clone(), bytes, unsynced: Vec::new() }));
+            *file = File::synced(bytes);
         }
         Self { partitions: partitions.into(), next_fault: NextFault::default() }
+    }
+
+    /// Each file's partition, name and bytes, as a process that exits leaves them.
+    pub fn contents(&self) -> Vec<(String, Vec<u8>, Vec<u8>)> {
+        let mut contents = Vec::new();
+        for (partition, files) in self.partitions.lock().iter() {
+            for (name, file) in files {
+                contents.push((partition.clone(), name.clone(), file.lock().after_crash(&mut || true)));
+            }
+        }
+        contents
+    }
+
+    /// Any fault stays.
+    pub fn replace_contents(&self, contents: Vec<(String, Vec<u8>, Vec<u8>)>) {
+        let mut partitions = self.partitions.lock();
+        partitions.clear();
+        for (partition, name, bytes) in contents {
+            partitions.entry(partition).or_default().insert(name, File::synced(bytes));
+        }
     }
 
     pub fn fail(&self, fault: Option<(&'static str, LogFault)>) {
@@ -130,6 +150,10 @@ impl Files {
 }
 
 impl File {
+    fn synced(bytes: Vec<u8>) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { durable: bytes.clone(), bytes, unsynced: Vec::new() }))
+    }
+
     fn change(&mut self, change: Change) {
         change.apply(&mut self.bytes);
         self.unsynced.push(change);

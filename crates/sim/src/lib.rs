@@ -13,11 +13,14 @@ mod epochs;
 mod files;
 mod founding;
 mod hardware;
+mod host;
+mod internet;
 mod knowledge;
 mod load;
 mod machine;
 mod memory;
 mod network;
+mod node;
 mod rationing;
 mod speed;
 mod storm;
@@ -34,8 +37,8 @@ pub use memory::{crashes_reboot, with_reboots};
 pub use network::NetworkFault;
 pub use speed::Speed;
 pub use storm::{
-    Age, Counts, RestartRule, storm, storm_at_age, storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores,
-    storm_of_rollbacks,
+    Age, Counts, RestartRule, storm, storm_at_age, storm_of_absences, storm_of_changes, storm_of_lost_disks,
+    storm_of_noticed_restores, storm_of_rollbacks,
 };
 pub use watch::{LastVote, Violation};
 
@@ -51,7 +54,7 @@ use std::{
 };
 use troth_database::Quota;
 use troth_model::{Coverage, Network, SecretKey, SignedTransaction, StampDomain, Timestamp, wire};
-use troth_node::{Channel, PeerKey, Service, Step, TimeMessage, VoteRecord, epoch_tag, now};
+use troth_node::{Channel, PeerKey, Service, TimeMessage, epoch_tag, now};
 use troth_verify::TrustAnchor;
 
 use founding::{Founded, Setup};
@@ -70,8 +73,7 @@ pub struct Simulation {
     trust: TrustAnchor,
     wires: Wires,
     machines: Vec<Machine>,
-    /// The blocks from height 1 on, if the story has a mirror keep them.
-    mirrored: Vec<bytes::Bytes>,
+    clock: Arc<host::Clock>,
 }
 
 impl Simulation {
@@ -106,9 +108,7 @@ impl Simulation {
 
     /// Like [`Self::run_unstarted`], for a story that may take longer.
     fn run_for<T>(patience: Duration, seed: u64, setup: Setup, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
-        let config = deterministic::Config::new().with_seed(seed).with_start_time(UNIX_EPOCH + START);
-        deterministic::Runner::new(config.with_timeout(Some(patience)))
-            .start(async |runtime| story(&mut Self::new(runtime, setup).await).await)
+        Self::run_within(patience, deterministic::Config::new().with_seed(seed), setup, story)
     }
 
     fn run_with<T>(config: deterministic::Config, servers: usize, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
@@ -116,20 +116,28 @@ impl Simulation {
     }
 
     fn found_and_run<T>(config: deterministic::Config, setup: Setup, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
-        deterministic::Runner::new(config.with_start_time(UNIX_EPOCH + START).with_timeout(Some(PATIENCE)))
-            .start(async |runtime| story(&mut Self::new(runtime, setup).await).await)
+        Self::run_within(PATIENCE, config, setup, story)
     }
 
-    async fn new(mut runtime: Context, setup: Setup) -> Self {
+    fn run_within<T>(
+        patience: Duration,
+        config: deterministic::Config,
+        setup: Setup,
+        story: impl AsyncFnOnce(&mut Self) -> T,
+    ) -> T {
+        let clock = Arc::new(host::Clock::default());
+        let _clock = clock.enter();
+        deterministic::Runner::new(config.with_start_time(UNIX_EPOCH + START).with_timeout(Some(patience)))
+            .start(async |runtime| story(&mut Self::new(runtime, setup, clock.clone()).await).await)
+    }
+
+    async fn new(mut runtime: Context, setup: Setup, clock: Arc<host::Clock>) -> Self {
         let founded = Founded::new(setup, &mut runtime);
         let wires = Wires::new(&runtime, &founded.network.founding, &founded.server_keys).await;
-        let machine = |_| {
-            let voted = Arc::new(disk::Voted::from(VoteRecord::Last(Step::default())).into());
-            Machine::new(Disk { state: Arc::new(founded.first_state.after_power_loss(0)), log: Arc::default(), voted })
-        };
+        let machine = |_| Machine::new(Disk::first(&founded.first_state));
         let machines = (0..founded.server_keys.len()).map(machine).collect();
         let trust = TrustAnchor::new(&founded.network).expect("the network is sound");
-        let simulation = Self { runtime, founded, trust, wires, machines, mirrored: Vec::new() };
+        let simulation = Self { runtime, founded, trust, wires, machines, clock };
         simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
         simulation
     }
@@ -142,9 +150,20 @@ impl Simulation {
         &self.founded.server_keys[server]
     }
 
-    /// Panics unless the server is running.
-    pub fn service(&self, server: usize) -> &Service {
-        &self.machines[server].running.as_ref().expect("the server is running").0
+    /// Panics unless the server's node is running.
+    pub fn service(&self, server: usize) -> Service {
+        self.running(server).expect("the server is running")
+    }
+
+    /// The service of a server's node, if that is running.
+    pub fn running(&self, server: usize) -> Option<Service> {
+        let Machine { node, host, .. } = &self.machines[server];
+        node.as_ref().map(|(service, _)| service.clone()).or_else(|| host.as_ref()?.service())
+    }
+
+    /// Whether it runs in any role.
+    pub fn is_up(&self, server: usize) -> bool {
+        self.machines[server].node.is_some() || self.machines[server].host.is_some()
     }
 
     pub async fn wait(&self, time: Duration) {

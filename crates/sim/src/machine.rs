@@ -1,12 +1,13 @@
 //! Starting and ending servers, and what can befall their machines.
 
 use commonware_runtime::{Handle, Spawner, Supervisor};
-use futures_util::{FutureExt, future};
+use futures_util::FutureExt;
 use rand::RngExt;
 use std::{path::Path, time::Duration};
 use troth_database::Database;
-use troth_model::Height;
+use troth_model::{Height, Network};
 use troth_node::{Context, Error, Limits, LogFailure, Server, Service, Step, Timing, VoteRecord};
+use troth_server::platform::DATA;
 use troth_trie::Fault;
 
 use super::{
@@ -15,7 +16,7 @@ use super::{
     hardware::{Hardware, SharedSpeed, Skew},
     memory::{Memory, crashes_reboot},
 };
-use crate::{byzantine::ByzantineNode, network::Route};
+use crate::{host::Host, network::Route, node::Launcher};
 
 pub struct Machine {
     pub disk: Disk,
@@ -26,7 +27,11 @@ pub struct Machine {
     pub speed: SharedSpeed,
     pub limits: Limits,
     pub misbehaviour: Option<Misbehaviour>,
-    pub running: Option<(Service, Handle<Error>)>,
+    /// It runs either a node by itself, or a whole process.
+    pub node: Option<(Service, Handle<Error>)>,
+    pub host: Option<Host>,
+    /// Its `network.json`, unless that is the first.
+    pub network_file: Option<Network>,
 }
 
 impl Machine {
@@ -42,60 +47,43 @@ impl Machine {
             speed: SharedSpeed::default(),
             limits,
             misbehaviour: None,
-            running: None,
+            node: None,
+            host: None,
+            network_file: None,
         }
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.misbehaviour.map_or(self.limits, |misbehaviour| misbehaviour.limits(self.limits))
     }
 }
 
 impl Simulation {
-    /// Starts a server from what its disk holds.
+    /// Starts a server's node from what its disk holds, without [the process](Self::start_host) around it.
     pub async fn start(&mut self, server: usize) {
         // The real runtime syncs the whole disk as it starts, and the engine counts on that.
         self.machines[server].disk = self.backup(server);
-        let Machine { disk, memory, skew, sync_time, limits, misbehaviour, .. } = &self.machines[server];
-        let (founding, key) = (&self.network().founding, self.key(server));
-        let byzantine = misbehaviour.map(|misbehaviour| ByzantineNode::new(misbehaviour, founding, key));
-        let links = self.wires.connect(&self.runtime, server, byzantine, false).await;
-        let limits = misbehaviour.map_or(*limits, |misbehaviour| misbehaviour.limits(*limits));
-
-        // A twin starts from a copy of the disk, and its clock differs, so that its blocks do.
-        let twin = (links.len() > 1).then(|| (disk.after_crash(0, || true), Skew::default()));
-        twin.iter().for_each(|(_, twins_skew)| twins_skew.set(skew.ahead_ms() + 7));
-        let copies = [(disk, skew)].into_iter().chain(twin.iter().map(|(disk, skew)| (disk, skew)));
-        let copies = Vec::from_iter(copies.zip(links).map(|((disk, skew), links)| {
-            let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), limits);
-            // A Byzantine node is never suspect.
-            let memory = if misbehaviour.is_some() { Memory::trusting(&disk.voted.lock()) } else { memory.clone() };
-            (
-                opened.expect("the server opens"),
-                links,
-                skew.clone(),
-                (disk.log.clone(), disk.voted.clone(), memory),
-                sync_time.clone(),
-            )
-        }));
-
-        let speed = self.machines[server].speed.clone();
-        let service = copies[0].0.service();
-        self.wires
-            .shared
-            .sources_of_epochs
-            .lock()
-            .extend(copies.iter().map(|copy| copy.0.service().states.epochs.clone()));
-        self.watch().started(server, service.clone(), self.now());
-        let task = self.runtime.child("server").with_attribute("number", server).spawn(async move |runtime| {
-            let runs = copies.into_iter().enumerate().map(|(copy, (opened, links, skew, files, sync_time))| {
-                let mut runtime = runtime.child("copy").with_attribute("copy", copy);
-                let hardware = Hardware::new(&mut runtime, skew, files, sync_time, speed.clone());
-                opened.run(Context::new(runtime, hardware, LogFailure::new(Path::new("log"))), links).boxed()
-            });
-            let (Err(failure), ..) = future::select_all(runs).await;
-            failure
-        });
-        self.machines[server].running = Some((service, task));
+        self.machines[server].node = Some(self.launcher(server).launch(&self.runtime, None).await);
     }
 
-    /// The same, but the function that it returns then starts a copy of the folder on another machine, and returns its service.
+    pub(crate) fn launcher(&self, server: usize) -> Launcher {
+        let machine = &self.machines[server];
+        Launcher {
+            server,
+            founding: self.network().founding.clone(),
+            key: self.key(server).clone(),
+            wires: self.wires.clone(),
+            disk: machine.disk.share(),
+            memory: machine.memory.clone(),
+            skew: machine.skew.clone(),
+            sync_time: machine.sync_time.clone(),
+            speed: machine.speed.clone(),
+            limits: machine.limits(),
+            misbehaviour: machine.misbehaviour,
+        }
+    }
+
+    /// Like [`Self::start`], but the function that it returns then starts a copy of the folder on another machine, and returns its service.
     /// Its second argument makes the copy from a backup.
     pub async fn start_before_a_copy(
         &mut self,
@@ -119,7 +107,7 @@ impl Simulation {
         };
         self.machines[server].disk = self.backup(server);
         let Machine { disk, memory, .. } = &self.machines[server];
-        self.machines[server].running = Some(start(self, disk, memory.clone()));
+        self.machines[server].node = Some(start(self, disk, memory.clone()));
         move |simulation, copy| {
             // A copy that is not in doubt has been vouched for.
             let disk = copy(simulation.backup(server));
@@ -187,13 +175,15 @@ impl Simulation {
     }
 
     async fn end(&mut self, servers: &[usize], kept: f64) {
-        let running = servers.iter().filter_map(|&server| self.machines[server].running.take());
+        let running = servers.iter().filter_map(|&server| self.machines[server].node.take());
         running.for_each(|(_, task)| task.abort());
+        servers.iter().flat_map(|&server| &self.machines[server].host).for_each(Host::freeze);
         // Their tasks end as they are next scheduled.
         self.wait(Duration::from_millis(10)).await;
         for &server in servers {
             self.watch().stopped(server, self.now());
-            let seed = self.now().0;
+            let (seed, host) = (self.now().0, self.machines[server].host.take());
+            host.iter().for_each(Host::update_disk);
             let disk = &mut self.machines[server].disk;
             *disk = disk.after_crash(seed, || self.runtime.random_bool(kept));
         }
@@ -211,7 +201,12 @@ impl Simulation {
 
     /// Why a server has stopped by itself, if it has.
     pub fn take_failure(&mut self, server: usize) -> Option<Error> {
-        let running = &mut self.machines[server].running;
+        if let Some(host) = &self.machines[server].host {
+            let failure = host.take_failure();
+            self.machines[server].host.take_if(|host| host.has_exited()).iter().for_each(Host::update_disk);
+            return failure;
+        }
+        let running = &mut self.machines[server].node;
         let failure = (&mut running.as_mut()?.1).now_or_never()?.expect("the server does not panic");
         *running = None;
         self.watch().stopped(server, self.now());
@@ -251,6 +246,7 @@ impl Simulation {
 
     /// A copy of all that a server has written up to this moment.
     pub fn backup(&self, server: usize) -> Disk {
+        self.machines[server].host.iter().for_each(Host::update_disk);
         self.machines[server].disk.after_crash(0, || true)
     }
 
@@ -303,7 +299,11 @@ impl Simulation {
     /// The same for its folder `data`, which leaves it the record of its last vote.
     pub fn replace_data(&mut self, server: usize, disk: Disk) {
         let voted = self.machines[server].disk.voted.clone();
-        self.replace_disk(server, Disk { voted, ..disk });
+        let other_files = self.machines[server].disk.other_files.clone();
+        let in_data = disk.other_files.lock().clone().into_iter().filter(|(path, _)| path.starts_with(DATA));
+        other_files.lock().retain(|path, _| !path.starts_with(DATA));
+        other_files.lock().extend(in_data);
+        self.replace_disk(server, Disk { voted, other_files, ..disk });
     }
 
     /// Vouches for a stopped server's disk, whose journal it then takes for whole.

@@ -16,8 +16,12 @@ impl Memory {
     /// The memory of a machine that takes this record for the newest.
     pub fn trusting(voted: &Voted) -> Self {
         let memory = Self::default();
-        memory.write(voted, Some(Clearance::default()));
+        memory.trust(voted);
         memory
+    }
+
+    pub fn trust(&self, voted: &Voted) {
+        self.write(voted, Some(Clearance::default()));
     }
 
     /// Erases a copy that differs from the record, as a server does at its start.

@@ -8,10 +8,11 @@ use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
 use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
 use std::{ops::Deref, sync::Arc, time::Duration};
-use troth_model::{Committee, Founding, Height, SecretKey, Timestamp, wire};
+use troth_model::{Committee, Founding, Height, PublicKey, SecretKey, Timestamp, wire};
 use troth_node::{Channel, Envelope, Epoch, Epochs, Head, Links, PeerKey, PerChannel, epoch_tag, now, split_epoch_tag};
 
 use super::{
+    internet::Internet,
     rationing,
     uplinks::{LimitedReceiver, Uplinks},
     watch::{Watch, signed_header},
@@ -48,6 +49,7 @@ type TappedLinks<Forwarder> = Links<
 /// Whether the original gets what a peer sends, and not the copy. The second argument is set for inquiries and takeovers.
 pub type Route = fn(usize, bool) -> bool;
 
+#[derive(Clone)]
 pub struct Wires {
     oracle: Oracle<PeerKey, Context>,
     uplinks: Uplinks,
@@ -61,6 +63,7 @@ pub struct Shared {
     epochs: Mutex<Vec<Epoch>>,
     /// Where each server that was started keeps its proofs of epochs.
     pub sources_of_epochs: Mutex<Vec<Epochs>>,
+    pub internet: Internet,
     pub watch: Mutex<Watch>,
     pub network_fault: Mutex<Option<NetworkFault>>,
     /// A bit for each server. Byzantine nodes tell the two sides different things.
@@ -152,6 +155,7 @@ impl Wires {
         network.start();
         let watch = Watch::new(&founding.committee).into();
         let shared = Shared {
+            internet: Internet::new(addresses.len()),
             addresses,
             epochs: vec![Epoch::first(founding)].into(),
             sources_of_epochs: Mutex::default(),
@@ -168,6 +172,7 @@ impl Wires {
 
     /// Sets, or with `None` cuts, one direction.
     pub async fn set_link(&self, from: usize, to: usize, link: Option<Link>) {
+        self.shared.internet.set_latency(from, to, link.as_ref().map(|link| link.latency));
         let [from, to] = [from, to].map(|server| self.shared.addresses[server].clone());
         let _ = self.oracle.remove_link(from.clone(), to.clone()).await; // It may be cut already.
         if let Some(link) = link {
@@ -232,7 +237,8 @@ impl Wires {
             let tap = tap.clone();
             let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
                 let (epoch, bytes) = untagged(bytes.as_ref());
-                Tap { end: &tap, epoch }.pass(twin, channel, to, bytes)
+                let tap = Tap { end: &tap, epoch };
+                tap.pass(twin, channel, to, bytes).map(|to| tap.connected(to))
             });
             if is_honest && matches!(channel, Channel::Votes | Channel::Rejoin | Channel::Envelopes) {
                 let (shared, clock) = (self.shared.clone(), runtime.child("clock"));
@@ -285,8 +291,11 @@ impl Shared {
 
     /// The numbers in the story of an epoch's validators.
     pub fn validators(&self, epoch: u64) -> Vec<usize> {
-        let number = |key: &troth_model::PublicKey| self.addresses.iter().position(|address| address.as_ref() == key.0);
-        self.epoch(epoch).committee().0.iter().map(|key| number(key).expect("it is a machine's")).collect()
+        self.epoch(epoch).committee().0.iter().map(|key| self.machine_of(key)).collect()
+    }
+
+    pub fn machine_of(&self, key: &PublicKey) -> usize {
+        self.addresses.iter().position(|address| address.as_ref() == key.0).expect("it is a machine's")
     }
 
     fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, (epoch, bytes): (u64, &[u8]), now: Timestamp) {
@@ -438,7 +447,17 @@ impl Tap<'_> {
     }
 
     pub fn send(&self, channel: Channel, to: Recipients<PeerKey>, bytes: Vec<u8>) {
-        self.senders[channel as usize].clone().send(to, tagged(self.epoch, &bytes), true);
+        self.senders[channel as usize].clone().send(self.connected(to), tagged(self.epoch, &bytes), true);
+    }
+
+    /// Those of `recipients` to whom this server has a connection.
+    fn connected(&self, recipients: Recipients<PeerKey>) -> Recipients<PeerKey> {
+        let internet = &self.shared.internet;
+        if internet.is_selective() {
+            self.only(|peer| internet.are_connected(self.server, peer), &recipients)
+        } else {
+            recipients
+        }
     }
 
     /// Those of `recipients` who are on one side.

@@ -7,6 +7,7 @@
 //! In a storm of lost disks, all but f + 1 of the honest servers may have lost data at once. A storm of
 //! [rollbacks] goes as far as the restart rule does.
 
+mod absences;
 mod changes;
 mod clocks;
 mod faults;
@@ -24,6 +25,7 @@ use super::{
     speed::SPELL_PERIOD,
 };
 use crate::network::USUAL_LINK;
+pub use absences::storm_of_absences;
 use changes::Changes;
 use clocks::Machines;
 use record::Record;
@@ -95,10 +97,6 @@ struct Condition {
     forgetful_since: Option<LastVote>,
     /// Whether it is no validator in the newest epoch.
     is_spare: bool,
-    /// Whether its host must bring it to a later epoch before it can start.
-    is_following: bool,
-    /// Since when it has been in an epoch that has ended.
-    behind_since: Option<Timestamp>,
 }
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
@@ -346,7 +344,7 @@ impl Storm<'_> {
 
     /// Returns `None` too for a server that is not running, since its next start opens the store afresh.
     fn saved_height_if_it_was_full(&self, server: usize) -> Option<Height> {
-        let is_running = self.simulation.machines[server].running.is_some();
+        let is_running = self.simulation.is_up(server);
         (self.servers[server].was_full && is_running).then(|| self.simulation.saved_height(server))
     }
 
@@ -400,7 +398,7 @@ impl Storm<'_> {
                     self.count("retired");
                     self.servers[server].is_spare = true;
                 }
-                Some(Error::FarBehind(_)) if self.changes.is_some() || self.rolls_back_many() => {
+                Some(Error::FarBehind(_)) if self.rolls_back_many() => {
                     self.servers[server].needs_snapshot = true;
                     self.start(server).await;
                 }
@@ -451,7 +449,7 @@ impl Storm<'_> {
 
     /// Whether `peer` is running, has executed the block after `height`, and cannot have trimmed it.
     fn has_block_after(&self, peer: usize, height: Height) -> bool {
-        let Some((service, _)) = &self.simulation.machines[peer].running else { return false };
+        let Some(service) = self.simulation.running(peer) else { return false };
         let is_trimmed = self.age == Some(Age::Old) && self.simulation.saved_height(peer).0 > height.0 + BLOCKS_KEPT;
         service.states.anchor_for_validator().is_ok_and(|offer| offer.header.height > height)
             && self.simulation.snapshot_height(peer) <= height
@@ -460,8 +458,8 @@ impl Storm<'_> {
 
     fn offer_costly_work(&mut self, server: usize) {
         let machine = &self.simulation.machines[server];
-        if let (Some(Misbehaviour::CostlyBlocks), Some((service, _)), Some((weight, offered))) =
-            (machine.misbehaviour, &machine.running, &mut self.costly)
+        if let (Some(Misbehaviour::CostlyBlocks), Some(service), Some((weight, offered))) =
+            (machine.misbehaviour, self.simulation.running(server), &mut self.costly)
             && service.states.newest().is_ok()
             && service.intake.pending() == 0
         {
@@ -471,27 +469,22 @@ impl Storm<'_> {
         }
     }
 
-    /// Does nothing to a server that is running or fetching.
+    /// Does nothing to a server that is running or fetching. Where validators change, it starts the whole process, also of a spare.
     async fn start(&mut self, server: usize) {
-        if self.servers[server].is_spare || self.servers[server].is_following {
-            return;
-        }
+        let has_process = self.servers.len() > self.simulation.network().founding.committee.0.len();
+        self.servers[server].needs_snapshot &= !has_process;
         if self.servers[server].needs_snapshot {
             self.servers[server].fetching_since.get_or_insert(self.simulation.now());
-        } else if self.simulation.machines[server].running.is_none() {
-            self.servers[server].is_following = self.must_follow(server);
-            if self.servers[server].is_following {
-                return;
-            }
+        } else if !self.simulation.is_up(server) {
             self.servers[server].was_full = false;
             self.record.note_start(self.simulation, server);
-            self.simulation.start(server).await;
+            if has_process { self.simulation.start_host(server) } else { self.simulation.start(server).await }
         }
     }
 
     async fn try_snapshot(&mut self, server: usize) {
         let Some(since) = self.servers[server].fetching_since else { return };
-        let anchor = |peer: usize| self.simulation.machines[peer].running.as_ref()?.0.states.anchor().ok();
+        let anchor = |peer: usize| self.simulation.running(peer)?.states.anchor().ok();
         let is_recent = |&peer: &usize| anchor(peer).is_some_and(|anchor| anchor.header.time > since);
         let recent = (0..self.servers.len()).find(is_recent);
         let Some(peer) = recent.or_else(|| self.highest_offer(since)) else { return };
@@ -501,23 +494,23 @@ impl Storm<'_> {
         self.start(server).await;
     }
 
-    /// The peer that a host turns to if no new block comes. Only where many disks are lost, or a new epoch waits
-    /// for this server, may that be needed.
+    /// The peer that a host turns to if no new block comes. Only where many disks are lost may that be needed.
     fn highest_offer(&self, since: Timestamp) -> Option<usize> {
         let offer = |peer: usize| {
-            let (service, _) = self.simulation.machines[peer].running.as_ref()?;
+            let service = self.simulation.running(peer)?;
             Some((service.states.anchor_for_validator().ok()?.header.height, peer))
                 .filter(|&(height, _)| height > Height(0))
         };
         let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
-        let is_due = (self.loses_many() || self.rolls_back_many() || self.changes.is_some())
-            && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
+        let is_due =
+            (self.loses_many() || self.rolls_back_many()) && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
         offers.iter().max().filter(|_| is_due && offers.len() > self.faults()).map(|&(_, peer)| peer)
     }
 
     fn describe(&self) -> String {
         let describe = |(server, condition): (usize, &Condition)| {
-            let service = self.simulation.machines[server].running.as_ref().map(|(service, _)| service);
+            let service = self.simulation.running(server);
+            let service = service.as_ref();
             let offer = service.and_then(|service| Some(service.states.anchor_for_validator().ok()?.header.height));
             let (executed, restore) = (
                 service.map(|service| service.status.executed_view()),
@@ -560,7 +553,7 @@ impl Storm<'_> {
     }
 
     fn newest(&self, server: usize) -> Option<Arc<Newest>> {
-        self.simulation.machines[server].running.as_ref()?.0.states.newest().ok()
+        self.simulation.running(server)?.states.newest().ok()
     }
 
     fn faults(&self) -> usize {

@@ -1,17 +1,14 @@
-//! Members that keep changing the validators while a storm rages, and what hosts do for servers that an epoch has left behind.
+//! Members that keep changing the validators while a storm rages.
 
 use rand::RngExt;
 use std::time::Duration;
-use troth_model::{Ending, Hash, Receipt, Rules, SignedTransaction, Timestamp};
+use troth_model::{Ending, Receipt, Rules, SignedTransaction, Timestamp};
 
 use super::{RECOVERY_MAX, Storm};
-use crate::memory::Memory;
 
 /// How many machines wait to replace a validator.
 pub const SPARES: usize = 3;
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// How long a host lets its server stay in an epoch that has ended, before it fetches the blocks itself.
-const LAG_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Changes {
@@ -25,6 +22,8 @@ pub struct Changes {
     /// Set from a proposal until the storm has seen its epoch begin.
     awaited_epoch: Option<u64>,
     newcomer: Option<usize>,
+    /// The newcomer, from its proposal until its announcement.
+    unready: Option<usize>,
     is_over: bool,
 }
 
@@ -32,7 +31,6 @@ impl Storm<'_> {
     /// Call it at every tick. It does nothing in a storm without changes.
     pub(super) async fn keep_changing(&mut self) {
         let Some(mut changes) = self.changes.take() else { return };
-        self.simulation.mirror_blocks().await;
         let newest = self.simulation.wires.shared.newest_epoch();
         if newest > std::mem::replace(&mut changes.epoch, newest) {
             self.count("epochs");
@@ -47,9 +45,6 @@ impl Storm<'_> {
             self.propose(&mut changes);
         }
         self.changes = Some(changes);
-        for server in 0..self.servers.len() {
-            self.help_if_left_behind(server, newest).await;
-        }
     }
 
     /// Lets the change that is under way take effect on every server, once the faults have healed. Returns false if the chain
@@ -61,9 +56,8 @@ impl Storm<'_> {
             let (epoch, is_settled) = (changes.epoch, changes.awaited_epoch.is_none());
             let has_proposals = epoch > 0 || self.simulation.trust.catalogue().rules().has_governance;
             // A host that brings its server to the epoch restarts it, which loses the writes that only it holds.
-            let has_arrived = |server: usize| {
-                self.simulation.machines[server].running.is_some() && self.simulation.epoch_of(server) == epoch
-            };
+            let has_arrived =
+                |server: usize| self.simulation.running(server).is_some() && self.simulation.epoch_of(server) == epoch;
             if is_settled && has_proposals && self.honest().into_iter().all(has_arrived) {
                 break;
             }
@@ -98,20 +92,19 @@ impl Storm<'_> {
         let answering = Vec::from_iter(self.honest().into_iter().filter(|&server| self.newest(server).is_some()));
         let (Some(next), false) = (changes.unsettled.first().cloned(), answering.is_empty()) else { return };
         let server = self.draw(&answering);
-        let announcer = changes.newcomer.filter(|&newcomer| self.simulation.key(newcomer).public() == next.signer());
-        if let Some(newcomer) = announcer.filter(|&newcomer| self.simulation.announced_at(server, newcomer).is_some()) {
-            // Its host would see that announcement too, and take a clearance.
-            let machine = &mut self.simulation.machines[newcomer];
-            machine.memory = Memory::trusting(&machine.disk.voted.lock());
-            changes.unsettled.remove(0);
-            changes.send_at = Timestamp(0);
+        // Its process announces it, once that has caught up.
+        if changes.unready.is_some_and(|newcomer| self.simulation.announced_at(server, newcomer).is_none()) {
             return;
         }
+        changes.unready = None;
         match self.simulation.receipt(server, next.id()).expect("it answers").into_inner() {
             Some(Receipt { ending, proposal, .. }) => {
                 assert_eq!(ending, Ending::Committed);
                 changes.unsettled.remove(0);
-                changes.unsettled.extend(proposal.into_iter().flat_map(|id| self.steps_to_enact(id, changes.newcomer)));
+                if let Some(id) = proposal {
+                    changes.unsettled.extend([self.simulation.approval(id), self.simulation.enactment(id)]);
+                    changes.unready = changes.newcomer;
+                }
                 changes.send_at = Timestamp(0);
             }
             None if self.simulation.now() >= changes.send_at => {
@@ -121,45 +114,6 @@ impl Storm<'_> {
             }
             None => {}
         }
-    }
-
-    fn steps_to_enact(&self, proposal: Hash, newcomer: Option<usize>) -> Vec<SignedTransaction> {
-        let announcement = newcomer.map(|server| self.simulation.announcement(server, Rules::NEWEST.version, None));
-        announcement
-            .into_iter()
-            .chain([self.simulation.approval(proposal), self.simulation.enactment(proposal)])
-            .collect()
-    }
-
-    /// Whether the server's saved state is of an epoch in which it is no validator.
-    pub(super) fn must_follow(&self, server: usize) -> bool {
-        self.changes.is_some() && !self.simulation.validators(self.simulation.saved_epoch(server)).contains(&server)
-    }
-
-    async fn help_if_left_behind(&mut self, server: usize, newest: u64) {
-        let (now, condition) = (self.simulation.now(), &mut self.servers[server]);
-        let is_behind = match &self.simulation.machines[server].running {
-            Some((service, _)) => service.states.epochs.newest_number() < newest,
-            None => condition.is_following,
-        };
-        condition.behind_since = is_behind.then(|| condition.behind_since.unwrap_or(now));
-        if condition.behind_since.take_if(|since| now.since(*since) > LAG_MAX).is_none() {
-            return;
-        }
-        self.simulation.kill(server).await;
-        self.servers[server].is_following = false;
-        if self.servers[server].is_spare || self.servers[server].needs_snapshot {
-            return;
-        }
-        if self.simulation.follow(server).await {
-            self.count("followed into an epoch");
-        } else {
-            let offers_newer =
-                |(service, _): &(troth_node::Service, _)| service.states.epochs.newest_number() == newest;
-            self.servers[server].needs_snapshot =
-                self.simulation.machines.iter().filter_map(|one| one.running.as_ref()).any(offers_newer);
-        }
-        self.start(server).await;
     }
 
     /// Until the chain has a server's takeover, a new committee would find that server in doubt again.

@@ -26,7 +26,7 @@ pub struct Record {
 impl Record {
     /// Sends a note, or the erasure of an earlier one, if the server will take it.
     pub fn write(&mut self, simulation: &Simulation, server: usize) -> Option<TransactionId> {
-        let (service, _) = simulation.machines[server].running.as_ref()?;
+        let service = simulation.running(server)?;
         service.states.newest().ok()?;
         self.writes += 1;
         let write =

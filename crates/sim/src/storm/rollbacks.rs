@@ -117,19 +117,15 @@ impl Storm<'_> {
                 !wait.needs_operators && !wait.absent.is_empty() && wait.absent.iter().all(is_liar)
             })
         };
-        let votes = |&server: &usize| {
-            self.simulation.machines[server]
-                .running
-                .as_ref()
-                .is_some_and(|(service, _)| !service.status.is_sitting_out())
-        };
+        let votes =
+            |&server: &usize| self.simulation.running(server).is_some_and(|service| !service.status.is_sitting_out());
         self.rolls_back_many()
             && self.honest().into_iter().filter(votes).count() <= 2 * self.faults()
             && self.honest().into_iter().any(awaits_only_liars)
     }
 
     pub(super) fn wait_of(&self, server: usize) -> Option<troth_node::Wait> {
-        self.simulation.machines[server].running.as_ref()?.0.status.wait()
+        self.simulation.running(server)?.status.wait()
     }
 
     async fn write_for_up_to(&mut self, longest: Duration) {

@@ -149,7 +149,7 @@ fn a_restarted_server_holds_back_a_crowd_until_it_has_drawn_level() {
             }
             simulation.service(0).intake.offer(write).unwrap();
             simulation.wait(SECOND / 2).await;
-            if let Some(states) = (step >= 40).then(|| &simulation.service(3).states)
+            if let Some(states) = (step >= 40).then(|| simulation.service(3).states)
                 && let Some(lag) = states.lag()
             {
                 assert!(!phases.is_empty() || lag > 5 * SECOND, "it began to answer only {lag:?} behind");

@@ -4,7 +4,7 @@ use super::{SECOND, assert_kept, commit};
 use std::time::Duration;
 use troth_model::{Ending, Hash, Height, Reason, Receipt, Rules};
 use troth_node::Error;
-use troth_sim::{NetworkFault, Simulation};
+use troth_sim::{Misbehaviour, NetworkFault, Simulation};
 
 const MOMENT: Duration = Duration::from_millis(5);
 
@@ -15,18 +15,28 @@ async fn start(simulation: &mut Simulation, servers: impl IntoIterator<Item = us
 }
 
 /// Returns the height of the epoch's last block.
-async fn enact(simulation: &Simulation, server: usize, proposal: Hash) -> Height {
+pub async fn enact(simulation: &Simulation, server: usize, proposal: Hash) -> Height {
     let receipt = simulation.settle(server, simulation.enactment(proposal)).await;
     assert_eq!(receipt.ending, Ending::Committed);
     receipt.version.height()
 }
 
-/// Does what the host of a newcomer or a laggard would.
+/// Starts the process of a newcomer or a laggard, and waits until that has started its node in the newest epoch.
 async fn join(simulation: &mut Simulation, server: usize) {
-    while !simulation.follow(server).await {
-        simulation.wait(MOMENT).await;
+    start_hosts(simulation, [server]).await;
+}
+
+pub async fn start_hosts(simulation: &mut Simulation, servers: impl IntoIterator<Item = usize> + Clone) {
+    servers.clone().into_iter().for_each(|server| simulation.start_host(server));
+    await_epoch(simulation, servers, simulation.newest_epoch()).await;
+}
+
+pub async fn await_epoch(simulation: &Simulation, servers: impl IntoIterator<Item = usize>, epoch: u64) {
+    for server in servers {
+        while simulation.running(server).is_none() || simulation.epoch_of(server) < epoch {
+            simulation.wait(MOMENT).await;
+        }
     }
-    simulation.start(server).await;
 }
 
 /// Each of `servers` must take a write, and have voted in `epoch`.
@@ -45,7 +55,7 @@ async fn assert_all_take_part(simulation: &Simulation, servers: &[usize], epoch:
 fn pause_of_a_change(seed: u64, servers: usize, added: &[usize], dropped: &[usize], dead: &[usize]) -> Duration {
     Simulation::run_governed(seed, (servers, added.len()), Rules::NEWEST, async |simulation| {
         let witness = (0..servers).rfind(|server| !dropped.contains(server) && !dead.contains(server)).unwrap();
-        start(simulation, 0..servers).await;
+        start_hosts(simulation, 0..servers).await;
         let proposal = simulation.agree_on(witness, added, dropped, Some(Rules::NEWEST.version)).await;
         simulation.crash(dead, 0.0).await;
 
@@ -57,9 +67,7 @@ fn pause_of_a_change(seed: u64, servers: usize, added: &[usize], dropped: &[usiz
             simulation.wait(MOMENT).await;
         }
         let (ended, last) = (simulation.now(), service.states.epochs.proof_ending(0).unwrap().header.height);
-        for &newcomer in added {
-            join(simulation, newcomer).await;
-        }
+        start_hosts(simulation, added.iter().copied()).await;
         service.states.reached(last.next()).await;
         let pause = simulation.now().since(ended);
 
@@ -104,6 +112,25 @@ fn three_are_replaced_beside_three_dead_ones_within_five_seconds() {
     assert_pauses(5 * SECOND, 12, &[12, 13, 14], &[0, 4, 7], &[2, 6, 9]);
 }
 
+/// A known issue. Without liars such a change pauses the chain for under a second.
+#[test]
+#[should_panic(expected = "G41:")]
+fn three_are_replaced_beside_three_liars_within_two_seconds() {
+    Simulation::run_governed(1, (12, 3), Rules::NEWEST, async |simulation| {
+        for liar in 1..4 {
+            simulation.start_as(liar, Misbehaviour::Stalls).await;
+        }
+        (12..15).for_each(|newcomer| simulation.start_host(newcomer));
+        start_hosts(simulation, [0].into_iter().chain(4..12)).await;
+        let proposal = simulation.agree_on(11, &[12, 13, 14], &[0, 4, 7], None).await;
+        let (last, ended) = (enact(simulation, 11, proposal).await, simulation.now());
+        simulation.service(11).states.reached(last.next()).await;
+        let pause = simulation.now().since(ended);
+        assert_eq!(simulation.violations(), []);
+        assert!(pause <= 2 * SECOND, "G41: writes paused for {pause:?}");
+    });
+}
+
 #[test]
 fn four_become_seven() {
     assert_pauses(3 * SECOND, 4, &[4, 5, 6], &[], &[]);
@@ -114,33 +141,20 @@ fn two_become_three() {
     assert_pauses(3 * SECOND, 2, &[2], &[], &[]);
 }
 
-/// Has the servers follow that a peer has left behind.
-async fn bring_all_to(simulation: &mut Simulation, servers: usize, epoch: u64) {
-    loop {
-        simulation.wait(3 * SECOND).await;
-        if (0..servers).all(|server| simulation.epoch_of(server) < epoch) {
-            continue;
-        }
-        let Some(laggard) = (0..servers).find(|&server| simulation.epoch_of(server) < epoch) else { return };
-        simulation.kill(laggard).await;
-        join(simulation, laggard).await;
-    }
-}
-
 #[test]
 pub fn power_cuts_around_the_boundary_lose_nothing() {
     let mut partly_crossed = 0;
     for seed in 0..24 {
         Simulation::run_governed(seed, (4, 0), Rules::NEWEST, async |simulation| {
-            start(simulation, 0..4).await;
+            start_hosts(simulation, 0..4).await;
             let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
             let mut receipts: Vec<Receipt> = vec![commit(simulation, 1, 1).await];
             receipts.push(simulation.settle(seed as usize % 4, simulation.enactment(proposal)).await);
             simulation.wait(Duration::from_millis(seed * seed * seed / 20)).await;
             partly_crossed += usize::from((0..4).any(|server| simulation.epoch_of(server) == 0));
             simulation.crash(&[0, 1, 2, 3], 0.5).await;
-            start(simulation, 0..4).await;
-            bring_all_to(simulation, 4, 1).await;
+            start_hosts(simulation, 0..4).await;
+            await_epoch(simulation, 0..4, 1).await;
             assert_kept(simulation, 0..4, &receipts).await;
             assert_all_take_part(simulation, &[0, 1, 2, 3], 1).await;
         });
@@ -184,7 +198,7 @@ pub fn servers_that_restart_after_the_last_block_bring_a_laggard_to_sign_it() {
 #[test]
 fn a_network_of_the_first_rules_closes_its_first_epoch_and_then_takes_proposals() {
     Simulation::run_governed(1, (4, 1), Rules::V1, async |simulation| {
-        start(simulation, 0..3).await;
+        start_hosts(simulation, 0..3).await;
         commit(simulation, 0, 1).await;
         let closing = simulation.service(0).states.epochs.proof_ending(0).unwrap();
         assert_eq!((closing.next.rules, simulation.validators(1)), (2, vec![0, 1, 2, 3]));
@@ -247,7 +261,7 @@ pub fn a_server_whose_data_is_from_the_epoch_before_does_not_vote_there_again() 
 /// long before, and its disk has gone back from the next epoch. Returns whether it votes there while server 0 is dead.
 fn votes_after_a_start_at_the_boundary(has_rebooted: bool) -> bool {
     Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
+        start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
         while !(simulation.last_vote(3).is_final && simulation.last_vote(3).view % 4 == 3) {
             simulation.wait(MOMENT).await;
@@ -289,7 +303,7 @@ fn a_crash_at_an_epochs_last_block_causes_no_suspicion() {
 #[test]
 fn a_newcomer_that_has_rebooted_since_its_announcement_is_suspect() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
+        start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(2, &[4], &[0], None).await;
         simulation.cut_power(&[1, 4], 0.0).await;
         enact(simulation, 2, proposal).await;
@@ -316,7 +330,7 @@ async fn take_over(simulation: &mut Simulation) -> troth_sim::Disk {
 #[test]
 fn a_folder_that_was_replaced_learns_that_from_the_chain_when_its_peers_no_longer_know() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
+        start_hosts(simulation, 0..4).await;
         commit(simulation, 3, 1).await;
         let original = take_over(simulation).await;
         simulation.wait(3 * SECOND).await;
@@ -344,7 +358,7 @@ fn a_folder_that_was_replaced_learns_that_from_the_chain_when_its_peers_no_longe
 #[test]
 fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
+        start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(1, &[4], &[], None).await;
         take_over(simulation).await;
         // This uses up its turn, so its takeover must wait.
@@ -363,7 +377,7 @@ fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
 #[should_panic(expected = "G4:")]
 fn two_copies_whose_takeovers_the_chain_lacks_do_not_halt_the_next_epoch() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
+        start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(0, &[4], &[1], None).await;
         // This uses up their turns, so their takeovers must wait.
         for server in 2..4 {
@@ -382,7 +396,7 @@ fn two_copies_whose_takeovers_the_chain_lacks_do_not_halt_the_next_epoch() {
 #[test]
 fn a_takeover_that_may_have_been_committed_after_the_boundary_does_not_count() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..4).await;
+        start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(1, &[4], &[], None).await;
         take_over(simulation).await;
         simulation.wait(15 * SECOND).await;
@@ -406,7 +420,7 @@ fn a_takeover_that_may_have_been_committed_after_the_boundary_does_not_count() {
 #[test]
 fn a_paused_original_that_wakes_at_the_boundary_casts_no_vote_beside_its_copy() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
-        start(simulation, 0..3).await;
+        start_hosts(simulation, 0..3).await;
         let start_copy = simulation.start_before_a_copy(3).await;
         let proposal = simulation.agree_on(1, &[4], &[], None).await;
         simulation.meddle(Some(NetworkFault::NoHeadersTo(3)));

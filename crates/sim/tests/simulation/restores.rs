@@ -120,7 +120,7 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         let shown = simulation.receipt(behind.start, confirmed.id).unwrap();
         let is_forked = shown.header().header().height >= confirmed.version.height() && shown.is_none();
         assert!(!is_forked, "the chain has forked: {way:?}");
-        for status in restored.clone().map(|server| &simulation.service(server).status) {
+        for status in restored.clone().map(|server| simulation.service(server).status) {
             assert!(
                 if let Way::Undeclared = way { status.is_suspect() } else { status.restore().is_some() },
                 "{way:?}"

@@ -1,11 +1,19 @@
 //! Random faults. `TROTH_SEEDS` sets how many storms each test runs, and `TROTH_SEED` the first seed.
 //! A failed storm prints its faults, and `RUST_LOG` adds what the servers log.
 
-use std::{iter, panic, sync::Mutex, thread};
-use tracing_subscriber::EnvFilter;
+use std::{
+    fmt, iter, panic,
+    sync::{Mutex, OnceLock},
+    thread,
+};
+use tokio::time::Instant;
+use tracing_subscriber::{
+    EnvFilter,
+    fmt::{format::Writer, time::FormatTime},
+};
 use troth_sim::{
-    Age, Counts, Misbehaviour, NetworkFault, RestartRule, storm, storm_at_age, storm_of_changes, storm_of_lost_disks,
-    storm_of_noticed_restores, storm_of_rollbacks,
+    Age, Counts, Misbehaviour, NetworkFault, RestartRule, storm, storm_at_age, storm_of_absences, storm_of_changes,
+    storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks,
 };
 
 const STORMS_AT_ONCE: usize = 8;
@@ -38,6 +46,16 @@ fn with_changes_among_4() {
 #[test]
 fn with_changes_among_12() {
     weather("with_changes_among_12", 3, |seed| storm_of_changes(seed, 12).0);
+}
+
+#[test]
+fn with_absences_among_4() {
+    weather("with_absences_among_4", 16, |seed| storm_of_absences(seed, 4).0);
+}
+
+#[test]
+fn with_absences_among_12() {
+    weather("with_absences_among_12", 2, |seed| storm_of_absences(seed, 12).0);
 }
 
 #[test]
@@ -118,10 +136,19 @@ fn replay_from_their_seeds() {
     assert_ne!(storm(1, 4), storm(2, 4));
 }
 
+#[test]
+fn replay_whole_processes_from_their_seeds() {
+    assert_eq!(storm_of_absences(1, 4), storm_of_absences(1, 4));
+}
+
 fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         // Another test may have done this already.
-        let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_timer(SimulatedTime::default())
+            .with_test_writer()
+            .try_init();
     }
     let (first, count) = (setting("TROTH_SEED", 0), setting("TROTH_SEEDS", seeds_in_ci));
     let seeds = Mutex::new(first..first + count);
@@ -141,7 +168,13 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
     println!("{counts:#?}");
     let failures: String = storms.into_iter().filter_map(Result::err).collect();
     assert!(failures.is_empty(), "some storms broke a promise. To replay them:\n{failures}");
-    if count >= 40 {
+    if count >= 16 && test.contains("absences") {
+        for what in
+            ["joins", "drops", "moves", "crashes at a boundary", "ends with a validator that has missed 3 epochs"]
+        {
+            assert!(counts.contains_key(what), "these storms had no {what}");
+        }
+    } else if count >= 40 {
         let byzantine_nodes = Misbehaviour::ALL.map(|misbehaviour| format!("traitor: {misbehaviour:?}"));
         let others = [
             "CrashAll",
@@ -157,6 +190,16 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
         for what in byzantine_nodes.into_iter().chain(others) {
             assert!(counts.get(&what) > Some(&0), "these storms had no {what}");
         }
+    }
+}
+
+/// Dates the lines of one storm's log from its first. This clock advances only in storms of whole processes.
+#[derive(Default)]
+struct SimulatedTime(OnceLock<Instant>);
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, line: &mut Writer) -> fmt::Result {
+        write!(line, "{:.2}", self.0.get_or_init(Instant::now).elapsed().as_secs_f64())
     }
 }
 

@@ -83,3 +83,25 @@ fn a_leader_that_dies_in_its_own_round_is_not_waited_for_any_longer() {
         });
     }
 }
+
+/// A known issue. The outage is too short to make the round futile, so its lost votes are repeated only after a grown timeout.
+#[test]
+#[should_panic(expected = "G62:")]
+fn a_short_outage_at_the_end_of_a_slow_spell_costs_under_ten_seconds() {
+    let waits = [110, 115, 120, 125, 130].map(|seconds| {
+        Simulation::run(97, 4, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.crash(&[1], 0.0).await;
+            simulation.delay_links(4 * SECOND).await;
+            simulation.wait(seconds * SECOND).await;
+            simulation.delay_links(Duration::from_millis(40)).await;
+            simulation.cut_off(3).await;
+            simulation.wait(6 * SECOND).await;
+            simulation.reconnect(3).await;
+            let healed = simulation.now();
+            commit(simulation, 0, 2).await;
+            simulation.now().since(healed)
+        })
+    });
+    assert!(waits.iter().all(|&wait| wait <= 10 * SECOND), "G62: writes waited {waits:?}");
+}

@@ -62,6 +62,13 @@ impl MemoryStore {
         Self(Mutex::new(Disk { visible: durable.clone(), durable, ..Disk::default() }))
     }
 
+    /// Puts another file in the place of this one, durably. Any fault stays.
+    pub fn replace_contents(&self, bytes: &[u8]) {
+        let durable = BTreeMap::from_iter((0..).zip(bytes.as_chunks().0.iter().copied().map(Sector::new)));
+        let disk = &mut *lock(&self.0);
+        *disk = Disk { visible: durable.clone(), durable, fault: disk.fault, ..Disk::default() };
+    }
+
     /// The length of the file.
     pub fn size_bytes(&self) -> u64 {
         lock(&self.0).size_bytes()
