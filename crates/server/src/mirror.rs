@@ -136,10 +136,13 @@ impl Following<'_> {
         service.states.epochs.catch_up_with(&roster.trust());
         port(http::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
 
-        if follow.is_empty() && until_stopped(phones, roster.refresh(), &mut stop).is_none() {
+        let refresh =
+            async { if self.is_validator() { roster.refresh_briefly().await } else { roster.refresh().await } };
+        if follow.is_empty() && until_stopped(phones, refresh, &mut stop).is_none() {
             return Ok(());
         }
-        let upstreams = if self.is_validator() { Upstreams::everyone(roster)? } else { upstreams(roster, follow)? };
+        let is_awaited = self.is_validator();
+        let upstreams = if is_awaited { Upstreams::everyone(roster)? } else { upstreams(roster, follow)? };
         let puller_after = |header: &_| Puller::new(upstreams.clone(), header, millis(timing.catch_up_timeout_ms));
         let mut spool = None;
         let is_fetching = trouble.is_some() || state_sync::lacks_state(dir)?;
@@ -186,7 +189,7 @@ impl Following<'_> {
         let sockets_max = memory::write_sockets_max(roster.trust().committee().0.len());
         phones.spawn(writes::relay(upstreams.clone(), service.clone(), mempool, news, sockets_max));
         phones.spawn(roster.clone().keep_up_with(service.clone()));
-        self.operator.iter().for_each(|operator| operator.announce(phones, &service));
+        self.operator.iter().for_each(|operator| operator.announce(phones, &service, roster.advertised()));
 
         let (runs, pulled) = mpsc::channel(1);
         let pull = async {
@@ -222,6 +225,8 @@ impl Following<'_> {
                 Some(failure) = failures.recv() => Some(Err(failure.into())),
                 () = stop => None,
                 () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
+                // A mirror can do without f upstreams, but in a bare quorum the one that is missing may be all that answers.
+                () = roster.supersedes(&upstreams.servers), if is_awaited => Some(Err(Error::NewRole)),
                 ended = roles::retire(dir, self.operator.as_ref(), roster, &service) => Some(ended),
                 ended = pull => Some(ended),
             }

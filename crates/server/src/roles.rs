@@ -24,7 +24,7 @@ use troth_node::{
 
 use crate::{
     Error, block_log::BlockLog, blocking, folder::LOG, platform::SharedVoteFolder, retired_key, roster::Roster,
-    settings::Advertise, state_sync::ExecutedRecord,
+    state_sync::ExecutedRecord,
 };
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
@@ -40,15 +40,14 @@ const BLOCKS_BETWEEN_TRIES: u64 = 40;
 #[derive(Clone, Copy)]
 pub struct Operator<'a> {
     pub key: &'a SecretKey,
-    pub advertise: Option<&'a Advertise>,
     /// The vote record of a server that is in no committee that it knows.
     pub candidate: Option<&'a SharedVoteFolder>,
 }
 
 impl Operator<'_> {
     /// Keeps the server's row in `troth_servers` up to date, for as long as `runtime` runs.
-    pub fn announce(&self, runtime: &Runtime, service: &Service) {
-        let (service, key, advertised) = (service.clone(), self.key.clone(), self.advertised());
+    pub fn announce(&self, runtime: &Runtime, service: &Service, advertised: Advertised) {
+        let (service, key) = (service.clone(), self.key.clone());
         let candidate = self.candidate.cloned();
         runtime.spawn(async move {
             let takeover = match &candidate {
@@ -65,11 +64,6 @@ impl Operator<'_> {
                 sleep(announcer::LOOK_EVERY).await;
             }
         });
-    }
-
-    pub fn advertised(&self) -> Advertised {
-        let (url, peer_address) = self.advertise.map(|to| (to.url.clone(), to.peer.to_string())).unzip();
-        Advertised { url, peer_address }
     }
 }
 

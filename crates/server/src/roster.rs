@@ -10,6 +10,7 @@ mod given_up;
 mod gossip;
 mod hints;
 mod lookup;
+mod moved_back;
 #[cfg(test)]
 mod tests;
 
@@ -35,7 +36,7 @@ use tokio::{
 use troth_client::{Environment, Servers, SetupError};
 use troth_database::State;
 use troth_model::{EpochProof, Header, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord, Timestamp};
-use troth_node::{Epochs, Service};
+use troth_node::{Epochs, Service, announcer::Advertised};
 use troth_verify::TrustAnchor;
 
 use crate::{
@@ -82,6 +83,8 @@ struct Known {
     hints: Hints,
     /// What this server says of itself. A mirror says nothing.
     own: Option<(SecretKey, Addresses)>,
+    /// See [`Roster::has_moved_back`].
+    is_back: bool,
     /// When the first and the last header came, of the latest run of headers without a standstill.
     run: Option<(Instant, Instant)>,
     interruptions: BTreeMap<PublicKey, u32>,
@@ -186,6 +189,7 @@ impl Roster {
             urls_in_state: Vec::new(),
             hints: Hints::default(),
             own: None,
+            is_back: false,
             run: None,
             interruptions: BTreeMap::new(),
             doublings: 0,
@@ -240,6 +244,12 @@ impl Roster {
         let known = self.known.borrow();
         let (key, addresses) = known.own.as_ref()?;
         addresses.url.as_ref().or_else(|| known.url(key.public())).cloned()
+    }
+
+    /// What this server is to announce.
+    pub fn advertised(&self) -> Advertised {
+        let own = self.known.borrow().own.as_ref().map(|(_, own)| own.clone()).filter(|own| own.are_advertised);
+        own.map(|own| Advertised { url: own.url, peer_address: own.peer }).unwrap_or_default()
     }
 
     /// Whether `key` is in the newest committee.

@@ -58,6 +58,17 @@ impl Simulation {
     /// Gives a stopped server an address that nobody has had, and has it advertise that.
     pub fn relocate(&mut self, server: usize) {
         self.wires.shared.internet.relocate(server);
+        self.machines[server].has_moved = true;
+    }
+
+    /// Returns a stopped server to its first address.
+    pub fn move_back(&mut self, server: usize) {
+        self.wires.shared.internet.move_back(server);
+    }
+
+    /// A stopped founder advertises nothing from now on, wherever it is.
+    pub fn restore_first_settings(&mut self, server: usize) {
+        self.machines[server].has_moved = false;
     }
 
     /// Gives a stopped server the `network.json` of today.
@@ -86,7 +97,7 @@ impl Simulation {
             peers: founders.into_iter().filter(|_| is_founder).map(Address).map(peer).collect(),
             every_start_is_a_restore: false,
             tls: None,
-            advertise: (!is_founder || address != Address(server))
+            advertise: (!is_founder || self.machines[server].has_moved)
                 .then(|| Advertise { url: address.url(), peer: peer(address) }),
             timing: Timing::default(),
             limits: self.machines[server].limits(),
@@ -138,7 +149,7 @@ impl Host {
         self.process.mailbox.lock().service.clone()
     }
 
-    /// Why the process has exited. It also tells of a node that has retired or did not match its log, after which the process goes on.
+    /// Why the process has exited. It also tells of a node that has retired, and of damage that the process mends.
     pub fn take_failure(&self) -> Option<Error> {
         self.process.mailbox.lock().failures.pop_front()
     }

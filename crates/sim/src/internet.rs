@@ -77,6 +77,10 @@ impl Internet {
         state.addresses_used += 1;
     }
 
+    pub fn move_back(&self, machine: usize) {
+        self.0.lock().addresses[machine] = Address(machine);
+    }
+
     pub fn swap_addresses(&self, one: usize, other: usize) {
         self.0.lock().addresses.swap(one, other);
     }

@@ -32,6 +32,8 @@ pub struct Machine {
     pub host: Option<Host>,
     /// Its `network.json`, unless that is the first.
     pub network_file: Option<Network>,
+    /// Whether its settings say that it has moved.
+    pub has_moved: bool,
 }
 
 impl Machine {
@@ -50,6 +52,7 @@ impl Machine {
             node: None,
             host: None,
             network_file: None,
+            has_moved: false,
         }
     }
 

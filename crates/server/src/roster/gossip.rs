@@ -75,10 +75,13 @@ impl Roster {
             known.own = key.map(|key| {
                 let (url, peer) = match &settings.advertise {
                     Some(advertise) => (Some(&advertise.url), Some(&advertise.peer)),
-                    None => (None, known.listed_peer(key.public(), &settings.peers)),
+                    None => (
+                        known.listed_url(key.public()).filter(|_| known.is_back),
+                        known.listed_peer(key.public(), &settings.peers),
+                    ),
                 };
                 let (url, peer) = (url.cloned(), peer.map(ToString::to_string));
-                (key.clone(), Addresses { url, peer, are_advertised: settings.advertise.is_some() })
+                (key.clone(), Addresses { are_advertised: url.is_some(), url, peer })
             });
             false
         });
@@ -169,6 +172,12 @@ impl Roster {
         let theirs = Gossip::decode(&servers.send(call).await?.body).map_err(Rejection::from)?;
         self.hear(&theirs, self.now());
         Ok(theirs)
+    }
+
+    /// Whether the first of `servers` is this very process, since no other can make its challenges.
+    pub(super) async fn reaches_itself(&self, servers: &Servers) -> bool {
+        let reply = self.tell(servers, 0, u64::MAX, None).await;
+        reply.is_ok_and(|Gossip { challenge, .. }| self.known.borrow().challenge(challenge.time).tag == challenge.tag)
     }
 
     /// Takes in what a caller says, and returns the reply.

@@ -12,6 +12,7 @@ use crate::Error;
 /// How long silent servers are awaited when all are asked for proofs, and how long the query for addresses may take.
 const PROOFS_WAIT: Duration = Duration::from_secs(2);
 const ADDRESSES_WAIT: Duration = Duration::from_secs(5);
+const VALIDATORS_REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_secs(10);
 /// Both waits double whenever over f validators are too slow for the first, since this server's own link is then the likely cause.
@@ -41,6 +42,11 @@ impl Roster {
         }
     }
 
+    /// The same for a validator, which the chain may be waiting for. It learns the rest while it [keeps in touch](Self::keep_in_touch).
+    pub async fn refresh_briefly(&self) {
+        drop(timeout(VALIDATORS_REFRESH_TIME_MAX, self.refresh()).await);
+    }
+
     /// Returns once `upstreams` are [outdated](Self::outdates). Whenever no headers come, it looks for the validators elsewhere.
     pub async fn finds_other_upstreams(&self, upstreams: &Servers) {
         while timeout(LOOK_ELSEWHERE_EVERY, self.outdates(upstreams)).await.is_err() {
@@ -61,7 +67,13 @@ impl Roster {
 
     /// Asks every known address for later epochs. The slowest may be the only honest one that has the proof.
     pub async fn ask_for_proofs(&self) {
-        self.ask_until_left(0).await;
+        let (epoch, mut changes) = (self.trust().epoch(), self.known.subscribe());
+        let heard_by_gossip = async { drop(changes.wait_for(|known| known.trust.epoch() > epoch).await) };
+        tokio::select! {
+            biased;
+            _ = self.ask_until_left(0) => {}
+            () = heard_by_gossip => {}
+        }
     }
 
     /// It stops waiting once all but `left` addresses have answered, or a later epoch is proven.

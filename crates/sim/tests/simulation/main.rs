@@ -4,6 +4,7 @@ mod back_pressure;
 mod certification;
 mod clocks;
 mod epochs;
+mod finding_peers;
 mod gate;
 mod gossip;
 mod hostile_member;

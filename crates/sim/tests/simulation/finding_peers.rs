@@ -1,0 +1,93 @@
+//! Whole processes find each other after validators have changed or moved.
+
+use super::{
+    SECOND, commit,
+    epochs::{await_epoch, enact, start_hosts},
+    known_issues::commits_within,
+};
+use std::time::Duration;
+use troth_model::Rules;
+use troth_sim::Simulation;
+
+/// Server 0 stays in each story.
+async fn end_epoch(simulation: &mut Simulation, added: &[usize], dropped: &[usize]) {
+    let epoch = simulation.newest_epoch();
+    let proposal = simulation.agree_on(0, added, dropped, Some(Rules::NEWEST.version)).await;
+    added.iter().for_each(|&newcomer| simulation.start_host(newcomer));
+    enact(simulation, 0, proposal).await;
+    await_epoch(simulation, added.iter().copied().chain([0]), epoch + 1).await;
+    commit(simulation, 0, epoch as i64).await;
+    simulation.wait(5 * SECOND).await;
+}
+
+async fn assert_resumes_within(limit: Duration, simulation: &Simulation) {
+    let began = simulation.now();
+    await_epoch(simulation, [0], 0).await;
+    simulation.service(0).states.reached(troth_model::Height(0)).await;
+    commit(simulation, 0, 100).await;
+    let wait = simulation.now().since(began);
+    println!("the chain resumed after {wait:?}");
+    assert!(wait <= limit);
+    assert_eq!(simulation.violations(), []);
+}
+
+/// While it was alone, it took their silence for a slow link of its own, and grew more patient.
+#[test]
+fn a_laggard_does_not_wait_long_for_the_silent_addresses_of_leavers() {
+    Simulation::run_governed(1, (4, 2), Rules::NEWEST, async |simulation| {
+        start_hosts(simulation, 0..3).await;
+        end_epoch(simulation, &[4], &[1]).await;
+        end_epoch(simulation, &[5], &[2]).await;
+        simulation.crash(&[0, 1, 2, 4, 5], 1.0).await;
+        for server in [1, 2, 5] {
+            simulation.cut_off(server).await;
+        }
+        simulation.start_host(3);
+        simulation.wait(40 * SECOND).await;
+        [0, 4].into_iter().for_each(|server| simulation.start_host(server));
+        assert_resumes_within(50 * SECOND, simulation).await;
+    });
+}
+
+#[test]
+fn a_laggard_that_is_pulling_blocks_also_asks_a_newcomer_that_starts_later() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start_hosts(simulation, 0..3).await;
+        end_epoch(simulation, &[4], &[1]).await;
+        end_epoch(simulation, &[], &[]).await;
+        simulation.crash(&[0, 1, 2, 4], 1.0).await;
+        [0, 3].into_iter().for_each(|server| simulation.start_host(server));
+        simulation.wait(10 * SECOND).await;
+        simulation.start_host(4);
+        assert_resumes_within(48 * SECOND, simulation).await;
+    });
+}
+
+fn announced_url(simulation: &Simulation, server: usize) -> Option<String> {
+    let newest = simulation.running(0)?.states.newest().ok()?;
+    newest.state.server(&simulation.key(server).public()).unwrap()?.announcement.url
+}
+
+#[test]
+fn validators_that_get_their_first_settings_back_announce_where_they_are() {
+    Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
+        start_hosts(simulation, 0..4).await;
+        for server in 0..4 {
+            simulation.kill(server).await;
+            simulation.relocate(server);
+            simulation.start_host(server);
+            simulation.wait(5 * SECOND).await;
+        }
+        let urls = |simulation: &Simulation| [0, 1, 2, 3].map(|server| announced_url(simulation, server));
+        let at = |addresses: [usize; 4]| addresses.map(|address| Some(format!("http://server-{address}")));
+        assert_eq!(urls(simulation), at([4, 5, 6, 7]));
+
+        simulation.crash(&[0, 1, 2, 3], 1.0).await;
+        (0..4).for_each(|server| simulation.restore_first_settings(server));
+        (0..3).for_each(|server| simulation.move_back(server));
+        start_hosts(simulation, 0..4).await;
+        simulation.wait(60 * SECOND).await;
+        assert!(commits_within(5 * SECOND, simulation, 1).await);
+        assert_eq!(urls(simulation), at([0, 1, 2, 7]));
+    });
+}
