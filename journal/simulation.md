@@ -78,7 +78,7 @@ The checks can fail. Each of these bugs was planted once, with 4 servers:
   when too few peers held a lost vote for one of them to be surely heard, and none that was heard held one. A peer holds a vote
   if it passed on a certificate with it, or stayed up for 1 s after it came, having voted in that round itself. The excuse does
   not ask whether the chain stood still; the stories in `gate` try both sides of that edge.
-- The host is imitated, not run: HTTP, the store on disk, the download of a snapshot, and the decision to fetch one.
+- Except [where validators change](2027-01-09-the-simulator-runs-whole-processes.md), the host is imitated, not run: HTTP, the store on disk, the download of a snapshot, and the decision to fetch one.
 - Execution takes no simulated time, and blocks hold a few rows.
 - Traitors do not collude beyond sharing their two sides, and send no malformed bytes.
 - Trimming is tried in one story, with files of 64 blocks, and not in storms.

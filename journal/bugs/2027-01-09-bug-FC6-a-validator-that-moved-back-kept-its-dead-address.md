@@ -14,7 +14,8 @@ Announcing the listed addresses without that check would have been less code. Bu
 
 **Cost.** The validator starts its engine again once.
 
-**What is left.** It needs `[advertise]` after all if it cannot reach its own URL, as behind some routers, if only its address for peers had moved, or if its `network.json` lists the dead URL.
+**What is left.** For the 15 s or more that those calls take, the status still calls the dead address, and may say that the chain has halted.
+The validator needs `[advertise]` after all if it cannot reach its own URL, as behind some routers, if only its address for peers had moved, or if its `network.json` lists the dead URL.
 One whose listed URL reaches it only locally, and whose announced one only from outside, would wrongly announce the former.
 
 **Review.** An independent review asked for the three calls in place of one.
