@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** One scan of the table, if rows of the period were moved or deleted and the id has no index. A key that the file itself gives is not followed, since nothing tells which of its parts names the line.
 
-**Review.** An independent test of the fix found that a deleted row was followed to another fund's row with the same reference. With a reference, a row is now followed only if at most one of its other values has changed.
+**Review.** An independent test of the fix found that a deleted row was followed to another fund's row with the same reference. See FD4 and FD13.

@@ -10,6 +10,6 @@
 
 **Test.** `a_merged_cell_holds_for_all_its_rows_unless_it_is_an_amount` in `crates/cli/src/reader/tests/signs.rs`. The seeded test `the_table_equals_the_ledger_after_a_spreadsheet_has_saved_its_exports` has this kind too.
 
-**Cost, and what is left.** Only xlsx and ods are tested. An xlsx sheet is read once more. Rows that an earlier release stored with the wrong values have other made ids, and must be deleted before the sheet is imported again.
+**Cost, and what is left.** Only xlsx and ods are tested. An xlsx sheet is read once more. Rows that an earlier release stored with the wrong values have other made ids; see FD2.
 
 **Review.** An independent test of the fix found that `[except] Date = ""` no longer left out the detail rows under a merged date. Such a line is now bad.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** Abbreviations such as IST name several zones, so the user must still name the zone. One that is not on the reader's list goes unnoticed.
 
-**Review.** An independent test of the fix found that the word `amount` in both names chose the wrong column of currencies. It no longer counts. Headings such as `CreatedPST` and `Date (New York)` still go unnoticed, and `Billing amount` beside a `Transaction currency` needs `--skip-column`.
+**Review.** An independent test of the fix found that the word `amount` in both names chose the wrong column of currencies. It no longer counts. See FD5, FD8 and FD9 for the rest.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** The file's period and its history are scanned if the key may be empty. An unfinished import of an earlier release whose plan would double such a line is not resumed, and says which record to delete.
 
-**Review.** An independent test of the fix found that `--lookalikes new` was ignored inside an overlap. It now holds there if no other line is in doubt. A line with no key whose text has changed its case is still stored again, and a finished import does not notice that such a line's row was deleted.
+**Review.** An independent test of the fix found that `--lookalikes new` was ignored inside an overlap. It now holds there if no other line is in doubt. See FD7 for the rest.

@@ -12,6 +12,7 @@ mod keyless;
 mod ledger;
 mod lookalikes;
 mod migration;
+mod moves;
 mod overlap;
 mod overtaken;
 mod pairing;
@@ -28,6 +29,7 @@ mod sender;
 mod snapshot;
 mod source;
 mod split_day;
+mod unmerged;
 mod window;
 
 use crate::{

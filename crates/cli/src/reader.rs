@@ -189,6 +189,20 @@ impl<'a> Rows<'a> {
         self.flaw.as_ref().map_or(Ok(&self.row), |why| Err(anyhow!("{why:#}")))
     }
 
+    /// If the row is sound and has values from merged cells: the row as the releases that left those empty read it.
+    pub fn take_unmerged_row(&mut self) -> Option<Vec<Value>> {
+        if self.flaw.is_some() || self.record.merged.is_empty() {
+            return None;
+        }
+        let merged = Vec::from_iter(self.record.merged.iter().map(|cell| cell.field));
+        self.record.unmerge(|_| true);
+        let mut row = self.row.clone();
+        for field in self.layout.fields.iter_mut().filter(|field| field.sources.iter().any(|n| merged.contains(n))) {
+            row[field.place] = field.read(&self.record).ok()?;
+        }
+        (row != self.row).then_some(row)
+    }
+
     /// For a row that cannot be read whole: the value of each declared column, where that is certain.
     pub fn readable_values(&mut self) -> Vec<Option<Value>> {
         let mut values = Vec::from_iter(self.table.declared().iter().map(|column| Some(column.default.clone())));
@@ -285,6 +299,7 @@ impl<'a> Rows<'a> {
             }
             fits && self.may_have_blank_rows
         });
+        self.next.0.unmerge(|source| self.layout.is_optional_key(source, self.table));
     }
 
     /// Returns false if the record is left out.

@@ -1,7 +1,7 @@
 //! Gives each line that the table holds the key that it has there, and each other line a key that is free.
 
 use super::{
-    lookalikes::{Copies, Leftovers, Lookalikes, QUESTION},
+    lookalikes::{Copies, Leftovers, Lookalikes, Matches, QUESTION},
     overlap::Overlap,
     pairing::{Identity, LeadingZeros, Matcher, Pairing},
     repeats,
@@ -56,8 +56,11 @@ pub struct Findings {
 struct Lines(Option<(u64, u64)>);
 
 /// Returns all of the file's lines in their order. `revise` may take a line's twin away.
+///
+/// `unmerged` has the rows that equal lines but for their merged cells.
 pub fn adopt(
     overlap: &Overlap,
+    unmerged: &Matches,
     matcher: &mut Matcher,
     revise: impl Fn(&mut Pairing),
     lookalikes: Option<Lookalikes>,
@@ -74,10 +77,14 @@ pub fn adopt(
     let mut vacated = HashMap::new();
     let (mut all_strangers, mut new_lines, mut copies) = (HashSet::new(), 0, Copies::default());
     let mut leftovers = Leftovers::new(matcher.table, source, dir)?.filter(|_| lookalikes != Some(Lookalikes::New));
+    let made_id = |row: &[Value]| formula.map(|formula| row[formula.place].clone());
+    let (mut unclaimed, mut new_unmerged) =
+        (HashSet::<_>::from_iter(unmerged.values().map(|row| made_id(row))), Vec::new());
     overlap.for_each(|_, equals| {
         if equals.lines.is_empty() && formula.is_none() {
             return Ok(());
         }
+        let day = equals.stored.first().and_then(|row| Copies::day(matcher, row));
         let mut pairing = matcher.pair(equals);
         let had_twins = Vec::from_iter(pairing.pairs.iter().map(|(_, twin)| twin.is_some()));
         leftovers.iter_mut().try_for_each(|leftovers| leftovers.add(&pairing))?;
@@ -89,6 +96,7 @@ pub fn adopt(
         for ((mut line, twin), had_twin) in pairs.into_iter().zip(had_twins) {
             let row = line.row.as_mut().ok().expect("only sound lines are paired");
             if let Some(twin) = twin {
+                unclaimed.remove(&made_id(&twin.row));
                 twin.likeness.inspect(|&likeness| findings.add_respelt(line.number, likeness));
                 if formula.is_some() && by_reference.is_none() {
                     findings.add_twin_by_values(matcher, line.number, row, &twin.row);
@@ -105,14 +113,17 @@ pub fn adopt(
                     free.find(|(_, id)| !ids.contains(id)).expect("the ids do not end");
             } else {
                 new_lines += 1;
+                new_unmerged.extend(unmerged.get(&line.number).map(|row| (line.number, row.clone())));
                 strangers.pop().into_iter().for_each(|id| copies.add(matcher, line.number, row, id));
             }
             sorter.push(line)?;
         }
+        copies.add_gaps(day, strangers.len());
         Ok(())
     })?;
 
     let mut matches = leftovers.map(Leftovers::matches).transpose()?.unwrap_or_default();
+    matches.extend(new_unmerged.into_iter().filter(|(_, row)| unclaimed.contains(&made_id(row))));
     if lookalikes.is_none() && !matches.is_empty() {
         let examples = matches.iter().take(EXAMPLES_MAX);
         let mut examples = examples.map(|(line, row)| format!("line {line} looks like ({})", describe(matcher, row)));

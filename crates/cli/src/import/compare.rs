@@ -14,6 +14,7 @@ use super::{
     snapshot::{self, Snapshot},
     source::{Line, Source},
     split_day::{Cells, Edges, SplitDay},
+    unmerged,
 };
 use crate::show;
 use anyhow::{Context, Result};
@@ -34,9 +35,15 @@ impl Import<'_> {
         let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
             let zeros = self.args.leading_zeros.or(Some(LeadingZeros::Same));
-            let lookalikes = self.args.lookalikes.or(Some(Lookalikes::New));
-            let answers = Answers { split_day: Some(SplitDay::Same), zeros, lookalikes };
-            let lines = self.as_stored(source, snapshot, &Cells::new(), answers).await?;
+            let answers = |lookalikes| Answers { split_day: Some(SplitDay::Same), zeros, lookalikes: Some(lookalikes) };
+            let (stated, cells) = (self.args.lookalikes, Cells::new());
+            let lines = self.as_stored(source, snapshot, &cells, answers(stated.unwrap_or(Lookalikes::New))).await?;
+            let missing = repeats::first_missing_line(snapshot, key, lines.items(), last_line).await?;
+            if missing.is_none() || stated.is_some() || self.has_lost_any(source, &lines, progress.planned_at).await? {
+                return Ok(missing);
+            }
+            // Nothing that the import stored is gone, so it may have been told that the line is the row that it looks like.
+            let lines = self.as_stored(source, snapshot, &cells, answers(Lookalikes::Same)).await?;
             return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
         }
         let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
@@ -127,13 +134,17 @@ impl Import<'_> {
             _ => return Ok(source.lines.clone()),
         };
         let overlap = Overlap::find(snapshot, &source.lines, matcher.search(None), self.home).await?;
+        let unmerged = match lookalikes {
+            Some(Lookalikes::New) => Default::default(),
+            _ => unmerged::stored_rows(snapshot, &matcher, self.home).await?,
+        };
         let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same)) {
-            None => adopt(&overlap, &mut matcher, |_| {}, lookalikes, self.home)?,
+            None => adopt(&overlap, &unmerged, &mut matcher, |_| {}, lookalikes, self.home)?,
             Some(edges) => {
                 let ruling = edges.rule(&overlap, &mut matcher, remembered, split_day)?;
                 ruling.notes.iter().for_each(|note| self.note(note));
                 let revise = |pairing: &mut _| edges.revise(&ruling, remembered, pairing);
-                adopt(&overlap, &mut matcher, revise, lookalikes, self.home)?
+                adopt(&overlap, &unmerged, &mut matcher, revise, lookalikes, self.home)?
             }
         };
         findings.check(zeros)?;

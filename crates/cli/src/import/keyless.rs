@@ -10,14 +10,14 @@ use super::{
     snapshot::{Snapshot, values_in},
     source::{Line, Source},
 };
-use crate::reader;
+use crate::reader::{self, meaning};
 use anyhow::{Result, bail};
 use itertools::Itertools;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     path::Path,
 };
-use troth_model::Value;
+use troth_model::{ColumnId, Value};
 
 /// Returns the other lines, and the numbers of those that have no key and are taken for stored rows.
 pub async fn without_stored(
@@ -45,7 +45,7 @@ pub async fn without_stored(
     let search = Search { key: Some(&table.primary_key), ..search };
     // These are the times of the lines with no key that equal stored rows, and up to two of the stored lines with one.
     let (mut equal_lines, mut overlap_times) = (BTreeMap::new(), BTreeSet::new());
-    let mut has_null_key = false;
+    let (mut has_null_key, mut has_new_keyless) = (false, false);
     Overlap::find(snapshot, &lines, search, dir).await?.for_each(|_, Equals { stored, former, lines }| {
         let stored = Vec::from_iter(stored.iter().chain(&former).unique_by(|row| values_in(&table.primary_key, row)));
         let time = |line: &Line| line.sound()[time_place?].cell().int();
@@ -62,6 +62,7 @@ pub async fn without_stored(
             return Ok(());
         }
         let keyless_rows = stored.iter().filter(|row| is_null(row)).count();
+        has_new_keyless |= keyless.len() > keyless_rows;
         for line in keyless.iter().take(keyless_rows) {
             has_null_key = true;
             equal_lines.insert(line.number, time(line));
@@ -76,6 +77,10 @@ pub async fn without_stored(
     // Exports may split a day, but not one from which their overlap goes on to another.
     let is_sure = |time: &Option<i64>| time.is_some() && overlap_times.iter().any(|other| other != time);
     let may_overlap = !overlap_times.is_empty() || has_null_key && time_place.is_some();
+    if may_overlap && has_new_keyless {
+        let respelt = respelt_lines(snapshot, source, key, &lines, &equal_lines, dir).await?;
+        equal_lines.extend(respelt.into_iter().map(|line| (line, None)));
+    }
     match (stated, equal_lines.iter().find(|(_, time)| !is_sure(time))) {
         _ if made_id.is_some() => {}
         (Some(Lookalikes::Same), _) => {}
@@ -94,4 +99,50 @@ pub async fn without_stored(
         }
     }
     Ok((others.end_run()?, equal_lines.into_keys().collect()))
+}
+
+/// The lines with no key that would equal a row with none which the file lacks, but for the case, accents and
+/// punctuation of their texts, or for the seconds that one of the two has lost.
+async fn respelt_lines(
+    snapshot: Snapshot<'_>,
+    source: &Source,
+    key: &[ColumnId],
+    lines: &Run<Line>,
+    equal_lines: &BTreeMap<u64, Option<i64>>,
+    dir: &Path,
+) -> Result<Vec<u64>> {
+    let (table, places) = (snapshot.table, || source.compared_places.iter().copied());
+    let kind = |place: usize| &table.declared()[place].kind;
+    let seconds = |row: &[Value]| {
+        Vec::from_iter(places().filter_map(|n| reader::local_seconds(&row[n], kind(n), &<_>::default())))
+    };
+    let outline = |row: &[Value]| {
+        let texts = places().filter(|&n| kind(n).is_text()).map(|n| match &row[n] {
+            Value::Bytes(text) => meaning::outline(&meaning::of_text(&String::from_utf8_lossy(text))),
+            _ => String::new(),
+        });
+        (Vec::from_iter(texts), Vec::from_iter(seconds(row).into_iter().map(|time| time.div_euclid(60))))
+    };
+    let exact = places().filter(|&n| !kind(n).is_text() && !kind(n).is_time()).collect();
+    let search = Search { has_margin: true, ..Search::new(exact, overlap::period_places(table, source), None) };
+    let is_null = |row: &[Value]| values_in(key, row).contains(&Value::Null);
+    let mut respelt = Vec::new();
+    Overlap::find(snapshot, lines, search, dir).await?.for_each(|_, Equals { stored, lines, .. }| {
+        let mut free = HashMap::<_, Vec<_>>::new();
+        for row in stored.iter().filter(|row| is_null(row)) {
+            free.entry(outline(row)).or_default().push(seconds(row));
+        }
+        let is_new = |line: &Line| !equal_lines.contains_key(&line.number);
+        for line in lines.iter().filter(|line| is_null(line.sound())).sorted_by_key(|line| is_new(line)) {
+            let Some(rows) = free.get_mut(&outline(line.sound())) else { continue };
+            let own = seconds(line.sound());
+            let fits = |row: &Vec<i64>| own.iter().zip(row).all(|(a, b)| a == b || a % 60 == 0 || b % 60 == 0);
+            if let Some(place) = rows.iter().position(|row| *row == own).or_else(|| rows.iter().position(fits)) {
+                rows.swap_remove(place);
+                respelt.extend(is_new(line).then_some(line.number));
+            }
+        }
+        Ok(())
+    })?;
+    Ok(respelt)
 }

@@ -14,7 +14,7 @@ use crate::reader::{
     meaning::{self, Fingerprint, fingerprint},
 };
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     io,
     path::Path,
 };
@@ -72,26 +72,46 @@ pub struct Leftovers<'a> {
 pub struct Copies {
     /// The id of each one's row, by the number of the line.
     pub ids: BTreeMap<u64, Value>,
-    /// Their different values and days, until there are enough to tell.
+    /// Their different values and texts, until there are enough to tell.
     meanings: HashSet<Fingerprint>,
-    days: HashSet<Option<i64>>,
+    texts: HashSet<Fingerprint>,
+    days: BTreeSet<Option<i64>>,
+    /// For each day, how many such rows equal no line.
+    gaps: BTreeMap<Option<i64>, usize>,
 }
 
 impl Copies {
-    pub fn add(&mut self, Matcher { table, source, .. }: &Matcher, number: u64, row: &[Value], id: Value) {
+    pub fn day(Matcher { table, source, .. }: &Matcher, row: &[Value]) -> Option<i64> {
+        let place = overlap::time_place(table, source)?;
+        Some(reader::local_seconds(&row[place], &table.declared()[place].kind, &<_>::default())?.div_euclid(DAY))
+    }
+
+    pub fn add(&mut self, matcher: &Matcher, number: u64, row: &[Value], id: Value) {
+        let Matcher { table, source, .. } = matcher;
         self.ids.insert(number, id);
-        if !self.are_varied() {
-            let clock =
-                |place: usize| reader::local_seconds(&row[place], &table.declared()[place].kind, &<_>::default());
-            self.days.insert(overlap::time_place(table, source).and_then(clock).map(|it| it.div_euclid(DAY)));
+        self.days.insert(Self::day(matcher, row));
+        if self.meanings.len() < TELLING_COPIES {
             self.meanings.insert(meaning::of_row(table, &source.compared_places, row));
+        }
+        if self.texts.len() < TELLING_COPIES {
+            let texts = source.compared_places.iter().copied().filter(|&place| table.declared()[place].kind.is_text());
+            self.texts.insert(meaning::of_row(table, &Vec::from_iter(texts), row));
         }
     }
 
+    pub fn add_gaps(&mut self, day: Option<i64>, count: usize) {
+        *self.gaps.entry(day).or_default() += count;
+    }
+
     /// Whether they make up nearly all of a stretch of the file, as equal gifts to two accounts do not.
+    ///
+    /// A busy account has every usual gift on every day, so lines with few texts must be most of its stretch too.
     pub fn are_an_export(&self) -> bool {
         let span = self.ids.keys().next().zip(self.ids.keys().next_back()).map_or(0, |(first, last)| last - first + 1);
-        self.are_varied() && 10 * self.ids.len() as u64 >= 9 * span
+        let inner = self.gaps.iter().filter(|&(day, _)| self.days.first() < Some(day) && Some(day) < self.days.last());
+        self.are_varied()
+            && 10 * self.ids.len() as u64 >= 9 * span
+            && (self.texts.len() >= TELLING_COPIES || inner.map(|(_, count)| count).sum::<usize>() <= self.ids.len())
     }
 
     fn are_varied(&self) -> bool {

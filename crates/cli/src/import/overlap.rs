@@ -5,7 +5,7 @@
 //! therefore sorted by what they mean, and [`super::pairing`] then tells which row is which line's.
 
 use super::{
-    repeats,
+    moves, repeats,
     scratch::{Run, Sorter, Spool},
     snapshot::{Snapshot, holding_any, keys_per_query, values_in, written_after},
     source::{Line, Source},
@@ -51,12 +51,14 @@ pub struct Search<'a> {
     pub made_id: Option<ColumnId>,
     /// Unrelated rows may have one made id, as the first cheques of two funds do.
     pub may_share_ids: bool,
+    /// Rows within a day of the file's times are wanted too.
+    pub has_margin: bool,
 }
 
 impl Search<'_> {
     /// It finds only the present versions of rows.
     pub fn new(meaningful: Vec<usize>, bounded: Vec<usize>, after: Option<Height>) -> Self {
-        Self { meaningful, bounded, after, key: None, made_id: None, may_share_ids: false }
+        Self { meaningful, bounded, after, key: None, made_id: None, may_share_ids: false, has_margin: false }
     }
 }
 
@@ -101,7 +103,7 @@ impl Overlap {
         let bounds = ranges.into_iter().flat_map(|(place, (least, greatest))| {
             // Another export may have had a line's time with more or less precision.
             let kind = &snapshot.table.declared()[place].kind;
-            let has_margin = search.made_id.is_some() && kind.is_time() && *kind != Type::Date && least <= greatest;
+            let has_margin = search.has_margin && kind.is_time() && *kind != Type::Date && least <= greatest;
             let margin = has_margin.then(|| kind.fit(i128::from(DAY - 1).into())?.cell().int()).flatten().unwrap_or(0);
             within(reader::column_at(place), (least.saturating_sub(margin), greatest.saturating_add(margin)))
         });
@@ -127,17 +129,23 @@ impl Overlap {
                 // The id may have no index of its own, so the table is read only once.
                 let are_few = gone.len() <= keys_per_query(&id);
                 let sought = if are_few { holding_any(&id, gone.keys().cloned()) } else { Condition::TRUE };
-                let follow = |present: Vec<Value>| {
-                    gone.remove(&values_in(&id, &present)).into_iter().flatten().try_for_each(|former| {
-                        let others = search.meaningful.iter().filter(|&&n| !key.contains(&reader::column_at(n)));
-                        if search.may_share_ids && others.filter(|&&n| former[n] != present[n]).count() > 1 {
-                            return Ok(());
+                let mut histories = HashMap::<_, Vec<_>>::new();
+                snapshot
+                    .for_each_version(sought, |version| {
+                        let id = values_in(&id, &version.row);
+                        if gone.contains_key(&id) {
+                            histories.entry(id).or_default().push(version);
                         }
-                        moves.insert(values_in(key, &former), values_in(key, &present));
-                        push(former)
                     })
-                };
-                snapshot.for_each_row(sought, follow).await?;
+                    .await?;
+                for (id, versions) in histories {
+                    for former in gone.remove(&id).into_iter().flatten() {
+                        if let Some(present) = moves::follow(&former, &versions, key, search.may_share_ids) {
+                            moves.insert(values_in(key, &former), values_in(key, present));
+                            push(former)?;
+                        }
+                    }
+                }
             }
         }
         Ok(Self { entries: sorter.into_run(dir)?, moves })

@@ -90,7 +90,13 @@ impl<'a> Matcher<'a> {
         let key = repeats::lookup_key(table, &source.filled_places);
         let made_id = source.formula.as_ref().map(|formula| reader::column_at(formula.place));
         let may_share_ids = source.formula.as_ref().is_some_and(IdFormula::has_reference);
-        Search { key, made_id, may_share_ids, ..Search::new(meaningful, overlap::period_places(table, source), after) }
+        Search {
+            key,
+            made_id,
+            may_share_ids,
+            has_margin: made_id.is_some(),
+            ..Search::new(meaningful, overlap::period_places(table, source), after)
+        }
     }
 
     pub fn pair(&mut self, equals: Equals) -> Pairing {

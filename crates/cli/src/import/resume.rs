@@ -121,7 +121,7 @@ impl Import<'_> {
     }
 
     /// Whether a row with the key of one of the `lines` was written `after` that height, and then deleted or changed.
-    async fn has_lost_any(&self, source: &Source, lines: &Run<Line>, after: Height) -> Result<bool> {
+    pub async fn has_lost_any(&self, source: &Source, lines: &Run<Line>, after: Height) -> Result<bool> {
         let Some(key) = repeats::lookup_key(self.table, &source.filled_places) else { return Ok(false) };
         let (snapshot, mut has_lost) = (Snapshot::newest(self.light_client, self.table).await?, false);
         let keys = lines.items().filter_map_ok(|line| Some(values_in(key, &line.row.ok()?)));

@@ -17,6 +17,19 @@ pub struct Snapshot<'a> {
     pub height: Height,
 }
 
+/// A row, with the versions at which it was written and, if it has been, replaced or deleted.
+pub struct RowVersion {
+    pub row: Vec<Value>,
+    pub since: i128,
+    pub until: Option<i128>,
+}
+
+impl RowVersion {
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.until.is_none_or(|end| other.since < end) && other.until.is_none_or(|end| self.since < end)
+    }
+}
+
 impl<'a> Snapshot<'a> {
     pub async fn newest(light_client: &'a LightClient, table: &'a Table) -> Result<Self> {
         Ok(Self { light_client, table, height: present_height(light_client).await? })
@@ -83,11 +96,32 @@ impl<'a> Snapshot<'a> {
         self.visit(self.plan("*", "ALL", Condition::And(vec![condition, has_ended]), "")?, visit).await
     }
 
+    /// The same for all the versions that had been written by then.
+    pub async fn for_each_version(&self, condition: Condition, mut visit: impl FnMut(RowVersion)) -> Result<()> {
+        let [since, until] = [ColumnId::SINCE, ColumnId::UNTIL].map(|id| quoted(&self.table.columns[id.index()].name));
+        let by_then = |datum: &Datum| match *datum {
+            Datum::Integer(version) if version <= i128::from(Version::end_of(self.height).0) => Some(version),
+            _ => None,
+        };
+        let plan = self.plan(&format!("{since}, {until}, *"), "ALL", condition, "")?;
+        self.visit_answer(plan, |row| {
+            if let Some(since) = by_then(&row[0]) {
+                visit(RowVersion { row: self.values(&row[2..])?, since, until: by_then(&row[1]) });
+            }
+            Ok(())
+        })
+        .await
+    }
+
     async fn visit(&self, plan: Plan, mut visit: impl FnMut(Vec<Value>) -> io::Result<()>) -> Result<()> {
+        self.visit_answer(plan, |row| Ok(visit(self.values(row)?)?)).await
+    }
+
+    async fn visit_answer(&self, plan: Plan, mut visit: impl FnMut(&[Datum]) -> Result<()>) -> Result<()> {
         let mut query = PagedQuery::new(plan);
         while !query.is_complete() {
             for row in self.light_client.next_page(&mut query).await.context(CANNOT_LOOK_UP)?.rows {
-                visit(self.values(&row)?)?;
+                visit(&row)?;
             }
         }
         Ok(())

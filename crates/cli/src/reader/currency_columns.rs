@@ -4,7 +4,7 @@ use super::{
     Options, is_identifier,
     layout::Layout,
     number::{code_of, currency_in},
-    record::{Record, is_alike},
+    record::{Record, is_alike, split_camel_case},
 };
 use anyhow::{Result, bail};
 use regex::Regex;
@@ -15,9 +15,22 @@ static CURRENCY: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)currency|\bcurr?\b|ccy|w(ä|ae)hrung|devise|divisa|moneda|moeda|waluta")
         .expect("the pattern is sound")
 });
-/// A statement names the currency in which a card was used, beside an amount in the account's own.
+/// A statement names the currency in which a card was used, beside an amount in the account's own. A list of people
+/// names the one that each prefers.
 static OF_ANOTHER_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)orig|local|foreign|fremd|presentment|source|target|exchange|fx").expect("the pattern is sound")
+    Regex::new(r"(?i)orig|local|foreign|fremd|presentment|source|target|exchange|fx|prefer")
+        .expect("the pattern is sound")
+});
+static AMOUNT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)amount|value|gross|betrag|montant|importe").expect("the pattern is sound"));
+static CONVERTED: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)bill(ed|ing)|convert|settle|home|base|local|account|payout|reporting|equivalent")
+        .expect("the pattern is sound")
+});
+static NO_MONEY: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?ix) ^ (?: year | units | age | stock ) $ | birth
+        | (?: ^ | [\W_] ) (?: born | qty | quantity | count | id | no | number | ref | code | zip | phone ) \W* $";
+    Regex::new(pattern).expect("the pattern is sound")
 });
 
 /// The columns that have held nothing but currencies so far.
@@ -53,10 +66,14 @@ impl CurrencyColumns {
     /// Call it after the last row.
     pub fn check(&self, header: &Record, layout: &Layout, table: &Table, options: &Options) -> Result<()> {
         let amounts = layout.fields.iter().filter(|field| field.reads_amounts() && !is_identifier(table, field.place));
-        let headings = amounts.flat_map(|field| &field.sources).map(|&source| name(header, source));
-        for heading in headings.filter(|heading| currency_in(&heading.to_uppercase()).is_none()) {
-            if let Some(Candidate { field, name, seen }) = self.of_amounts(&heading)
+        for (amount, source) in amounts.flat_map(|field| field.sources.iter().map(move |&source| (field, source))) {
+            let heading = name(header, source);
+            let spaced = split_camel_case(&heading);
+            if currency_in(&spaced.to_uppercase()).is_none()
+                && !NO_MONEY.is_match(&spaced)
+                && let Some(Candidate { field, name, seen }) = self.of_amounts(header, source)
                 && let [(one, line), (other, other_line)] = &seen[..]
+                && amount.currency_of_all().is_none_or(|sign| may_stand_for(sign, one) && may_stand_for(sign, other))
                 && !layout.stores(*field)
                 && !options.skip_column.iter().any(|skipped| is_alike(skipped, name))
             {
@@ -71,10 +88,19 @@ impl CurrencyColumns {
     }
 
     /// `Converted currency` goes with `Converted amount`, and a plain `Currency` with any other.
-    fn of_amounts(&self, heading: &str) -> Option<&Candidate> {
-        let qualifiers = || words(heading).filter(|word| !is_alike(word, "amount") && !is_alike(word, "value"));
-        let shares_word = |name: &str| words(name).any(|word| qualifiers().any(|other| is_alike(word, other)));
-        let filled = self.0.iter().filter(|column| !column.seen.is_empty());
+    fn of_amounts(&self, header: &Record, source: usize) -> Option<&Candidate> {
+        let heading = name(header, source);
+        let own = qualifiers(&heading);
+        let shares_word = |name: &str| qualifiers(name).iter().any(|word| own.contains(word));
+        // `Transaction currency` is that of `Transaction amount`. It may be that of a fee too, but not of a billed amount.
+        let is_taken = |currency: &str| {
+            let of_currency = qualifiers(currency);
+            let mut others = (0..header.len()).filter(|&n| n != source).map(|n| name(header, n));
+            !shares_word(currency)
+                && (CONVERTED.is_match(&heading) || own.is_empty() && !of_currency.is_empty())
+                && others.any(|it| AMOUNT.is_match(&it) && !CURRENCY.is_match(&it) && qualifiers(&it) == of_currency)
+        };
+        let filled = self.0.iter().filter(|column| !column.seen.is_empty() && !is_taken(&column.name));
         filled
             .filter(|column| shares_word(&column.name) || !OF_ANOTHER_AMOUNT.is_match(&column.name))
             .min_by_key(|column| (!shares_word(&column.name), words(&column.name).count(), column.seen.len() < 2))
@@ -87,4 +113,19 @@ fn name(header: &Record, field: usize) -> String {
 
 fn words(name: &str) -> impl Iterator<Item = &str> {
     name.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+/// The words of a heading that tell which amount it is about.
+fn qualifiers(name: &str) -> Vec<String> {
+    let name = split_camel_case(name).to_lowercase();
+    words(&name).filter(|word| !["amount", "value", "currency", "code"].contains(word)).map(Into::into).collect()
+}
+
+/// Many currencies are written with `$`, and two with `¥`.
+fn may_stand_for(sign: &str, code: &str) -> bool {
+    match sign {
+        "$" => !["GBP", "EUR", "JPY", "CNY", "INR", "CHF"].contains(&code),
+        "¥" => ["JPY", "CNY"].contains(&code),
+        _ => code_of(sign) == code,
+    }
 }

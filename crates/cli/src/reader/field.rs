@@ -37,6 +37,8 @@ pub struct Field<'a> {
     amounts: Vec<Amount>,
     /// Whether the first amount under `minus` had a minus sign.
     are_debits_negative: Option<bool>,
+    /// Some amount other than 0 has named no currency.
+    has_bare_amount: bool,
 }
 
 impl<'a> Field<'a> {
@@ -64,6 +66,7 @@ impl<'a> Field<'a> {
             negative: rule.negative.as_ref().map(constant).transpose()?,
             amounts: Vec::new(),
             are_debits_negative: None,
+            has_bare_amount: false,
         })
     }
 
@@ -80,6 +83,11 @@ impl<'a> Field<'a> {
     /// How it would read amounts under other options.
     pub fn numbers_under(&self, options: &Options) -> Numbers {
         Numbers::new(&self.column.kind, self.rule.multiply, options)
+    }
+
+    /// The currency that every amount so far has named.
+    pub fn currency_of_all(&self) -> Option<&str> {
+        self.numbers.currency().filter(|_| !self.has_bare_amount)
     }
 
     pub fn is_filled(&self, record: &Record) -> bool {
@@ -103,6 +111,7 @@ impl<'a> Field<'a> {
         let text = |source| record.str(source).unwrap_or_default().trim();
         for (&source, amount) in self.sources.iter().zip(&self.amounts) {
             self.doubts.see_amount(record.line, text(source), amount, self.rule.minus.is_none());
+            self.has_bare_amount |= amount.currency.is_none() && amount.number.digits != 0;
             self.half_converted.see_amount(record.line, text(source), record.form(source), amount.number);
             if record.form(source) == Form::Number && amount.number.digits != 0 && !self.options.verbatim {
                 // Where each line names its currency, the formats only repeat that.

@@ -19,6 +19,8 @@ pub struct Filter<'a> {
     /// Whether the mapping stores the field as an amount, and whether as a time.
     is_amount: bool,
     is_time: bool,
+    /// All the fields that the mapping stores as amounts.
+    amount_fields: Vec<usize>,
     /// First by the file's options, and then by the others that it could have had.
     readings: Vec<Reading>,
 }
@@ -34,7 +36,7 @@ struct Reading {
 
 impl<'a> Filter<'a> {
     pub fn new(name: &'a str, field: usize, choices: &'a Choices) -> Self {
-        Self { name, field, choices, is_amount: false, is_time: false, readings: Vec::new() }
+        Self { name, field, choices, is_amount: false, is_time: false, amount_fields: Vec::new(), readings: Vec::new() }
     }
 
     /// Reads the choices, once it is known which `fields` are stored.
@@ -43,6 +45,7 @@ impl<'a> Filter<'a> {
         let amount = stored().find(|stored| stored.reads_amounts());
         let time_kind = stored().map(|stored| &stored.column.kind).find(|kind| kind.is_time());
         (self.is_amount, self.is_time) = (amount.is_some(), time_kind.is_some());
+        self.amount_fields = fields.iter().filter(|it| it.reads_amounts()).flat_map(|it| it.sources.clone()).collect();
         // A line that is left out raises no doubt in its column, so here only the file can settle what 1.250 means.
         let settled = amount.filter(|_| has_decimal_points || options.verbatim);
         let others =
@@ -82,8 +85,12 @@ impl<'a> Filter<'a> {
         if self.has_time(stated, found) {
             return Ok(true);
         }
-        if record.merged.iter().any(|cell| cell.field == self.field) && self.choices.quoted.iter().any(String::is_empty)
-        {
+        if record.is_merged(self.field) && self.choices.quoted.iter().any(String::is_empty) {
+            // A line with no amount of its own only continues the one above.
+            let has_own = |&field: &usize| field < record.len() && record.is_filled(field) && !record.is_merged(field);
+            if !self.amount_fields.is_empty() && !self.amount_fields.iter().any(has_own) {
+                return Ok(true);
+            }
             bail!(
                 "{}: the cell is merged with one above, so it may or may not count as empty; unmerge it",
                 in_column()

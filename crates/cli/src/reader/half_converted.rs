@@ -6,7 +6,7 @@ use super::record::Form;
 use anyhow::{Result, bail};
 use jiff::{Timestamp, civil::Date, tz::Offset};
 use regex::Regex;
-use std::sync::LazyLock;
+use std::{collections::BTreeSet, sync::LazyLock};
 use troth_model::Decimal;
 
 const MEND: &str = "import the file that the sheet was made from, or give all the column's cells one type";
@@ -18,11 +18,13 @@ pub struct HalfConverted {
     swappable_date: Option<u64>,
     /// Some date would not be as it is, had a spreadsheet converted all that it could.
     has_counterexample: bool,
-    /// The first and last day of the column as it is, and with the cells' days and months swapped.
-    periods: [Option<(Date, Date)>; 2],
+    /// The days of the column as it is, and with the cells' days and months swapped.
+    days: [BTreeSet<Date>; 2],
     /// The first line and the count of the texts with a decimal comma, and of the cells that could have been thousands.
     comma_texts: Option<(u64, u64)>,
     small_cells: Option<(u64, u64)>,
+    /// The same for those of the cells that have a fraction. Whole amounts are cells under any country's rules.
+    fractional_cells: Option<(u64, u64)>,
 }
 
 impl HalfConverted {
@@ -43,8 +45,8 @@ impl HalfConverted {
             }
             _ => return self.has_counterexample = true,
         };
-        for (period, day) in self.periods.iter_mut().zip([date, other]) {
-            *period = Some(period.map_or((day, day), |(first, last)| (first.min(day), last.max(day))));
+        for (days, day) in self.days.iter_mut().zip([date, other]) {
+            days.insert(day);
         }
     }
 
@@ -55,23 +57,35 @@ impl HalfConverted {
             _ => return,
         };
         tally.get_or_insert((line, 0)).1 += 1;
+        if form == Form::Number && number.scale > 0 {
+            self.fractional_cells.get_or_insert((line, 0)).1 += 1;
+        }
+    }
+
+    /// If so, the dates are those of a sheet in which someone typed a few as text.
+    fn swapping_scatters(&self) -> bool {
+        let [(span, gap), (swapped_span, swapped_gap)] = self.days.each_ref().map(|days| {
+            let gaps =
+                days.iter().zip(days.iter().skip(1)).map(|(day, next)| next.duration_since(*day).as_hours() / 24);
+            (gaps.clone().sum::<i64>(), gaps.max())
+        });
+        // Swapping gathers the firsts of all months in January, and leaves a typed date far from them.
+        let texts_are_few = 4 * self.days[0].iter().filter(|day| day.day() > 12).count() <= self.days[0].len();
+        swapped_span > span + 12 || texts_are_few && swapped_gap > gap
     }
 
     /// Call it after the last field.
     pub fn check(&self) -> Result<()> {
-        // If swapping would scatter the dates, they are those of a sheet in which someone typed a few as text.
-        let [days, swapped_days] =
-            self.periods.map(|period| period.map_or(0, |(first, last)| last.duration_since(first).as_hours() / 24));
         if let (Some(cell), Some(text), false) = (self.swappable_date, self.text_date, self.has_counterexample)
-            && swapped_days <= days + 12
+            && !self.swapping_scatters()
         {
             bail!(
                 "every date after the 12th is text, as on line {text}, and no other is, so a spreadsheet may have \
                  swapped the day and the month on line {cell}; {MEND}"
             );
         }
-        if let (Some((cell, cells)), Some((text, texts))) = (self.small_cells, self.comma_texts)
-            && cells <= texts
+        if let Some((text, texts)) = self.comma_texts
+            && let Some((cell, _)) = self.fractional_cells.into_iter().chain(self.small_cells).find(|it| it.1 <= texts)
         {
             bail!(
                 "amounts with a decimal comma are text, as on line {text}, so a spreadsheet may have taken a separator \

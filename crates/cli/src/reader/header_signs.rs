@@ -6,7 +6,7 @@ use super::{
     is_identifier,
     layout::Layout,
     number,
-    record::{Record, is_alike},
+    record::{Record, is_alike, split_camel_case},
 };
 use anyhow::{Result, bail};
 use regex::Regex;
@@ -24,6 +24,7 @@ static ZONE: LazyLock<Regex> = LazyLock::new(|| {
         | (?i: [PMC][SD]T | EDT | AK[SD]T | BST | [CE]ES?T | MES?Z | MSK | SAST | [JK]ST | SGT | HKT | PKT | BRT
             | A[ECW][SD]T | NZ[SD]T | (?: pacific | mountain | central | eastern ) (?: \ \w+ )? (?: \ time | \) )
             | (?: africa | america | asia | atlantic | australia | europe | indian | pacific | us ) / \w+
+            | at_est | (?: new \ york | los \ angeles | chicago | london | paris | berlin | sydney ) (?: \ time | \) )
             | (?: utc | gmt ) \ ? [-+−] \ ? [0:]* [1-9] [0-9]* )
         | [-+] (?: 0[1-9] | 1[0-4] ) :? [0-9]{2}
         ) (?: $ | [\W_] )";
@@ -31,6 +32,14 @@ static ZONE: LazyLock<Regex> = LazyLock::new(|| {
 });
 static WORD_FOR_ZONE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)zon|tz|fuseau|fuso|strefa|offset").expect("the pattern is sound"));
+/// Any other zone may be one of sales or fares.
+static WORD_FOR_TIME: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)time|zeit|tijd|tid|hora|czas|tz|fus|offset").expect("the pattern is sound"));
+static OFFSET: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)(utc|gmt|tz|zone).?offset").expect("the pattern is sound"));
+/// The French for "and", and the short form of "estimated".
+static NO_ZONE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)et[\W_]heure|^est\.").expect("the pattern is sound"));
 
 pub fn check(names: &[String], first_rows: &[Record], layout: &Layout, table: &Table, mapping: &Mapping) -> Result<()> {
     if mapping.options.verbatim {
@@ -53,17 +62,20 @@ pub fn check(names: &[String], first_rows: &[Record], layout: &Layout, table: &T
     let has_clock = |field: &Field| first_rows.iter().any(|row| field.has_clock_without_zone(row));
     let clocks = layout.fields.iter().filter(|field| has_clock(field)).flat_map(|field| &field.sources);
     let headings = Vec::from_iter(clocks.map(|&source| &names[source]));
-    if let Some(name) = headings.iter().find(|name| ZONE.is_match(name)) {
+    if let Some(name) = headings.iter().find(|name| ZONE.is_match(&NO_ZONE.replace(&split_camel_case(name), ""))) {
         bail!("times with no offset are read as UTC, but {name:?} names a zone; give --time-zone, even if it is UTC");
     }
     let are_called_utc = headings.iter().all(|name| name.to_uppercase().contains("UTC"));
     for (source, name) in names.iter().enumerate().filter(|(_, name)| !is_skipped(name)) {
         let mut zones = first_rows.iter().filter_map(|row| row.str(source).ok()).filter(|zone| !UTC.is_match(zone));
+        let is_of_times =
+            WORD_FOR_TIME.is_match(name) || zones.clone().any(|zone| ZONE.is_match(&zone.replace("WEST", "")));
         let is_usual = ["time zone", "timezone", "tz"].iter().any(|usual| is_alike(usual, name));
         if (is_usual || WORD_FOR_ZONE.is_match(name) && !are_called_utc)
             && !layout.stores(source)
             && !headings.is_empty()
-            && let Some(zone) = zones.find(|zone| is_usual || ZONE.is_match(zone))
+            && let Some(zone) =
+                zones.find(|zone| is_usual || OFFSET.is_match(name) || is_of_times && ZONE.is_match(zone))
         {
             bail!(
                 "times with no offset are read as UTC, but {name:?} says {zone}; give --time-zone, even if it is UTC"

@@ -174,6 +174,12 @@ impl<'a> Layout<'a> {
         outcome
     }
 
+    /// Whether the field alone fills a `UNIQUE` column that may be NULL, so that its value can hold for one row only.
+    pub fn is_optional_key(&self, source: usize, table: &Table) -> bool {
+        let mut fields = self.fields.iter().filter(|field| field.sources == [source] && field.column.nullable);
+        fields.any(|field| keys(table).any(|key| key == [column_at(field.place)]))
+    }
+
     /// An amount that spans several rows may be that of each, or their total.
     pub fn check_merged(&self, record: &Record, table: &Table) -> Result<()> {
         for cell in &record.merged {

@@ -85,6 +85,10 @@ impl Numbers {
         }
     }
 
+    pub fn currency(&self) -> Option<&str> {
+        self.currency.as_deref()
+    }
+
     /// Reads a field, whether it is a text or a sheet's number.
     pub fn read(&mut self, record: &Record, field: usize) -> Result<Amount> {
         let text = record.str(field)?.trim();

@@ -85,6 +85,20 @@ impl Record {
         }
     }
 
+    /// Whether the field has its value from a cell above.
+    pub fn is_merged(&self, field: usize) -> bool {
+        self.merged.iter().any(|cell| cell.field == field)
+    }
+
+    /// Empties again those of the chosen fields that have their values from a cell above.
+    pub fn unmerge(&mut self, is_chosen: impl Fn(usize) -> bool) {
+        for cell in self.merged.extract_if(.., |cell| is_chosen(cell.field)) {
+            if let Some(field) = self.fields.get_mut(cell.field) {
+                *field = (0..0, Form::Nothing);
+            }
+        }
+    }
+
     pub fn str(&self, field: usize) -> Result<&str> {
         match str::from_utf8(self.bytes(field)) {
             Ok(reason) if self.form(field) == Form::Error => bail!("{reason}"),
@@ -143,4 +157,16 @@ pub fn find_name<'a>(names: impl Iterator<Item = &'a String> + Clone, wanted: &s
         let mut alike = names.enumerate().filter(|(_, name)| is_alike(name, wanted));
         alike.next().filter(|_| alike.next().is_none()).map(|(place, _)| place)
     })
+}
+
+/// Makes `Amount GBP` of `AmountGBP`.
+pub fn split_camel_case(name: &str) -> String {
+    let mut spaced = String::new();
+    for letter in name.chars() {
+        if letter.is_uppercase() && spaced.ends_with(char::is_lowercase) {
+            spaced.push(' ');
+        }
+        spaced.push(letter);
+    }
+    spaced
 }

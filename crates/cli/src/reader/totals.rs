@@ -130,16 +130,19 @@ impl<'a> Tally<'a> {
 
     /// Judges the record that the fields have just read.
     pub fn judge(&self, fields: &[Field], record: &Record, is_readable: bool, is_last: bool) -> Verdict {
-        let mut worded = record.worded_fields();
+        let mut worded = record.worded_fields().filter(|&field| !record.is_merged(field));
         let label = worded.next().filter(|&field| worded.next().is_none() && LABEL.is_match(record.bytes(field)));
         let find = |words: &Regex| record.filled_fields().find(|&field| words.is_match(record.bytes(field)));
         let has = |words: &Regex| find(words).is_some();
         let balance = find(&BALANCE);
         let usual = || self.always_filled.iter().map(|&n| &fields[n]);
-        let gaps = || usual().filter(|field| !field.is_filled(record));
+        // A merged date may reach down into a row of totals that has nothing else.
+        let is_merged = |field: &Field| field.sources.iter().all(|&source| record.is_merged(source));
+        let is_bare = usual().all(|field| !field.is_filled(record))
+            || usual().all(|field| !field.is_filled(record) || is_merged(field)) && !usual().all(is_merged);
+        let gaps = || usual().filter(|field| is_bare || !field.is_filled(record));
         let lacks_date = gaps().any(|field| field.column.kind.is_time());
         let is_incomplete = lacks_date || !is_readable && gaps().next().is_some();
-        let is_bare = usual().all(|field| !field.is_filled(record));
         let is_sound = is_readable && !lacks_date && !is_bare;
         // What pays off the charges above is their sum without its sign.
         let may_be_settlement = || is_sound && label.is_none() && !has(&WORD);

@@ -1,7 +1,7 @@
 //! A line whose key does not lead to its stored row is not stored again in silence.
 
 use crate::{
-    import_mappings::expect_success,
+    import_mappings::{expect_success, mapped},
     import_spellings::{import, map_id, site, site_of},
     import_whole::count,
 };
@@ -115,12 +115,99 @@ fn texts_that_differ_in_their_zeros_are_not_taken_for_one_in_unrelated_files() {
 }
 
 #[test]
-#[should_panic(expected = "the gift is stored twice")]
 fn a_line_with_an_empty_key_is_noticed_in_capitals() {
     let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
     map_id(&site, "id = 'Batch'");
     let lines = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40";
     expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
-    import(&site, &lines.replace("Cash", "CASH"), &[]);
+    import(&site, &lines.replace("Cash", "CASH"), &[]).expect_complaint(&["line 3", "--lookalikes"]);
     assert_eq!(count(&site), 2, "the gift is stored twice");
+}
+
+#[test]
+fn a_line_with_an_empty_key_is_noticed_without_its_seconds() {
+    let site = site_of("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE, day TIMESTAMPTZ");
+    map_id(&site, "id = 'Batch'");
+    let lines = |time| format!("01/03/2026 09:00,T1,,Card,25\n02/03/2026 {time},,,Cash,40");
+    expect_success(&import(&site, &lines("10:11:12"), &[]), &["2 rows imported"]);
+    import(&site, &lines("10:11"), &[]).expect_complaint(&["line 3", "--lookalikes"]);
+    expect_success(&import(&site, &lines("10:11:40"), &[]), &["1 row imported"]);
+}
+
+#[test]
+#[should_panic(expected = "the deleted row goes unnoticed")]
+fn a_finished_import_misses_a_deleted_row_with_an_empty_key() {
+    let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
+    map_id(&site, "id = 'Batch'");
+    let lines = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40";
+    expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
+    site.sql("DELETE FROM entries WHERE id IS NULL").expect("committed");
+    assert!(import(&site, lines, &[]).stderr.contains("has since been deleted"), "the deleted row goes unnoticed");
+}
+
+#[test]
+fn a_finished_import_needs_no_second_answer() {
+    let site = site("id BIGINT PRIMARY KEY");
+    map_id(&site, "id.make-id = 'bank'");
+    expect_success(&import(&site, "01/03/2026,,,Ana,5\n02/03/2026,,,Lee,25", &[]), &[]);
+    let next = "01/03/2026,,,Ana,5\n02/03/2026,,,LEE,25\n03/03/2026,,,Bo,7";
+    expect_success(&import(&site, next, &["--lookalikes", "same"]), &["1 row imported"]);
+    expect_success(&import(&site, next, &[]), &["by an earlier run"]);
+}
+
+#[test]
+fn a_few_usual_gifts_are_no_copy_of_a_busy_account() {
+    let site = site("id BIGINT PRIMARY KEY");
+    let gift = |day, amount| format!("0{day}/03/2026,T{day}x{amount},,Donation,{amount}\n");
+    map_id(&site, "id = { make-id = 'cards', from = 'Batch' }");
+    let all = String::from_iter((1..=6).flat_map(|day| [5, 10, 20, 50].map(|amount| gift(day, amount))));
+    expect_success(&import(&site, &all, &[]), &["24 rows imported"]);
+    map_id(&site, "id = { make-id = 'wallet', from = 'Batch' }");
+    let few = String::from_iter((1..=6).map(|day| gift(day, 10).replace('T', "P")));
+    expect_success(&import(&site, &few, &[]), &["6 rows imported"]);
+}
+
+#[test]
+fn a_moved_row_is_told_from_a_namesake_by_its_history() {
+    let site = site("id BIGINT, fund BIGINT, PRIMARY KEY (fund, id)");
+    let cheque = "01/03/2026,1,,Rent,-8";
+    for (fund, line) in [(1, "01/03/2026,1,,Rent,-6"), (2, cheque)] {
+        map_id(&site, &format!("id = {{ make-id = 'cheques', from = 'Batch' }}\nfund.value = {fund}"));
+        expect_success(&import(&site, line, &[]), &["1 row imported"]);
+    }
+    site.sql("DELETE FROM entries WHERE fund = 2").expect("committed");
+    let two = format!("{cheque}\n02/03/2026,2,,Food,-3");
+    expect_success(&import(&site, &two, &[]), &["2 rows imported"]);
+    site.sql("UPDATE entries SET fund = 3, memo = 'Hall', day = '2026-03-03' WHERE fund = 2").expect("committed");
+    import(&site, &format!("{two}\n03/03/2026,3,,Fee,-1"), &[]);
+    assert_eq!(count(&site), 4);
+}
+
+#[test]
+#[should_panic(expected = "the moved row is stored twice")]
+fn a_moved_row_is_found_once_the_mapping_names_its_new_fund() {
+    let site = site("id BIGINT, fund BIGINT, PRIMARY KEY (fund, id)");
+    map_id(&site, "id.make-id = 'bank'\nfund.value = 1");
+    expect_success(&import(&site, "01/03/2026,,,Ana,5", &[]), &[]);
+    site.sql("UPDATE entries SET fund = 2 WHERE fund = 1").expect("committed");
+    map_id(&site, "id.make-id = 'bank'\nfund.value = 2");
+    import(&site, "01/03/2026,,,Ana,5\n02/03/2026,,,Bo,7", &[]);
+    assert!(count(&site) <= 2, "the moved row is stored twice");
+}
+
+#[test]
+fn a_row_that_was_stored_without_its_merged_cell_needs_an_answer() {
+    let site = site("id BIGINT PRIMARY KEY");
+    map_id(&site, "id.make-id = 'bank'");
+    // This is how earlier releases read the first two lines of the sheet.
+    expect_success(&import(&site, "01/03/2026,,,Ana,5\n,,,Bo,7", &[]), &["2 rows imported"]);
+    let mut book = rust_xlsxwriter::Workbook::new();
+    let sheet = book.add_worksheet().write_row(0, 0, ["Date", "Details", "Value"]).unwrap();
+    sheet.merge_range(1, 0, 3, 0, "01/03/2026", &Default::default()).unwrap();
+    sheet.write_column(1, 1, ["Ana", "Bo", "Cy"]).unwrap().write_column(1, 2, [5, 7, 9]).unwrap();
+    site.write("b.xlsx", book.save_to_buffer().unwrap());
+    let run = |options: &[&str]| site.run(&[&mapped("b.xlsx", "mapping"), options].concat());
+    run(&[]).expect_complaint(&["line 3 looks like", "--lookalikes"]);
+    expect_success(&run(&["--lookalikes", "same"]), &["1 row imported"]);
+    assert_eq!(count(&site), 3);
 }

@@ -182,3 +182,76 @@ fn lines_below_a_header_in_another_order_are_not_read_by_the_first() {
     let file = "Day,In,Out\nMon,5,\nDay,Out,In\nTue,7,\n";
     expect(read(AMOUNT, "columns.n = { from = 'In', minus = 'Out' }", file), &["5.00", "!in other places"]);
 }
+
+#[test]
+fn a_column_of_currencies_that_is_not_about_the_stored_number_is_ignored() {
+    let read = |from: &str, file: &str| {
+        last(read("id INT PRIMARY KEY DEFAULT 1, n NUMERIC(9, 2)", &format!("columns.n = '{from}'"), file))
+    };
+    let file = |from: &str, others: &str| format!("{from},{others}\n5,5,GBP\n16,20,EUR\n");
+    for (from, others) in [
+        ("Billing amount", "Transaction amount,Transaction currency"),
+        ("Amount", "Transaction amount,Transaction currency"),
+        ("Converted amount", "Amount,Currency"),
+        ("AmountGBP", "Amount,Currency"),
+        ("Quantity", "Price,Currency"),
+        ("Height", "x,Preferred currency"),
+    ] {
+        expect(read(from, &file(from, others)), &["1|16.00"]);
+    }
+    for (from, others) in [("Net amount", "Amount,Currency"), ("Billing amount", "x,Currency")] {
+        expect(read(from, &file(from, others)), &["!may mix"]);
+    }
+    expect(read("n", "n,Currency\n£5,GBP\n£16,EUR\n"), &["1|16.00"]);
+    expect(read("n", "n,Currency\n$5,USD\n$16,CAD\n"), &["!may mix"]);
+}
+
+#[test]
+fn a_zone_is_told_from_words_that_look_like_one() {
+    let read = |header: &str, cell: &str| {
+        let mapping = "separator = ','\nheader-line = 1\ncolumns.at = '#1'";
+        read("at TIMESTAMPTZ PRIMARY KEY", mapping, format!("{header}\n2026-01-31 23:00,{cell}\n"))
+    };
+    for (header, cell) in [("At,Zone", "WEST"), ("DATE ET HEURE,x", "a"), ("At,UTC offset", "0")] {
+        expect(read(header, cell), &["2026-01-31T23:00:00Z"]);
+    }
+    for header in ["created_at_est,x", "CreatedPST,x", "Date (New York),x", "At,UTC offset"] {
+        expect(read(header, "-8"), &["!--time-zone"]);
+    }
+}
+
+#[test]
+fn a_typed_date_among_monthly_cells_is_read() {
+    let cells = column(&["2026-01-01", "2026-02-01", "2026-03-01", "2026-04-01", "2026-05-01", "15/04/2026"]);
+    expect(last(read("n DATE PRIMARY KEY", "dates = 'dmy'", cells)), &["2026-04-15"]);
+}
+
+#[test]
+fn whole_amounts_do_not_hide_a_half_converted_one() {
+    let cells = column(&["10", "20", "50", "100", "25,50", "7,25", "1.25"]);
+    expect(last(read(AMOUNT, "decimal = 'comma'", cells)), &["!decimal point on line 8"]);
+}
+
+#[test]
+fn a_merged_cell_hides_no_total_or_continuation_and_repeats_no_key() {
+    let sheet = |last: &str, amounts: &[i32]| {
+        book(&["fund", "memo", "n"], |sheet| {
+            sheet.write_column(1, 1, ["Ana", "Bo", last])?.write_column(1, 2, amounts.iter().copied())?;
+            sheet.merge_range(1, 0, 3, 0, "Roof", &Format::new())
+        })
+    };
+    let columns = "id INT PRIMARY KEY DEFAULT 1, fund TEXT, memo TEXT, n INT";
+    let gifts = &["1|Roof|Ana|10", "1|Roof|Bo|20"];
+    expect(read(columns, "totals = 'skip'", sheet("Total", &[10, 20, 30])), gifts);
+    expect(read(columns, "except.fund = ''", sheet("More", &[10])), &gifts[..1]);
+    let unique = columns.replace("fund TEXT", "fund TEXT UNIQUE");
+    expect(read(&unique, "", sheet("Cy", &[10, 20, 7])), &["1|Roof|Ana|10", "1||Bo|20", "1||Cy|7"]);
+}
+
+#[test]
+#[should_panic(expected = "a line is swallowed")]
+fn ditto_marks_are_noticed_beside_a_stray_comma() {
+    let file = "id,memo,n,note\n1,\",600,cash, counted\n2,\",7,\n";
+    let rows = read("id INT PRIMARY KEY, memo TEXT, n INT, note TEXT", "", file);
+    assert!(rows.concat().contains("ditto marks"), "a line is swallowed");
+}

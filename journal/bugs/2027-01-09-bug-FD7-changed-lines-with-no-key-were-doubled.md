@@ -1,0 +1,13 @@
+# FD7: Changed lines with no key were doubled
+
+**Found by** an independent test of the import fixes.
+
+**How it showed.** A line with an empty reference was stored again if its case had changed or its time had lost its seconds. A finished import succeeded after the row of such a line was deleted.
+
+**Cause.** Such lines were compared only exactly, and a finished import looks up only keys.
+
+**Fix.** In an overlapping file they are also compared loosely, and a match needs `--lookalikes`.
+
+**Test.** `import_lookalikes::a_line_with_an_empty_key_is_noticed_in_capitals` and `a_line_with_an_empty_key_is_noticed_without_its_seconds`.
+
+**Cost, and what is left.** One more scan of the file's period. The deleted row still goes unnoticed, and no fix was tried. `a_finished_import_misses_a_deleted_row_with_an_empty_key` is its expected failure.
