@@ -47,7 +47,7 @@ impl Roster {
         drop(timeout(VALIDATORS_REFRESH_TIME_MAX, self.refresh()).await);
     }
 
-    /// Returns once `upstreams` are [outdated](Self::outdates). Whenever no headers come, it looks for the validators elsewhere.
+    /// Returns once `upstreams` are outdated. Whenever no headers come, it looks for the validators elsewhere.
     pub async fn finds_other_upstreams(&self, upstreams: &Servers) {
         while timeout(LOOK_ELSEWHERE_EVERY, self.outdates(upstreams)).await.is_err() {
             if self.known.borrow().is_still() {
