@@ -35,7 +35,7 @@ The commands of `troth-lab` work on networks and reports of their own, and were 
 | `retired`, `pid`, lock files | They hold nothing that is needed |
 | Entries of `voted`, notes and tokens | The new entry is durable first, and the grounds for a doubt go last |
 | A backup's state | The store's own atomic save. A first one replaces only an empty file |
-| A backup's old proofs and `network.json` | They are known by their contents, and proofs go only after the new backup has passed its check |
+| A backup's old proofs and `network.json` | They are known by their contents, and go only after the new backup has passed its check. A sound `network.json` is replaced atomically, by one whose addresses have just worked |
 | A founding's folder and drafts | The destination must be empty. A draft is known by its name, its contents and a free lock. Its files are rewritten only before it is published |
 | A client's home, an import's record, a cursor | Each is replaced by a rename, and an unreadable one is an error |
 | An outstanding write | It is removed once its outcome is proven |

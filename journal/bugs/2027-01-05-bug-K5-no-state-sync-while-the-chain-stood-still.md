@@ -69,3 +69,6 @@ No way was found to replace a saved state by an older one.
 
 The server could keep its state in `data/kept-N` and take a lower one, as the recipe does by hand. That was not built. The recipe holds only if f + 1 honest validators have intact disks, and a newer state may be the one sign that they have not.
 `standstill::a_state_is_not_replaced_by_an_older_one` pins the refusal, and `a_validator_without_its_log_returns_although_its_state_is_the_newest` is expected to fail.
+
+Another way is to hand the certificate that was saved with the state to the peers, whose logs have its block. They could then offer that height. But the test that pins the refusal has the same peers, and asserts that no state is fetched.
+A peer also keeps only its last 64 uncertified states, so this would help only sometimes. It was not built either.

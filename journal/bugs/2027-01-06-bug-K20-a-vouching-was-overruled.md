@@ -21,3 +21,6 @@ Raising the takeover at every start until the first vote has a like fault: after
 **Review.** An independent tester ran the first case again, which passes, and saw no second vote. But the rule let two folders share a takeover where they did not before. One was vouched for during a halt, and voted in no later round.
 Its `data` was then copied without `voted` to another machine and vouched for. Both announced the view of that last vote, so the first was not told of the copy when it was started again. It still sat out the rounds in which peers showed it the copy's votes.
 A later change has a vouched server hear its peers first, and then announce a higher takeover than it knows of. With that the first folder was told, in two runs of two.
+
+**Why the rest stays.** A vouching could cover whatever takeover the peers show at its first start. But a folder without `voted` sees the same takeover whether it made that itself or a copy did, which may still run. Overruling a true word costs a second command, and believing a false one can fork the chain.
+`a_vouching_covers_the_validators_own_last_takeover` is expected to fail.

@@ -9,4 +9,4 @@ The copies may also be from before TLS was turned on. So gossip, which is public
 
 **Tests.** That of O16, and `roster::tests::gossip_reaches_a_folder_from_before_tls`.
 
-**What is left.** If neither side knows a working URL of the other, the second history begins without the intact validator.
+**If neither side knows a working URL of the other,** the second history began without the intact validator. The copies now wait for it, and say so, as O16 describes.

@@ -13,7 +13,7 @@ Liars are too few to stop it by replays. This also covers an absent validator th
 
 **Cost.** A start takes one more round trip, or 2 s if over f peers are silent.
 
-**What is left.** A start cannot wait for peers that may be waiting for it, so it goes on if too few answer. Only a number for each history, in every signature, would close that.
+**What that left.** A start went on if too few peers answered, which is [DM2](2027-01-09-bug-DM2-a-start-of-all-lets-the-first-history-in.md).
 
 **Review.** The first fix compared only the saved state, and only looked for a lower header with a later date. An independent review still halted the chain (DG1), since a second history can pass a copy's height long before its view.
 `a_server_whose_log_the_second_history_has_passed_starts_no_engine` tests both.

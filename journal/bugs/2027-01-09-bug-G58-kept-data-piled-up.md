@@ -11,6 +11,9 @@ Comparing only the newest was the first idea. But a log can hold blocks of a sec
 
 **Tests.** `forks::nor_does_one_after_a_power_cut_if_the_log_can_be_read`.
 
-**What is left.** Data that cannot be read is still kept, since nothing can show that it is covered. So is a log with over 4,096 blocks to compare. A full disk ends a state sync, as it does any server, and the next start goes on with it.
+**What is left.** Data that cannot be read is still kept, since nothing can show that it is covered. So is a log with over 4,096 blocks to compare. `a_damaged_log_leaves_nothing_behind` is expected to fail.
+Deleting such a folder after some time was rejected, since it may be the last copy of a history that was given up.
+
+**A full disk** ended a state sync and the process. The download now says so, and tries again every 15 s. The test is `a_state_sync_that_lacks_room_waits_for_it`.
 
 **Review.** An independent review approved the fix.

@@ -11,8 +11,12 @@ The evaluator takes only verified pages. The command certifies the root with a t
 
 **Tests.** Those in `salvage.rs`. One loads 120,000 rows from a mirror's state into a new network.
 
-**What is left.** The same network cannot start from a state alone, and `a_backup_without_any_block_will_do` is still expected to fail. Three designs were considered, and none was built.
+**Starting the same network from a state alone.** The engine begins only at a final block that it holds. There were three designs.
 
 - A made-up first block, as at the start of an epoch, would not have the hash that the header names. Mirrors would take its child for a fork.
 - A real empty child of the header needs a finalization, and so a round of signatures between the operators.
 - Saving a block with each state changes the store's format, and does not help a mirror, which gets no finalizations.
+
+The second was built, as `disk rebuild --signatures DIR`. The child follows from the header alone, so every operator signs the same one, and the files can travel by any means. It is an ordinary block, so no rule or format changes, and mirrors and clients that stand at the state follow it.
+`a_backup_without_any_block_will_do` now restarts four validators from a mirror's state. The cost is that most operators run the command twice.
+A state at the very last block of an epoch can have no such child, and needs the certificate that ends the epoch.

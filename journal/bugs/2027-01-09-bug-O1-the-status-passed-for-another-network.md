@@ -10,6 +10,8 @@
 
 **Test.** `finding_peers::the_status_finds_a_validator_that_has_moved_and_counts_no_server_of_another_network`.
 
-**What is left.** Servers of earlier releases name no network, and a copy of the same network has the same id.
-A copy has the same keys too, so nothing in `network.json` or in a reply can tell the two apart. Only a header that was seen after they parted could, and `troth status` keeps none. Any query with a home does notice.
-`the_status_tells_a_copy_of_a_network_from_the_original` is expected to fail.
+**A copy of the same network** has the same id and keys. Only a header that was seen after the two parted can tell them apart, so `troth status` now reads the client's home.
+It warns if the running chain is shorter than that header, or proves another in its place. With `--home` it fails. It queries with a copy of the home, since a home that has met a fork refuses the original too.
+A failure by default was rejected: the exit code says whether the chain runs, and monitors would raise a false alarm after every planned restart from a backup.
+The test is `the_status_tells_a_copy_of_a_network_from_the_original`. The cost is one query of at most 3 s. Servers of earlier releases still name no network.
+Without such a home nothing can tell, and `the_status_does_not_take_a_copy_of_the_network_for_the_original` is expected to fail.

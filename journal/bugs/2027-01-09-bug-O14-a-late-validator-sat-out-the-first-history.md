@@ -11,6 +11,8 @@ Another option was to doubt every record that is far ahead of the peers. But tha
 
 **Test.** `a_server_that_joins_without_data_does_not_sit_out_the_views_of_the_first_history`.
 
-**What is left.** A folder that has `voted`, but neither `executed` nor a log, cannot tell, and nor can one that crashes just as it installs the state. It needs `troth disk restored`.
+**With only `voted`.** Such a folder has no block to compare. But its last vote needed a certificate for the view before, so within one history no block that is made later can be of a lower view.
+A validator that sees such a block, dated at least 2 s after its start, now doubts its record. That is not the rejected option: peers that were merely rolled back make no new block. It replaces the trigger that watched the file `executed` while the validator ran.
+The test is `a_validator_that_keeps_only_its_vote_record_notices_a_second_history`.
 
 **Review.** An independent review approved the fix.

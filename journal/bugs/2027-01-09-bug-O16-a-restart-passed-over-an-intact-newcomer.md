@@ -20,5 +20,21 @@ At first that signature covered only the addresses. An independent review replay
 Signing with the recipient's time would have been simpler, but a liar could then collect signatures for later. A validator that is fetching a state now listens too.
 The tests are `roster::tests::a_validator_whose_clock_is_an_hour_off` and `recipes::starting_again_from_copies_of_folders`.
 
-**What is left.** The intact validator must run, and one side must know a URL of the other. No fix is possible without that: the old copies then see exactly what they would see if that disk were lost too, and must start in that case.
-Its rows stay on its disk, and `troth disk read` gets them out. `a_restart_from_copies_keeps_the_writes_of_a_newcomer_that_is_down` is expected to fail.
+**An intact validator that is absent.** The copies went on without it after 30 s. A folder that is a copy, or whose log ends before the newest block that it has executed, now waits for every validator that it knows of.
+Its log and `troth status` say so, and only `--without KEY` ends that wait. A flag for all absent validators at once would have passed over a moved one together with a lost one. Numbers would have changed their meaning when a proof arrives.
+At first the 30 s still applied to a validator that was named. That served nobody, and made three tests miss their limit on a crowded machine, so it is gone.
+The test is `backups::it_waits_for_an_absent_validator_that_its_operators_have_not_named`. The cost is one more option in a restart that leaves a validator out.
+
+**What is left.** There are two cases, and `disk vouch` now warns of each.
+
+- No copy knows of a newcomer that joined later and replaced nobody. If that is down, the copies see exactly what they would see had it never joined. The guide therefore hands the newest `servers.json` to all. `a_restart_from_copies_keeps_the_writes_of_a_newcomer_that_is_down` is expected to fail.
+- A restart in which no folder is a copy still waits only 30 s. It starts from an intact disk that the operators have chosen, and the case that first showed O11 relies on that. So does one with `--lose-later-writes`, whose name and warning state the loss.
+
+In both, the rows stay on the absent disk, and `troth disk read` gets them out.
+
+**A suspected loss.** One restart from copies lacked three confirmed rows, and its one intact disk was a newcomer's that had been killed a second after its admission.
+That was repeated 27 times. The newcomer's disk was read before the restart, and in 11 runs it was paused up to 2 s after it began to vote.
+In all 23 runs that resumed, the network had exactly the rows that `disk read` had shown. Nine of them lacked rows, and four lacked the same three.
+In the eight paused runs that resumed, every file of that disk was also searched for the missing rows' text. It was in none, but for one row in a proposal that the newcomer never saw become final.
+So that disk never had the rows, and the recipe lost what it says. One other run stopped at a gap in the newcomer's log, for which the guide prescribes a rebuild.
+Three of the paused runs did not resume in 170 s. The script could pause the restarted newcomer by mistake, which is the likely cause, but their folders were not kept.

@@ -22,5 +22,6 @@ The logs pointed elsewhere: a validator of the second history had stopped answer
 The tests are `late_servers_whose_files_prove_epochs_of_the_first_history_join_the_second` and `only_a_recent_header_that_todays_validators_have_signed`.
 
 **What is left.** If f or fewer of that committee take part, the second history looks just like an attack by retired keys, so the files must be prepared as the guide says.
+`a_mirror_whose_files_prove_a_much_changed_committee_joins_the_second_history` is expected to fail. They must also be prepared if the first history's dates ran ahead, since its proofs then seem the later ones.
 
 **Review.** An independent review approved the fix.

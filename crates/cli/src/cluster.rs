@@ -7,6 +7,8 @@ pub mod local;
 mod parties;
 mod quotas;
 
+pub(crate) use parties::public_key;
+
 use crate::{Interrupt, files, lab, show};
 use anyhow::{Context, Result, anyhow, ensure};
 use load::{Load, Options};

@@ -74,7 +74,7 @@ impl Args {
     }
 }
 
-fn usual_home() -> Option<PathBuf> {
+pub fn usual_home() -> Option<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
     Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("troth"))
 }

@@ -8,7 +8,10 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
 };
-use troth_server::Rebuilt;
+use troth_model::PublicKey;
+use troth_server::{Error, Rebuilt, Restart};
+
+use crate::{cluster::public_key, show};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +39,9 @@ enum Command {
         /// Let it vote again even in rounds whose votes it knows to be lost. Confirmed writes can then be undone
         #[arg(long)]
         despite_lost_votes: bool,
+        /// Go on without the validator that has this public key, and lose what only it holds. May be repeated
+        #[arg(long, value_name = "KEY", requires = "despite_lost_votes", value_parser = public_key)]
+        without: Vec<PublicKey>,
     },
     /// Let servers that have lost data go on from fewer than 2f + 1 whole disks. It holds until each has voted again
     Recover {
@@ -54,6 +60,11 @@ enum Command {
         /// The `data` of any server's backup. Give all servers the same one
         #[arg(long, value_name = "DATA")]
         from: PathBuf,
+        // This keeps every row of a state whose block is lost. It is off because its signature is a vote for a second history.
+        // Give it only for a restart of the whole network. See journal/bugs/2027-01-09-bug-K11-rows-in-a-state-could-not-be-read.md.
+        /// If the state's block is lost, sign a new one after it, and gather a quorum's signatures here. Later writes are lost
+        #[arg(long, value_name = "DIR")]
+        signatures: Option<PathBuf>,
     },
     /// Answer a query from one stopped validator's or mirror's data, or from a backup, with no server running
     Read(read::Args),
@@ -64,17 +75,50 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Restored { dirs } => dirs.iter().try_for_each(|dir| troth_server::declare_restored(dir))?,
         Command::Recover { dirs, liars } => dirs.iter().try_for_each(|dir| troth_server::bound_liars(dir, liars))?,
         Command::Read(args) => read::run(args)?,
-        Command::Rebuild { dirs, from } => dirs.iter().try_for_each(|dir| rebuild(dir, &from))?,
-        Command::Vouch { dirs, despite_lost_votes } => {
-            dirs.iter().try_for_each(|dir| troth_server::vouch(dir, despite_lost_votes))?;
+        Command::Rebuild { dirs, from, signatures } => rebuild_all(&dirs, &from, signatures.as_deref())?,
+        Command::Vouch { dirs, despite_lost_votes: false, .. } => {
+            dirs.iter().try_for_each(|dir| troth_server::vouch(dir))?
         }
+        Command::Vouch { dirs, without, .. } => dirs.iter().try_for_each(|dir| allow_second_history(dir, &without))?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn rebuild(dir: &Path, backup: &Path) -> Result<()> {
+fn allow_second_history(dir: &Path, without: &[PublicKey]) -> Result<()> {
+    let Restart { epoch, validators, passes_over_any } = troth_server::allow_second_history(dir, without)?;
+    let wait = match without {
+        [] if passes_over_any => "After 30 s it goes on without any of those that do not answer",
+        [] => "It waits for all of those",
+        _ => "It waits for all of those that --without does not name",
+    };
+    let warning = format!(
+        "{} knows of the {validators} validators of epoch {epoch}. {wait}. It cannot wait for one that has joined since. \
+         Confirmed writes that only an absent validator holds are lost, so start each that has an intact disk first",
+        dir.display()
+    );
+    show::complain("warning", &warning);
+    Ok(())
+}
+
+/// A folder that lacks signatures gets a second turn, if the later ones have completed them.
+fn rebuild_all(dirs: &[PathBuf], backup: &Path, signatures: Option<&Path>) -> Result<()> {
+    let mut waiting = Vec::new();
+    for dir in dirs {
+        match rebuild(dir, backup, signatures) {
+            Err(error)
+                if Some(dir) != dirs.last() && matches!(error.downcast_ref(), Some(Error::TooFewSignatures { .. })) =>
+            {
+                waiting.push(dir);
+            }
+            rebuilt => rebuilt?,
+        }
+    }
+    waiting.into_iter().try_for_each(|dir| rebuild(dir, backup, signatures))
+}
+
+fn rebuild(dir: &Path, backup: &Path, signatures: Option<&Path>) -> Result<()> {
     let Rebuilt { header, backup_height, is_proven, has_unread_blocks, omitted_write } =
-        troth_server::rebuild_from_backup(dir, backup)?;
+        troth_server::rebuild_from_backup(dir, backup, signatures)?;
     let (height, hash) = (header.height, header.hash());
     let proof = if is_proven { "its rows are proven" } else { "NO CERTIFICATE proves its rows" };
     let line = format!("height {height}, header {hash}. The backup's state was at height {backup_height}, and {proof}");

@@ -245,7 +245,10 @@ impl ConsensusContext {
             rejoin_check.note_vouching(vote.step().view);
         }
         if is_second_history {
-            rejoin_check.allow_second_history(runtime.current(), runtime.wall_time());
+            let validators = (0..).zip(self.epoch.committee().0.iter().copied());
+            let awaited = (runtime.machine().left_out())
+                .map(|lost| validators.filter(|(number, key)| *number != self.number && !lost.contains(key)).collect());
+            rejoin_check.allow_second_history(runtime.current(), runtime.wall_time(), awaited);
         }
         if self.committed_takeover.is_some_and(|committed| rejoin_check.read_takeover(committed)) {
             runtime.record_doubt().then_some(()).ok_or_else(unrecorded)?;

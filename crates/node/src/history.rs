@@ -21,7 +21,18 @@ type Observer = Box<dyn Fn(&Header, Height) + Send>;
 struct History {
     blocks: VecDeque<FinalBlock>,
     replay_end: Height,
+    log_at_start: Option<LogAtStart>,
     observer: Option<Observer>,
+}
+
+/// What the log of the newest epoch held when it was opened.
+#[derive(Clone, Copy)]
+pub struct LogAtStart {
+    pub epoch: u64,
+    /// See [`ExecutedBlocks::note_replay_end`].
+    pub replay_end: Height,
+    /// It may lie beyond a gap.
+    pub newest: Option<FinalBlock>,
 }
 
 /// It is final, even if its execution went wrong.
@@ -43,8 +54,18 @@ impl ExecutedBlocks {
         self.0.lock().replay_end = height;
     }
 
+    /// Call it after [`Self::note_replay_end`].
+    pub fn note_newest_logged(&self, epoch: u64, newest: Option<FinalBlock>) {
+        let history = &mut *self.0.lock();
+        history.log_at_start = Some(LogAtStart { epoch, replay_end: history.replay_end, newest });
+    }
+
+    pub fn log_at_start(&self) -> Option<LogAtStart> {
+        self.0.lock().log_at_start
+    }
+
     pub fn note(&self, header: &Header) {
-        let History { blocks, replay_end, observer } = &mut *self.0.lock();
+        let History { blocks, replay_end, observer, .. } = &mut *self.0.lock();
         if blocks.len() == BLOCKS_MAX {
             blocks.pop_front();
         }

@@ -17,6 +17,7 @@
 mod anchor;
 pub mod announcer;
 pub mod block;
+pub mod bridge;
 pub mod certification;
 pub mod chunk;
 mod clearance;

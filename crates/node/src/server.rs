@@ -286,8 +286,10 @@ impl EpochRun {
         service.status.executed_blocks().note_replay_end(log.end_of_run_at_start(header.height.max(acknowledged)));
         service.states.note_executed(&header, &saved);
         service.status.begin_epoch(if header.epoch == epoch.number() { header.view } else { 0 });
+        let logged = log.newest_block().await;
+        service.status.executed_blocks().note_newest_logged(epoch.number(), logged);
         // It may have signed the headers of blocks whose states it had not saved.
-        clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)), &runtime);
+        clock_check.note_final_block(header.time.max(logged.map_or(header.time, |block| block.time)), &runtime);
         let check = clock_check.clone().run(
             runtime.child("clock"),
             service.status.clone(),

@@ -10,7 +10,7 @@ use std::{
     },
 };
 use troth_client::Restore;
-use troth_model::{Header, Height, Timestamp};
+use troth_model::{Header, Height, PublicKey, Timestamp};
 
 use crate::{history::ExecutedBlocks, metrics::LOST_ROUNDS};
 
@@ -28,6 +28,7 @@ pub struct Status {
     is_yet_to_vote: AtomicBool,
     restore: ArcSwapOption<Restore>,
     is_suspect: AtomicBool,
+    is_replaced: AtomicBool,
     wait: ArcSwapOption<Wait>,
     is_stuck: AtomicBool,
     is_outdated: AtomicBool,
@@ -58,6 +59,8 @@ pub struct Wait {
     pub trusted_needed: usize,
     /// Whether too few disks are whole for the wait to end, even if all the absent return.
     pub needs_operators: bool,
+    /// The keys of the absent, if a second history awaits them because they may hold later writes.
+    pub possible_holders: Vec<PublicKey>,
 }
 
 impl Status {
@@ -92,9 +95,19 @@ impl Status {
         self.is_suspect.load(Ordering::Relaxed)
     }
 
+    /// Whether a copy of this validator has started in its place, so that it casts no vote until its next start.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
+
     /// Whom this validator awaits before it can vote, if that has lasted for a few seconds.
     pub fn wait(&self) -> Option<Wait> {
         self.wait.load().as_deref().cloned()
+    }
+
+    /// Whether that wait is a second history's, for validators that may hold later writes.
+    pub fn awaits_later_data(&self) -> bool {
+        self.wait().is_some_and(|wait| !wait.possible_holders.is_empty())
     }
 
     /// Whether this validator has for some time neither executed a block nor heard of a new certificate.
@@ -184,6 +197,10 @@ impl Status {
 
     pub fn note_suspect(&self, is_suspect: bool) {
         self.is_suspect.store(is_suspect, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_replaced(&self) {
+        self.is_replaced.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn note_wait(&self, wait: Option<Wait>) {

@@ -35,9 +35,15 @@ pub enum Error {
     ScratchInUse(PathBuf),
     #[error(
         "the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state, \
-         or read its rows with `troth disk read`"
+         have a quorum sign a new block with --signatures, or read its rows with `troth disk read`"
     )]
     NoBlockForState(Height),
+    #[error(
+        "{} now holds {found} of the {needed} signatures that the new block needs. Have other validators' operators run this \
+         command with the same backup, gather their files in that folder, and run it again",
+        path.display()
+    )]
+    TooFewSignatures { path: PathBuf, found: usize, needed: usize },
     #[error(
         "the backup reaches height {height} without entering the epoch {known} that this server knows of, so the server would not \
          vote after it. Use a later backup, or see \"If the validators have changed since\" in docs/backups.md"
@@ -163,6 +169,14 @@ impl BackupError {
 }
 
 impl Error {
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        match self {
+            Self::File { cause, .. } => matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge),
+            _ => matches!(self, Self::Node(troth_node::Error::Store(StoreError::Full(_)))),
+        }
+    }
+
     /// Whether the trouble lies in this server's data alone, which its peers can replace.
     pub(crate) fn calls_for_snapshot(&self) -> bool {
         match self {

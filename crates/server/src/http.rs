@@ -104,6 +104,9 @@ pub struct Status {
     /// Its number in the committee. A mirror has none.
     #[schema(required)]
     pub server: Option<u16>,
+    /// Its public key. A mirror has none.
+    #[schema(required, value_type = Option<String>, pattern = "^[0-9a-f]{64}$")]
+    pub key: Option<troth_model::PublicKey>,
     /// Whether it has caught up since it started, is not behind by over a second, has had a new header in the last five,
     /// its clock is not known to be wrong, and it votes if it is a validator.
     pub ready: bool,
@@ -133,7 +136,15 @@ pub struct Status {
     /// Set once such a validator has waited for its peers for two seconds. It lists the validators that it has not heard.
     #[schema(required)]
     pub awaited: Option<Vec<u16>>,
-    /// What a validator waits for in either case, and the command by which its operator can end the wait.
+    /// Whether it awaits those before it begins a second history, since they may hold later writes.
+    #[serde(default)]
+    #[schema(required)]
+    pub awaits_later_data: bool,
+    /// Whether it no longer votes because a copy of its folder has started in its place.
+    #[serde(default)]
+    #[schema(required)]
+    pub replaced: bool,
+    /// What a validator waits for in those cases, and the command by which its operator can end the wait.
     #[schema(required)]
     pub advice: Option<String>,
     /// Whole days until its TLS certificate expires, or -1 once it has. It is null without TLS.
@@ -423,6 +434,7 @@ impl Api {
             peer_version: PEER_VERSION,
             network: Some(self.service.intake.network()),
             server: self.validators.as_ref().and_then(Validators::own),
+            key: self.roster.own_key(),
             ready: health::readiness(&self.service).is_ok(),
             lag_ms: self.service.states.lag().map(|lag| lag.as_millis() as u64),
             stalled_ms: stall.map(|stall| stall.as_millis() as u64),
@@ -432,6 +444,8 @@ impl Api {
             restore_stuck,
             suspect: self.service.status.is_suspect(),
             awaited: self.service.status.wait().map(|wait| wait.absent),
+            awaits_later_data: self.service.status.awaits_later_data(),
+            replaced: self.service.status.is_replaced(),
             advice: health::advice(&self.service),
             certificate_days_left: self.acceptor.certificate_days_left(),
             height: header.map(|header| header.height),

@@ -115,6 +115,10 @@ impl Machine for RealMachine {
         self.voted.lock().allows_second_history()
     }
 
+    fn left_out(&self) -> Option<Vec<troth_model::PublicKey>> {
+        self.voted.lock().awaited().exceptions()
+    }
+
     fn has_later_start(&self) -> bool {
         self.voted.lock().has_later_start()
     }

@@ -29,7 +29,7 @@ use std::{
 };
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::StoreError;
-use troth_model::{Height, Network, ServerAddress, Timestamp};
+use troth_model::{Header, Height, Network, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
 use super::{
@@ -143,6 +143,7 @@ impl Following<'_> {
         }
         let is_awaited = self.is_validator();
         let upstreams = if is_awaited { Upstreams::everyone(roster)? } else { upstreams(roster, follow)? };
+        phones.spawn(roster.clone().keep_adding_roots(upstreams.servers.clone()));
         let puller_after = |header: &_| Puller::new(upstreams.clone(), header, millis(timing.catch_up_timeout_ms));
         let mut spool = None;
         let is_fetching = trouble.is_some() || state_sync::lacks_state(dir)?;
@@ -252,14 +253,7 @@ impl Following<'_> {
         let (database, saved) = (replica.database(), replica.state());
         ownership::label(dir, trust.founding(), &[DATA])?;
         super::capacity::warn(dir, database, saved, &limits)?;
-        if let Some(header) = database.header() {
-            // A mirror keeps such proofs, since retired keys may have led it astray. A validator is one of those keys.
-            let committee = &trust.committee_of(header.epoch).0;
-            let has_seat = self.operator.is_some_and(|operator| committee.contains(&operator.key.public()));
-            if has_seat && roster.note_own_header(&header) {
-                return Err(Error::NewRole);
-            }
-        }
+        self.check_proofs_against(replica.header())?;
         roster.learn(epochs, saved);
         // A validator without a folder for its log fetches a state, which a candidate must not have to do on its admission.
         if self.operator.is_some_and(|operator| roster.last_epoch_of(operator.key.public()).is_none()) {
@@ -270,6 +264,15 @@ impl Following<'_> {
         roster.follow(certifier.trust().proofs());
         epochs.catch_up_with(&certifier.trust());
         Ok(replica)
+    }
+
+    /// Starts the server again without its proofs, if they are of a history that was given up for that of its `own` header.
+    ///
+    /// A mirror keeps such proofs, since retired keys may have led it astray. A validator is one of those keys.
+    fn check_proofs_against(&self, own: &Header) -> Result<(), Error> {
+        let trust = self.roster.trust();
+        let has_seat = self.operator.is_some_and(|it| trust.committee_of(own.epoch).0.contains(&it.key.public()));
+        if has_seat && self.roster.note_own_header(own) { Err(Error::NewRole) } else { Ok(()) }
     }
 
     /// Returns the blocks of [`OwnLog::replay`], or `None` if the server is to stop.
@@ -290,6 +293,10 @@ impl Following<'_> {
         });
         if is_stopping {
             return Ok(None);
+        }
+        // A wrong execution can miss the end of an epoch, and go on into its void blocks.
+        if !matches!(unreached, Err(Error::Node(NodeError::Diverged { .. }))) {
+            self.check_proofs_against(replica.header())?;
         }
         if !self.is_validator()
             && let Err(failure) = log.offer_last_blocks(replica, service)

@@ -15,12 +15,12 @@ use std::{
 use tokio::runtime::Runtime;
 use troth_database::State;
 use troth_model::PublicKey;
-use troth_node::{Error as NodeError, LogFailure};
+use troth_node::{Error as NodeError, LogFailure, Step};
 use troth_trie::{DiskStore, Store};
 
 use crate::{
-    Error, diagnosis, folder, http, machine, peers,
-    platform::{Platform, Port, SharedVoteFolder, Validator, VoteFolder},
+    Error, diagnosis, folder, handshake, http, machine, peers,
+    platform::{Platform, Port, Preflight, SharedVoteFolder, Validator, VoteFolder},
     roster::Roster,
     settings::Settings,
     supervisor::STOP_WAIT,
@@ -69,6 +69,10 @@ impl Platform for Native<'_> {
         TcpListener::bind(peer_listen).map(drop).map_err(taken("peer_listen", peer_listen))
     }
 
+    fn preflight(&self) -> Option<Preflight> {
+        Some(Preflight::of(self.settings))
+    }
+
     fn listen(&self) -> Result<Port<'_>, Error> {
         let address = self.settings.http_listen;
         let listener = self.phones.block_on(async { http::Listener::bind(address) });
@@ -84,7 +88,7 @@ impl Platform for Native<'_> {
     }
 
     fn vote(&self, validator: Validator, interruption: LocalBoxFuture<Result<(), Error>>) -> Result<(), Error> {
-        let Validator { server, key, peers, delay } = validator;
+        let Validator { server, key, founding, peers, delay } = validator;
         let (settings, voted, log) = (self.settings, self.open_voted()?, self.dir.join(folder::LOG));
         let config = engine::Config::new()
             .with_storage_directory(&log)
@@ -95,12 +99,14 @@ impl Platform for Native<'_> {
             let ahead = Duration::from_secs(settings.timing.clock_ahead_s.into());
             let runtime = machine::context(runtime, ahead, log_failure.clone(), voted);
             let (links, connections) = peers::connect(&runtime, settings.peer_listen, key, peers)?;
+            let (links, fork) = handshake::guard(links, server.service(), founding.clone());
             let run = async {
                 tokio::time::sleep(delay).await;
                 server.run(runtime.child("server"), links).await
             };
             tokio::select! {
                 Err(failure) = run => Err(failure.into()),
+                fork = fork => Err(fork.into()),
                 failure = connections => Err(failure),
                 ended = interruption => {
                     ended?;
@@ -148,6 +154,10 @@ impl VoteFolder for VoteRecordFolder {
 
     fn allows_second_history(&self) -> bool {
         self.allows_second_history()
+    }
+
+    fn binding_step(&self) -> Step {
+        self.binding_step()
     }
 
     fn note_other_history(&mut self) -> io::Result<()> {

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use std::{any::Any, io, sync::Arc, time::Duration};
 use tokio::runtime::Runtime;
 use troth_database::State;
-use troth_model::{PublicKey, SecretKey};
-use troth_node::Server;
+use troth_model::{Founding, PublicKey, SecretKey};
+use troth_node::{Server, Step};
 use troth_trie::Store;
 
 use crate::Error;
@@ -17,6 +17,7 @@ pub use crate::{
     folder::{DATA, KEY, LOG, NETWORK, RETIRED, SETTINGS, STATE},
     http::{Endpoints, InProcess},
     peers::PeerList,
+    preflight::Preflight,
     roster::Roster,
     settings::{Advertise, Folder, Settings},
 };
@@ -35,6 +36,11 @@ pub trait Platform {
     /// Fails if the port for clients or the one for peers is taken.
     fn check_ports(&self) -> Result<(), Error>;
 
+    /// What a candidate must check on this machine, if anything.
+    fn preflight(&self) -> Option<Preflight> {
+        None
+    }
+
     fn listen(&self) -> Result<Port<'_>, Error>;
 
     /// Takes part in gossip, and refuses all else, until the result is dropped outside any async task.
@@ -50,6 +56,7 @@ pub type Port<'a> = Box<dyn FnOnce(Endpoints) + 'a>;
 pub struct Validator<'a> {
     pub server: Server,
     pub key: &'a SecretKey,
+    pub founding: &'a Founding,
     pub peers: PeerList,
     /// How long it waits before it starts its engine.
     pub delay: Duration,
@@ -70,6 +77,8 @@ pub trait VoteFolder: Send {
     fn false_offers_max(&self) -> Option<usize>;
 
     fn allows_second_history(&self) -> bool;
+
+    fn binding_step(&self) -> Step;
 
     fn note_other_history(&mut self) -> io::Result<()>;
 }

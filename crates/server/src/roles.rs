@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use troth_client::{LightClient, Limits};
-use troth_model::{Height, PublicKey, SecretKey};
+use troth_model::{Founding, Height, PublicKey, SecretKey};
 use troth_node::{
     Error as NodeError, Server, Service,
     announcer::{self, Advertised},
@@ -23,8 +23,8 @@ use troth_node::{
 };
 
 use crate::{
-    Error, block_log::BlockLog, blocking, folder::LOG, platform::SharedVoteFolder, retired_key, roster::Roster,
-    state_sync::ExecutedRecord,
+    Error, block_log::BlockLog, blocking, folder::LOG, platform::SharedVoteFolder, preflight::Preflight, retired_key,
+    roster::Roster, state_sync::ExecutedRecord,
 };
 
 /// A validator that has had no new header for this long asks whether its epoch has ended without it.
@@ -33,6 +33,8 @@ const STANDSTILL: Duration = Duration::from_secs(2);
 const CROSSING_TIME: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(15);
+/// A block that is dated so long after a validator's start was made after it, although clocks differ.
+const DATE_MARGIN: Duration = Duration::from_secs(2);
 /// About ten seconds.
 const BLOCKS_BETWEEN_TRIES: u64 = 40;
 
@@ -40,6 +42,8 @@ const BLOCKS_BETWEEN_TRIES: u64 = 40;
 #[derive(Clone, Copy)]
 pub struct Operator<'a> {
     pub key: &'a SecretKey,
+    /// Only a candidate has one.
+    pub preflight: Option<Preflight>,
     /// The vote record of a server that is in no committee that it knows.
     pub candidate: Option<&'a SharedVoteFolder>,
 }
@@ -48,8 +52,11 @@ impl Operator<'_> {
     /// Keeps the server's row in `troth_servers` up to date, for as long as `runtime` runs.
     pub fn announce(&self, runtime: &Runtime, service: &Service, advertised: Advertised) {
         let (service, key) = (service.clone(), self.key.clone());
-        let candidate = self.candidate.cloned();
+        let (candidate, preflight) = (self.candidate.cloned(), self.preflight);
         runtime.spawn(async move {
+            if let Some(preflight) = preflight {
+                preflight.until_passed(&service).await;
+            }
             let takeover = match &candidate {
                 Some(voted) => prepare_for_admission(voted, key.public(), &service).await,
                 None => None,
@@ -125,26 +132,23 @@ pub fn check_history(
     fork.map_or(Ok(()), |fork| Err(fork.into()))
 }
 
-/// Returns if a validator that still abstains, and has no operator's word, executes a block of another history than it once did.
+/// Returns if a validator's record names a view that the running chain has yet to reach, as only a second history can.
 ///
+/// Its last vote needed a certificate for the view before, so within one history no later block is of a lower view than that.
 /// It would otherwise abstain from all the views of the first history. Its log holds that decision, and so must be set aside.
-pub fn enters_other_history(
-    record: ExecutedRecord,
-    service: Service,
-    voted: SharedVoteFolder,
-) -> impl Future<Output = Error> {
-    let (changes, has_word) = (record.changes_of_history(), voted.lock().allows_second_history());
-    async move {
-        while record.changes_of_history() == changes {
-            sleep(LOOK_EVERY).await;
-        }
-        if has_word || !service.status.is_sitting_out() {
-            return std::future::pending().await;
-        }
-        match voted.lock().note_other_history() {
-            Ok(()) => NodeError::DamagedLog("it abstains from the views of another history".into()).into(),
-            Err(cause) => Error::Failed(format!("the vote record cannot be written: {cause}")),
-        }
+pub async fn enters_other_history(founding: Founding, service: Service, voted: SharedVoteFolder) -> Error {
+    let recorded = voted.lock().binding_step();
+    let states = &service.states;
+    states.passed(states.reached(Height(0)).await.header.time.after(DATE_MARGIN)).await;
+    let header = states.reached(Height(0)).await.header.clone();
+    let is_ahead = (states.epochs.get(&founding, header.epoch))
+        .is_some_and(|epoch| (recorded.epoch, recorded.view) > (header.epoch, epoch.views_before() + header.view + 1));
+    if !is_ahead || !service.status.is_sitting_out() {
+        return std::future::pending().await;
+    }
+    match voted.lock().note_other_history() {
+        Ok(()) => NodeError::DamagedLog("it abstains from the views of another history".into()).into(),
+        Err(cause) => Error::Failed(format!("the vote record cannot be written: {cause}")),
     }
 }
 
@@ -221,8 +225,14 @@ pub async fn retire(
 ) -> Result<(), Error> {
     let Some(key) = operator.map(|operator| operator.key.public()) else { return std::future::pending().await };
     loop {
-        let epoch = service.states.reached(Height(0)).await.header.epoch;
-        if epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch) {
+        // Its files may prove the committee of a history that was given up, so the state that it has computed must agree.
+        let (epoch, config) = {
+            let newest = service.states.reached(Height(0)).await;
+            (newest.header.epoch, newest.state.epoch_config(newest.header.epoch)?)
+        };
+        let is_left_out = config.is_some_and(|config| !config.committee.0.contains(&key));
+        if is_left_out && epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch)
+        {
             retired_key::delete(dir, key)?;
             tracing::info!("this server has left the committee, and serves as a mirror until it is stopped");
             return Err(NodeError::Retired(epoch).into());

@@ -11,6 +11,7 @@ mod gossip;
 mod hints;
 mod lookup;
 mod moved_back;
+mod roots;
 #[cfg(test)]
 mod tests;
 
@@ -237,6 +238,10 @@ impl Roster {
 
     pub fn trust(&self) -> Arc<TrustAnchor> {
         self.known.borrow().trust.clone()
+    }
+
+    pub fn own_key(&self) -> Option<PublicKey> {
+        self.known.borrow().own.as_ref().map(|(key, _)| key.public())
     }
 
     /// Where clients call this server, if it has a key.

@@ -133,9 +133,13 @@ pub async fn fetch(
 
     loop {
         let own = own_state(dir, limits, trouble).await?;
-        let Some(height) = prepare(dir, peers, founding, limits, trouble, liars_max, (&own, attempts)).await? else {
-            return try_own_data();
-        };
+        let prepared = prepare(dir, peers, founding, limits, trouble, liars_max, (&own, attempts)).await;
+        if let Some(full) = prepared.as_ref().err().filter(|failure| failure.is_lack_of_room()) {
+            tracing::error!("the state sync waits for room on the disk, and then goes on by itself: {full}");
+            tokio::time::sleep(COMPLAIN_EVERY).await;
+            continue;
+        }
+        let Some(height) = prepared? else { return try_own_data() };
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
             let mut history = OwnHistory::new(dir, &OwnState { is_unreadable: now.is_unreadable, ..own }, attempts)?;
@@ -416,7 +420,7 @@ async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
             "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
              quorum without it. Failing that, over a third of the servers must offer a state, and one of those must be at \
              height {least} or above. Start those that are down. If too many say this for minutes, waiting will not \
-             help. Delete nothing, and see docs/halts.md"
+             help. If the validators were restored from different backups, restore the newest on all. Delete nothing, and see docs/halts.md"
         );
     }
 }

@@ -29,6 +29,7 @@
 //! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt. If a
 //! candidate drew that takeover only to end its suspicion, the name also holds the one that it had committed before, or 0.
 
+mod awaited;
 mod candidate;
 mod claim;
 mod mark;
@@ -52,6 +53,7 @@ use super::{
     settings::Folder,
 };
 use crate::Error;
+pub use awaited::Awaited;
 pub use claim::Claim;
 use mark::{Fingerprint, Mark, all_numbers, family_of, numbers};
 use memory_copy::MemoryCopy;
@@ -98,11 +100,29 @@ pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
 /// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
 /// counts among those that lie.
 ///
-/// It still sits out any round in which its record or a peer shows a vote that its journal lacks, unless
-/// `despite_lost_votes`. That holds until its next vote, and lets it take part in a second history.
-pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
+/// It still sits out any round in which its record or a peer shows a vote that its journal lacks.
+pub fn vouch(dir: &Path) -> Result<(), Error> {
     let _claim = claim(dir)?;
-    give_word(dir, |voted| voted.vouch(despite_lost_votes))
+    give_word(dir, |voted| voted.vouch(false))
+}
+
+/// The same, but it sits out no round, and so can take part in a second history. That holds until its next vote.
+pub fn allow_second_history(dir: &Path, _: &Claim, awaited: Awaited) -> Result<(), Error> {
+    give_word(dir, |voted| {
+        voted.awaited = awaited;
+        voted.vouch(true)
+    })
+}
+
+/// Whether the folder `dir` has itself cast the last vote in its record, and so is no copy.
+pub fn is_original(dir: &Path) -> Result<bool, Error> {
+    let voted = VoteRecordFolder::read(dir).map_err(cannot("read", &dir.join(VOTED)))?;
+    // A vouching makes a copy's mark genuine, and its start then takes over at that mark's view.
+    let is_own = |mark: Mark| {
+        let takeover = troth_node::consensus::takeover_at(mark.vote.view, voted.takeover);
+        !mark.is_vouched && mark.vote != Step::default() && voted.takeover < Some(takeover)
+    };
+    Ok(!voted.is_in_doubt() && voted.genuine().is_some_and(|(_, mark)| is_own(mark)))
 }
 
 fn give_word(dir: &Path, write: impl FnOnce(&mut VoteRecordFolder) -> io::Result<()>) -> Result<(), Error> {
@@ -182,6 +202,7 @@ pub struct VoteRecordFolder {
     clearance: Option<Clearance>,
     first_start_token: Token,
     bound_token: Token,
+    awaited: Awaited,
     takeover: Option<u64>,
     /// See [`Self::has_committed_takeover`].
     earlier_takeover: Option<u64>,
@@ -395,12 +416,17 @@ impl VoteRecordFolder {
         self.record_doubt().map(|()| self.has_voted = false)
     }
 
+    /// The last vote or promise that makes this server abstain. A vote in a record that is in doubt does not.
+    pub fn binding_step(&self) -> Step {
+        let vote = if let VoteRecord::Last(vote) = self.vote_record() { vote } else { Step::default() };
+        vote.max(self.last_promise())
+    }
+
     /// The views of another history say nothing of this one, which could take as long to reach them as its backup was old. So the
     /// server finds out from its peers how far it may have voted, as a restored one does.
     pub fn note_other_history(&mut self) -> io::Result<()> {
-        let names_a_vote = matches!(self.vote_record(), VoteRecord::Last(vote) if vote != Step::default());
         let has_promised = self.last_promise() != Step::default();
-        if self.allows_second_history() || !names_a_vote && !has_promised {
+        if self.allows_second_history() || self.binding_step() == Step::default() {
             return Ok(());
         }
         self.begin_epoch_in_doubt()?;
@@ -453,6 +479,11 @@ impl VoteRecordFolder {
     /// Whether the server was vouched for despite lost votes, and has not voted since.
     pub fn allows_second_history(&self) -> bool {
         self.bound().is_some_and(|bound| bound.liars_max.is_none())
+    }
+
+    /// Whom it must hear before it takes part in a second history.
+    pub fn awaited(&self) -> &Awaited {
+        &self.awaited
     }
 
     /// How many peers may offer too old a state, if its operator has said so. For a second history one offer must do, since only
@@ -523,6 +554,9 @@ impl VoteRecordFolder {
     fn write_bound(&mut self, prefix: &str) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
+        if prefix == SECOND_HISTORY {
+            self.awaited.write(&draft)?;
+        }
         let last_move = last_move(&self.path)?;
         let path = self.path.join(format!("{prefix}{last_move}-{inode}-{birth}"));
         fs::rename(draft, &path)?;
@@ -574,7 +608,9 @@ impl VoteRecordFolder {
         }
         let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
         let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
+        let word = entries.iter().find(|entry| entry.bound.is_some());
         Ok(Self {
+            awaited: word.map(|word| Awaited::read(&word.path)).transpose()?.unwrap_or_default(),
             copy: MemoryCopy::of(&server, dir)?,
             clearance: None,
             first_start_token: Token::of("first-start", &server, dir)?,

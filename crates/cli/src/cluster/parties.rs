@@ -255,6 +255,6 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
     Ok(())
 }
 
-fn public_key(text: &str) -> Result<PublicKey> {
+pub fn public_key(text: &str) -> Result<PublicKey> {
     hex::FromHex::from_hex(text).map(PublicKey).context("write the 64 hex digits that `troth key show` prints")
 }

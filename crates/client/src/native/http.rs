@@ -33,7 +33,7 @@ use rustls::{
 use std::{
     error::Error,
     io,
-    sync::Arc,
+    sync::{Arc, RwLock},
     task::{Context, Poll},
 };
 use tokio::time::{Instant, timeout};
@@ -50,10 +50,13 @@ pub fn tls_roots(extra_roots: &[String]) -> Result<RootCertStore, SetupError> {
     Ok(roots)
 }
 
+/// Each new connection takes the newest.
+type SharedConfig = Arc<RwLock<Arc<ClientConfig>>>;
+
 /// Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct HttpClient {
-    tls: Arc<ClientConfig>,
+    tls: SharedConfig,
     pool: legacy::Client<Connector, Full<Bytes>>,
     queue: Arc<CallQueue>,
 }
@@ -61,6 +64,18 @@ pub struct HttpClient {
 impl HttpClient {
     /// Trusts the public certificate authorities, and also `extra_roots`, each of which is one certificate in PEM.
     pub fn new(extra_roots: &[String]) -> Result<Self, SetupError> {
+        let tls = Arc::new(RwLock::new(Self::config(extra_roots)?));
+        Ok(Self::with_config(tls, WatchedConnector::default(), usize::MAX))
+    }
+
+    /// Replaces the extra roots, also of every client that was made from this one. Open connections stay.
+    pub(super) fn set_roots(&self, extra_roots: &[String]) -> Result<(), SetupError> {
+        let config = Self::config(extra_roots)?;
+        *self.tls.write().expect("no holder panics") = config;
+        Ok(())
+    }
+
+    fn config(extra_roots: &[String]) -> Result<Arc<ClientConfig>, SetupError> {
         let mut tls = ClientConfig::builder_with_provider(tls_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
@@ -68,7 +83,7 @@ impl HttpClient {
             .with_no_client_auth();
         // Resumption saves no round trip in TLS 1.3, and a ticket would let a server link a client's connections.
         tls.resumption = Resumption::disabled();
-        Ok(Self::with_config(tls.into(), WatchedConnector::default(), usize::MAX))
+        Ok(tls.into())
     }
 
     /// Returns a client that trusts the same roots, and has connections of its own.
@@ -76,7 +91,7 @@ impl HttpClient {
         Self::with_config(self.tls.clone(), tcp.clone(), idle_max)
     }
 
-    fn with_config(tls: Arc<ClientConfig>, tcp: WatchedConnector, idle_max: usize) -> Self {
+    fn with_config(tls: SharedConfig, tcp: WatchedConnector, idle_max: usize) -> Self {
         let connector = Connector { tcp, tls: tls.clone(), dialling: Arc::default() };
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
@@ -129,7 +144,7 @@ pub fn tls_provider() -> CryptoProvider {
 struct Connector {
     tcp: WatchedConnector,
     dialling: Arc<Dialling>,
-    tls: Arc<ClientConfig>,
+    tls: SharedConfig,
 }
 
 impl Service<Uri> for Connector {
@@ -144,7 +159,8 @@ impl Service<Uri> for Connector {
     /// The pool goes on connecting after a request has found another connection. Without a time limit, a server that
     /// never finishes its handshakes could make the client hold any number of sockets.
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let Self { tcp, mut tls, dialling } = self.clone();
+        let Self { tcp, tls, dialling } = self.clone();
+        let mut tls = tls.read().expect("no holder panics").clone();
         if let Ok(Some(nonce)) = CALL_CONTEXT.try_with(|call| call.nonce) {
             Arc::make_mut(&mut tls).alpn_protocols = protocols_announcing(nonce);
         }

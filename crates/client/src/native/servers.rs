@@ -118,6 +118,9 @@ pub struct ServerStatus {
     /// Its number in the committee, if it is a validator.
     #[serde(default)]
     pub server: Option<u16>,
+    /// Its public key. A mirror has none, and earlier releases do not say.
+    #[serde(default)]
+    pub key: Option<troth_model::PublicKey>,
     pub ready: bool,
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]
@@ -136,6 +139,12 @@ pub struct ServerStatus {
     /// Set while it cannot vote for want of peers. It lists the validators that it has not heard.
     #[serde(default)]
     pub awaited: Option<Vec<u16>>,
+    /// Whether it awaits those before it begins a second history.
+    #[serde(default)]
+    pub awaits_later_data: bool,
+    /// Whether a copy of its folder has started in its place.
+    #[serde(default)]
+    pub replaced: bool,
     /// Whole days until its TLS certificate expires, or -1 once it has.
     #[serde(default)]
     pub certificate_days_left: Option<i64>,
@@ -169,6 +178,10 @@ pub enum Restore {
 }
 
 impl Restore {
+    /// It takes the place of [`Self::advice`] for a validator that a copy has silenced.
+    pub const ADVICE_IF_REPLACED: &str = "another copy of this server's folder has started in its place, so this one no longer \
+        votes. Stop one of the two for good. If you keep this one, start it again, and do not vouch for it";
+
     /// Returns what to tell the operator of the server in `folder`.
     pub fn advice(self, folder: &str, is_stuck: bool) -> String {
         match self {
@@ -196,11 +209,16 @@ pub struct Abstention {
     pub restore_stuck: bool,
     pub suspect: bool,
     pub awaited: Option<Vec<u16>>,
+    pub awaits_later_data: bool,
+    pub replaced: bool,
 }
 
 impl Abstention {
     /// Returns what to tell the operator of the validator in `folder`, if that does not vote because it may have lost votes.
     pub fn advice(&self, folder: &str) -> Option<String> {
+        if self.replaced {
+            return Some(Restore::ADVICE_IF_REPLACED.into());
+        }
         let absent = self.awaited.as_ref().filter(|absent| !absent.is_empty()).map(|absent| {
             let numbers = Vec::from_iter(absent.iter().map(u16::to_string)).join(", ");
             format!("it waits for validator{} {numbers}", if absent.len() > 1 { "s" } else { "" })
@@ -210,6 +228,10 @@ impl Abstention {
              back, or the chain can fork. See docs/halts.md"
         );
         match (self.restore.map(|restore| restore.advice(folder, self.restore_stuck)), absent) {
+            (_, Some(absent)) if self.awaits_later_data => Some(format!(
+                "{absent} before it begins a second history, since an absent disk may hold later writes. If that data is \
+                 gone for good, its log names the command that goes on without it"
+            )),
             (Some(advice), Some(absent)) => Some(format!("{absent}; {advice}")),
             (Some(advice), None) => Some(advice),
             (None, _) if !self.suspect => self.awaited.as_ref().map(|_| {
@@ -228,8 +250,9 @@ impl Abstention {
 impl ServerStatus {
     /// See [`Abstention::advice`].
     pub fn advice_for(&self, folder: &str) -> Option<String> {
-        let Self { restore, restore_stuck, suspect, .. } = *self;
-        Abstention { restore, restore_stuck, suspect, awaited: self.awaited.clone() }.advice(folder)
+        let Self { restore, restore_stuck, suspect, awaits_later_data, replaced, .. } = *self;
+        Abstention { restore, restore_stuck, suspect, awaits_later_data, replaced, awaited: self.awaited.clone() }
+            .advice(folder)
     }
 
     /// Returns what to tell an operator about a certificate with so many days left, if that is under two weeks.
@@ -288,6 +311,11 @@ impl Servers {
             credentials: None,
             accepts_stale: false,
         })
+    }
+
+    /// Replaces the network's `tls_roots`, for the later connections of these and of all that were made from them.
+    pub fn set_tls_roots(&self, roots: &[String]) -> Result<(), SetupError> {
+        self.servers[0].pool.set_roots(roots)
     }
 
     /// The same connections, but `watcher` is told of every call that is made through the result.

@@ -31,7 +31,7 @@ use commonware_storage::{
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use std::{num::NonZeroUsize, sync::Arc};
-use troth_model::{Height, Timestamp};
+use troth_model::Height;
 
 use super::{
     ConsensusContext, FETCH_RETRY, JOURNAL, LARGE_BUFFER_BYTES, MAILBOX_SIZE, ProposalBuffer, SMALL_BUFFER_BYTES,
@@ -40,6 +40,7 @@ use super::{
 use crate::{
     Context, Engine, Error, Machine, PeerKey,
     block::{Block, Chain},
+    history::FinalBlock,
     ordering::Orderer,
     runtime::{Partitions, Wal},
     settings::millis,
@@ -175,10 +176,12 @@ impl Log {
         self.mailbox.get_finalization(height).await
     }
 
-    /// The date of the newest final block that it holds.
-    pub async fn newest_date(&self) -> Option<Timestamp> {
+    /// The newest final block that it holds.
+    pub async fn newest_block(&self) -> Option<FinalBlock> {
         let (height, _) = self.mailbox.get_info(marshal::Identifier::Latest).await?;
-        Some(self.block(self.chain.height_of(height)).await?.inner().head().time)
+        let block = self.block(self.chain.height_of(height)).await?;
+        let head = block.inner().head();
+        Some(FinalBlock { height: head.height, hash: head.hash(), time: head.time })
     }
 
     /// Takes a certificate that has been verified, and fetches and delivers all blocks up to the one that it makes final.

@@ -60,6 +60,12 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
+    /// The validators that such a second history leaves out. It waits for all others, since they may hold later writes.
+    /// With `None` it leaves out any that has not answered after a while.
+    fn left_out(&self) -> Option<Vec<troth_model::PublicKey>> {
+        None
+    }
+
     /// Whether a copy of this server's folder has started on this machine since this process did, or was found to have
     /// started elsewhere. That outlasts a state sync.
     fn has_later_start(&self) -> bool {

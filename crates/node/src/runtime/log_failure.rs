@@ -125,3 +125,12 @@ fn a_panic_in_the_logs_task_is_damage_only_if_it_is_the_engines() {
     let own = failure_after(|| LogFailure::exempt(|| panic!("a bug")));
     assert!(matches!(own, Error::Failed(problem) if problem == "a bug"));
 }
+
+#[test]
+#[should_panic(expected = "G94:")]
+fn a_failed_assertion_of_the_engine_is_not_damage() {
+    let failure = LogFailure::new(Path::new("log"));
+    let task: fn() = || panic!("assertion failed: an invariant that no file bears on");
+    assert_eq!(failure.catch_damage(async { task() }).now_or_never(), None);
+    assert!(matches!(failure.get(), Some(Error::Failed(_))), "G94: a sound log is set aside");
+}

@@ -16,6 +16,7 @@ use crate::{
     state_sync::sync,
 };
 
+const NETWORK_DRAFT: &str = ".troth-network.draft";
 /// Far more than the largest block with the proofs of all epochs.
 const PROOF_BYTES_MAX: usize = 128 << 20;
 
@@ -79,6 +80,18 @@ pub fn keep_network(dir: &Path, network: &Network, is_backup: bool) -> Result<()
     sync(dir)
 }
 
+/// Replaces the sound `network.json` of a whole backup, in one step.
+pub fn update_network(dir: &Path, network: &Network) -> Result<(), Error> {
+    let (text, draft) = (network_text(network), dir.join(NETWORK_DRAFT));
+    if read_network(dir)? == text.as_bytes() {
+        return Ok(());
+    }
+    fs::write(&draft, text).map_err(cannot("write", &draft))?;
+    sync(&draft)?;
+    fs::rename(&draft, dir.join(NETWORK)).map_err(cannot("rename", &draft))?;
+    sync(dir)
+}
+
 pub fn check_network(dir: &Path, network: &Network) -> Result<(), Error> {
     match sound_network(&read_network(dir)?) {
         Some(found) if found.id == network.id => Ok(()),
@@ -107,7 +120,7 @@ fn entries(dir: &Path) -> Result<Vec<Entry>, Error> {
 fn classify(entry: &DirEntry) -> io::Result<Entry> {
     let (name, path) = (entry.file_name(), entry.path());
     Ok(match name.to_str().unwrap_or_default() {
-        NETWORK | "lost+found" => Entry::Incidental,
+        NETWORK | NETWORK_DRAFT | "lost+found" => Entry::Incidental,
         STATE if path.is_dir() => Entry::State,
         STATE_DRAFT if holds_only_a_store(&path)? => Entry::State,
         name => match Proof::height_in(name) {

@@ -21,6 +21,8 @@ pub struct Backup {
     pub anchor: Anchor,
     pub start: Start,
     pub state: State,
+    /// That of the anchor's own header, if the backup has it.
+    pub certificate: Option<Vec<u8>>,
     may_be_stale: bool,
 }
 
@@ -56,7 +58,8 @@ impl Backup {
         if state.root() != anchor.header.state {
             return Err(BackupError::damaged("its state is not the one that its header names"));
         }
-        Ok(Self { anchor, start, state, may_be_stale: proof.may_be_stale })
+        let certificate = proof.later_headers.is_empty().then_some(proof.certificate);
+        Ok(Self { anchor, start, state, certificate, may_be_stale: proof.may_be_stale })
     }
 
     /// Hands `take` the verified chunks of `ranges`, a few at a time.

@@ -1,7 +1,13 @@
 //! Making a validator's data from a backup. The result is what a state sync to that height would leave, with that one block.
 
-use std::{fs, path::Path, sync::Arc, time::Instant};
+use std::{
+    fs,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 use troth_database::Snapshot;
+use troth_model::Timestamp;
 use troth_trie::DiskStore;
 
 use super::{BackupError, Contents, Report, proof::Start, read::Backup};
@@ -9,10 +15,13 @@ use crate::{
     Error, block_log,
     folder::{LOG, STATE, cannot},
     roster::Roster,
+    settings::Folder,
     state_sync::{ExecutedRecord, download::SAVE_EVERY, rebuild},
-    vote_record,
+    vote_record::{self, Awaited, Claim},
 };
 use troth_node::{Anchor, Error as NodeError, Limits};
+
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(5);
 
 /// Gives the stopped validator in `dir`, which has no state and no log, those of the backup in `from`.
 ///
@@ -28,6 +37,10 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
             return Err(BackupError::EarlierEpoch { backup: epoch.number(), known }.into());
         }
         let (header, executed) = (&backup.anchor.header, ExecutedRecord::read(dir, network.id)?.newest());
+        // The later date shows the later history, unless the network started again to be rid of a wrong one.
+        let ahead = Duration::from_secs(Folder::read(dir)?.settings.timing.clock_ahead_s.into());
+        let date_max = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default() + ahead + CLOCK_ERROR_MAX);
+        let executed = executed.filter(|own| own.time <= date_max);
         if !loses_later_writes && executed.is_some_and(|own| own.height <= header.height && own.time > header.time) {
             return Err(BackupError::GivenUp(header.height).into());
         }
@@ -39,21 +52,27 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
             Err(NodeError::Outsider(_)) if !loses_later_writes => {}
             Err(failure) => return Err(failure.into()),
         }
-        copy_state(&backup, &work.join(STATE), limits, report)?;
+        copy_state(&backup, loses_later_writes, &work.join(STATE), limits, report)?;
         // The network may have started again from this backup, and the first history's proofs would then mislead its clients.
         roster.forget_epochs_after(epoch.number());
         Ok((backup.anchor.header.clone(), backup.contents()?))
     })?;
     if loses_later_writes {
-        vote_record::vouch(dir, true)?;
+        vote_record::allow_second_history(dir, &Claim::take(dir)?, Awaited::Nobody)?;
     }
     Ok(contents)
 }
 
 /// Only the rows are taken from the backup. No hash covers its filters or the sizes that execution charges by.
-fn copy_state(backup: &Backup, folder: &Path, limits: &Limits, report: Report) -> Result<(), Error> {
+fn copy_state(
+    backup: &Backup,
+    begins_history: bool,
+    folder: &Path,
+    limits: &Limits,
+    report: Report,
+) -> Result<(), Error> {
     let (Anchor { header, finalization }, catalogue) = (backup.anchor.clone(), backup.state.catalogue().clone());
-    // Any other certificate may be of a height that a second history fills anew. Without this one, the server would not know
+    // A later certificate may be of a height that a second history fills anew. Without this one, the server would not know
     // that the next epoch has begun.
     let opening = backup.start.epoch.proof().filter(|proof| proof.header == header);
     let store = Arc::new(DiskStore::open(folder)?);
@@ -67,6 +86,8 @@ fn copy_state(backup: &Backup, folder: &Path, limits: &Limits, report: Report) -
         }
         Ok(())
     })?;
-    snapshot.finish(opening.map_or(&[], |proof| &proof.certificate))?;
+    // With its own header's, it can offer the state to peers that were given an older backup.
+    let own = backup.certificate.as_ref().filter(|_| begins_history);
+    snapshot.finish(opening.map(|proof| &proof.certificate).or(own).map_or(&[], Vec::as_slice))?;
     Ok(())
 }

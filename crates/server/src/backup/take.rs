@@ -40,6 +40,7 @@ const NEW_BLOCK_WAIT: Duration = Duration::from_secs(30);
 /// The same, if a stale backup will do.
 const NEW_BLOCK_WAIT_BEFORE_STALE: Duration = Duration::from_secs(10);
 const REPLY_WAIT: Duration = Duration::from_secs(10);
+const OFFERS_MAX: u32 = 5;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A full run of blocks, the largest block and their proof.
 const BLOCKS_REPLY_BYTES_MAX: usize = 16 << 20;
@@ -71,6 +72,7 @@ pub async fn take(
     copied: Report<'_>,
     checked: Report<'_>,
 ) -> Result<(Contents, u64), Error> {
+    let uses_listed_servers = servers == network.servers;
     let servers = Servers::new(&Network { servers, ..network.clone() })?;
     let servers = if allows_stale { servers.accepting_stale() } else { servers };
     let taking = Taking { dir, network, servers, allows_stale, report: copied, progress: Progress::default() };
@@ -89,6 +91,10 @@ pub async fn take(
     }
     // An update reads only what has changed, so nothing else would notice that the rest has been damaged.
     let contents = block_in_place(|| check(dir, network, checked))?;
+    // Those addresses have just worked. Validators that restore this backup must not be handed the proof of a later epoch.
+    if uses_listed_servers && taking.servers.certifier().listed().epoch() <= contents.header.epoch {
+        folder::update_network(dir, network)?;
+    }
     folder::remove_other_proofs(dir, contents.header.height)?;
     Ok((Contents { may_be_stale, ..contents }, taking.progress.bytes.into_inner()))
 }
@@ -119,13 +125,26 @@ impl Taking<'_> {
         let light_client = LightClient::new(&self.servers, Limits::default());
         let wait = if self.allows_stale { NEW_BLOCK_WAIT_BEFORE_STALE } else { NEW_BLOCK_WAIT };
         match timeout(wait, plan::new_block(&light_client)).await {
-            Ok(newest) => Ok((patiently("a final block", anchor::find(&self.servers, newest?.height)).await?, false)),
+            Ok(newest) => Ok((patiently("a final block", self.certified_offer(newest?.height)).await?, false)),
             Err(_) if self.allows_stale => {
                 let highest = async { Ok(anchor::find_highest(&self.servers, Height(0), Some(0)).await) };
                 Ok((patiently("a final block", highest).await?, true))
             }
             Err(_) => Err(BackupError::NoNewBlock(wait).into()),
         }
+    }
+
+    /// It prefers one whose own header has the certificate, since only that can be offered to peers after a restore.
+    async fn certified_offer(&self, least: Height) -> Result<Offer, Error> {
+        let mut offer = anchor::find(&self.servers, least).await?;
+        for _ in 1..OFFERS_MAX {
+            if Reader(&offer.certificate).get::<HeaderId>("certificate").is_ok_and(|id| id.height == offer.height()) {
+                break;
+            }
+            let Ok(next) = timeout(REPLY_WAIT / OFFERS_MAX, anchor::find(&self.servers, least)).await else { break };
+            offer = next?;
+        }
+        Ok(offer)
     }
 
     /// The servers have reached the height `offered`.

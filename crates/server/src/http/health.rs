@@ -51,8 +51,16 @@ fn explain_readiness(service: &Service) -> Verdict {
 
 pub(super) fn advice(Service { status, .. }: &Service) -> Option<String> {
     let awaited = status.wait().map(|wait| wait.absent);
-    Abstention { restore: status.restore(), restore_stuck: status.is_stuck(), suspect: status.is_suspect(), awaited }
-        .advice("FOLDER")
+    let awaits_later_data = status.awaits_later_data();
+    Abstention {
+        awaits_later_data,
+        replaced: status.is_replaced(),
+        restore: status.restore(),
+        restore_stuck: status.is_stuck(),
+        suspect: status.is_suspect(),
+        awaited,
+    }
+    .advice("FOLDER")
 }
 
 fn verdict(check: Result<(), &str>) -> Verdict {

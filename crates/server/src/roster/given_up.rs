@@ -24,8 +24,8 @@ const REPLY_BYTES_MAX: usize = (64 << 10) + Catalogue::BYTES_MAX + Reply::EPOCHS
 impl Roster {
     /// Fails if over f validators are in another history than the block `own`, which follows `proofs`. `known` is any catalogue.
     ///
-    /// A validator must ask before its engine starts. Both histories have the same keys, so its peers would take its finalization
-    /// of a higher view for one of theirs, and all wait for blocks that nobody has.
+    /// A validator asks before it opens its ports. [The handshake](crate::handshake) keeps it from its peers in any case, but
+    /// clients and validators of earlier releases would take its proofs and certificates.
     pub async fn check_for_fork(
         &self,
         own: FinalBlock,
@@ -60,12 +60,14 @@ impl Roster {
         Ok(())
     }
 
-    /// Takes a header that this validator has executed, and that a certificate covers. Proofs of a history that was given up for
-    /// that header's are forgotten, and ignored from now on. Returns whether it held any.
+    /// Takes a header that this validator has executed. Proofs of a history that was given up for that header's
+    /// are forgotten, and ignored from now on. Returns whether it held any.
     pub fn note_own_header(&self, own: &Header) -> bool {
         let mut has_forgotten = false;
         self.update(|known| {
-            known.own_header = Some(own.clone());
+            if known.own_header.as_ref().is_none_or(|last| last.time < own.time) {
+                known.own_header = Some(own.clone());
+            }
             has_forgotten = is_given_up(known.trust.proofs(), own);
             if has_forgotten {
                 known.change_history(known.trust.as_of(own.epoch).into());
@@ -84,18 +86,27 @@ impl Roster {
             let Some(Ok(everyone)) = ours.iter().any(|ours| ours.epoch() > 0).then(|| self.everyone()) else {
                 continue;
             };
-            let mut replies = FuturesUnordered::from_iter(everyone.urls().map(|url| self.newest_header_at(url)));
-            while let Some(reply) = replies.next().await {
+            let ask = async |(server, url)| (server, self.newest_header_at(url).await);
+            let mut replies = FuturesUnordered::from_iter(everyone.urls().enumerate().map(ask));
+            let mut witnesses = 0;
+            while let Some((server, reply)) = replies.next().await {
                 let Some((header, theirs)) = reply else { continue };
-                if overrules(&header, &theirs, &self.trust(), self.now()) {
-                    return self.update(|known| {
+                let trust = self.trust();
+                let overrules_roster = overrules(&header, &theirs, &trust);
+                if !overrules_roster && !overrules(&header, &theirs, &peers.certifier().trust()) {
+                    continue;
+                }
+                witnesses += usize::from(server < trust.committee().0.len());
+                if !is_current(header.header(), witnesses, &trust, self.now()) {
+                    continue;
+                } else if overrules_roster {
+                    self.update(|known| {
                         known.own_header = Some(header.header().clone());
                         known.change_history(theirs);
                         true
                     });
-                } else if overrules(&header, &theirs, &peers.certifier().trust(), self.now()) {
-                    return;
                 }
+                return;
             }
         }
     }
@@ -111,8 +122,8 @@ impl Roster {
     }
 
     async fn newest_header_at(&self, url: &str) -> Option<(CertifiedHeader, Arc<TrustAnchor>)> {
-        let server = self.alone(url)?;
-        let limits = Limits { timeout: ASK_EVERY, learns_addresses: false, ..Limits::default() };
+        let server = self.alone(url)?.accepting_stale();
+        let limits = Limits { timeout: ASK_EVERY, undated: true, learns_addresses: false, ..Limits::default() };
         let accepted = LightClient::new(&server, limits).header(Height(0)).await.ok()?;
         Some((accepted.warrant.header, server.certifier().trust()))
     }
@@ -142,22 +153,28 @@ pub fn continues(later: &TrustAnchor, earlier: &TrustAnchor) -> bool {
     earlier.proofs().iter().all(|proof| later.proof(proof.header.epoch).is_some_and(|own| own.header == proof.header))
 }
 
-/// Whether `proofs` end the epoch of `own` before that header's date. Its validators then went on from a backup of before that end.
+/// Whether `proofs` end the epoch of `own`, or a later one, before that header's date.
+/// Its validators then went on from a backup of before that end.
 pub fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
-    proofs.iter().any(|proof| proof.header.epoch == own.epoch && proof.header.time < own.time)
+    proofs.iter().any(|proof| proof.header.epoch >= own.epoch && proof.header.time < own.time)
 }
 
 /// Whether `header`, which holds under the epochs of `theirs`, shows that those of `ours` were given up.
 ///
-/// Retired keys could make up any such history. So over f validators of our newest committee must have just signed the header,
+/// Retired keys could make up any such history. So over f validators of our newest committee must have signed the header,
 /// since one of those is honest, and has gone back on its operator's word.
-pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor, now: Timestamp) -> bool {
+pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor) -> bool {
     let Header { epoch, time, .. } = *header.header();
     let signers = header.signers().iter().map(|&signer| theirs.committee_of(epoch).0[signer]);
     headers_in(header).any(|header| is_given_up(ours.proofs(), header))
         && signers.filter(|key| ours.committee().0.contains(key)).count() > ours.committee().faults()
         && ours.proofs().iter().all(|proof| proof.header.time < time)
-        && now.since(time) <= HEADER_AGE_MAX
+}
+
+/// Whether `header` is no replay. A chain that waits for this server has no recent one, so it also counts if it is the newest
+/// at over f validators, the `witnesses`.
+pub fn is_current(header: &Header, witnesses: usize, ours: &TrustAnchor, now: Timestamp) -> bool {
+    now.since(header.time) <= HEADER_AGE_MAX || witnesses > ours.committee().faults()
 }
 
 /// The ends of the epochs before `header`, and then that header.

@@ -140,8 +140,9 @@ fn only_a_recent_header_that_todays_validators_have_signed_overrules_an_epoch() 
         let message = troth_model::HeaderDomain::new(&founding).message(&later.id());
         let signatures = founders.iter().map(|key| key.sign(&message)).enumerate().collect();
         let certified = first.certify(later.clone(), &later.id().certificate(12, &signatures)).unwrap();
-        assert_eq!(given_up::overrules(&certified, &first, &chain.trust, later.time), is_believed);
-        assert!(!given_up::overrules(&certified, &first, &chain.trust, later.time.after(ANNOUNCING_TIME)));
+        assert_eq!(given_up::overrules(&certified, &first, &chain.trust), is_believed);
+        let is_current = |witnesses, age| given_up::is_current(&later, witnesses, &chain.trust, later.time.after(age));
+        assert!(is_current(0, Duration::ZERO) && is_current(4, ANNOUNCING_TIME) && !is_current(3, ANNOUNCING_TIME));
     }
 }
 

@@ -41,8 +41,6 @@ struct Record {
     /// It is open from the first block that is noted until the record is closed.
     writer: Option<Writer>,
     has_warned: bool,
-    /// How often this process has executed a block of another history than the record's.
-    changes_of_history: u32,
 }
 
 struct Writer {
@@ -81,15 +79,7 @@ impl ExecutedRecord {
         let Fingerprints { closed, open } = Fingerprints::of(dir, network);
         let written = contents.and_then(|contents| contents.fingerprint);
         let is_complete = written.is_some_and(|written| written == closed || Some(written) == open);
-        let record = Record {
-            dir: dir.into(),
-            network,
-            newest,
-            is_complete,
-            writer: None,
-            has_warned: false,
-            changes_of_history: 0,
-        };
+        let record = Record { dir: dir.into(), network, newest, is_complete, writer: None, has_warned: false };
         Ok(Self(Arc::new(record.into())))
     }
 
@@ -107,10 +97,6 @@ impl ExecutedRecord {
         self.0.lock().is_complete
     }
 
-    pub fn changes_of_history(&self) -> u32 {
-        self.0.lock().changes_of_history
-    }
-
     /// Notes the header of the state that the server starts from, and then of each block that it executes.
     /// An earlier process may have executed the blocks up to `replay_end`.
     pub fn note(&self, header: &Header, replay_end: Height) {
@@ -119,7 +105,6 @@ impl ExecutedRecord {
         match record.newest {
             Some(old) if old.conflicts_with(header) => {
                 warn_of_lost_history(old);
-                record.changes_of_history += 1;
                 record.newest = block;
             }
             Some(old) if old.height > header.height => {}

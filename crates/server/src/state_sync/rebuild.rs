@@ -10,8 +10,8 @@
 use std::{fs, path::Path, sync::Arc};
 use troth_database::{ProveError, StateBuilder, StoreError};
 use troth_model::{
-    Catalogue, Condition, Header, Height, Moment, Network, Order, Query, Reply, Request, Rows, Scan, TableId, Versions,
-    row,
+    Catalogue, Condition, Header, Height, Moment, Network, Order, PublicKey, Query, Reply, Request, Rows, Scan,
+    TableId, Versions, row,
 };
 use troth_trie::DiskStore;
 use troth_verify::{Piece, TrustAnchor};
@@ -27,7 +27,9 @@ use crate::{
     state_sync::ownership,
     vote_record::{self, Claim},
 };
-use troth_node::{Anchor, Epoch, Epochs, Error as NodeError, Limits, consensus::ConsensusContext, execution::Replica};
+use troth_node::{
+    Anchor, Epoch, Epochs, Error as NodeError, Limits, bridge::Bridge, consensus::ConsensusContext, execution::Replica,
+};
 
 /// The server's place in an epoch.
 type SeatIn<'a> = &'a dyn Fn(&Epoch) -> Result<ConsensusContext, NodeError>;
@@ -47,10 +49,57 @@ pub struct Rebuilt {
 
 /// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
 /// it is. Folders that exist are filled where they are, since they may be mount points.
-pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
+///
+/// With a folder for `signatures`, a state whose block is lost is not taken back, but gets a [`Bridge`].
+pub fn rebuild_from_backup(dir: &Path, backup: &Path, signatures: Option<&Path>) -> Result<Rebuilt, Error> {
     make_data(dir, backup, |work, network, seat_in, limits| {
-        rebuild(backup, work, network, &Roster::open(dir, network)?.trust(), seat_in, limits)
+        let mut position = Position::of_copy(backup, work, &network.founding, limits)?;
+        position.failure.take().map_or(Ok(()), Err)?;
+        let (is_proven, known) =
+            (position.is_saved_state_proven(&network.founding)?, Roster::open(dir, network)?.trust());
+        if let Some(signatures) = signatures {
+            check_epochs(&position.replica, position.replica.header().height, &known)?;
+            add_bridge(&mut position, &Folder::read(dir)?, signatures)?;
+        }
+        rebuild((position, is_proven), work, network, &known, seat_in, limits)
     })
+}
+
+/// Adds this validator's vote to the folder `signatures`, and fails unless that then holds a quorum's.
+fn add_bridge(position: &mut Position, Folder { key, network, .. }: &Folder, signatures: &Path) -> Result<(), Error> {
+    let (epoch, header) = (position.epochs.newest(&network.founding), position.replica.header());
+    let has_block = position.anchor.as_ref().is_some_and(|(anchor, _)| anchor.header == *header);
+    if has_block || *header == epoch.base() || epoch.is_ended_by(header) {
+        return Ok(());
+    }
+    let bridge = Bridge::after(header, &epoch, key)?;
+    let path = |key: &PublicKey| signatures.join(format!("{}-{key}", bridge.block.head().hash()));
+    fs::create_dir_all(signatures).map_err(cannot("create", signatures))?;
+    let mut votes = Vec::from_iter(epoch.committee().0.iter().flat_map(|key| fs::read(path(key))));
+    if !votes.contains(&bridge.vote()) {
+        fs::write(path(&key.public()), bridge.vote()).map_err(cannot("write in", signatures))?;
+        votes.push(bridge.vote());
+    }
+    let needed = epoch.committee().quorum();
+    let finalization = bridge.finalization(votes).map_err(|found| Error::TooFewSignatures {
+        path: signatures.into(),
+        found,
+        needed,
+    })?;
+    position.replica.execute(&bridge.block)?;
+    position.replica.finalize();
+    position.anchor = Some((Anchor { header: position.replica.header().clone(), finalization }, bridge.block));
+    Ok(())
+}
+
+/// Fails unless the history of `replica` has entered the newest `known` epoch by `height`.
+fn check_epochs(replica: &Replica, height: Height, known: &TrustAnchor) -> Result<(), Error> {
+    if let Some(end) = known.proofs().last().map(|proof| &proof.header)
+        && (end.height > height || replica.header_at(end.height)?.as_ref() != Some(end))
+    {
+        return Err(Error::EpochOutOfReach { height, known: known.epoch() });
+    }
+    Ok(())
 }
 
 /// Has `make` fill the `data` of a scratch folder from `source`, and then gives that to the stopped server in `dir`, which must
@@ -93,16 +142,13 @@ pub fn make_data<T>(
 }
 
 fn rebuild(
-    backup: &Path,
+    (position, is_proven): (Position, bool),
     work: &Path,
     Network { founding, catalogue: first_catalogue, .. }: &Network,
     known: &TrustAnchor,
     seat_in: SeatIn,
     limits: &Limits,
 ) -> Result<(Header, Rebuilt), Error> {
-    let mut position = Position::of_copy(backup, work, founding, limits)?;
-    position.failure.take().map_or(Ok(()), Err)?;
-    let is_proven = position.is_saved_state_proven(founding)?;
     let Position {
         replica,
         epochs,
@@ -125,11 +171,7 @@ fn rebuild(
         None => return Err(Error::NoBlockForState(backup_height)),
     };
 
-    if let Some(end) = known.proofs().last().map(|proof| &proof.header)
-        && (end.height > anchor.header.height || replica.header_at(end.height)?.as_ref() != Some(end))
-    {
-        return Err(Error::EpochOutOfReach { height: anchor.header.height, known: known.epoch() });
-    }
+    check_epochs(&replica, anchor.header.height, known)?;
 
     let (new_state, new_log) = (work.join(STATE), work.join(LOG));
     let height = anchor.header.height;

@@ -51,6 +51,11 @@ impl VoteFolder for SimulatedVoteFolder {
         false
     }
 
+    /// No story has a second history.
+    fn binding_step(&self) -> troth_node::Step {
+        troth_node::Step::default()
+    }
+
     fn note_other_history(&mut self) -> io::Result<()> {
         Ok(())
     }

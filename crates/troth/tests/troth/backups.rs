@@ -39,9 +39,7 @@ fn restore(site: &Site, servers: Range<usize>) {
 }
 
 fn allow_second_history(site: &Site, servers: Range<usize>) {
-    for folder in servers.map(|server| format!("net/server-{server}")) {
-        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &folder]).code, 0);
-    }
+    servers.for_each(|server| site.allow_second_history(server, []));
 }
 
 /// The client is a new one, since the old one has seen the first history.
@@ -66,6 +64,27 @@ fn a_network_goes_on_from_the_newest_of_its_backups() {
     assert_goes_on_from_payment(&site, 0..4, 4);
 }
 
+/// Server 3 is intact. Server 0 has a copy of its whole folder, and server 1 only of its `data`.
+#[test]
+fn it_waits_for_an_absent_validator_that_its_operators_have_not_named() {
+    let mut site = with_rolling_backups();
+    shell(&site, "rm -r net/server-1/data; cp -a backup-1/data net/server-1");
+    [0..1, 2..3].into_iter().for_each(|server| restore(&site, server));
+    for server in 0..3 {
+        site.allow_second_history(server, (server == 2).then_some(0));
+        site.serve_aloud(server);
+    }
+    let option = format!("--without {} added", crate::following::key_of(&site, 3));
+    until("they say why they wait", || (0..3).all(|server| said(&site, server).contains(&option)));
+    // It says so every 10 s, and would go on after 30.
+    until("they have outwaited a late peer", || said(&site, 0).matches(&option).count() >= 5);
+    assert!(status(&site, 0)["height"].is_null());
+    let report = site.run(&["status", "--network", "net/network.json", "--format", "csv"]).stdout;
+    assert!(report.contains("waits for validator 3 before it begins a second history"), "{report}");
+    site.serve(3);
+    assert_goes_on_from_payment(&site, 0..4, 5);
+}
+
 #[test]
 fn it_does_so_though_that_server_starts_last() {
     let mut site = with_rolling_backups();
@@ -82,7 +101,7 @@ fn it_does_so_though_that_server_starts_last() {
 fn a_quorum_of_backups_will_do() {
     let mut site = with_rolling_backups();
     restore(&site, 0..3);
-    allow_second_history(&site, 0..3);
+    (0..3).for_each(|server| site.allow_second_history(server, [3]));
     (0..3).for_each(|server| site.serve(server));
     assert_goes_on_from_payment(&site, 0..3, 3);
 }
@@ -207,13 +226,33 @@ fn rebuilt_servers_begin_no_second_history_without_the_operators_word() {
     assert!((0..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
 }
 
-/// A known issue. The engine begins only at a block that it holds, so a state alone is not enough.
+/// The last copy is a mirror's state, of a later epoch. The mirror and its client follow the restarted network.
 #[test]
-#[should_panic(expected = "has no final block that its state")]
 fn a_backup_without_any_block_will_do() {
-    let site = with_rolling_backups();
-    shell(&site, "rm -r backup-3/data/log/*");
-    rebuild(&site, 0..1, "backup-3/data");
+    let mut site = Site::openhand(4);
+    crate::governance::pass(&site, &crate::epochs::same_rules());
+    site.mirror(4, &[]);
+    until_ready(&site, 4);
+    let mirror = crate::mirrors::url(&site, 4);
+    site.sql_with(&["--server", &mirror], &payment(1, 1, 7, 500)).expect("committed");
+    signal(site.read("net/mirror-4/pid").trim().parse().unwrap(), Signal::TERM);
+    until("the mirror has saved its state", || !site.path("net/mirror-4/pid").exists());
+    site.kill(0..4);
+    shell(&site, "rm -r net/server-*/data");
+
+    let rebuild = |more: &[&str]| site.run(&[&["disk", "rebuild", "--from", "net/mirror-4/data"], more].concat());
+    rebuild(&["net/server-0"]).expect_complaint(&["has no final block", "--signatures"]);
+    for _ in 0..2 {
+        rebuild(&["--signatures", "signed", "net/server-0"]).expect_complaint(&["1 of the 3 signatures"]);
+    }
+    let rebuilt = rebuild(&["--signatures", "signed", "net/server-1", "net/server-2", "net/server-3", "net/server-0"]);
+    assert_eq!(rebuilt.code, 0, "{}", rebuilt.stderr);
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 1);
+    site.mirror(4, &[]);
+    until_ready(&site, 4);
+    site.sql_with(&["--server", &mirror], &payment(2, 1, 7, 500)).expect("committed");
 }
 
 /// The log of server 0 has a final block above a gap.

@@ -64,3 +64,26 @@ fn so_does_a_copy_and_the_original_then_doubts_its_genuine_record() {
     assert!(said(&site, 10).contains("another copy"));
     assert_eq!(status(&site, 10)["ready"], false);
 }
+
+#[test]
+fn a_candidate_that_could_not_vote_does_not_announce_itself() {
+    let mut site = Site::openhand(1);
+    let key = make_newcomer(&site, 10);
+    let settings = site.read("net/server-10/settings.toml");
+    let address = settings.lines().find_map(|line| line.strip_prefix("peer_listen = ")).unwrap().trim_matches('"');
+    let taken = std::net::TcpListener::bind(address).unwrap();
+    site.set(10, "clock_ahead_s", 600);
+    site.serve_aloud(10);
+    let id = crate::governance::propose(&site, &format!("ADD SERVER '{key}'"));
+    site.sql(&crate::governance::relay(&site, &id, 27)).expect("committed");
+    let is_enacted = |site: &Site| site.sql(&format!("ENACT '{id}'")).code == 0;
+    until("it names the port", || said(&site, 10).contains("`peer_listen`"));
+    drop(taken);
+    until("it names the clock", || said(&site, 10).contains("ahead of its newest block"));
+    assert!(!is_enacted(&site));
+    site.kill([10]);
+    site.set(10, "clock_ahead_s", 0);
+    site.serve(10);
+    until("it is admitted", || is_enacted(&site));
+    pay(&site, 1);
+}

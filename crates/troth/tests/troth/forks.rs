@@ -22,7 +22,7 @@ use troth_model::{Hash, Header, HeaderDomain, Height, Request, SecretKey, Timest
 use troth_trie::DiskStore;
 
 /// Four servers, each of which has a backup from before the payment.
-fn with_backups() -> Site {
+pub fn with_backups() -> Site {
     let mut site = Site::openhand(4);
     wait_for_blocks(&site, 8);
     site.kill(0..4);
@@ -34,16 +34,16 @@ fn with_backups() -> Site {
     site
 }
 
-fn begin_second_history(site: &mut Site, servers: usize) {
+pub fn begin_second_history(site: &mut Site, servers: usize) {
     for server in 0..servers {
         shell(site, &format!("rm -r net/server-{server}; cp -a backup-{server} net/server-{server}"));
-        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &format!("net/server-{server}")]).code, 0);
+        site.allow_second_history(server, servers..4);
         site.serve(server);
     }
 }
 
 /// Returns the height that it names.
-fn until_stopped_at_fork(site: &Site, n: u16, folder: &str) -> u64 {
+pub fn until_stopped_at_fork(site: &Site, n: u16, folder: &str) -> u64 {
     let before = said(site, n).matches("installed the snapshot").count();
     until("it stops at the fork", || {
         assert_eq!(said(site, n).matches("installed the snapshot").count(), before, "it has replaced its state");
@@ -139,7 +139,7 @@ fn nor_does_it_in_place_of_a_long_replay() {
     for server in 0..3 {
         let folder = format!("net/server-{server}");
         assert_eq!(site.run(&["disk", "rebuild", "--from", "kept", &folder]).code, 0);
-        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &folder]).code, 0);
+        site.allow_second_history(server, [3]);
         site.set(server, "block_interval_ms", 250);
     }
     (0..3).for_each(|server| site.serve(server));
@@ -245,7 +245,7 @@ fn assert_payment_is_recovered(site: &mut Site, from: &str) {
     for server in 0..4 {
         let folder = format!("net/server-{server}");
         rebuilt_height(&site.run(&["disk", "rebuild", "--from", "recovered", &folder]));
-        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &folder]).code, 0);
+        site.allow_second_history(server, []);
     }
     (0..4).for_each(|server| site.serve(server));
     until_ready(site, 0);
@@ -310,7 +310,7 @@ fn so_does_a_mirror_whose_state_cannot_be_read() {
     until_stopped_at_fork(&site, 4, "net/mirror-4");
 }
 
-fn damage_all(site: &Site, folder: &str) {
+pub fn damage_all(site: &Site, folder: &str) {
     for file in files_in(&site.path(folder)) {
         let mut bytes = fs::read(&file).unwrap();
         bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);

@@ -153,6 +153,15 @@ impl Site {
         self.spawn_aloud(n.into(), mirror);
     }
 
+    /// Lets a stopped server begin a second history, in which the servers `without` need not take part.
+    pub fn allow_second_history(&self, server: usize, without: impl IntoIterator<Item = usize>) {
+        let mut vouch = self.troth(&["disk", "vouch", "--despite-lost-votes", &format!("net/server-{server}")]);
+        let founders = self.network().founding.committee.0;
+        vouch.args(without.into_iter().map(|absent| format!("--without={}", founders[absent])));
+        let output = Output::of(&mut vouch);
+        assert_eq!(output.code, 0, "{}", output.stderr);
+    }
+
     pub fn pid(&self, server: usize) -> u32 {
         self.read(&format!("net/server-{server}/pid")).trim().parse().unwrap()
     }

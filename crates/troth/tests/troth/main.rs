@@ -93,12 +93,14 @@ mod salvage;
 mod sandbox;
 mod saved_answers;
 mod schema_changes;
+mod second_histories;
 mod segment_repair;
 mod shell;
 mod shortcut;
 #[cfg(target_os = "linux")]
 mod slow_link;
 mod standstill;
+mod status;
 mod surrounded;
 mod sync_anchor;
 mod sync_liars;

@@ -359,3 +359,58 @@ fn a_first_backup_that_was_killed_before_its_store_held_a_state_begins_again() {
     succeed(&backup(&site, "take", &["backup"]));
     assert_eq!(files_in(&site.path("backup")).len(), 3);
 }
+
+#[test]
+fn an_update_brings_the_backups_network_file_up_to_date() {
+    let site = Site::openhand(1);
+    let mut network = site.network();
+    network.servers.push(network.servers[0].clone());
+    site.write("moved.json", serde_json::to_string(&network).unwrap());
+    let listed_after = |options: &[&str]| {
+        assert_eq!(site.run(&[&["backup", "take", "backup", "--network"], options].concat()).code, 0);
+        serde_json::from_str::<troth_model::Network>(&site.read("backup/network.json")).unwrap().servers.len()
+    };
+    assert_eq!(listed_after(&["net/network.json"]), 1);
+    assert_eq!(listed_after(&["moved.json"]), 2);
+    assert_eq!(listed_after(&["net/network.json", "--server", &format!("{}/", url(&site, 0))]), 2);
+}
+
+#[test]
+fn validators_that_were_given_different_backups_go_on_from_the_newest() {
+    let mut site = Site::openhand(4);
+    succeed(&backup(&site, "take", &["older"]));
+    site.sql(&payment(1, 1, 7, 1)).expect("committed");
+    crate::mirrors::wait_for_blocks(&site, 4);
+    succeed(&backup(&site, "take", &["newer"]));
+    site.kill(0..4);
+    destroy(&site, &FOLDERS);
+    for (server, name) in ["older", "older", "older", "newer"].into_iter().enumerate() {
+        succeed(&site.run(&["backup", "restore", "--lose-later-writes", name, FOLDERS[server]]));
+        site.set(server, "catch_up_timeout_ms", 2000);
+        site.serve_aloud(server);
+    }
+    until("it gives up on the blocks", || said(&site, 0).contains("fetching from peers"));
+    until("it has the newer state", || said(&site, 0).contains("installed the snapshot"));
+    until_ready(&site, 0);
+    let found = site.sql_with(&["--home", "new"], "SELECT id FROM entries").expect("verified");
+    assert_eq!(found["rows"], json!([[1]]));
+}
+
+#[test]
+fn a_history_whose_dates_ran_ahead_does_not_make_a_backup_of_the_next_seem_given_up() {
+    let mut site = Site::openhand(1);
+    succeed(&backup(&site, "take", &["early"]));
+    site.kill([0]);
+    site.set(0, "clock_ahead_s", 86_400);
+    site.serve(0);
+    until_ready(&site, 0);
+    let last = status(&site, 0)["height"].as_u64();
+    site.kill([0]);
+    site.set(0, "clock_ahead_s", 0);
+    shell(&site, "rm -r net/server-0/data; cp -a net/server-0 late");
+    start_again_from(&mut site, "early", &FOLDERS[..1]);
+    until("the second history is the longer", || status(&site, 0)["height"].as_u64() > last);
+    crate::mirrors::wait_for_blocks(&site, 8);
+    succeed(&backup(&site, "take", &["present"]));
+    succeed(&site.run(&["backup", "restore", "present", "late"]));
+}

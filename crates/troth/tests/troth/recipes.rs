@@ -236,7 +236,7 @@ fn starting_again_from_copies_beside_an_intact_validator_that_has_rebooted() {
     story.validators.pop();
     for server in 1..3 {
         shell(&story.site, &format!("rm -r net/server-{server}; cp -a copy-{server} net/server-{server}"));
-        story.troth(&format!("disk vouch --despite-lost-votes net/server-{server}"));
+        story.site.allow_second_history(server, [3]);
     }
     story.troth("disk vouch net/server-0");
     story.start(&[0]);

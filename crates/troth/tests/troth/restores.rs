@@ -174,6 +174,9 @@ fn a_running_server_notices_a_copy_that_votes_in_its_place() {
     signal(paused, Signal::CONT);
     until("it has caught up", || status(&site, 4)["height"].as_u64() > height);
     assert!(site.read("said-3").contains("another copy"), "it votes on as if no copy had");
+    until("it repeats its advice", || said(&site, 3).matches("do not vouch").count() >= 2);
+    assert!(!said(&site, 3).contains("was only moved"), "it also advises a vouching");
+    until("its status agrees", || status(&site, 4)["advice"].as_str().is_some_and(|it| it.contains("do not vouch")));
 }
 
 #[test]

@@ -52,3 +52,36 @@ fn a_key_that_cannot_be_used_stops_the_start_and_the_retired_one_is_deleted_agai
     site.serve_aloud(3);
     until("the leaver deletes its key again", || !site.path("net/server-3/key").exists());
 }
+
+/// The newcomer had the leaver's number, so the second history's certificates also hold under the first one's committee.
+#[test]
+fn a_validator_keeps_its_key_if_only_the_proofs_of_a_first_history_leave_it_out() {
+    let mut site = Site::openhand(4);
+    assert_eq!(site.run(&["backup", "take", "backup", "--network", "net/network.json"]).code, 0);
+    let leaver = crate::following::key_of(&site, 3);
+    while crate::following::make_newcomer(&site, 10) < crate::following::key_of(&site, 2) {
+        shell(&site, "rm -r net/server-10 server-10.key");
+    }
+    site.kill([3]);
+    site.serve(10);
+    let newcomer = crate::following::key_of(&site, 10);
+    crate::following::enact_when_ready(&site, &format!("DROP SERVER '{leaver}'; ADD SERVER '{newcomer}'"));
+    crate::missed_epochs::until_it_has_a_proof(&site, 0);
+    site.kill([0, 1, 2, 10]);
+    shell(&site, "cd net; mv server-0/servers.json server-3; rm -rf ../home server-?/data server-[12]/servers.json");
+    for server in 0..3 {
+        let folder = format!("net/server-{server}");
+        assert_eq!(site.run(&["backup", "restore", "--lose-later-writes", "backup", &folder]).code, 0);
+        site.set(server, "block_interval_ms", 50);
+        site.serve_aloud(server);
+    }
+    until("the second history is about to begin", || said(&site, 0).contains("vouched for despite lost votes"));
+    until_ready(&site, 0);
+    crate::mirrors::wait_for_blocks(&site, 50);
+    crate::governance::pass(&site, &crate::epochs::same_rules());
+    site.serve_aloud(3);
+    let has_said = |words| said(&site, 3).contains(words);
+    until("it has decided", || ["forked", "given up", "caught up"].into_iter().any(has_said));
+    crate::mirrors::wait_for_blocks(&site, 20);
+    assert!(site.path("net/server-3/key").exists(), "{}", said(&site, 3));
+}

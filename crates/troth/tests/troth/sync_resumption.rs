@@ -192,3 +192,22 @@ fn a_table_with_text_keys_is_fetched_in_several_parts() {
     assert_eq!(from_server_0(&site, "SELECT count(*) FROM users"), serde_json::json!([[399_999]]));
     assert!(is_split.load(Relaxed));
 }
+
+/// A limit on the size of files stands for a full disk.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_state_sync_that_lacks_room_waits_for_it() {
+    use rustix::process::{Pid, Resource, getrlimit, prlimit};
+
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    crate::restores::shell(&site, "rm -r net/server-3/data");
+    let script = "trap '' XFSZ; ulimit -S -f 32; exec \"$0\" serve net/server-3";
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path(""));
+    limited.env_clear().env("XDG_STATE_HOME", site.path("operator")).env("TROTH_MEMORY_DIR", site.memory());
+    site.spawn_aloud(3, limited);
+    until("its disk is full", || site.read("said-3").contains("too large"));
+    prlimit(Pid::from_raw(site.pid(3) as i32), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();
+    crate::restores::until_ready(&site, 3);
+}

@@ -133,6 +133,21 @@ fn a_renewed_certificate_is_served_without_a_restart_and_open_connections_stay()
 }
 
 #[test]
+fn a_running_mirror_follows_a_validator_that_has_changed_its_authority() {
+    let mut site = site_with_tls(&["--servers", "1", "--mirrors", "1"]);
+    let (runtime, renewed) = (Runtime::new().unwrap(), Pair::valid_for(100 * 24 * HOUR));
+    ["server-0", "mirror-1"].into_iter().for_each(|folder| add_root(&site, folder, &renewed));
+    until_logged(&site, "server-0", "trusts the new TLS roots");
+    site.kill([0]);
+    renewed.install(&site, "server-0");
+    site.serve(0);
+    let mirror = client(&site, 1, &site.network().tls_roots[0]);
+    let height = || runtime.block_on(mirror.status(0)).ok().and_then(|status| status.height).unwrap_or_default().0;
+    let before = height();
+    until("the mirror follows", || height() > before + 8);
+}
+
+#[test]
 fn a_bad_pair_is_logged_and_the_old_certificate_stays_until_a_good_one_comes() {
     let site = site_with_tls(&["--servers", "1"]);
     let good = Pair::valid_for(50 * HOUR);

@@ -47,3 +47,21 @@ fn the_newest_value_outlasts_damage_to_either_file() {
         });
     }
 }
+
+#[test]
+fn damage_to_both_files_is_an_error_and_not_an_empty_store() {
+    use commonware_runtime::{Blob, Runner, Storage, Supervisor, WriteOptions, deterministic};
+    use commonware_storage::metadata::Config;
+
+    deterministic::Runner::default().start(async |runtime| {
+        let open = || Metadata::init(runtime.child("file"), Config { partition: "kept".into(), codec_config: () });
+        save(open().await.unwrap(), &[(0, 7_u64)].into()).await.unwrap();
+        for name in runtime.scan("kept").await.unwrap() {
+            let (blob, _) = runtime.open("kept", &name).await.unwrap();
+            blob.write_at(10, vec![0xff], WriteOptions::SYNC).await.unwrap();
+        }
+        for _ in 0..2 {
+            assert!(matches!(open().await, Err(Error::Corruption(_))));
+        }
+    });
+}

@@ -70,10 +70,8 @@ impl<E: Engine, M: Machine> Fence<E, M> {
     fn shut(&self) {
         let mut is_shut = self.is_shut.lock();
         if !std::mem::replace(&mut *is_shut, true) {
-            tracing::error!(
-                "another copy of this server's folder has started in its place, so this one no longer votes. Stop one \
-                 of the two for good. If you keep this one, start it again, and do not vouch for it"
-            );
+            tracing::error!("{}", Restore::ADVICE_IF_REPLACED);
+            self.status.note_replaced();
             self.status.note_silent_through(u64::MAX);
             self.status.note_suspect(true);
             self.status.note_restore(Some(Restore::Suspected));

@@ -28,6 +28,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use troth_client::Restore;
+use troth_model::PublicKey;
 
 use super::{
     restart_rule::{RestartRule, Standing, Witnesses},
@@ -68,6 +69,8 @@ pub struct RejoinCheck {
     second_history: Option<SystemTime>,
     /// The wall clock's time when that began.
     second_history_date: Option<SystemTime>,
+    /// The peers without whose answers that never begins, until they have answered.
+    unheard: BTreeMap<u16, PublicKey>,
     /// The view of the last vote in its journal, if this start has used up an operator's word for that.
     vouched_view: Option<u64>,
     answers: BTreeMap<Participant, Answer>,
@@ -163,6 +166,7 @@ impl RejoinCheck {
             disk,
             second_history: None,
             second_history_date: None,
+            unheard: BTreeMap::new(),
             vouched_view: None,
             answers: BTreeMap::new(),
             witnesses: Witnesses::new(),
@@ -181,13 +185,23 @@ impl RejoinCheck {
     }
 
     /// Lets it vote in any round that is still open, whatever it has signed there before.
-    pub fn allow_second_history(&mut self, now: SystemTime, date: SystemTime) {
+    /// If its operator has said which peers are `awaited`, it waits for those without limit, and for no other.
+    pub fn allow_second_history(
+        &mut self,
+        now: SystemTime,
+        date: SystemTime,
+        awaited: Option<BTreeMap<u16, PublicKey>>,
+    ) {
+        let (wait, for_whom) = match &awaited {
+            Some(peers) => (Duration::ZERO, format!("until {} of them have answered", peers.len())),
+            None => (LATE_PEER_WAIT, format!("{} s for those that do not answer", LATE_PEER_WAIT.as_secs())),
+        };
         tracing::warn!(
             "this server was vouched for despite lost votes, so it will go on from the newest data among its peers. It waits \
-             {} s for those that do not answer",
-            LATE_PEER_WAIT.as_secs()
+             {for_whom}"
         );
-        (self.second_history, self.second_history_date) = (Some(now + LATE_PEER_WAIT), Some(date));
+        (self.second_history, self.second_history_date) = (Some(now + wait), Some(date));
+        self.unheard = awaited.unwrap_or_default();
     }
 
     pub fn note_recorded_view(&mut self, view: u64) {
@@ -227,6 +241,7 @@ impl RejoinCheck {
         let (before, time) = (self.highest_view, runtime.current());
         self.weigh(last_votes, runtime);
         self.note_final_view(time);
+        self.unheard.remove(&(peer.get() as u16));
         let is_first = self.answers.insert(peer, Answer { time, is_voting: standing == Standing::Trusted }).is_none();
         let has_risen = self.witnesses.get(&peer) < Some(&standing);
         if has_risen {
@@ -343,9 +358,15 @@ impl RejoinCheck {
         self.announced.is_some() && !self.has_announced()
     }
 
-    /// Whose answers a suspect still needs, to find M or to see that its takeover has been saved.
+    /// Whose answers a suspect still needs, to find M or to see that its takeover has been saved. A second history needs some too.
     pub fn wait(&self) -> Option<Wait> {
-        self.wait_for_answers().or_else(|| self.wait_for_holders())
+        self.wait_for_answers().or_else(|| self.wait_for_holders()).or_else(|| self.wait_for_later_data())
+    }
+
+    fn wait_for_later_data(&self) -> Option<Wait> {
+        let (absent, possible_holders) = self.unheard.clone().into_iter().unzip();
+        let wait = Wait { absent, possible_holders, ..self.rule.shortfall(Standing::Whole, &self.witnesses) };
+        Some(wait).filter(|wait| !wait.absent.is_empty())
     }
 
     fn wait_for_answers(&self) -> Option<Wait> {
@@ -418,6 +439,7 @@ impl RejoinCheck {
             && self.knows_its_past()
             && self.has_announced()
             && is_caught_up
+            && self.unheard.is_empty()
             && self.second_history.is_none_or(|due| now >= due || self.answers.len() == self.peers())
             && (has_passed || stands_still || cannot_move || self.is_handed_over && !self.is_suspect())
     }

@@ -70,7 +70,7 @@ impl RestartRule {
         let is_absent = |&number: &u16| number != self.me && !peers.contains_key(&Participant::new(number.into()));
         let absent = Vec::from_iter((0..).take(self.validators).filter(is_absent));
         let needs_operators = whole + absent.len() < self.needed;
-        Wait { absent, trusted, trusted_needed: self.needed, needs_operators }
+        Wait { absent, trusted, trusted_needed: self.needed, needs_operators, possible_holders: Vec::new() }
     }
 }
 
@@ -88,7 +88,8 @@ mod tests {
     #[test]
     fn seven_trusted_peers_of_eleven_are_enough_and_six_are_not() {
         assert_eq!(wait(12, Restored, [7, 0, 0]), None);
-        let expected = Wait { absent: vec![11], trusted: 6, trusted_needed: 7, needs_operators: false };
+        let expected =
+            Wait { absent: vec![11], trusted: 6, trusted_needed: 7, needs_operators: false, possible_holders: vec![] };
         assert_eq!(wait(12, Whole, [6, 4, 0]), Some(expected));
     }
 

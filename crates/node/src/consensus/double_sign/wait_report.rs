@@ -44,7 +44,16 @@ impl WaitReport {
         }
     }
 
-    fn explain(&self, Wait { absent, trusted, trusted_needed, needs_operators }: &Wait) -> String {
+    fn explain(&self, Wait { absent, trusted, trusted_needed, needs_operators, possible_holders }: &Wait) -> String {
+        if !possible_holders.is_empty() {
+            let options = String::from_iter(possible_holders.iter().map(|key| format!(" --without {key}")));
+            return format!(
+                "this server begins no second history while the validators {absent:?} do not answer, since their disks may \
+                 hold later writes. Start them, and any that has replaced one, and check their addresses. If their data is \
+                 gone for good, stop this server, repeat its `troth disk vouch --despite-lost-votes` with{options} added, \
+                 and start it again. Every write that only they hold is then lost"
+            );
+        }
         let awaited = match (absent.is_empty(), needs_operators) {
             (true, _) => "All validators answer, but too few have whole disks".into(),
             (false, true) => {

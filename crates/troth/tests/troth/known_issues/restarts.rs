@@ -63,14 +63,43 @@ fn a_backup_restarts_a_network_whose_validators_have_left() {
     assert_eq!(restored.code, 0, "G6: {}", restored.stderr);
 }
 
+/// Its takeover is later than the last vote in its `data`, and `voted`, which knew of it, is lost.
 #[test]
-#[should_panic(expected = "O1:")]
-fn the_status_tells_a_copy_of_a_network_from_the_original() {
+#[should_panic(expected = "K20:")]
+fn a_vouching_covers_the_validators_own_last_takeover() {
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    shell(&site, "cp -a net/server-3/data data");
+    wait_for_blocks(&site, 8);
+    troth(&site, "disk restored net/server-3");
+    site.serve(3);
+    until_ready(&site, 3);
+    site.kill([3]);
+    shell(&site, "cd net/server-3; rm -r data voted; mv ../../data .");
+    troth(&site, "disk vouch net/server-3");
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    assert!(!said(&site, 3).contains("another copy"), "K20: the vouching was overruled");
+}
+
+/// The first history has grown from one validator to four, so the second looks like the work of one liar.
+#[test]
+#[should_panic(expected = "O9:")]
+fn a_mirror_whose_files_prove_a_much_changed_committee_joins_the_second_history() {
     let mut site = with_a_copy();
-    pay(&site, 1);
-    site.kill([0]);
+    for newcomer in 10..13 {
+        let key = join(&mut site, newcomer);
+        enact_when_ready(&site, &format!("ADD SERVER '{key}'"));
+        until_voting(&site, newcomer);
+    }
+    site.kill([0, 10, 11, 12]);
     start_from_the_copy(&mut site);
-    assert_ne!(site.run(&["status", "--network", "net/network.json"]).code, 0, "O1: the copy passes");
+    shell(&site, "mkdir net/mirror-4; cp net/server-12/servers.json net/mirror-4");
+    site.mirror(4, &[]);
+    until("the mirror runs", || !status(&site, 4).is_null());
+    // It looks for a later history every 10 s.
+    wait_for_blocks(&site, 60);
+    assert_eq!(status(&site, 4)["ready"], true, "O9: it waits for the committee of the first history");
 }
 
 /// The others have logged the blocks of server 0's state, but have no certificate for them, and are no quorum.
@@ -93,29 +122,6 @@ fn a_validator_without_its_log_returns_although_its_state_is_the_newest() {
 }
 
 #[test]
-#[should_panic(expected = "O14:")]
-fn a_validator_that_keeps_only_its_vote_record_notices_a_second_history() {
-    let mut site = crate::forks::with_a_short_second_history();
-    shell(&site, "rm -r net/server-3/data net/server-3/executed");
-    site.serve_aloud(3);
-    until("it has caught up", || !status(&site, 3)["height"].is_null());
-    wait_for_blocks(&site, 40);
-    assert_eq!(status(&site, 3)["ready"], true, "O14: it abstains from the views of the first history");
-}
-
-#[test]
-#[should_panic(expected = "DC1:")]
-fn a_validator_of_the_first_history_starts_no_engine_although_no_peers_url_answers() {
-    let (mut site, _) = crate::forks::with_an_absent_log();
-    let silent = crate::relay::relay(|_| None);
-    site.redirect_state_sync(3, vec![silent; 4]);
-    site.serve_aloud(3);
-    let has_started = || said(&site, 3).contains("started server=3");
-    until("it has decided", || has_started() || said(&site, 3).contains("the chain has forked"));
-    assert!(!has_started(), "DC1: it shows its peers a finalization of the first history");
-}
-
-#[test]
 #[should_panic(expected = "O12:")]
 fn a_newcomer_whose_folder_is_replaced_just_before_its_admission_votes_at_once() {
     let mut site = Site::openhand(4);
@@ -132,18 +138,16 @@ fn a_newcomer_whose_folder_is_replaced_just_before_its_admission_votes_at_once()
     assert!(votes(), "O12: it waits for its operator");
 }
 
-/// A limit on the size of files stands for a full disk.
+/// A new label makes the file `executed` incomplete, as a reboot does.
 #[test]
 #[should_panic(expected = "G58:")]
-fn a_state_sync_that_lacks_room_waits_for_it() {
+fn a_damaged_log_leaves_nothing_behind() {
     let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 8);
     site.kill([3]);
-    shell(&site, "rm -r net/server-3/data");
-    let script = "trap '' XFSZ; ulimit -f 32; exec \"$0\" serve net/server-3";
-    let mut limited = std::process::Command::new("sh");
-    limited.args(["-c", script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path(""));
-    limited.env_clear().env("XDG_STATE_HOME", site.path("operator"));
-    site.spawn_aloud(3, limited);
-    until("its disk is full", || said(&site, 3).contains("too large"));
-    assert!(site.path("net/server-3/pid").exists(), "G58: it has exited");
+    shell(&site, "cd net/server-3/data; touch label; mv label network-*");
+    crate::forks::damage_all(&site, "net/server-3/data/log");
+    site.serve(3);
+    until_ready(&site, 3);
+    assert!(!site.path("net/server-3/data/kept-1").exists(), "G58: only an operator frees that room");
 }
