@@ -21,6 +21,7 @@ fn with_a_copy() -> Site {
     site.kill([0]);
     shell(&site, "cp -a net/server-0 copy");
     site.serve(0);
+    until_ready(&site, 0);
     site
 }
 
