@@ -35,6 +35,8 @@ const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 const TIP_GAP_MAX: Duration = Duration::from_secs(2);
 /// How often a server that is far behind looks whether it is stuck, if no new final block comes.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A server that has just started from a snapshot is still connecting to its peers, and another snapshot would not help it.
+const WAIT_AFTER_SNAPSHOT_MIN: Duration = Duration::from_secs(20);
 
 /// A block's result, from which nothing may be answered yet.
 pub struct Uncertified {
@@ -256,7 +258,7 @@ impl Executor {
     async fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
         let (height, waited) = (self.replica.header().height, self.waited(runtime));
         let is_stuck = if self.may_be_stuck() {
-            waited > self.patience
+            waited > if self.is_after_snapshot { self.patience.max(WAIT_AFTER_SNAPSHOT_MIN) } else { self.patience }
         } else if self.may_have_gap() && self.service.status.certified_time() > self.replica.header().time {
             // This server answers and votes, so neither faulty peers nor slow links may stop it, and nor may its own disk.
             waited > self.patience.max(self.dilation.lengthen(self.fetch_time))

@@ -24,7 +24,7 @@ const REPLY_BYTES_MAX: usize = (64 << 10) + Catalogue::BYTES_MAX + Reply::EPOCHS
 impl Roster {
     /// Fails if over f validators are in another history than the block `own`, which follows `proofs`. `known` is any catalogue.
     ///
-    /// A validator asks before it opens its ports. [The handshake](crate::handshake) keeps it from its peers in any case, but
+    /// A validator asks before it opens its ports. The handshake keeps it from its peers in any case, but
     /// clients and validators of earlier releases would take its proofs and certificates.
     pub async fn check_for_fork(
         &self,
