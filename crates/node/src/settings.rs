@@ -35,7 +35,8 @@ pub struct Timing {
     pub receipt_wait_ms: u32,
     /// A server that is far behind fetches a snapshot once it has waited this long for blocks. Each block that comes earns
     /// back half of the time that it spans, or nine tenths while the server catches up from a snapshot.
-    /// So does one that lacks only a few blocks, if none comes for this long.
+    /// So does one that lacks only a few blocks, if none comes for this long. A validator that has just started from a
+    /// snapshot waits at least 20 s.
     pub catch_up_timeout_ms: u32,
     /// A server that is far behind also fetches a snapshot if that is expected to save this much. Its log then lacks
     /// all earlier blocks, so one that is to keep its recent ones needs the greatest value here.
