@@ -18,4 +18,7 @@ Announcing the listed addresses without that check would have been less code. Bu
 The validator needs `[advertise]` after all if it cannot reach its own URL, as behind some routers, if only its address for peers had moved, or if its `network.json` lists the dead URL.
 One whose listed URL reaches it only locally, and whose announced one only from outside, would wrongly announce the former.
 
+`a_validator_that_cannot_reach_itself_announces_that_it_has_moved_back` is expected to fail. Such a validator sees the same settings and the same two failed calls whether it has moved back or only got its first settings back, so no rule of its own can be right in both cases.
+Only its peers can tell. They would have to call both URLs for it, and f + 1 would have to agree. That needs a new message, and was not built.
+
 **Review.** An independent review asked for the three calls in place of one.

@@ -66,6 +66,11 @@ impl Simulation {
         self.wires.shared.internet.move_back(server);
     }
 
+    /// From now on a server cannot reach its own URL, although others can.
+    pub fn disable_hairpin(&mut self, server: usize) {
+        self.wires.shared.internet.disable_hairpin(server);
+    }
+
     /// A stopped founder advertises nothing from now on, wherever it is.
     pub fn restore_first_settings(&mut self, server: usize) {
         self.machines[server].has_moved = false;

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use http::{Request, Response};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use troth_client::Fault;
 
@@ -26,6 +29,8 @@ struct State {
     latencies: BTreeMap<(usize, usize), Duration>,
     /// For each machine, whether a process there takes requests.
     has_process: Vec<bool>,
+    /// The machines whose requests to their own addresses are lost, as behind a router without hairpin NAT.
+    without_hairpin: BTreeSet<usize>,
     /// For each validator whose process chooses its peers: the machines that it accepts, and where it dials each.
     peers: BTreeMap<usize, BTreeMap<usize, Option<String>>>,
     exchanges: Vec<Exchange>,
@@ -81,6 +86,10 @@ impl Internet {
         self.0.lock().addresses[machine] = Address(machine);
     }
 
+    pub fn disable_hairpin(&self, machine: usize) {
+        self.0.lock().without_hairpin.insert(machine);
+    }
+
     pub fn swap_addresses(&self, one: usize, other: usize) {
         self.0.lock().addresses.swap(one, other);
     }
@@ -123,6 +132,7 @@ impl Internet {
         let address =
             (0..state.addresses_used).map(Address).find(|address| request.uri().host() == Some(&address.host()));
         let (to, stage) = match state.addresses.iter().position(|&taken| Some(taken) == address) {
+            Some(to) if to == from && state.without_hairpin.contains(&from) => return None,
             Some(to) => (to, Stage::Request(request)),
             None if address.is_some_and(|address| address.0 % 2 == 1) => return None,
             None => (from, Stage::Reply(refusal())),

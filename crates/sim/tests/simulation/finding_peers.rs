@@ -91,3 +91,23 @@ fn validators_that_get_their_first_settings_back_announce_where_they_are() {
         assert_eq!(urls(simulation), at([0, 1, 2, 7]));
     });
 }
+
+#[test]
+#[should_panic(expected = "FC6:")]
+fn a_validator_that_cannot_reach_itself_announces_that_it_has_moved_back() {
+    Simulation::run_governed(1, (4, 0), Rules::NEWEST, async |simulation| {
+        simulation.relocate(3);
+        start_hosts(simulation, 0..4).await;
+        simulation.wait(10 * SECOND).await;
+        assert_eq!(announced_url(simulation, 3).unwrap(), "http://server-4");
+
+        simulation.kill(3).await;
+        simulation.restore_first_settings(3);
+        simulation.move_back(3);
+        simulation.disable_hairpin(3);
+        simulation.start_host(3);
+        simulation.wait(60 * SECOND).await;
+        assert!(commits_within(5 * SECOND, simulation, 1).await);
+        assert_eq!(announced_url(simulation, 3).unwrap(), "http://server-3", "FC6: the chain has its dead address");
+    });
+}
