@@ -28,7 +28,13 @@ Three tests beside it have missing indexes, a torn end and a forged block. `a_va
 
 **Cost.** Troth now depends on the formats of the engine's files, which those tests pin. A start reads every index twice, and also the values that the engine has not marked as synced. The second read is usually from the page cache. That time has not been measured under load.
 
-**What is left.** A start still refuses a log if the header of a file is damaged, or if it needs the damaged block and no cache or peer has it. A damaged value that is old and marked as synced is still found only when it is read. The server then deletes nothing, and fetches a state. Without peers, `troth disk rebuild` recovers what is intact.
+**Headers.** Each file begins with the same 4,096 bytes, and one flipped bit there still made the engine refuse the whole log. A start now mends a header that has exactly one wrong byte, at the cost of reading one more page of each file.
+It does not write over wider damage, as `troth disk read` does in its copy. That would hide a later release's format, and would turn a wiped file of votes into an empty one.
+`a_validator_without_peers_goes_on_after_a_flipped_bit_in_the_header_of_every_file` fails without that step.
+
+**What is left.** A start still refuses a log if a header has several damaged bytes, or if it needs the damaged block and no cache or peer has it. A damaged value that is old and marked as synced is still found only when it is read. The server then deletes nothing, and fetches a state. Without peers, `troth disk rebuild` recovers what is intact.
+`an_old_damaged_block_is_only_a_gap` is expected to fail. Two cures were considered, and neither was built. To check every value would make a start take as long as reading the whole log.
+To report a bad value as missing would leave its entry in the index, so the engine would see no gap to fill, and a validator that needed the block might wait where it now mends itself.
 
 **Review.** An independent review found that the first version read the whole newest section at every start, and three times after many a crash. It also found a way past the check for forged blocks: a true copy of an earlier block, with the forged one just behind it, would have been adopted over two starts. Both are fixed.
 

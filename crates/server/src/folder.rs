@@ -78,3 +78,31 @@ pub fn create(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(cannot("write", path))
 }
+
+/// It goes on after an error, and returns the first. A volume's `lost+found` is root's, and holds nothing of the server's.
+pub fn for_each_file(path: &Path, act: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    match fs::metadata(path) {
+        Ok(found) if found.is_file() => act(path),
+        Ok(found) if found.is_dir() && !path.ends_with("lost+found") => {
+            let outcomes = Vec::from_iter(fs::read_dir(path)?.map(|entry| for_each_file(&entry?.path(), act)));
+            outcomes.into_iter().collect()
+        }
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_spares_no_other() {
+    let log = tempfile::tempdir().unwrap();
+    for folder in ["blocks", "lost+found", "votes"].map(|name| log.path().join(name)) {
+        fs::create_dir(&folder).unwrap();
+        ["0", "1"].iter().for_each(|name| fs::write(folder.join(name), "").unwrap());
+    }
+    let mut tried = 0;
+    let outcome = for_each_file(log.path(), &mut |_| {
+        tried += 1;
+        Err(io::ErrorKind::PermissionDenied.into())
+    });
+    assert_eq!((tried, outcome.is_err()), (4, true));
+}

@@ -12,6 +12,7 @@ mod capacity;
 mod cost_search;
 mod diagnosis;
 mod error;
+mod file_headers;
 mod folder;
 mod genesis;
 mod handshake;

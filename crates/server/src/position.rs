@@ -6,7 +6,7 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Write},
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -18,6 +18,7 @@ use troth_trie::DiskStore;
 use crate::{
     Error,
     block_log::{Archives, BlockLog},
+    file_headers,
     folder::cannot,
     genesis::copy_tree,
 };
@@ -91,7 +92,7 @@ impl Position {
             match troth_node::consensus::LogLayout::folder_for(0, &folder.file_name().to_string_lossy()) {
                 Some((epoch, name)) if epoch >= self.epochs.newest_number() => {
                     let copy = to.join(name);
-                    let copied = copy_writable(&folder.path(), &copy).and_then(|()| renew_headers(&copy));
+                    let copied = copy_writable(&folder.path(), &copy).and_then(|()| file_headers::replace_all(&copy));
                     copied.map_err(cannot("copy", &folder.path()))?;
                 }
                 earlier => self.has_earlier_log |= earlier.is_some(),
@@ -154,12 +155,6 @@ fn copy_writable(from: &Path, to: &Path) -> std::io::Result<()> {
         fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))
     }
     copy_tree(from, to, true).and_then(|()| allow_writing(to))
-}
-
-/// The engine refuses a file whose header is damaged, although all its files have the same one.
-fn renew_headers(folder: &Path) -> std::io::Result<()> {
-    let header = troth_node::consensus::file_header();
-    fs::read_dir(folder)?.try_for_each(|file| fs::File::options().write(true).open(file?.path())?.write_all(&header))
 }
 
 /// The highest block of `epoch` that is in the history of `replica`, and has a finalization.

@@ -4,7 +4,9 @@ use futures::future::{self, Either};
 use std::{net::SocketAddr, path::Path, pin::pin, time::Duration};
 use troth_model::Hash;
 
-use crate::{Error, folder, http, memory, monitoring::Monitoring, page_cache, state_sync, vote_record::Claim};
+use crate::{
+    Error, file_headers, folder, http, memory, monitoring::Monitoring, page_cache, state_sync, vote_record::Claim,
+};
 
 pub const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
@@ -27,6 +29,7 @@ pub fn keep_running(
     let cores = memory::cores(memory_bytes, servers);
     let _claim = Claim::take(dir)?;
     page_cache::drop_pages_of(&dir.join(folder::LOG));
+    file_headers::mend(&dir.join(folder::LOG));
     super::make_room_for_sockets().map_err(Error::System)?;
     super::sockets::check_limit()?;
     troth_node::scheduling::take_short_turns();

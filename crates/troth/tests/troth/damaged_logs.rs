@@ -103,3 +103,19 @@ fn a_validator_without_peers_goes_on_after_damage_below_its_saved_state() {
         assert!(payments_in(&site, "kept").0 >= PAYMENTS);
     }
 }
+
+/// The places are those of the magic number, the version, the checksum and the padding.
+#[test]
+fn a_validator_without_peers_goes_on_after_a_flipped_bit_in_the_header_of_every_file() {
+    let mut site = site();
+    for (id, at) in (PAYMENTS + 1..).zip([3, 7, 9, HEADER_BYTES - 1]) {
+        let files = files_in(&site.path("net/server-0/data/log"));
+        let has_header = |file: &&PathBuf| file.metadata().unwrap().len() >= HEADER_BYTES as u64;
+        files.iter().filter(has_header).for_each(|file| flip(file, at));
+        site.serve_aloud(0);
+        until_ready(&site, 0);
+        pay(&site, id);
+        assert_eq!(site.rows(COUNT), json!([[id]]));
+        site.kill([0]);
+    }
+}

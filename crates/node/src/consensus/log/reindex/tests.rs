@@ -202,3 +202,17 @@ fn a_block_that_is_hidden_in_a_damaged_one_is_not_taken_for_final() {
         }
     });
 }
+
+/// The engine stops at such an error, where it would pass over a gap.
+#[test]
+#[should_panic(expected = "FC7:")]
+fn an_old_damaged_block_is_only_a_gap() {
+    with_log(&history(|_| ()), async |disk| {
+        edit(disk, (BLOCKS, "values", 0), |bytes| bytes[1000] ^= 1).await;
+        reindex(&disk.child("reindex"), &layout()).await.unwrap();
+        let (blocks, _) = open(disk).await;
+        for height in 0..COUNT {
+            assert!(blocks.get(Identifier::Index(height)).await.is_ok(), "FC7: reading block {height} fails the log");
+        }
+    });
+}
